@@ -680,6 +680,8 @@ A reader who wrote none of these changes ran the old cases and the new ones. The
 A spare opens that file once, in the background, when it hears of it. If the fault began first, both spares hung too, and the job rightly waited. Holding the spares up for a moment showed that at once.
 The fault now spares the other three nodes, and then passed that way too. The test waits no longer than it did, and asserts the same.
 
-Checked by a helper who did not write it: the old test was wrong (in the failed run nodes 1, 2 and 3 all hung, which is no minority, so promise 20 does not apply), and the new one has the same limits and assertions.
+Checked by somebody who did not write it: the old test was wrong (in the failed run nodes 1, 2 and 3 all hung, which is no minority, so promise 20 does not apply), and the new one has the same limits and assertions.
 But as of 63cf63d4 the race is not gone: `StalledOpens` uses a stalled open's descriptor number again, so a spare's open that comes after node 1's releases node 1 and hangs itself, unless the harness keeps those descriptors open.
 `StalledOpens` now keeps those descriptors open, which the author of the first change has checked.
+
+`link-in-new-folder-splits-shared-pointer` and `listening-thread-passes-for-deadlock` held after their fixes, and are gone; their pages name the tests. The second ran 24 jobs at once, and its test runs one. Nobody else has checked that.

@@ -208,6 +208,7 @@ class Engine {
   void note_call(Instant now, Duration so_far);
   void note_failed_test();
   void end_call() {
+    ++calls_ended_;
     last_failed_test_ = {};
     if (std::exchange(next_call_note_, {}) != Instant()) agent_client_->slot().network_call.erase();
   }
@@ -230,7 +231,8 @@ class Engine {
   std::set<ProcessId> departed_;
   Connections connections_;
   Instant last_tick_;
-  Instant first_failed_test_;  // Of the current run.
+  std::uint64_t calls_ended_ = 0;  // Of those that have waited, in any thread.
+  Instant first_failed_test_;      // Of the current run.
   Instant last_failed_test_;
   Instant next_call_note_;  // Zero unless the current call has been recorded.
   std::uint64_t generation_seen_ = 0;

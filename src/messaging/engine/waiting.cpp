@@ -1,7 +1,9 @@
 // How the engine waits: by spinning, yielding or sleeping, as WaitPolicy decides.
 #include <sched.h>
 
+#include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/scoped_value.hpp"
@@ -50,6 +52,8 @@ void Engine::block(const std::function<bool()>& condition) {
   std::optional<Instant> idle_since;
   std::optional<Instant> began;
   bool noted = false;
+  std::uint64_t calls_seen = calls_ended_;
+  Instant others_ended;
   for (bool moved = progress(); !condition();) {
     moved |= thread_gate_.give_way();
     if (moved) {
@@ -78,8 +82,10 @@ void Engine::block(const std::function<bool()>& condition) {
       case WaitPolicy::Step::sleep:
         // After a restore on another host, only the coarse clock is still the agent's too.
         note_call(coarse_now(), now - *began);
-        if (now - *idle_since > long_wait) {
-          note_wait(coarse_now(), now - *idle_since);
+        // The record stands for the whole rank, and another thread's calls may move no message.
+        if (std::exchange(calls_seen, calls_ended_) != calls_ended_) others_ended = now;
+        if (const Duration idle = now - std::max(*idle_since, others_ended); idle > long_wait) {
+          note_wait(coarse_now(), idle);
           noted = true;
         }
         moved =
