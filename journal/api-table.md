@@ -56,7 +56,7 @@ with `MPIX_ERR_REVOKED` directly. So our codes are the classes, and `MPI_Error_s
 the latest failure of that class. The price: after two different mistakes of one class, only the second is described.
 
 ## What checking found
-`tests/jobs/test_binary_interface.py` compiles every constant against both headers, and redeclares each of
+`tests/jobs/mpi/test_binary_interface.py` compiles every constant against both headers, and redeclares each of
 our prototypes after MPICH's. It found three MPI-1 calls in which MPICH lacks `const`, which changes no binary.
 It could not see that MPICH has the handle conversions only as macros, so that a binary which called ours
 would not load there. Our header now has the macros as well as the functions.

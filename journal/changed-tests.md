@@ -362,16 +362,16 @@ A second reader, who had written none of the fixes either, read the larger of th
 
 | File | What it loses or changes | As strict? |
 |---|---|---|
-| `jobs/test_protect_wrappers.py` | Three tests of a log that the undo took from a wrapper. Only a wrapper's second run could cause that, and the refusal is gone from the source | Stricter: a log must now hold every step once, where it needed only a first and a last line. The file of a silent node, and a script's unlinked file, each have a successor |
-| `jobs/test_protect_files.py` | A writer beside a rank is no longer named; `--protect-ignore` is tried through a rollback to the start | Yes. The same loop now runs in `test_a_script_can_signal_and_wait_for_what_it_started_before`, and its file must be exact |
-| `jobs/test_protect_planned.py` | A lock holds the restore open | Yes: all six ranks are held, as before |
-| `jobs/test_protect_processes.py` | A pipeline is no longer refused; one test is renamed | Yes for the pipeline, which must now work. **No test is left of the refusal of a pipe that does lead out of the rank** |
+| `jobs/protected_processes/test_protect_wrappers.py` | Three tests of a log that the undo took from a wrapper. Only a wrapper's second run could cause that, and the refusal is gone from the source | Stricter: a log must now hold every step once, where it needed only a first and a last line. The file of a silent node, and a script's unlinked file, each have a successor |
+| `jobs/protected_files/test_protect_files.py` | A writer beside a rank is no longer named; `--protect-ignore` is tried through a rollback to the start | Yes. The same loop now runs in `test_a_script_can_signal_and_wait_for_what_it_started_before`, and its file must be exact |
+| `jobs/protected_jobs/test_protect_planned.py` | A lock holds the restore open | Yes: all six ranks are held, as before |
+| `jobs/protected_processes/test_protect_processes.py` | A pipeline is no longer refused; one test is renamed | Yes for the pipeline, which must now work. **No test is left of the refusal of a pipe that does lead out of the rank** |
 | `snapshot/files/test_watching.py` | The writer that lives through an undo; a journal's name is matched by its start | The match is stricter. The writer has no successor, as the table above says |
 | `snapshot/files/nodes.py`, `node.cpp` | Three fields that the messages no longer have | Yes: only that writer's test depended on one |
-| `programs/windows.cpp`, `jobs/test_open_mpi_binaries.py` | A scenario is added, and a compiler's command moves into a function | Yes: every old scenario and assertion stays |
-| `jobs/test_stalled_disks.py`, **after it hung** | The test of a stalled spill disk is not run | **No.** The test was right, and the bug was listed as known. The test runs again, unchanged, since d109b58f mended it |
-| `jobs/test_leases.py` | Its protected half is skipped under sanitizers | Yes, as all protected tests are. It still runs optimised |
-| `jobs/test_protect_departures.py`, `test_protect_history.py` | See 894baea9 above | Confirmed |
+| `programs/windows.cpp`, `jobs/binaries/test_open_mpi_binaries.py` | A scenario is added, and a compiler's command moves into a function | Yes: every old scenario and assertion stays |
+| `jobs/checkpoints/test_stalled_disks.py`, **after it hung** | The test of a stalled spill disk is not run | **No.** The test was right, and the bug was listed as known. The test runs again, unchanged, since d109b58f mended it |
+| `jobs/faults/test_leases.py` | Its protected half is skipped under sanitizers | Yes, as all protected tests are. It still runs optimised |
+| `jobs/protected_jobs/test_protect_departures.py`, `test_protect_history.py` | See 894baea9 above | Confirmed |
 | `scripts/test` | The tests with a delay line run beside the others again; the known issues are a stage of their own | Stricter. An expected failure is counted apart from passes and skips |
 | `fuzz/checkpoint_server.cpp` | A renamed field | Yes |
 
@@ -414,11 +414,11 @@ No limit, timing or seed was loosened, and no old test gained a skip. Three test
 
 | File | What it loses or changes | As strict? |
 |---|---|---|
-| `jobs/test_checkpoint_folder.py`, **after it failed** | The evicted node's program keeps its files open, and passes no messages | Yes. The test was wrong: promise 19 allows the end that it met. Its subject is the folder's lock, which the frozen node holds as before. The fault, the timeout and the assertion stay |
-| `jobs/test_leases.py` | Two tests hold `mpiexec` with a debugger | Stricter. The old fault now has one more writer that must stand still, and the old assertions still meet the path on which a rank stops itself. The limits of 1 s and 20 s stay |
-| `jobs/test_stalled_disks.py` | The mark that kept a test from running | Stricter |
-| `jobs/test_launcher_links.py`, `test_same_code.py` | Three more signals; one more way to move a plugin | Stricter |
-| `jobs/test_coded_checkpoints.py`, `test_leftovers.py`, `test_libfabric.py`, `test_lost_output.py`, `test_protect_files.py`, `test_protect_wrappers.py`, `test_spawns.py`, `test_untold_deaths.py`, `snapshot/files/test_others_changes.py` | A line of imports | Yes |
+| `jobs/protected_runs/test_checkpoint_folder.py`, **after it failed** | The evicted node's program keeps its files open, and passes no messages | Yes. The test was wrong: promise 19 allows the end that it met. Its subject is the folder's lock, which the frozen node holds as before. The fault, the timeout and the assertion stay |
+| `jobs/faults/test_leases.py` | Two tests hold `mpiexec` with a debugger | Stricter. The old fault now has one more writer that must stand still, and the old assertions still meet the path on which a rank stops itself. The limits of 1 s and 20 s stay |
+| `jobs/checkpoints/test_stalled_disks.py` | The mark that kept a test from running | Stricter |
+| `jobs/launching/test_launcher_links.py`, `test_same_code.py` | Three more signals; one more way to move a plugin | Stricter |
+| `jobs/checkpoints/test_coded_checkpoints.py`, `test_leftovers.py`, `test_libfabric.py`, `test_lost_output.py`, `test_protect_files.py`, `test_protect_wrappers.py`, `test_spawns.py`, `test_untold_deaths.py`, `snapshot/files/test_others_changes.py` | A line of imports | Yes |
 | `jobs/harness/power.py`, `shared_folder.py`, `snapshot/files/test_cached_folders.py` | A step becomes a method; a second kind of mount | Yes: old callers get the same steps, in the same order |
 | `conftest.py` | Sets `TOCSIN_EMULATED_FABRIC` | Yes under pytest. **A campaign or a reproducer that is run by hand must set it too**, or `--transport libfabric` tests Tocsin's own TCP |
 | `store/folder_test.cpp`, **after it failed** | The files' names | Yes: as many files, nodes and rounds. That other names are spared has its own test |
@@ -435,7 +435,7 @@ No limit, timing or seed was loosened, and no old test gained a skip. Three test
 | `sim/network.cpp`, `network.hpp`, `options.hpp`, `scenarios/gray_failures.cpp` | New faults and parameters; a comment | Yes: the defaults give the old faults, and every old row keeps its verdict |
 | `sim/scenarios/ring_workload.cpp` | A delivery needs a whole record to pass, and a corrupt one is reported, as by a real rank | Yes: a link now stalls at a lower rate of corruption |
 | `scripts/test` | Three more stages. The stage of ThreadSanitizer, **after it failed**, leaves out `test_main_thread_exit.py` | Stricter than at 002aaea7. That file is new, and was chosen only for its name. Its author saw the sanitizer abort in its own `pthread_join`. It runs in the other stages |
-| `jobs/test_protect_resuming.py` | Two more cases, and a helper takes flags | Stricter: the old cases stay |
+| `jobs/protected_runs/test_protect_resuming.py` | Two more cases, and a helper takes flags | Stricter: the old cases stay |
 | `known_bugs/parking/signalfd-takes-shielded-sigterm` | It runs as on Linux 4.18 | Yes: it still shows the bug. The new test sends the same signal, also before a rollback, and CI runs it on this kernel |
 | `known_bugs`: `idle-step-taken-for-monitor`, `resets-at-launcher-end-slurm-job` | Each is renamed, and narrowed | Yes: the old scripts held, the new ones show their bugs, and the old faults have tests in `tests/jobs` |
 | `known_bugs/launching/resets-end-slurm-job-without-output-folder` | It looked for the harness beside itself, but CI runs a copy | **No**, under its old name too: the failed import passed for the expected failure. The reader mended that line, and CI's way of running it now shows the bug |
@@ -449,7 +449,7 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 
 ## A monitor that has to be killed fails the job
 
-`test_a_monitor_shows_itself_by_sleeping_as_long_again` and `test_a_monitor_is_killed_and_named` in `jobs/test_lost_output.py` demanded status 0 after a kill, which is
+`test_a_monitor_shows_itself_by_sleeping_as_long_again` and `test_a_monitor_is_killed_and_named` in `jobs/launching/test_lost_output.py` demanded status 0 after a kill, which is
 [the bug](bugs/looping-step-taken-for-monitor.md). One test with three monitors replaces them. It demands that the job ends, names the process once, and fails.
 ## A signal during a restore, and signalfds
 

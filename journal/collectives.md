@@ -146,7 +146,7 @@ latencies where cliques take five. That is still reasoning; **the three have not
 
 ## Where we differ from MPICH
 
-The differential test (`tests/jobs/test_differential.py`) found no fault of ours in 60 seeds. It stays clear of
+The differential test (`tests/jobs/mpi/test_differential.py`) found no fault of ours in 60 seeds. It stays clear of
 these, on which MPICH 4.0.2 crashed or left the standard:
 
 - a long `MPI_Reduce` in place at a root other than 0, and `MPI_Reduce_scatter_block` with a user's operation

@@ -22,7 +22,7 @@ designs on paper, and built only the second.
 
 The price is a TCP connection for each pair that talks, and that a dead fabric shows only as lost
 speed; hence the `route` event. The same property could make every test pass with the fabric unused,
-so `tests/jobs/test_libfabric.py` counts the bytes on the provider's connections.
+so `tests/jobs/network/test_libfabric.py` counts the bytes on the provider's connections.
 
 The echo must come back over the fabric. Sent by the socket, it would keep returning a link to a
 fabric that works one way, to stall there for a second with each window.

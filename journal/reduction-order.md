@@ -5,7 +5,7 @@
 Sixteen ranks on four nodes lost a node, with no spare, and their sums changed. A reduction goes node by node, and
 the replacements were on other nodes. Reading on found a second cause: on one node the algorithm depends on whether
 every rank has a core, and the algorithms added in different orders. Version 0.1 fails 13 of the 15 cases in
-`tests/jobs/test_reduction_order.py`. `taskset` does not show the second cause, since the library counts the host's
+`tests/jobs/mpi/test_reduction_order.py`. `taskset` does not show the second cause, since the library counts the host's
 cores and not its own, so the test program overrides `sysconf`.
 
 ## Where the ranks run

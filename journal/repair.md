@@ -38,7 +38,7 @@ allreduce also waits for the replacement's new links. Whether it is the load or 
 An earlier run with a checkpoint every 40 steps instead of 150 had a median of 138 ms; there the
 copying of the last checkpoint, 1 GiB over loopback, was probably still under way at each crash.
 
-`TOCSIN_STORMS=200 pytest tests/jobs/test_repair.py -k storm` kills ranks a few milliseconds apart,
+`TOCSIN_STORMS=200 pytest tests/jobs/checkpoints/test_repair.py -k storm` kills ranks a few milliseconds apart,
 and nodes, with a checkpoint at every step. All 200 jobs ended right and left no process behind. Their
 logs hold 12,805 kills, 3,713 repairs, and 748 replacements that exited because their parent had died,
 which shows that the kills do land inside repairs.

@@ -59,4 +59,4 @@ even where pairwise exchange is faster. So do nonblocking allreduces, which is a
 Another: a rank that always comes last never waits, so it would never serve its other transfers. It now
 makes progress in every 16th collective that ends at once.
 
-`tests/jobs/test_shared_reductions.py` has both of these, and kills ranks by a timer before, during and after the set-up.
+`tests/jobs/mpi/test_shared_reductions.py` has both of these, and kills ranks by a timer before, during and after the set-up.

@@ -8,7 +8,7 @@
 
 **Fix.** A job has succeeded only if its result has no explanation either. The exit status is still the code that the program gave.
 
-**Test.** In `tests/jobs/test_checkpoint_folder.py`: `test_an_abort_with_code_0_keeps_the_checkpoints`.
+**Test.** In `tests/jobs/protected_runs/test_checkpoint_folder.py`: `test_an_abort_with_code_0_keeps_the_checkpoints`.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ may spend that second waiting for a core or a disk.
 **Fix.** Each rank has a second of its own (`agent/job/abort_grace.hpp`). While it is runnable or waits for a disk, only its processor time
 counts.
 
-**Test.** `test_a_rank_that_the_machine_holds_back_is_waited_for` in tests/jobs/test_aborts.py.
+**Test.** `test_a_rank_that_the_machine_holds_back_is_waited_for` in tests/jobs/launching/test_aborts.py.
 
 **Cost.** A lone `MPI_Abort` takes up to 10 s, not 1 s, if other ranks compute on shared cores or wait for a stalled disk.
 

@@ -9,7 +9,7 @@ With a mapped output, `cp -a` did the same.
 
 **Fix.** The logs' own files show how they have been copied. If they have whole seconds, so may the outputs. If they are copies, an output that is one too has the leeway after a crash that the original had.
 
-**Test.** `test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive` in `tests/jobs/test_protect_lost_runs.py`.
+**Test.** `test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive` in `tests/jobs/protected_runs/test_protect_lost_runs.py`.
 
 **Cost.** In such a copy, an edit that keeps a file's size and second is taken for the job's work ([test](../../tests/known_bugs/undo/same-second-edit-of-archive-is-undone)); the archive has kept nothing that could tell. An open output of over 64 KiB that the job has not written since its checkpoint still needs the `touch -d` that the message gives.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The script names the task as `ARRAY_INDEX`.
 
-**Test.** In `tests/jobs/test_launcher_links.py`: `test_a_task_of_an_array_has_a_folder_of_its_own_and_requeues_only_itself`.
+**Test.** In `tests/jobs/launching/test_launcher_links.py`: `test_a_task_of_an_array_has_a_folder_of_its_own_and_requeues_only_itself`.
 
 **Cost.** None.
 

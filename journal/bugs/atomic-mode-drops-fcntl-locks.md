@@ -9,7 +9,7 @@ Also, two halves of a job that had each opened one file in atomic mode read reco
 
 **Fix.** The `fcntl` locks stay. An atomic access takes rank 0's lock before its own, and the shared pointer does not take it.
 
-**Test.** In `tests/jobs/test_file_io.py`: `test_a_change_to_atomic_mode_loses_no_shared_write_of_another_thread`, `test_atomic_mode_excludes_another_opening_of_the_file`
+**Test.** In `tests/jobs/mpi/test_file_io.py`: `test_a_change_to_atomic_mode_loses_no_shared_write_of_another_thread`, `test_atomic_mode_excludes_another_opening_of_the_file`
 and `test_the_shared_pointer_outlasts_a_death_once_atomic_mode_is_off`.
 
 **Cost.** An atomic access has its two calls of `fcntl` again.

@@ -8,7 +8,7 @@
 
 **Fix.** Without `--protect`, `MPI_File_set_atomicity` changes the file over to the lock that rank 0 serves. Only its holder releases that, and a death fails it, as it does a window.
 
-**Test.** `test_an_atomic_read_does_not_give_half_of_a_dead_ranks_write` in `tests/jobs/test_file_io.py`.
+**Test.** `test_an_atomic_read_does_not_give_half_of_a_dead_ranks_write` in `tests/jobs/mpi/test_file_io.py`.
 
 **Cost.** Atomic accesses go one at a time, even to different bytes, and rank 0 has a thread for them. On a busy host, a write of 1 KiB by one of four ranks on two nodes took 70 µs where it had taken 6, and up to 320 while rank 0 was outside MPI. After any member's death they fail.
 

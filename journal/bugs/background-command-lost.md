@@ -8,7 +8,7 @@
 
 **Fix** The tracer knows which rank each process descends from, and [all are saved with it](../wrappers.md).
 
-**Test** `test_a_command_that_a_rank_has_left_in_the_background_goes_on` in `tests/jobs/test_protect_wrappers.py`.
+**Test** `test_a_command_that_a_rank_has_left_in_the_background_goes_on` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost** That of [saving wrappers](failed-rollback-destroys-outputs.md).
 

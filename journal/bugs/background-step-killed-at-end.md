@@ -10,7 +10,7 @@
 What began earlier, or has made itself a daemon, is waited for while it works. Once it has been idle for 3 s it is killed, and named. A lone `sleep` has nothing
 to finish. `agent/children/leftovers.hpp` has the table.
 
-**Test.** `test_a_background_step_is_waited_for` and the two tests after it, in tests/jobs/test_lost_output.py.
+**Test.** `test_a_background_step_is_waited_for` and the two tests after it, in tests/jobs/launching/test_lost_output.py.
 
 **Cost.** A monitor that the script leaves running delays the job's end by 3 s. One that began after `MPI_Init`, or that never idles, holds the end for
 `--outage-timeout` and then fails the job.

@@ -8,7 +8,7 @@
 
 **Fix** A job that has removed its checkpoints leaves `.tocsin-cleared`. A committed checkpoint beside that has been put back, and the command is refused. It cannot resume, since the files that the job made later are still there.
 
-**Test** `test_a_backup_that_is_unpacked_over_a_finished_job_is_not_called_finished` in `tests/jobs/test_checkpoint_folder.py`.
+**Test** `test_a_backup_that_is_unpacked_over_a_finished_job_is_not_called_finished` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost** One more empty file in `--checkpoint-dir`, and its `fsync`.
 

@@ -9,7 +9,7 @@ programs after `-oversubscribe`.
 
 **Fix.** The script reads flags by that rule.
 
-**Test.** `test_the_batch_script_reads_flags_as_mpiexec_does`, in `tests/jobs/test_launcher_links.py`.
+**Test.** `test_the_batch_script_reads_flags_as_mpiexec_does`, in `tests/jobs/launching/test_launcher_links.py`.
 
 **Cost.** A command that was misread gets another folder than before, so a run of it that is under way must be finished with the old script. Others keep theirs.
 

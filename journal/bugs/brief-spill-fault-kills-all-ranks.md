@@ -9,7 +9,7 @@
 **Fix.** If any rank's shard is on disk, the ranks count the failures. If more than half have failed, all get `TOCSIN_ERR_SYSTEM`, as for a lack of room, and
 the last good version stays. Otherwise those that have failed are replaced, as before.
 
-**Test.** `test_a_spill_folder_that_fails_all_ranks_costs_only_that_checkpoint`, in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_a_spill_folder_that_fails_all_ranks_costs_only_that_checkpoint`, in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** While shards spill, `tocsin_checkpoint` has one more reduction, and so waits for the slowest rank's copy. Checkpoints in memory do not.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A gain in the time of the live processes counts too.
 
-**Test.** `test_a_later_rank_may_compute_after_a_command_of_its_wrappers_has` in `tests/jobs/test_long_waits.py`.
+**Test.** `test_a_later_rank_may_compute_after_a_command_of_its_wrappers_has` in `tests/jobs/faults/test_long_waits.py`.
 
 **Cost.** A second look into `/proc` each second, while a process starts.
 

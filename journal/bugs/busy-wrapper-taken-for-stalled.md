@@ -9,7 +9,7 @@ job ended with 127, and blamed the file system.
 
 **Fix.** The time of children that have been reaped counts too.
 
-**Test.** `test_a_wrapper_may_compute_before_mpi_init_in_many_short_commands` in `tests/jobs/test_long_waits.py`.
+**Test.** `test_a_wrapper_may_compute_before_mpi_init_in_many_short_commands` in `tests/jobs/faults/test_long_waits.py`.
 
 **Cost.** A script that polls with a tenth of a core or more is waited for without limit, and is reported.
 

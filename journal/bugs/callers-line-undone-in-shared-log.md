@@ -13,7 +13,7 @@ is the same afterwards, it accounts for none, or a record that is often rewritte
 **Tried.** To tell from the offset and the size, before the call, that a write lies inside the file. Behind another rank's long write a short one only seems to, and testers
 found the job's own bytes taken for an outsider's.
 
-**Test.** `test_a_line_that_the_caller_writes_among_those_of_several_nodes_is_not_undone` and the three tests after it, in `tests/jobs/test_protect_inherited_files.py`.
+**Test.** `test_a_line_that_the_caller_writes_among_those_of_several_nodes_is_not_undone` and the three tests after it, in `tests/jobs/protected_files/test_protect_inherited_files.py`.
 
 **Cost.** That rollback now ends the job and names the file, as it does with one node or with `>>`. `--protect-ignore` cures that. One more `statx` for each such write.
 

@@ -10,7 +10,7 @@
 agent notes each path there. The folder also keeps a checksum of each of the launcher's variables. A later run that has changed any looks for those names in what was run.
 If a finished job's program is gone, every changed variable counts. The guesses through `PATH` and through a script's folders are deleted. Files that the command plainly names are still read, since a later stage may not have run yet.
 
-**Test.** `test_whatever_the_job_has_run_names_the_variables_of_its_case` and the test after it, in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_whatever_the_job_has_run_names_the_variables_of_its_case` and the test after it, in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** Format: `.tocsin-code.*`, at most 1,024 from a node in one run, and `.tocsin-inherited.*`; the launcher's and the tracer's messages. With `--checkpoint-dir`, one more `statx` when a
 file is opened to be read. More resumes are refused for a variable that does not matter, each with the way to go on. A start that has changed no variable now reads no program.

@@ -8,7 +8,7 @@
 
 **Fix.** All are, if they lead to an MPI program.
 
-**Test.** `test_a_wrapper_may_find_its_program_by_a_path_of_its_own` in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_a_wrapper_may_find_its_program_by_a_path_of_its_own` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** More look-ups at a start with `--checkpoint-dir`.
 

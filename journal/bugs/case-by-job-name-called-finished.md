@@ -8,7 +8,7 @@
 
 **Fix.** The list has only names that a scheduler, a login or a library sets. A job's name counts like its index in an array, and `TEMP` counts unless it is a path.
 
-**Test.** `test_a_variable_of_the_case_may_be_named_like_one_of_the_site` in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_a_variable_of_the_case_may_be_named_like_one_of_the_site` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** A job whose script mentions its name is refused under another name, with the way to go on.
 

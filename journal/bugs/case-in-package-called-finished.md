@@ -15,7 +15,7 @@ The scripts of the usual interpreters are known by their names (`base/script_nam
 The second missed a module of constants, so one that quotes a word in capitals is recorded too: `test_one_module_may_name_the_variable_that_another_reads`.
 
 **Test.** `test_of_an_installed_package_only_what_has_run_and_reads_a_variable_counts`,
-`test_a_module_that_python_has_cached_names_the_variables_of_its_case` and `test_the_users_program_may_be_installed_among_the_systems`, in `tests/jobs/test_checkpoint_folder.py`.
+`test_a_module_that_python_has_cached_names_the_variables_of_its_case` and `test_the_users_program_may_be_installed_among_the_systems`, in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** Each node reads the source of each installed module once. A changed variable that only some library reads now gets a run refused, with the way to go on.
 

@@ -8,7 +8,7 @@
 
 **Fix** Each regular file that ranks inherit for reading leaves two marks, for its path and its contents, and a later run has to match one. So a caller's list may grow, and its lock may have another name.
 
-**Test** `test_a_case_may_differ_in_an_inherited_file` in `tests/jobs/test_checkpoint_folder.py`.
+**Test** `test_a_case_may_differ_in_an_inherited_file` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost** Each such file of up to 64 MiB is read a few times at launch. A run is refused for a file of the caller's that has both another path and other contents, until that descriptor is closed for `mpiexec`.
 

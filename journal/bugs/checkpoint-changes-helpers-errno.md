@@ -9,7 +9,7 @@ and the job exited with 0.
 
 **Fix.** The process is first asked where its `errno` is, and that is put back with the registers.
 
-**Test.** `test_a_checkpoint_leaves_a_waiting_filters_errno_alone` in `tests/jobs/test_protect_wrappers.py`, which fails on the
+**Test.** `test_a_checkpoint_leaves_a_waiting_filters_errno_alone` in `tests/jobs/protected_processes/test_protect_wrappers.py`, which fails on the
 old code.
 
 **Cost.** One more stop of each such process, once.

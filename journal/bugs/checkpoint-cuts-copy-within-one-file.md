@@ -9,7 +9,7 @@
 **Fix.** The tracer notes at the call's start how much the file lets it copy, and passes that on with the park signal. A `sendfile` within one file always goes
 on, since the kernel too reads on past the old end.
 
-**Test.** `test_a_checkpoint_makes_a_copy_within_one_file_neither_shorter_nor_longer`, in `tests/jobs/test_protect_parking.py`.
+**Test.** `test_a_checkpoint_makes_a_copy_within_one_file_neither_shorter_nor_longer`, in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** Two more `stat` calls for each `copy_file_range`.
 

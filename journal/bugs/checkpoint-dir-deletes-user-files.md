@@ -9,7 +9,7 @@
 **Fix.** They are now named `.tocsin-*`. Only a folder whose whole name is that of a flush is removed, through `store::Folder`. A folder that has an `undo` or a flush, but
 no record of a protected job, is refused before anything is written.
 
-**Test.** In `tests/jobs/test_checkpoint_folder.py`: `test_the_users_own_files_in_the_folder_stay` and `test_a_folder_with_an_undo_of_the_users_is_refused`.
+**Test.** In `tests/jobs/protected_runs/test_checkpoint_folder.py`: `test_the_users_own_files_in_the_folder_stay` and `test_a_folder_with_an_undo_of_the_users_is_refused`.
 
 **Cost.** A change of format: the folder of an older build is refused.
 

@@ -9,7 +9,7 @@ runs a moment before its process has the new board.
 
 **Fix.** The thread is started last.
 
-**Test.** `test_a_rank_that_is_saved_at_the_end_of_mpi_init_can_be_restored`, in `tests/jobs/test_protect_parking.py`.
+**Test.** `test_a_rank_that_is_saved_at_the_end_of_mpi_init_can_be_restored`, in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** None.
 

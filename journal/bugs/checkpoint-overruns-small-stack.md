@@ -10,7 +10,7 @@
 could not do that, since it is the program's to set, and only a thread can set its own. When the handler finishes an interrupted call, it
 puts the program's stack pointer back for the call, so the program's own handlers still run on the program's stack.
 
-**Test** `test_a_checkpoint_takes_nothing_of_a_coroutines_stack` in `tests/jobs/test_protect_parking.py`.
+**Test** `test_a_checkpoint_takes_nothing_of_a_coroutines_stack` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** 64 or 128 KiB of address space for each thread, of which a few pages are used, and three more `ptrace` calls for each thread at a
 checkpoint. A stack is not freed if the program jumps out of a handler that interrupted such a call.

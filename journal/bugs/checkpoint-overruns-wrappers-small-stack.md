@@ -11,7 +11,7 @@ parked and wrote its image all on its own stack.
 **Fix.** It first maps a stack, by a call that needs only a return address, and loads the library on that. It is armed on a stack
 in the library, and parks on a `ParkStack` as a rank's threads do.
 
-**Test.** `test_a_checkpoint_takes_nothing_of_a_wrappers_stack` in `tests/jobs/test_protect_wrappers.py`, which fails on the old
+**Test.** `test_a_checkpoint_takes_nothing_of_a_wrappers_stack` in `tests/jobs/protected_processes/test_protect_wrappers.py`, which fails on the old
 code.
 
 **Cost.** Some 100 KiB more in the image of each process around a rank. Each parked thread takes 256 KiB of address space, not 64.

@@ -11,7 +11,7 @@ full pipe returned with a part done.
 restarts itself. After an ignored signal it sends a writer back for the rest (`snapshot/files/tracing/woken_calls.hpp`).
 
 **Test** `test_a_checkpoint_does_not_stretch_a_timeout` and `test_ignored_signals_neither_stretch_a_wait_nor_cut_a_write_short` in
-`tests/jobs/test_protect_parking.py`.
+`tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** Each `sigtimedwait` of a protected program, and each `epoll_wait` with a timeout, takes some microseconds more. The library's own waits are exempt.
 

@@ -10,7 +10,7 @@
 **Fix.** The tracer also sees the other calls that send it, and `PR_SET_PDEATHSIG`. It looks at a killed process before reaping it, to learn whether it had
 run out of processor time, or had asked to die with a parent that has ended. See `snapshot/family/tracing/sent_signals.hpp`.
 
-**Test.** `test_a_helper_that_the_job_itself_kills_is_no_fault` in `tests/jobs/test_protect_wrappers.py`.
+**Test.** `test_a_helper_that_the_job_itself_kills_is_no_fault` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost.** The tracer makes one more system call for each stop.
 

@@ -10,7 +10,7 @@ restored the first one's state with success.
 **Fix.** Under repair it names a rank of the whole job, and lasts. A shrink divides the job anew, so there each process remembers
 whether it was refused. A part with such a member needs the first survivor of the last holder.
 
-**Test.** `test_a_part_that_was_refused_does_not_get_the_series_in_a_recovery` in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_a_part_that_was_refused_does_not_get_the_series_in_a_recovery` in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Then.** A second part that first asked after a restart, ahead of the holder, got its state. Under repair the claim now outlasts restarts
 (`test_a_second_part_does_not_get_the_series_by_asking_first_after_a_restart`).

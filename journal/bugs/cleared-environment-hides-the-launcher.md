@@ -8,7 +8,7 @@
 
 **Fix.** It puts back those of the other launchers too. It leaves alone any that the wrapper has set itself.
 
-**Test.** `test_they_are_put_back_behind_a_wrapper_that_clears_the_environment` in `tests/jobs/test_launcher_variables.py`.
+**Test.** `test_they_are_put_back_behind_a_wrapper_that_clears_the_environment` in `tests/jobs/launching/test_launcher_variables.py`.
 
 **Cost.** Before `MPI_Init`, a wrapper cannot hide them from a tool by `env -i`. It can by `env -u`.
 

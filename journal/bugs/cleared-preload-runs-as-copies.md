@@ -11,7 +11,7 @@
 and the `TOCSIN_` variables if they were cleared (`preload/job_variables.cpp`). It stops doing so at `MPI_Init`, so what a rank runs gets the
 environment that it is given. Unsetting `TOCSIN_CHANNEL` alone still starts a job of one. A tester of this fix found that it left out `execle` and `fexecve`.
 
-**Test.** `test_a_wrapper_may_clear_the_environment` and the test after it, in tests/jobs/test_other_libraries.py.
+**Test.** `test_a_wrapper_may_clear_the_environment` and the test after it, in tests/jobs/binaries/test_other_libraries.py.
 
 **Cost.** A wrapper's commands cannot be rid of the library. An MPI tool that a wrapper runs under `env -i` now joins the job, as it does without.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A close that fails for a death or a revoke leaves the hidden file, and the agent removes it when the job ends.
 
-**Test.** `test_the_shared_pointer_outlasts_a_close_that_a_death_has_failed` in `tests/jobs/test_file_io.py`.
+**Test.** `test_the_shared_pointer_outlasts_a_close_that_a_death_has_failed` in `tests/jobs/mpi/test_file_io.py`.
 
 **Cost.** The hidden file stays longer, and the agent keeps one path for each such close.
 

@@ -11,7 +11,7 @@ plain memory, which frees its inode. The undo makes a removed folder anew.
 **Fix.** Mapped code keeps its numbers, and those of removed code are given to no other file (`snapshot/image/old_inodes.cpp`). The undo lists what it has made anew
 or replaced by a copy, and each restored process asks its tracer for that list (`snapshot/files/undo/renewals.hpp`). Later restores keep these aliases.
 
-**Test.** The first two in `tests/jobs/test_protect_memories.py`.
+**Test.** The first two in `tests/jobs/protected_processes/test_protect_memories.py`.
 
 **Then.** A new folder that had been given such an old number went by another, but only by implication, which a second undo changed. A restore now keeps that as an alias too:
 `test_a_folder_that_has_been_given_such_a_number_keeps_the_one_that_it_goes_by`.

@@ -7,7 +7,7 @@
 **Fix.** Each rank syncs the file, and its creator the folder, unless the file is read-only or is deleted on closing. An error is reported
 at every rank.
 
-**Test.** `test_a_closed_file_survives_a_power_cut` in tests/jobs/test_file_io.py.
+**Test.** `test_a_closed_file_survives_a_power_cut` in tests/jobs/mpi/test_file_io.py.
 
 **Cost.** Closing a file that was written now waits for the disk.
 

@@ -8,7 +8,7 @@
 
 **Fix.** For output it opens a folder instead. Writes fail as they do on a closed descriptor, and [a failed write fails the job](full-disk-loses-output-silently.md).
 
-**Test.** `test_output_to_a_closed_stream_fails_the_job` in tests/jobs/test_lost_output.py.
+**Test.** `test_output_to_a_closed_stream_fails_the_job` in tests/jobs/launching/test_lost_output.py.
 
 **Cost.** A job that is run with `2>&-` fails if anything is printed there. Use `2>/dev/null`.
 

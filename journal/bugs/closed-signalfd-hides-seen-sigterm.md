@@ -12,7 +12,7 @@ that it had at its checkpoint, or that `signalfd` had returned since.
 follows its duplicates.
 
 **Test.** `test_nor_does_one_that_leaves_no_trace_of_having_seen_it` and `test_a_duplicate_of_a_signalfd_that_is_made_after_a_rollback_names_the_old_pid`,
-in `tests/jobs/test_protect_parking.py`.
+in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** Before Linux 5.6, an outsider's `SIGTERM` now also costs a rollback if the process closed its `signalfd` long ago, or was started by one that had one.
 

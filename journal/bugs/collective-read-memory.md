@@ -11,7 +11,7 @@ shares are disjoint.
 accesses its own shares in that round, as it does when pieces are large (`messaging/io/rounds.hpp`). Sending the copies a few at a time
 would still leave the lists, which can be longer than the data.
 
-**Test.** `test_an_aggregator_keeps_no_copy_of_a_region_for_each_rank` in tests/jobs/test_file_io.py.
+**Test.** `test_an_aggregator_keeps_no_copy_of_a_region_for_each_rank` in tests/jobs/mpi/test_file_io.py.
 
 **Cost.** One more allreduce in each round of two-phase I/O. A region that more than four ranks want is read by each of them.
 

@@ -11,7 +11,7 @@ restored, and would then be repaired for ever. So three with one label are progr
 otherwise leave it open, so that the [higher limit](spawned-crash-rolls-back-for-ever.md) applies. Comparing contents would not do: a state may hold a
 timer, and a node sees only its own part.
 
-**Test.** `test_checkpoints_count_as_progress_whatever_their_labels` and `saves_and_crashes_in_place` in `tests/jobs/test_crash_loops.py`.
+**Test.** `test_checkpoints_count_as_progress_whatever_their_labels` and `saves_and_crashes_in_place` in `tests/jobs/faults/test_crash_loops.py`.
 
 **Cost.** A program that saves its first version again and then crashes is tried 50 times, not 10. One that saves the same state three times before
 each crash is not ended.

@@ -8,7 +8,7 @@
 
 **Fix.** If such a folder holds nothing but this user's core dumps, they move up to the nearest folder that stays, under names that are free.
 
-**Test.** `test_a_core_dump_in_such_a_folder_is_no_reason_to_refuse` in `tests/jobs/test_protect_refusals.py`.
+**Test.** `test_a_core_dump_in_such_a_folder_is_no_reason_to_refuse` in `tests/jobs/protected_runs/test_protect_refusals.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `stat` is led to the copy too, and the thread's next open of that path gets the same one. That also mends `cp /proc/PID/stat` after a rollback.
 
-**Test.** `test_files_of_proc_that_show_old_names_can_be_copied` in `tests/jobs/test_protect_ids.py`, which fails on the old code.
+**Test.** `test_files_of_proc_that_show_old_names_can_be_copied` in `tests/jobs/protected_processes/test_protect_ids.py`, which fails on the old code.
 
 **Cost.** A `stat` of such a file makes the tracer read it, and shows the size and the times of the copy.
 

@@ -22,4 +22,4 @@ Reproducers: cut-off-rank-runs-beside-its-successor, evicted-rank-goes-on-writin
 
 The fix first hung sanitized jobs: an agent that exited with its lease lapsed had its leak checker's
 helper process held, and nobody ended the hold. An agent now gives up its lease once its node's
-processes are gone. `tests/jobs/test_partitions.py` shows this when it runs sanitized.
+processes are gone. `tests/jobs/network/test_partitions.py` shows this when it runs sanitized.

@@ -12,7 +12,7 @@ yet.
 **Fix.** An image that the store cannot give begins the rollback again, in any phase, and the retry is renewed once the job has
 resumed. By then every node knows of the damage, so they all turn to the disk. Each verifies its shards before that search.
 
-**Test.** `tests/jobs/test_protect_damage.py`.
+**Test.** `tests/jobs/protected_runs/test_protect_damage.py`.
 
 **Cost.** A search after damage reads the node's shards once more.
 

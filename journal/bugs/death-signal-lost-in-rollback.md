@@ -9,7 +9,7 @@ waited for the helper hung.
 
 **Fix.** Both are.
 
-**Test.** `test_a_helper_still_hears_of_its_parents_end_and_a_subreaper_still_adopts_it` in `tests/jobs/test_protect_wrappers.py`.
+**Test.** `test_a_helper_still_hears_of_its_parents_end_and_a_subreaper_still_adopts_it` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost.** Two more fields in an image.
 

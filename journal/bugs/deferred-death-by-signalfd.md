@@ -16,7 +16,7 @@ A program need not read the descriptor: `poll` tells it enough. So on such a ker
 trapped call, `exit_group` included, while the scheduler's signal waits for it.
 
 **Test.** `test_a_rank_that_has_read_a_request_to_end_from_a_signalfd_is_not_saved` and
-`test_on_an_old_kernel_a_rank_never_acts_on_an_outsiders_sigterm_from_a_signalfd` in `tests/jobs/test_protect_parking.py`.
+`test_on_an_old_kernel_a_rank_never_acts_on_an_outsiders_sigterm_from_a_signalfd` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** Two stops for each read of that number, even once it is another file's. Before Linux 5.6, such a rank may lose its work since the last checkpoint to
 the scheduler's signal.

@@ -12,7 +12,7 @@ the good one, every restore died again, and the job ended.
 older version would have needed twice the memory for as long as the rank lived, and a wait alone would still lose to a longer step.
 
 **Test** `test_a_rank_that_has_been_asked_to_end_is_not_saved` and `test_a_rank_that_outlasts_a_request_to_end_goes_back_to_before_it` in
-`tests/jobs/test_protect_parking.py`.
+`tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** A program that handles such a signal and runs on goes 30 s without a checkpoint, and then through a rollback, which undoes what it did
 on the signal. `SIGUSR1` and `SIGUSR2` are not affected.

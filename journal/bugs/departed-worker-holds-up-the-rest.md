@@ -8,7 +8,7 @@
 
 **Fix.** They are held for 5 s of each minute.
 
-**Test.** `test_a_helper_that_a_worker_has_left_holds_no_later_worker_for_ever` in `tests/jobs/test_disconnecting.py`.
+**Test.** `test_a_helper_that_a_worker_has_left_holds_no_later_worker_for_ever` in `tests/jobs/mpi/test_disconnecting.py`.
 
 **Cost.** Workers that take over 5 s to exit, and always overlap, can put checkpoints off. So does such a helper for as long as it runs, since a rollback would lose its work. The wait is named.
 

@@ -11,7 +11,7 @@ of a node one rank's bytes, and no error.
 those, in one sum (`recovery/shared_blocks.hpp`). If they differ it fails with `TOCSIN_ERR_USAGE`, names the block and two ranks,
 and the last good version stays.
 
-**Test.** `test_ranks_that_share_an_id_must_hold_the_same_bytes` in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_ranks_that_share_an_id_must_hold_the_same_bytes` in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** The first checkpoint after a restore, or after a change of ids, has four more collectives. A job that shares ids has one
 more in each checkpoint, and reads those blocks once more. Padding that differs between ranks now counts as a difference.

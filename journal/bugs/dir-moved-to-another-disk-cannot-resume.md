@@ -10,7 +10,7 @@
 **Fix.** If that crosses file systems the file is copied, and a symbolic link or a pipe is made anew. A file that had other names is still refused, now with the
 cure, since the move has parted it from those.
 
-**Test.** `test_a_checkpoint_folder_that_has_moved_to_another_disk_brings_removed_files_back`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_checkpoint_folder_that_has_moved_to_another_disk_brings_removed_files_back`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** One copy of each such file, once.
 

@@ -13,7 +13,7 @@ whose handler is fatal. Their last messages may be lost, so the announcement als
 nobody departs during a checkpoint, and the hosts' votes repeat the announcements, so that no image holds a link to a process that the version lacks.
 See `messaging/spawn/disconnection.hpp`.
 
-**Test.** `tests/jobs/test_disconnecting.py`.
+**Test.** `tests/jobs/mpi/test_disconnecting.py`.
 
 **Cost.** Protocol: a new announcement, a flag in `Finalizing` and in the board's records, and a longer note in a checkpoint's first vote.
 `MPI_Comm_disconnect` is an allreduce where it was a barrier, and a spawned world's `MPI_Finalize` has one more. Under `--protect`, a checkpoint waits

@@ -10,7 +10,7 @@
 **Fix.** It saves 88 bytes there, and moves to a stack from a pool (`snapshot/image/translator.hpp`). While it waits in a call, the program's handlers still run
 on the program's stack.
 
-**Test.** `test_a_checkpoint_takes_nothing_of_a_coroutines_stack` in `tests/jobs/test_protect_parking.py`, which now opens a file after its rollback.
+**Test.** `test_a_checkpoint_takes_nothing_of_a_coroutines_stack` in `tests/jobs/protected_processes/test_protect_parking.py`, which now opens a file after its rollback.
 
 **Cost.** 64 KiB of address space for each thread that is in such a call at once, and for each [place at which a call is left](jump-out-of-call-leaks-stack.md) by a jump or cancelled.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Both copy a library's path within the walk, and look at it outside (`any_loaded_mpi_library` in `preload/own_libraries.hpp`).
 
-**Test.** `test_another_thread_may_open_libraries_meanwhile` in `tests/jobs/test_opened_libraries.py`. The check at exit has no test of this.
+**Test.** `test_another_thread_may_open_libraries_meanwhile` in `tests/jobs/binaries/test_opened_libraries.py`. The check at exit has no test of this.
 
 **Cost.** One more walk for each library of an MPI.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It calls the kernel too (`preload/kernel_calls.hpp`).
 
-**Test.** `test_a_preloaded_tool_may_open_a_library_amid_its_first_call` in `tests/jobs/test_opened_libraries.py`.
+**Test.** `test_a_preloaded_tool_may_open_a_library_amid_its_first_call` in `tests/jobs/binaries/test_opened_libraries.py`.
 
 **Cost.** None.
 

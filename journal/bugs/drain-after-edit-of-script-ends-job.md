@@ -8,7 +8,7 @@
 
 **Fix.** Each node that stays makes the check of a start while the ranks are parked, and its refusal keeps the leaver in the job (`agent/protect/checkpointer.cpp`). Once the file is put back, the drain works.
 
-**Test.** `test_no_host_is_drained_while_the_jobs_script_is_edited`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_no_host_is_drained_while_the_jobs_script_is_edited`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** A drain is refused even if the code has changed on only one of the hosts that stay, a spare too. The pause grows by up to 10 s if the code's file server has stalled.
 

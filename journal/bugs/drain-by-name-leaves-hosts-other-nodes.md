@@ -8,7 +8,7 @@
 
 **Fix** It drains every node of that name, one after another, and fails at the first that is refused. A name that all nodes have is refused at once.
 
-**Test** `test_a_host_that_was_named_twice_is_drained_of_both_its_nodes` in `tests/jobs/test_protect_planned.py`.
+**Test** `test_a_host_that_was_named_twice_is_drained_of_both_its_nodes` in `tests/jobs/protected_jobs/test_protect_planned.py`.
 
 **Cost** A checkpoint and a move for each of those nodes. Some ranks move more than once.
 

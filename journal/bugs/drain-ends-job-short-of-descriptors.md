@@ -8,7 +8,7 @@
 
 **Fix.** A node that would get more ranks than any has now objects if its limit is below what `tocsin doctor` asks for so many, with checkpoints (`agent/protect/checkpointer.cpp`).
 
-**Test.** `test_a_node_leaves_only_if_its_heir_has_the_descriptors`, in `tests/jobs/test_protect_departures.py`.
+**Test.** `test_a_node_leaves_only_if_its_heir_has_the_descriptors`, in `tests/jobs/protected_jobs/test_protect_departures.py`.
 
 **Cost.** That figure is generous, so a drain may be refused that would have worked: it is 568 for 24 ranks, where one short job got by with 290.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Those are looked for as well, and the drain is refused.
 
-**Test.** `test_a_host_whose_ranks_hold_a_named_pipe_on_its_own_disk_is_not_drained` in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_host_whose_ranks_hold_a_named_pipe_on_its_own_disk_is_not_drained` in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ its open files. In one more agreement, that host looks for a file in a journal t
 its paths. If either fails it stays, and names the file. Tocsin moves no files between disks.
 
 **Test.** `test_a_host_that_has_the_only_copy_of_a_file_is_not_drained` and
-`test_a_host_whose_ranks_hold_a_file_that_the_others_lack_is_not_drained` in `tests/jobs/test_protect_resuming.py`.
+`test_a_host_whose_ranks_hold_a_file_that_the_others_lack_is_not_drained` in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** A departure takes one more agreement, and maybe one more checkpoint. It is refused if any host lacks a path, even one
 that would get no rank. Not covered: the inputs of a host that leaves because [no checkpoint could be taken for 30 s](late-drain-strands-local-file.md), and files beyond [8,192](namesake-on-a-host-of-the-same-name.md). A disk that only some nodes share has [its own page](drain-of-host-with-two-nodes-ends-job.md).

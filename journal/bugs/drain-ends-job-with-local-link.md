@@ -8,7 +8,7 @@
 
 **Fix.** Each node that stays looks for something else under those names before the departure (`snapshot/files/node_files.cpp`), and the drain is refused.
 
-**Test.** `test_a_host_whose_link_another_has_too_is_not_drained`, in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_host_whose_link_another_has_too_is_not_drained`, in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** It is refused even if that node would have got no ranks.
 

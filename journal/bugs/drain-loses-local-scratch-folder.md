@@ -10,7 +10,7 @@ disks. The folder was not there, and the job exited with 0 and an empty result.
 **Fix.** If folders, symbolic links and named pipes are all that a host has made on a disk, the checkpoint lists them. A host that takes the ranks over
 and cannot reach that disk makes them again. To refuse instead would have ended jobs that never use such a folder.
 
-**Test.** `test_empty_folders_and_links_on_a_hosts_own_disk_go_with_its_ranks` and the two after it, in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_empty_folders_and_links_on_a_hosts_own_disk_go_with_its_ranks` and the two after it, in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** The roster has one more field. The job ends if the new host has something else under such a name, which a drain [has since come to foresee](drain-ends-job-with-local-link.md).
 Over 256 of them count as a file.

@@ -8,7 +8,7 @@
 
 **Fix.** Every node that stays must have signed it (`snapshot/files/recording/outputs.cpp`), as every one must have the paths that the ranks hold.
 
-**Test.** `test_a_file_that_only_a_node_of_the_same_host_can_reach_keeps_its_node`, in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_file_that_only_a_node_of_the_same_host_can_reach_keeps_its_node`, in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** A drain is refused even if the ranks would have gone to a node that shares the disk. One that gets no checkpoint is also refused if some node's tracer has not got round to signing.
 

@@ -11,7 +11,7 @@ the job ended at its next checkpoint. Without `--checkpoint-dir` all its work wa
 reports that as its room. All ranks are parked and no parity is being made, so nothing of the job's meets the full disk. This also finds a folder that
 cannot be written, or lacks `O_TMPFILE`.
 
-**Test.** `test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised` in `tests/jobs/test_protect_departures.py`, which fails on the old code.
+**Test.** `test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised` in `tests/jobs/protected_jobs/test_protect_departures.py`, which fails on the old code.
 
 **Cost.** A host's vote to begin a checkpoint has two fields more, and the wire version is raised. Other users of a nearly full spill disk may find it full
 for that moment. Nodes that share one try at the same time, so a drain may be refused that would have fitted.

@@ -8,7 +8,7 @@
 
 **Fix.** While the ranks stay parked at a confirmed checkpoint, their unfinished lines are withheld.
 
-**Test.** `test_a_drain_prints_half_a_line_only_once` in `tests/jobs/test_protect_departures.py`.
+**Test.** `test_a_drain_prints_half_a_line_only_once` in `tests/jobs/protected_jobs/test_protect_departures.py`.
 
 **Cost.** A job that is stopped prints such a half only once it is resumed.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It has a thread of its own, and is given up once it has made no step for 3 s (`store/buffer_pool.cpp`). The disk then counts as full, so the drain succeeds if memory will do, and is refused if not.
 
-**Test.** `test_a_spill_disk_that_has_stalled_counts_as_full_for_a_drain`, in `tests/jobs/test_protect_departures.py`.
+**Test.** `test_a_spill_disk_that_has_stalled_counts_as_full_for_a_drain`, in `tests/jobs/protected_jobs/test_protect_departures.py`.
 
 **Cost.** A drain that needs the disk is refused if that takes over 3 s for a thirty-second of the room. The abandoned thread stays until the disk answers, and no other trial begins meanwhile.
 

@@ -11,7 +11,7 @@ checkpoint took 30 s.
 [the design](../departures.md).
 
 **Test.** `test_spares_take_turns_too`, `test_sigterm_to_a_minority...` and `test_nodes_that_get_no_checkpoint...` in
-`tests/jobs/test_protect_departures.py`.
+`tests/jobs/protected_jobs/test_protect_departures.py`.
 
 **Cost.** Each departure takes at least half a second, a spare's takes a checkpoint, and with a folder each waits for a flush. While no
 checkpoint is possible, each takes 30 s. One more series of agreements.

@@ -15,7 +15,7 @@ A tester of that fix found a band of limits in which the job still ended. The es
 parity that the restored version had before the drain. Another found that a spill folder was taken to have room. Its free space now counts.
 
 **Test.** `test_a_node_leaves_only_if_the_others_have_room_for_its_checkpoints`, `test_a_spill_folder_counts_for_the_room_that_it_has` and
-`test_a_drain_that_would_only_just_fit_leaves_a_job_that_goes_on` in `tests/jobs/test_protect_departures.py`.
+`test_a_drain_that_would_only_just_fit_leaves_a_job_that_goes_on` in `tests/jobs/protected_jobs/test_protect_departures.py`.
 
 **Cost.** Reports and watermarks have a field more. The estimate counts the heir's share of parity, so it may refuse a drain that
 would just have fitted. A node whose checkpoints take more than 1/32 of the memory that they may have calls `statvfs` once for each.

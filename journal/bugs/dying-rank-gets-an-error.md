@@ -8,7 +8,7 @@
 
 **Fix.** The rank exits, as it does if an MPI call finds the agent gone.
 
-**Test.** `test_a_rank_that_outlives_its_checkpoint_server_gives_the_program_no_error` in `tests/jobs/test_repair.py`.
+**Test.** `test_a_rank_that_outlives_its_checkpoint_server_gives_the_program_no_error` in `tests/jobs/checkpoints/test_repair.py`.
 
 **Cost.** None.
 

@@ -15,7 +15,7 @@ A disk from a discarded job lists that job's journal. So hosts take the first by
 gone is missed only if it can have records after the checkpoint.
 
 **Test.** `test_a_lost_hosts_first_change_is_undone` and `test_files_go_back_though_their_writer_has_lost_its_checkpoint_folder` in
-`tests/jobs/test_protect_resuming.py`.
+`tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** None where all hosts share the folder. Otherwise each host's first change on a file system takes a round trip and a sync, and waits while a
 neighbour is paused; and each call by path reads its folder's mount. Two new messages between agents, and a new topic.

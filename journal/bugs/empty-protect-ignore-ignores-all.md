@@ -8,7 +8,7 @@
 
 **Fix.** The parser refuses an empty value for any flag.
 
-**Test.** In `tests/jobs/test_checkpoint_folder.py`: `test_an_empty_path_is_refused`.
+**Test.** In `tests/jobs/protected_runs/test_checkpoint_folder.py`: `test_an_empty_path_is_refused`.
 
 **Cost.** `--events ""` and the like no longer mean "none".
 

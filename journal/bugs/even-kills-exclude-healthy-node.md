@@ -8,7 +8,7 @@
 
 **Fix.** It is taken over the working nodes, or by the share of the ranks that this node runs, whichever expects more deaths here.
 
-**Test.** `test_kills_that_fall_evenly_on_the_ranks_exclude_no_node_beside_spares` in `tests/jobs/test_crash_loops.py`.
+**Test.** `test_kills_that_fall_evenly_on_the_ranks_exclude_no_node_beside_spares` in `tests/jobs/faults/test_crash_loops.py`.
 
 **Cost.** A faulty node beside spares takes a few more deaths to find, if ranks die elsewhere too.
 

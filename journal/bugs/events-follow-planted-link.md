@@ -8,7 +8,7 @@
 
 **Fix.** The log is opened in the same way, and such a link is refused.
 
-**Test.** `test_a_link_that_another_user_has_planted_gets_no_events` in `tests/jobs/test_other_users.py`.
+**Test.** `test_a_link_that_another_user_has_planted_gets_no_events` in `tests/jobs/launching/test_other_users.py`.
 
 **Cost.** A path through another user's link must be given as the real one.
 

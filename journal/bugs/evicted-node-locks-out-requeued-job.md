@@ -8,7 +8,7 @@
 
 **Fix.** The survivors remove the lock of a node that they evict. If they die first, its lease runs out: see [folder-locks.md](../folder-locks.md).
 
-**Test.** In `tests/jobs/test_checkpoint_folder.py`: `test_an_evicted_node_keeps_no_later_job_out`.
+**Test.** In `tests/jobs/protected_runs/test_checkpoint_folder.py`: `test_an_evicted_node_keeps_no_later_job_out`.
 
 **Cost.** None beyond [that of the leases](two-jobs-one-folder.md).
 

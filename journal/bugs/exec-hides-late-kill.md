@@ -8,7 +8,7 @@
 
 **Fix.** If the process is still there after such an end, the agent traces the process itself, and passes its signals on.
 
-**Test.** `test_nor_a_kill_of_what_the_program_has_then_executed` in `tests/jobs/test_untold_deaths.py`.
+**Test.** `test_nor_a_kill_of_what_the_program_has_then_executed` in `tests/jobs/faults/test_untold_deaths.py`.
 
 **Cost.** What a wrapped program executes after `MPI_Finalize` is traced, so no debugger can attach to it.
 

@@ -12,7 +12,7 @@ cannot work, since the two interfaces define the same names.
 
 **Then.** That also stopped such an extension in a job of one rank, where it had been right. There it now keeps its own MPI.
 
-**Test.** tests/jobs/test_opened_libraries.py.
+**Test.** tests/jobs/binaries/test_opened_libraries.py.
 
 **Cost.** Each `dlopen` of a new library looks up and reads its files twice. Such an extension may now call only what we have, or it does not load: Debian's mpi4py, for one, needs `MPI_Unpublish_name`.
 

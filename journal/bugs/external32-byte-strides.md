@@ -14,7 +14,7 @@ A view and `MPI_File_get_type_extent` do that again with the widths of the file'
 A read converts and counts each number that the file holds whole.
 
 **Test.** `test_a_representation_scales_only_displacements_that_count_items` and
-`test_a_read_that_ends_within_an_item_delivers_its_numbers` in tests/jobs/test_file_io.py.
+`test_a_read_that_ends_within_an_item_delivers_its_numbers` in tests/jobs/mpi/test_file_io.py.
 
 **Cost.** A file that was written through a filetype with byte displacements, in a representation that changes the etype's width, has the
 old, wrong layout.

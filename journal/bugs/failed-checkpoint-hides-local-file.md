@@ -9,7 +9,7 @@ host was killed. The job went back to the checkpoint without the file, and exite
 
 **Fix.** The manifest is part of the checkpoint's roster, and is no longer announced. A host that takes over ranks passes their files on in its own manifests.
 
-**Test.** `test_a_file_counts_as_the_checkpoint_has_it_and_not_as_a_later_try` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_file_counts_as_the_checkpoint_has_it_and_not_as_a_later_try` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** Each checkpoint's last agreement carries two paths for each host and file system. The roster's format and the protocol have changed.
 

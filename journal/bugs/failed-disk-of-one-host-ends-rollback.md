@@ -10,7 +10,7 @@ but the next rollback ended the job.
 **Fix.** Before such an error, the tracer tries to read and to touch its home journal. If it cannot, its node leaves the job, and
 the others roll back without it.
 
-**Test.** `test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself` in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself` in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** The node. If a folder that all share fails, each node now says so as it leaves.
 

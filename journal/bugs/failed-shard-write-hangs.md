@@ -9,7 +9,7 @@ they waited for ever for that version.
 
 **Fix.** That rank exits, as for any other failure of its own, and the others recover. A node on which that keeps happening is excluded.
 
-**Test.** `test_a_rank_that_cannot_write_its_shard_is_replaced`, in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_a_rank_that_cannot_write_its_shard_is_replaced`, in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** That rank's work since the last checkpoint. A fault that all ranks had [ended the job](brief-spill-fault-kills-all-ranks.md).
 

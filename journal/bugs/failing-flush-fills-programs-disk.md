@@ -12,7 +12,7 @@ times the part, and two steps for each node and two more. If not, the flush fail
 first 4 GiB, and another tester found that a small job could then not be saved on a large disk that was nearly full.
 
 **Test.** `test_a_flush_that_cannot_fit_leaves_the_disk_to_the_program` and
-`test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full` in `tests/jobs/test_protect_departures.py`.
+`test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full` in `tests/jobs/protected_jobs/test_protect_departures.py`.
 
 **Cost.** A flush is refused that would just have fitted, or only by compression.
 

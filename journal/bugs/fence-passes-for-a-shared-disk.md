@@ -11,7 +11,7 @@ likewise set the fence before the heir had looked.
 
 **Fix.** Whoever fences a writer that has not signed a local journal first leaves the mark `absent.WRITER` there.
 
-**Test.** `test_a_host_that_has_fenced_a_lost_one_does_not_pass_for_it_at_a_resume` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_host_that_has_fenced_a_lost_one_does_not_pass_for_it_at_a_resume` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** An empty file and its `fsync` in each local journal, once for each lost host that had not used it.
 

@@ -9,7 +9,7 @@ open twice got its unread bytes twice. Both jobs exited with 0. A tester of the 
 restored from the first.
 
 **Test.** `test_a_frozen_node_does_not_share_a_named_pipe_with_the_restored_job`, in `tests/snapshot/files/test_lost_nodes.py`, and
-`test_a_named_pipe_that_is_open_twice_gets_its_bytes_back_once`, in `tests/jobs/test_protect_wrappers.py`.
+`test_a_named_pipe_that_is_open_twice_gets_its_bytes_back_once`, in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost.** Speed: the tracer looks at the cached status of each file that is opened.
 

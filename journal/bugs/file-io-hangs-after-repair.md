@@ -9,7 +9,7 @@ memory of their home node. The two differ once ranks have moved.
 
 **Fix.** It uses the layout by home node, as the program's reductions do. No other internal collective uses a shared reduction.
 
-**Test.** `test_collective_writes_end_when_a_restart_has_cut_the_blocks_anew` in tests/jobs/test_file_io.py.
+**Test.** `test_collective_writes_end_when_a_restart_has_cut_the_blocks_anew` in tests/jobs/mpi/test_file_io.py.
 
 **Cost.** None.
 

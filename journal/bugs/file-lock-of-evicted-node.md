@@ -13,7 +13,7 @@ member's death ends it after 2 s, so that a lock which a live rank holds briefly
 range of offsets, so a restart does not meet the locks of the last.
 
 **Test.** `test_no_rank_waits_for_the_file_lock_of_an_evicted_node` and
-`test_a_restarted_job_does_not_wait_for_the_file_lock_of_an_evicted_node` in tests/jobs/test_file_io.py.
+`test_a_restarted_job_does_not_wait_for_the_file_lock_of_an_evicted_node` in tests/jobs/mpi/test_file_io.py.
 
 **Cost.** A contended lock is taken up to a quarter later, or 20 ms. After a death, a wait of 2 s for a live holder fails with
 `MPIX_ERR_PROC_FAILED` too. After a restart, atomic mode no longer excludes other programs that lock the file, which MPI does not ask for.

@@ -11,7 +11,7 @@ sync, nearly every read gave old bytes, with `MPI_SUCCESS` and status 0.
 ranks have to decide alike takes the safe answer: rank 0 serves the locks from then on, and a protected job's collective reads always begin with a barrier.
 A first try turned that barrier on at the restore, which went wrong when only some ranks had entered the read. See `adapt_to_restore` in `mpi/files/file.hpp`.
 
-**Test.** `test_a_file_that_was_opened_on_its_server_stays_coherent_on_its_clients` in `tests/jobs/test_file_io.py`.
+**Test.** `test_a_file_that_was_opened_on_its_server_stays_coherent_on_its_clients` in `tests/jobs/mpi/test_file_io.py`.
 
 **Cost.** That barrier. Until it is closed, a file that was open at a restore has one lock for all its bytes, for which rank 0 runs a thread.
 

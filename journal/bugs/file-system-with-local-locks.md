@@ -12,7 +12,7 @@ Unless the type of the file system and its mount options show that locks reach o
 the lock of a window at rank 0 (`messaging/io/range_lock.hpp`). Trying a lock at each opening was not chosen: that hangs where NFS's
 lock manager cannot be reached, in programs that need no lock. The options of NFS and Lustre were read in their manuals, and not tried.
 
-**Test.** `test_nodes_that_share_neither_sizes_nor_locks` in tests/jobs/test_file_io.py.
+**Test.** `test_nodes_that_share_neither_sizes_nor_locks` in tests/jobs/mpi/test_file_io.py.
 
 **Cost.** Only on such file systems. While a file is open across nodes, its rank 0 has a progress thread, and from then on takes the library's
 lock in each call. Atomic accesses go one at a time, and they and the shared pointer fail after any member's death. Holes within the file

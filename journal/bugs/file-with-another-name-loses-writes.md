@@ -13,7 +13,7 @@ the file has another name, it is the one that this node gave it, or is searched 
 naming the file. The working folder is checked too. Records of such a file also go by its real name, so an undo replaces the right one. An unlinked
 file keeps its mode.
 
-**Test.** `tests/jobs/test_protect_names.py`, and the mode in `tests/snapshot/image/open_files_test.cpp`.
+**Test.** `tests/jobs/protected_files/test_protect_names.py`, and the mode in `tests/snapshot/image/open_files_test.cpp`.
 
 **Cost.** One stop for the tracer for each open file in each checkpoint, and on a networked file system a look-up. A search reads up to a million
 entries, once. The format of images has changed.

@@ -8,7 +8,7 @@
 
 **Fix.** That step looks once a minute. If the job has finished and Slurm has taken the batch host out of the allocation, it requeues the job. The next run says "already finished", and Slurm records success.
 
-**Test.** `test_a_job_that_finishes_without_its_batch_host_gives_up_its_nodes` in `tests/jobs/test_protect_slurm.py`, with `--full`.
+**Test.** `test_a_job_that_finishes_without_its_batch_host_gives_up_its_nodes` in `tests/jobs/protected_runs/test_protect_slurm.py`, with `--full`.
 
 **Cost.** One `scontrol show job` a minute.
 

@@ -9,7 +9,7 @@
 **Fix.** A host with ranks does not vote that its processes are gone before its tracer has synced all that they wrote (`Rollback::secure_results`).
 The mark follows the agreement, so it follows every host's sync. A failed sync fails the job, and the checkpoints stay.
 
-**Test.** `test_a_finished_jobs_results_outlast_the_power` in `tests/jobs/test_protect_resuming.py`, with a real loss of unsynced data
+**Test.** `test_a_finished_jobs_results_outlast_the_power` in `tests/jobs/protected_runs/test_protect_resuming.py`, with a real loss of unsynced data
 (`harness/power.py`).
 
 **Cost.** With `--checkpoint-dir`, the job's end waits for its last outputs to reach the disk.

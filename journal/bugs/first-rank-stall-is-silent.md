@@ -12,7 +12,7 @@ children had a limit on their exit.
 `/proc` for a dump, so that one behind the program's own signal handler is seen too, and kills it if it has not grown for that timeout. Whatever then
 stays in the kernel makes its node leave, and the others go on.
 
-**Test.** `tests/jobs/test_long_waits.py`.
+**Test.** `tests/jobs/faults/test_long_waits.py`.
 
 **Cost.** Availability: a rank that sleeps for `--outage-timeout` before `MPI_Init` fails its start, unless `--stall-timeout` is `never`. The agent
 reads one file of `/proc` for each rank each second.

@@ -8,7 +8,7 @@
 
 **Fix.** The progress thread does too (`messaging/engine/progress_thread.cpp`).
 
-**Test.** `test_a_child_that_is_forked_while_a_window_is_served_can_ask_for_its_rank`, in `tests/jobs/test_forks.py`.
+**Test.** `test_a_child_that_is_forked_while_a_window_is_served_can_ask_for_its_rank`, in `tests/jobs/mpi/test_forks.py`.
 
 **Cost.** None.
 

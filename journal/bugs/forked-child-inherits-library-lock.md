@@ -11,7 +11,7 @@ signal blocked, and the creator could be parked first.
 **Fix** A child does not use the lock. If a thread sleeps with the park signal blocked, the others are let go for a moment, and parked
 again.
 
-**Test** `test_a_child_that_is_forked_during_a_checkpoint_can_ask_for_its_rank` in `tests/jobs/test_protect_parking.py`, and
+**Test** `test_a_child_that_is_forked_during_a_checkpoint_can_ask_for_its_rank` in `tests/jobs/protected_processes/test_protect_parking.py`, and
 `Threads.AThreadMayWaitForAParkedOneWithEverySignalBlocked`.
 
 **Cost** None.

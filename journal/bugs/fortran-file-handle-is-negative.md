@@ -9,7 +9,7 @@ A program with the same idiom skipped its write, and exited with 0.
 
 **Fix.** A file's handle has only the second bit set.
 
-**Test.** `test_fortran_writes_external32` in `tests/jobs/test_file_io.py`.
+**Test.** `test_fortran_writes_external32` in `tests/jobs/mpi/test_file_io.py`.
 
 **Cost.** None.
 

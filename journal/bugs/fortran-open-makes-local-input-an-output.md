@@ -9,7 +9,7 @@
 
 **Fix.** It does not if the file is there, and is opened so that it may be only read. The first write makes it an output, as after an open without `O_CREAT`.
 
-**Test.** `test_an_input_that_is_opened_as_fortran_does_is_an_output_only_once_it_is_written`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_an_input_that_is_opened_as_fortran_does_is_an_output_only_once_it_is_written`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** While such a file is open and unwritten, it is read for its digest as other inputs are, and a change to it between two runs is the user's own doing.
 

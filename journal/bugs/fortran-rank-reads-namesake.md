@@ -9,7 +9,7 @@ the new host's file of that name. The job exited with 0.
 
 **Fix.** All that can be read are.
 
-**Test.** `test_a_rank_that_has_moved_does_not_read_on_in_a_namesake` in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_rank_that_has_moved_does_not_read_on_in_a_namesake` in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** Eight reads of 1 KiB for each such file at a checkpoint.
 

@@ -10,6 +10,6 @@ process".
 **Fix.** A stopped tracer and its processes do not count. Nodes that are only paused are covered by [the lists that go with the
 votes](unlinked-file-is-no-longer-shared.md).
 
-**Test.** `test_a_frozen_node_does_not_count_as_sharing_an_unlinked_file` in `tests/jobs/test_protect_names.py`.
+**Test.** `test_a_frozen_node_does_not_count_as_sharing_an_unlinked_file` in `tests/jobs/protected_files/test_protect_names.py`.
 
 **Cost.** None in a job without a frozen node.

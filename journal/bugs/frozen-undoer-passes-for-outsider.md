@@ -8,7 +8,7 @@
 
 **Fix** The job's tracers count too. The file is then replaced by a copy, so what that tracer writes when it wakes goes nowhere.
 
-**Test** `test_a_node_that_freezes_as_it_undoes_is_not_taken_for_another_program` in `tests/jobs/test_protect_node_loss.py`, which also wakes the node.
+**Test** `test_a_node_that_freezes_as_it_undoes_is_not_taken_for_another_program` in `tests/jobs/protected_jobs/test_protect_node_loss.py`, which also wakes the node.
 
 **Cost** One more read in `/proc` for each process of the host, in an undo that has to replace a file.
 

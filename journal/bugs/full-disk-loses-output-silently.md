@@ -14,8 +14,8 @@ output in hand is a death. The launcher checks its own writes. A proxy keeps 16 
 brief-cut-loses-last-output.md), or if a host was lost while its output was held up. With `--output-dir`, only the files there
 count.
 
-**Test.** tests/jobs/test_lost_output.py; `test_a_full_disk_at_the_launcher_fails_the_job` and
-`test_a_stopped_launcher_gets_the_last_output_or_fails` in tests/jobs/test_ssh.py.
+**Test.** tests/jobs/launching/test_lost_output.py; `test_a_full_disk_at_the_launcher_fails_the_job` and
+`test_a_stopped_launcher_gets_the_last_output_or_fails` in tests/jobs/launching/test_ssh.py.
 
 **Cost.** The job's end waits for the reader of its output, and for one round trip to the launcher. A proxy whose launcher lost
 power may stay for `--outage-timeout` after the job. The messages between launcher and proxies have changed.

@@ -10,7 +10,7 @@
 **Fix.** The checkpoint lists such a leader as a member that has ended, so its pid is translated like any other. The group's first
 member makes the group anew with a child that exits at once.
 
-**Test.** `test_a_group_whose_leader_has_gone_comes_back` in `tests/jobs/test_protect_wrappers.py`, which fails on the old code.
+**Test.** `test_a_group_whose_leader_has_gone_comes_back` in `tests/jobs/protected_processes/test_protect_wrappers.py`, which fails on the old code.
 
 **Cost.** None. A session whose leader has gone was [mended later](session-without-leader-is-lost.md).
 

@@ -10,7 +10,7 @@ The rank's own `SIGSTOP` had no part in it: a log showed the trap in all three f
 
 **Fix.** After either, the write goes on.
 
-**Test.** `test_what_only_a_tracer_hears_of_cuts_no_write_short` in `tests/jobs/test_leases.py`. The test that first failed is unchanged, and then passed 500 times in 500 on that machine.
+**Test.** `test_what_only_a_tracer_hears_of_cuts_no_write_short` in `tests/jobs/faults/test_leases.py`. The test that first failed is unchanged, and then passed 500 times in 500 on that machine.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ status 0. A tester of client programs found it.
 
 **Fix.** The rank's image holds the name. The tracer puts it into each result of `uname` in the restored family, commands that are started later included.
 
-**Test.** `test_the_host_keeps_its_name`, in `tests/jobs/test_protect_ids.py`.
+**Test.** `test_the_host_keeps_its_name`, in `tests/jobs/protected_processes/test_protect_ids.py`.
 
 **Cost.** `uname` stops for the tracer. A script that connects to `$(hostname)` reaches the old host. The format of images has changed.
 

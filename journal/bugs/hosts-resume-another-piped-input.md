@@ -8,7 +8,7 @@
 
 **Fix.** Each host tells the launcher of its longest record. If one says more than the launcher's, the hosts are let go, the input is compared, and they log in again.
 
-**Test.** `test_the_input_is_compared_with_a_record_that_only_the_hosts_have` in `tests/jobs/test_launcher_links.py`.
+**Test.** `test_the_input_is_compared_with_a_record_that_only_the_hosts_have` in `tests/jobs/launching/test_launcher_links.py`.
 
 **Cost.** A second login on each host, in such a resume. The launcher's messages have changed.
 

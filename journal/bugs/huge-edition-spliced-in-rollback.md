@@ -9,7 +9,7 @@
 **Fix.** The tracer keeps a handle of each input on a local disk that it has not read to its end, so the old edition outlives the ranks. A restore that finds another file under the name compares the rest of the two
 (`snapshot/image/input_edition.cpp`). A true copy still passes.
 
-**Test.** `test_a_rollback_compares_the_part_of_a_huge_input_that_has_no_checksum_yet`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_rollback_compares_the_part_of_a_huge_input_that_has_no_checksum_yet`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** Up to 64 descriptors in each tracer. Such a file keeps its space [until the next checkpoint is confirmed](removed-huge-input-keeps-its-space.md), whoever removes it. Each process that finds a copy in its place reads both.
 

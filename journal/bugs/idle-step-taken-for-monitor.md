@@ -15,7 +15,7 @@ Writing 256 KiB a second counts as work.
 | Fail the job whenever something is killed | `vmstat 10 & ./model` is a sound job, and the interface promises it 0 |
 | Wait for everything for `--outage-timeout` | Every job with a monitor holds its nodes five minutes longer, and a longer step is lost all the same |
 
-**Test.** `test_a_step_that_began_before_the_program_is_waited_for` and the test after it, in `tests/jobs/test_lost_output.py`.
+**Test.** `test_a_step_that_began_before_the_program_is_waited_for` and the test after it, in `tests/jobs/launching/test_lost_output.py`.
 
 **Cost.** A monitor delays the job's end by one of its periods, or by two if it sleeps until set times, besides the 3 s.
 

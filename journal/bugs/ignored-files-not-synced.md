@@ -10,7 +10,7 @@ So were files that had stayed at the ignored path.
 **Fix.** A file at an ignored path is synced if it was opened for writing since the last checkpoint, or was open then. If a folder is renamed from or to such a
 path, its file system is synced.
 
-**Test.** `test_so_do_those_that_it_has_written_at_an_ignored_path`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_so_do_those_that_it_has_written_at_an_ignored_path`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** With `--checkpoint-dir`, a checkpoint waits for ignored files too, scratch files among them. Ranks run meanwhile.
 

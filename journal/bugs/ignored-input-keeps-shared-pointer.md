@@ -8,7 +8,7 @@
 
 **Fix.** Such a file is never ignored while its folder is there. The first form lacked that condition, and ended a job that had made and removed a scratch folder since its checkpoint.
 
-**Test.** `test_the_pointer_goes_back_in_an_ignored_folder` in `tests/jobs/test_shared_pointer.py`.
+**Test.** `test_the_pointer_goes_back_in_an_ignored_folder` in `tests/jobs/mpi/test_shared_pointer.py`.
 
 **Cost.** A job that moves a shared pointer there now keeps undo records on that file system, and each move is recorded.
 

@@ -9,7 +9,7 @@ finished, and a power cut left none of the result.
 
 **Fix.** So are those that a process has mapped shared.
 
-**Test.** `test_so_does_one_there_that_has_been_mapped_since_before_a_checkpoint`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_so_does_one_there_that_has_been_mapped_since_before_a_checkpoint`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** With `--checkpoint-dir`, each checkpoint reads each process's list of mappings once more.
 

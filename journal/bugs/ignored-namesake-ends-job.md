@@ -9,7 +9,7 @@
 **Fix.** Those that are ignored are not, nor those in the system's folders, such as `/etc` and `/var/lib`. The message names the
 flag.
 
-**Test.** `test_a_namesake_that_is_ignored_will_do` in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_namesake_that_is_ignored_will_do` in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** Protected processes have a variable more. An input in one of those folders is not compared.
 

@@ -10,7 +10,7 @@ the program ignored.
 **Fix.** It sends the thread into one that is always trapped, and there puts the rest of the transfer in its place (`snapshot/files/tracing/detours.hpp`).
 Blocking sends are trapped, since another thread may take the signal.
 
-**Test.** `test_ignored_signals_cut_no_other_transfer_short` in `tests/jobs/test_protect_parking.py`.
+**Test.** `test_ignored_signals_cut_no_other_transfer_short` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** Two stops for each `sendmsg`, or `send` on a connection, without `MSG_DONTWAIT`. The library's own links always pass that flag.
 

@@ -9,7 +9,7 @@ the process, after it has woken the first.
 **Fix.** The tracer also sees these calls return. One that has ended early is at once set to go on, and that is taken back if its thread then stops for a
 signal.
 
-**Test.** `test_an_ignored_signal_that_another_thread_takes_ends_no_call_early`, in `tests/jobs/test_protect_parking.py`.
+**Test.** `test_an_ignored_signal_that_another_thread_takes_ends_no_call_early`, in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** Speed: one more stop for each `epoll_wait` with a timeout, and for each `writev`, or `write` of over 4 KiB, to a pipe, a socket or a device. To a
 file, those take one more `statx`.

@@ -17,7 +17,7 @@ what was added has been undone (`agent/children/inherited_files.hpp`). Inherited
 Two machines cannot share an offset. If the nodes of one come apart, by a move or in a resume, the job ends and names the file, unless that is only appended to or locked.
 A checkpoint says how many nodes had one `mpiexec`, so that a resume on other machines neither parts offsets in silence nor joins them.
 
-**Test.** Nine tests in `tests/jobs/test_protect_inherited_files.py`, from `test_after_a_restart_all_nodes_and_the_caller_still_share_an_input` on.
+**Test.** Nine tests in `tests/jobs/protected_files/test_protect_inherited_files.py`, from `test_after_a_restart_all_nodes_and_the_caller_still_share_an_input` on.
 
 **Cost.** That end comes even if only one rank would have used the file, and after a drain too; `--protect-ignore` cures it. The format of checkpoints has changed. Three descriptors in each agent of a job that can roll back or restart. An inherited output under `--protect-ignore` now repeats records after a
 rollback, as standard output does, where it used to overwrite them.

@@ -19,7 +19,7 @@ where that is forbidden the ranks take turns (`snapshot/image/same_description.h
 A tester of the fix found that it stalled a job whose hosts each ran `flock FILE mpiexec`: ranks that had moved waited for the lock of their own new agent, or
 for each other's. Locks are now taken once the description is shared, and not at all if the agent's descriptor of that file holds one.
 
-**Test.** `tests/jobs/test_protect_inherited_files.py`. The last test there needs a race, which showed in the first run on the old code.
+**Test.** `tests/jobs/protected_files/test_protect_inherited_files.py`. The last test there needs a race, which showed in the first run on the old code.
 
 **Cost.** Two more messages between a restorer and its agent, for each such file after a move.
 

@@ -9,7 +9,7 @@
 **Fix.** Before a resume undoes anything, it compares the same file too, unless the job itself has changed that since (`snapshot/image/inspection.cpp`). It is refused if the old bytes are no longer there, and goes on once they are back.
 A file may grow. A rollback still only warns. A warning at a resume was tried first, but left the answer wrong.
 
-**Test.** `test_a_resume_does_not_read_on_in_an_input_that_was_overwritten` and the two after it, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_resume_does_not_read_on_in_an_input_that_was_overwritten` and the two after it, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** A file that the program keeps open in order to see others' edits needs `--protect-ignore` for such a resume. So does one that it has opened and not yet read: an offset of 0 proves nothing, because of `pread`.
 Each process reads an input whose time has changed, as far as that has a checksum.

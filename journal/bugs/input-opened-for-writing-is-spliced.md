@@ -10,7 +10,7 @@ These records hold no contents, so the undo neither puts the old bytes back nor 
 
 **Fix.** The record that a call has begun no longer counts as a change, since what a call changes has a record of its own.
 
-**Test.** `test_an_open_that_could_have_made_an_input_does_not_hide_that_it_was_overwritten` in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_an_open_that_could_have_made_an_input_does_not_hide_that_it_was_overwritten` in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** None.
 

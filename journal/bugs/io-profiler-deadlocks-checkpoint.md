@@ -9,7 +9,7 @@ hold, and a parked thread was cancelled in them.
 
 **Fix** That code makes its system calls directly (`snapshot/image/raw.hpp`).
 
-**Test** `test_a_checkpoint_does_not_wait_for_a_lock_that_an_io_profiler_holds` in `tests/jobs/test_protect_parking.py`, and
+**Test** `test_a_checkpoint_does_not_wait_for_a_lock_that_an_io_profiler_holds` in `tests/jobs/protected_processes/test_protect_parking.py`, and
 `Threads.ACancellationDoesNotTakeEffectWhileTheThreadIsParked`.
 
 **Cost** None.

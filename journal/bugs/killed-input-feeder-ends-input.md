@@ -8,7 +8,7 @@
 
 **Fix.** It is counted in an eventfd from before its start until it has brought everything. A pipe that ends while the count stands is cut, and a rank that reads on fails the job. The checkpoint stays.
 
-**Test.** `test_the_death_of_what_brings_the_input_again_is_not_its_end` in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_the_death_of_what_brings_the_input_again_is_not_its_end` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ one block.
 
 **Fix.** The product has 128 bits.
 
-**Test.** `test_a_large_etype_lies_far_into_a_file` in tests/jobs/test_file_io.py.
+**Test.** `test_a_large_etype_lies_far_into_a_file` in tests/jobs/mpi/test_file_io.py.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ resumed from version 1 of 20.
 **Fix.** It waits whenever that communicator holds all who saved, and their rank 0 warns. Otherwise the last version might never
 be completed, as after a recovery with no restore, and it waits for the newest that is committed.
 
-**Test.** `test_the_last_checkpoint_on_a_derived_communicator_reaches_the_disk` in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_the_last_checkpoint_on_a_derived_communicator_reaches_the_disk` in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** Such a job now waits for the disk at its end, like any other.
 

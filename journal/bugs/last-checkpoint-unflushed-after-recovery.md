@@ -9,7 +9,7 @@ disk, yet `tocsin_recover` gave success and no warning.
 
 **Fix.** The first of the surviving ranks that saved warns, as in any other case.
 
-**Test.** `test_it_is_reported_after_a_recovery_with_no_restore_too` in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_it_is_reported_after_a_recovery_with_no_restore_too` in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** None.
 

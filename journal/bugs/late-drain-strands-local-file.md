@@ -10,7 +10,7 @@ left, `tocsin drain` reported success, and the rollback ended the job.
 **Fix.** The other hosts sign the journals that they can reach as soon as a host has its turn. If no checkpoint comes, that host checks the manifest of
 the last confirmed one against those signatures. The answer of a halted checkpoint counts whether or not it has reached the disk.
 
-**Test.** `test_a_drain_that_gets_no_checkpoint_goes_by_the_files_of_the_last` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_drain_that_gets_no_checkpoint_goes_by_the_files_of_the_last` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** Such a departure waits for its tracer, for up to 10 s.
 

@@ -8,7 +8,7 @@
 
 **Fix** The agent notes the program's status as soon as the tracer reports it, and kills the script if it was a signal. The tracer says whether a SIGTERM came from outside the job.
 
-**Test** `test_a_wrapper_cannot_hide_a_kill_that_comes_after_mpi_finalize` and `test_a_wrapper_may_end_its_program_on_purpose` in `tests/jobs/test_protect_wrappers.py`.
+**Test** `test_a_wrapper_cannot_hide_a_kill_that_comes_after_mpi_finalize` and `test_a_wrapper_may_end_its_program_on_purpose` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost** Under `--protect` a script no longer gets to handle its program's crash, even the last one, which ends the job.
 

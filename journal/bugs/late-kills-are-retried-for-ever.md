@@ -9,7 +9,7 @@ a death notice, and a death after `MPI_Finalize` has none.
 
 **Fix.** The node on which such a death happens counts the recovery.
 
-**Test.** `test_ranks_that_are_killed_in_turn_after_mpi_finalize_end_a_protected_job` in `tests/jobs/test_crash_loops.py`.
+**Test.** `test_ranks_that_are_killed_in_turn_after_mpi_finalize_end_a_protected_job` in `tests/jobs/faults/test_crash_loops.py`.
 
 **Cost.** None.
 

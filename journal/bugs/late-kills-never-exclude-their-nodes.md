@@ -8,6 +8,6 @@
 
 **Fix.** A `SIGKILL` after `MPI_Finalize` counts as well.
 
-**Test.** `test_kills_after_mpi_finalize_count_against_their_nodes` in `tests/jobs/test_crashing_nodes.py`.
+**Test.** `test_kills_after_mpi_finalize_count_against_their_nodes` in `tests/jobs/faults/test_crashing_nodes.py`.
 
 **Cost.** Other nodes do not hear of such a death, so it is not weighed against theirs. Three of them may exclude a healthy node, which costs a spare or some speed.

@@ -8,6 +8,6 @@
 
 **Fix.** Each restored process tells it, before any goes on.
 
-**Test.** `test_a_later_worker_has_its_nodes_old_name` in `tests/jobs/test_protect_ids.py`.
+**Test.** `test_a_later_worker_has_its_nodes_old_name` in `tests/jobs/protected_processes/test_protect_ids.py`.
 
 **Cost.** One more message from each restored process to its agent.

@@ -2,7 +2,7 @@
 
 **Found by** reading the launcher, after an independent check had reported faults under Slurm and ssh.
 
-| Showed | Cause | Fix | Test, in `tests/jobs/test_launcher_links.py` |
+| Showed | Cause | Fix | Test, in `tests/jobs/launching/test_launcher_links.py` |
 |---|---|---|---|
 | One dead host failed the start of a job with spares, and so ended its requeueing | Any failed login was fatal | Hosts whose login fails, or that are silent for `--stall-timeout` after the rest have answered, are left out, and the rest log in again. A host that refuses the job still ends it | `test_a_spare_makes_up_for_a_host_that_is_dead_at_the_start` |
 | A cut of over two minutes lost all later output, though the job went on | ssh gave up after 8 keepalives | It waits for `--outage-timeout` and two minutes | `test_a_login_outlasts_a_cut_that_the_job_does` |

@@ -8,7 +8,7 @@
 
 **Fix.** It passes the flush on to its own forwarder, as a supervisor does, and the acknowledgement carries the answer. Hosts that wait together share one sync.
 
-**Test.** `test_no_checkpoint_covers_output_that_the_launcher_could_not_write` and the test after it, in `tests/jobs/test_launcher_links.py`.
+**Test.** `test_no_checkpoint_covers_output_that_the_launcher_could_not_write` and the test after it, in `tests/jobs/launching/test_launcher_links.py`.
 
 **Cost.** Without `--output-dir`, a checkpoint and the job's end wait for the launcher's writes, and with `--checkpoint-dir` for its sync. `Flush` and `FlushAck` have changed.
 

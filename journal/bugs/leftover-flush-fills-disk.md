@@ -11,7 +11,7 @@ reached the disk, and nothing said so.
 and has the one before it flushed.
 
 **Test.** `AFlushWithoutItsRecord...` in `tests/store/server_test.cpp`, and `test_a_last_checkpoint_that_has_no_room...` in
-`tests/jobs/test_checkpoint_usage.py`.
+`tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** One more listing of the folder, and one more round over the servers' tree, in each flush.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Ranks that use libfabric get `IPATH_NO_BACKTRACE`, which that library heeds. The loading thread also blocks those signals meanwhile.
 
-**Test.** `test_a_library_of_libfabrics_cannot_turn_a_crash_into_an_exit` in `tests/jobs/test_libfabric.py`.
+**Test.** `test_a_library_of_libfabrics_cannot_turn_a_crash_into_an_exit` in `tests/jobs/network/test_libfabric.py`.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ sees those that agreements report (`agent/job/death_ledger.hpp`). The hosts add 
 their last votes, so that all reach one verdict however late a notice is (`protocol/recovery/death_notes.hpp`). A death that
 nobody was told of is a crash: it fails the job, or spends a restart.
 
-**Test.** tests/jobs/test_untold_deaths.py, and the history checker's `no untold death`. Four tests expected the old status: see
+**Test.** tests/jobs/faults/test_untold_deaths.py, and the history checker's `no untold death`. Four tests expected the old status: see
 changed-tests.md.
 
 **Cost.** A job that exited with 0 after a death in or after `MPI_Finalize`, or after the loss of a node at that time, now fails

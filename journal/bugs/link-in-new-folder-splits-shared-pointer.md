@@ -9,7 +9,7 @@ After the rollback, its first write by the shared pointer began at 0 and overwro
 
 **Fix.** It notes another folder only if it cannot find the one that it knew.
 
-**Test.** `test_a_link_in_a_new_folder_does_not_mislead_a_restored_rank` in `tests/jobs/test_shared_pointer.py`.
+**Test.** `test_a_link_in_a_new_folder_does_not_mislead_a_restored_rank` in `tests/jobs/mpi/test_shared_pointer.py`.
 
 **Cost.** One more `stat` for each open file at a restore.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A symbolic link is followed, if the folder of its target can be written to. Rank 0 sends its name, and each rank at which that leads to the same file uses it.
 
-**Test.** `test_links_in_different_folders_share_one_pointer` in `tests/jobs/test_file_io.py`.
+**Test.** `test_links_in_different_folders_share_one_pointer` in `tests/jobs/mpi/test_file_io.py`.
 
 **Cost.** `MPI_File_open` has two more broadcasts and an `lstat`.
 

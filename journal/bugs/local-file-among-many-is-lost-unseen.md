@@ -9,7 +9,7 @@ killed. Nothing was refused, the rank went on without its table, and the job exi
 
 **Fix.** It keeps up to 8,192. Of those that it has to drop, it keeps the folder above them all, which counts as a file while it is there.
 
-**Test.** `test_a_file_among_many_that_have_gone_keeps_its_host` and `test_many_files_that_have_all_gone_do_not` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_file_among_many_that_have_gone_keeps_its_host` and `test_many_files_that_have_all_gone_do_not` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** About 1 MB in the tracer for each disk with that many files.
 

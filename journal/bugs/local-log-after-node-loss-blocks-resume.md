@@ -8,7 +8,7 @@
 
 **Fix.** Each output's state names the logical nodes whose processes have changed it, have opened it for writing, or had it open at a cut. A host answers only for the outputs of the nodes that it runs.
 
-**Test.** `tests/jobs/test_protect_own_outputs.py`.
+**Test.** `tests/jobs/protected_runs/test_protect_own_outputs.py`.
 
 **Cost.** A few bytes for each output in a checkpoint, whose format has changed.
 

@@ -8,7 +8,7 @@
 
 **Fix.** That agent leaves those signals to the program, and ends when the program does. It stays in the group, so that Ctrl-Z stops both.
 
-**Test.** `test_a_program_without_a_launcher_decides_what_a_signal_to_its_group_means`, in `tests/jobs/test_leftovers.py`.
+**Test.** `test_a_program_without_a_launcher_decides_what_a_signal_to_its_group_means`, in `tests/jobs/launching/test_leftovers.py`.
 
 **Cost.** To end such a job, signal the program and not its agent.
 

@@ -17,7 +17,7 @@ Only a lone `sleep` is still killed at once. The code that read a process's slee
 | Leave it running | Promise 14 |
 
 **Test.** The cases `loops` and `waits_in_silence` of `test_a_step_that_began_before_the_program_is_waited_for`, and
-`test_a_monitor_that_has_to_be_killed_is_named_and_fails_the_job`, in `tests/jobs/test_lost_output.py`.
+`test_a_monitor_that_has_to_be_killed_is_named_and_fails_the_job`, in `tests/jobs/launching/test_lost_output.py`.
 
 **Cost.** Availability. A script that leaves a monitor or a daemon running had status 0 after some seconds. Now the wait is named after 10 s, and the job ends with 1 after five minutes,
 with all of the program's own results in place. One `kill` in the script cures it. We chose that over a status 0 that might hide lost work.

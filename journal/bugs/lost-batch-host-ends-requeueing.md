@@ -8,7 +8,7 @@
 
 **Fix.** The script starts a step on the last node, which requeues the job 10 s before its limit if a checkpoint has been written in this allocation. It also gives an `--output-dir`.
 
-**Test.** In `tests/jobs/test_protect_slurm.py`, with `--full`, since it takes Slurm's shortest limit: `test_a_job_is_requeued_without_its_batch_host`.
+**Test.** In `tests/jobs/protected_runs/test_protect_slurm.py`, with `--full`, since it takes Slurm's shortest limit: `test_a_job_is_requeued_without_its_batch_host`.
 
 **Cost.** One more step, and a second copy of the output.
 

@@ -9,7 +9,7 @@ missing.
 
 **Fix.** A node announces the spawned processes that have joined the job there. Its loss is the death of each.
 
-**Test.** `test_a_node_with_only_spawned_processes_is_no_spare` in tests/jobs/test_untold_deaths.py.
+**Test.** `test_a_node_with_only_spawned_processes_is_no_spare` in tests/jobs/faults/test_untold_deaths.py.
 
 **Cost.** One more flood for each spawn, and so for each repair.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It still has to, but says so. To refuse would strand the checkpoint of a program that never needed `ulimit -s unlimited`.
 
-**Test.** `test_a_resume_under_a_lower_hard_stack_limit_says_so` in `tests/jobs/test_protect_ids.py`.
+**Test.** `test_a_resume_under_a_lower_hard_stack_limit_says_so` in `tests/jobs/protected_processes/test_protect_ids.py`.
 
 **Cost.** None.

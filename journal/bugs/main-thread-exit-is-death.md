@@ -10,7 +10,7 @@ of the main thread, and a thread of ours would keep the process from ending with
 **Fix** The main thread only seems to end (`base/main_thread.hpp`). After the program's own destructors it releases whoever joins it, and
 sleeps until no other thread of the program is left. The process then exits with 0, as it would have.
 
-**Test** `tests/jobs/test_main_thread_exit.py`.
+**Test** `tests/jobs/mpi/test_main_thread_exit.py`.
 
 **Cost** Such a process ends up to 20 ms after its last thread.
 

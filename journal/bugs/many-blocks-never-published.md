@@ -16,8 +16,8 @@ disk holds the lock of the address space, so the agent's next `mmap` waited too,
 Such buffers are now mapped read-only, without access times, and written with `pwrite`. A rank also falls back on `pwrite` if it cannot map its
 buffer, where it used to fail `tocsin_checkpoint` alone.
 
-**Test.** `test_a_shard_with_a_long_list_of_blocks...` in `tests/jobs/test_checkpoint_usage.py`, the three tests of a spill disk in
-`tests/jobs/test_stalled_disks.py`, and `NobodyWaitsForTheFlushOfAVersionWithAShard...` in `tests/protocol/checkpoints/commit_test.cpp`.
+**Test.** `test_a_shard_with_a_long_list_of_blocks...` in `tests/jobs/checkpoints/test_checkpoint_usage.py`, the three tests of a spill disk in
+`tests/jobs/checkpoints/test_stalled_disks.py`, and `NobodyWaitsForTheFlushOfAVersionWithAShard...` in `tests/protocol/checkpoints/commit_test.cpp`.
 
 **Cost.** An agent with a store wakes once more each second. What is loaded or compressed onto a spill disk is copied once more.
 

@@ -11,7 +11,7 @@ served for ever. Each rank's own poll of `/proc`, while it waited for its thread
 **Fix** The tracer collects every stop that is waiting, and serves all of those before it looks again. The poll slows from 0.2 ms to 20 ms
 as it goes on; the last thread to park still ends it at once.
 
-**Test** `test_ranks_that_poll_for_a_file_do_not_starve_its_writer` in `tests/jobs/test_protect_parking.py`.
+**Test** `test_ranks_that_poll_for_a_file_do_not_starve_its_writer` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** None: the tracer makes the same calls in another order.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The table grows as needed, and is hashed from both sides (`snapshot/image/inode_aliases.hpp`). The list has no limit, and no alias is dropped.
 
-**Test.** `test_all_folders_of_a_large_tree_keep_their_inode_numbers`, in `tests/jobs/test_protect_memories.py`.
+**Test.** `test_all_folders_of_a_large_tree_keep_their_inode_numbers`, in `tests/jobs/protected_processes/test_protect_memories.py`.
 
 **Cost.** For each file or folder that an undo has made anew, each node looks at it once, and each restored process holds up to a few hundred bytes from then on.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It is for such mappings too.
 
-**Test.** `test_a_mapped_file_with_another_name_keeps_its_writes` in `tests/jobs/test_protect_names.py`.
+**Test.** `test_a_mapped_file_with_another_name_keeps_its_writes` in `tests/jobs/protected_files/test_protect_names.py`.
 
 **Cost.** Each checkpoint looks for that name, for each such mapping.

@@ -8,7 +8,7 @@ tester of the latest fixes found it.
 **Fix.** The message now advises `chmod`. A journal that does not know the checkpoint's writer counts as [a copy](older-backup-repeats-appended-records.md), so
 the job appends to no file that has been written since.
 
-**Test.** `test_a_job_whose_undo_records_are_gone_does_not_repeat_what_it_has_appended`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_job_whose_undo_records_are_gone_does_not_repeat_what_it_has_appended`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** With checkpoint folders on the hosts' own disks, a host that takes over another's ranks also refuses to append to a file that the user has changed
 between the runs.

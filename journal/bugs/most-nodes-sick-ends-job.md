@@ -10,7 +10,7 @@
 since the newest checkpoint: more ranks have died than half the number of nodes, and some node in use has lost none. Each halving moves ranks onto that node, so a true bug
 soon shows there, and ends the job. Without those signs, a bug that is in every rank would pile them all on one node.
 
-**Test.** `test_all_nodes_but_one_may_be_sick` and the two after it, in `tests/jobs/test_crashing_nodes.py`. With 2 of 3, 3 of 4, 4 of 5, 6 of 8 and 7 of 8 nodes sick,
+**Test.** `test_all_nodes_but_one_may_be_sick` and the two after it, in `tests/jobs/faults/test_crashing_nodes.py`. With 2 of 3, 3 of 4, 4 of 5, 6 of 8 and 7 of 8 nodes sick,
 36 protected jobs of 36 finished, where none of 18 had.
 
 **Cost.** The ranks must fit on the nodes that are left. A bug of most ranks can cost a halving before it ends the job: 14 to 43 rollbacks on 7 or 8 nodes, where it took 15 to 42.

@@ -11,7 +11,7 @@ the job exited with 0. And a drain ended a job whose wrapper had redirected stan
 if no host has the right one, the job ends and names it. A drain compares samples first, and is refused. It counts standard input unless the agent gave it.
 
 **Test.** `test_a_rank_that_has_moved_does_not_read_on_in_a_namesake` and `test_a_host_that_has_an_input_of_its_own_is_not_drained` in
-`tests/jobs/test_protect_resuming.py`.
+`tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** Eight reads of 1 KiB for each such file at a checkpoint. The format of images has changed.
 

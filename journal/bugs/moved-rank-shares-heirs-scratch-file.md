@@ -11,7 +11,7 @@ was allowed. With no spare, two ranks then had one file, and the job exited with
 so, or removes it, on a local disk that no other node has signed, the tracer takes a sample of the file. If the first opens it again to read, and it differs, its bytes no longer exist: the job ends,
 and names the file. Ranks may still take turns at a name, add to one log, write the same bytes, fill a cache by renaming, or share a file that they lock.
 
-**Test.** `test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own` and the one after it, in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own` and the one after it, in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** In a job of several nodes, each open for writing takes a look-up among up to 8,192 paths. A job ends where either host's edition would have done, if the two differ or are
 written at the same time, until `--protect-ignore` names the file. An open with `O_RDWR`, as all of Fortran's are, counts as one to read.

@@ -9,7 +9,7 @@
 **Fix.** The check also packs one item, and refuses a datatype that moves any byte. The message names the cure: copy the section
 first.
 
-**Test.** `test_a_nonblocking_send_that_would_reorder_a_section_is_refused` in tests/jobs/test_fortran.py.
+**Test.** `test_a_nonblocking_send_that_would_reorder_a_section_is_refused` in tests/jobs/mpi/test_fortran.py.
 
 **Cost.** Such a call now ends the job. Others with a section pack one item up to four times.
 

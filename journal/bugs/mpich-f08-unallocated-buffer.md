@@ -8,7 +8,7 @@
 
 **Fix.** An array with no address has no gaps.
 
-**Test.** `test_mpichs_f08_may_leave_an_ignored_buffer_unallocated` in tests/jobs/test_fortran.py.
+**Test.** `test_mpichs_f08_may_leave_an_ignored_buffer_unallocated` in tests/jobs/mpi/test_fortran.py.
 
 **Cost.** None.
 

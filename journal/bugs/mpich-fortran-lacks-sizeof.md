@@ -9,7 +9,7 @@ one that was built with Open MPI's `mpi`.
 
 **Fix.** They are generated, for both (`mpi/generator/fortran_sizeof.py`).
 
-**Test.** `test_another_librarys_binary_may_call_sizeof` in tests/jobs/test_fortran.py.
+**Test.** `test_another_librarys_binary_may_call_sizeof` in tests/jobs/mpi/test_fortran.py.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@
 **Fix** A named pipe is saved like any other, with its unread bytes, and is opened again by its name. A process outside the rank that has it open
 puts the checkpoint off.
 
-**Test** `test_a_script_may_use_a_named_pipe` in `tests/jobs/test_protect_wrappers.py`.
+**Test** `test_a_script_may_use_a_named_pipe` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost** Each checkpoint of a process with a named pipe looks through the host's other processes.

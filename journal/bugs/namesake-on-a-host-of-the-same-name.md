@@ -12,7 +12,7 @@ when another node stores to a dirty page.
 **Fix.** A file is believed if it is in the same folder under the same running kernel, or has the same inode and time of birth on a lasting disk of a host of the same name
 (`snapshot/image/local_file_sample.cpp`). Such a mapping has a sample too. A drain looks at 8,192 files.
 
-**Test.** `test_a_namesake_is_noticed_between_hosts_of_one_name_and_one_device` and the two after it, in `tests/jobs/test_protect_resuming.py`. The second fails on the
+**Test.** `test_a_namesake_is_noticed_between_hosts_of_one_name_and_one_device` and the two after it, in `tests/jobs/protected_runs/test_protect_resuming.py`. The second fails on the
 old code only if nothing syncs the disk meanwhile.
 
 **Cost.** The format of images has changed. An open input that was replaced, on a host that has since been rebooted, is now refused.

@@ -14,7 +14,7 @@ were known by their path alone. A drain looked only at descriptors.
 it. On another disk, a mapped file is compared by its fingerprint whatever its time. Reads are aligned. A file is the system's only if it is no user's, and is
 on the same file system as `/usr` or its like. A drain lists mapped data too.
 
-**Test.** `test_a_namesake_that_is_nearly_alike_is_no_copy` and the three tests after it, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_namesake_that_is_nearly_alike_is_no_copy` and the three tests after it, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** Each such input is read once by each node, which pauses the job for up to 2 s a checkpoint until it is done, and again by each rank that moves. Until
 a huge one has been read, only a copy with the same time will do. The format of images has changed.

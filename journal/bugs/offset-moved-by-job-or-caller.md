@@ -29,7 +29,7 @@ A write at such an offset also saves as many old bytes as the machine's other su
 A job without `--protect` has no tracer. After a restart its agents look at the job's own offset every 50 ms, until they have seen it move. And
 if the caller's lock was there from the start, a restart that finds the offset moved gives the job one of its own, while the supervisor keeps the lock.
 
-**Test.** In `tests/jobs/test_protect_inherited_files.py`: `test_an_offset_may_be_parted_until_the_job_uses_it`, the six from
+**Test.** In `tests/jobs/protected_files/test_protect_inherited_files.py`: `test_an_offset_may_be_parted_until_the_job_uses_it`, the six from
 `test_a_rollback_leaves_the_offset_of_a_locked_file_that_only_the_caller_uses` on, and the two from
 `test_a_restart_leaves_the_offset_and_the_lock_of_a_file_that_only_the_caller_uses` on.
 

@@ -14,7 +14,7 @@ taken (`snapshot/image/id_query.hpp`). It translates the paths and calls of rank
 opens `stat`, `status` and `children` as copies that have them (`snapshot/family/named_pids.hpp`). One number may be an old id and a new
 one, so the library's own calls, which mean the new, now bypass all that.
 
-**Test** `tests/jobs/test_protect_ids.py`, which also resumes where old and new pids overlap.
+**Test** `tests/jobs/protected_processes/test_protect_ids.py`, which also resumes where old and new pids overlap.
 
 **Cost** After a rollback, a rank's `stat`, `access` and `readlink` stop for the tracer, for some microseconds, and so does the start of a thread
 once more. Another process's `stat` or `status` in `/proc` does not change while it is held open.

@@ -17,7 +17,7 @@ A third tester found that one more stop made the job forget that stretch of time
 (`test_one_more_stop_does_not_make_a_job_forget_that_it_came_from_a_backup`).
 
 **Test.** `test_a_backup_does_not_repeat_what_a_later_run_has_appended` and `test_a_job_resumes_from_an_archive_of_all_its_files`
-in `tests/jobs/test_protect_resuming.py`.
+in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** With a folder that was copied, a note that the user has added to such a file is refused too, and so is a copy of the
 file that has not kept its time. A checkpoint holds each host's time. A snapshot that is rolled back keeps all times,

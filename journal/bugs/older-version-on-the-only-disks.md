@@ -34,6 +34,6 @@ and the work between them is done again. Under `--protect` the undo records do n
 
 **Test.** `tests/known_bugs/store/older-version-on-the-only-disks`, which is expected to fail.
 `test_disks_that_were_left_behind...` and `test_too_few_of_the_disks...` show the fix. `test_an_older_version_is_never_passed_off_as_the_newest`
-and `test_nodes_come_back_with_an_old_disk_and_an_empty_one` cover the cases with a trace, and `tests/jobs/test_protect_stale_disks.py` the table.
+and `test_nodes_come_back_with_an_old_disk_and_an_empty_one` cover the cases with a trace, and `tests/jobs/protected_runs/test_protect_stale_disks.py` the table.
 
 Reproducers: older-version-on-the-only-disks

@@ -10,7 +10,7 @@ write the files whose names, contents and times it was noting.
 
 **Fix** The hosts agree that all have parked before any saves (`agent/protect/checkpointer.hpp`). If one cannot park, none saves.
 
-**Test** `test_a_host_is_not_saved_while_another_still_writes` in `tests/jobs/test_protect_parking.py`.
+**Test** `test_a_host_is_not_saved_while_another_still_writes` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** One more agreement in each pause, and a host that parks early no longer saves while it waits for the others. The agents' protocol
 changes: a checkpoint takes three agreements.

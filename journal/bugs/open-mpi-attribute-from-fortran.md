@@ -12,7 +12,7 @@ on split types that it did not know. It converts arguments back in destructors, 
 **Fix.** Keys are marked, and a location is not a buffer. Each of Open MPI's split types gives a communicator: the node, the whole, or,
 for a part of a node, the rank alone. A handler runs only after the call has converted its arguments back (`open_mpi/pending_handler.hpp`).
 
-**Test.** `test_attributes_addresses_split_types_and_handlers_are_as_in_open_mpi` in tests/jobs/test_open_mpi_binaries.py.
+**Test.** `test_attributes_addresses_split_types_and_handlers_are_as_in_open_mpi` in tests/jobs/binaries/test_open_mpi_binaries.py.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ that of a temporary. The table of constants lacked ULFM's, which Open MPI 4's he
 **Fix.** For calls that return a communicator and a request, our handle lives until a wait or a test completes the request, and is
 converted again then (`open_mpi/pending_comms.hpp`). The table has Open MPI 5's three classes, and its `MPI_FT`.
 
-**Test.** `test_a_death_is_reported_in_open_mpis_terms` in tests/jobs/test_open_mpi_binaries.py.
+**Test.** `test_a_death_is_reported_in_open_mpis_terms` in tests/jobs/binaries/test_open_mpi_binaries.py.
 
 **Cost.** One atomic load for each request that completes through this interface.
 

@@ -14,7 +14,7 @@ gone vouches for nothing, since a run that finishes removes it. Every later chec
 and an extended attribute would have changed the user's files.
 
 **Test.** `test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_appended` and `test_a_log_may_be_added_to_between_any_runs_on_one_folder`,
-in `tests/jobs/test_protect_resuming.py`.
+in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** A hidden folder in the working folder until the job finishes, and three syncs on each host in each run. A job whose working folder does not outlast
 its runs is treated as if it came from a backup. What a checkpoint holds has changed.

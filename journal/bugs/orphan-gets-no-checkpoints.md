@@ -8,6 +8,6 @@
 
 **Fix.** If that has ended, the list begins with the highest ancestor of the rank that is left, which is the one that the agent has adopted.
 
-**Test.** `test_a_program_whose_wrapper_has_exited_is_saved` in `tests/jobs/test_protect_wrappers.py`.
+**Test.** `test_a_program_whose_wrapper_has_exited_is_saved` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 
 A tester of recent fixes found the same of a program that exits with an error. That now counts too.
 
-**Test.** `test_so_does_its_error`, `test_so_does_a_kill_once_its_wrapper_has_gone` and the test after it, in `tests/jobs/test_orphans.py`.
+**Test.** `test_so_does_its_error`, `test_so_does_a_kill_once_its_wrapper_has_gone` and the test after it, in `tests/jobs/launching/test_orphans.py`.
 
 **Cost.** A job that never calls `MPI_Init` fails if a background command that nobody waits for fails, or if one leftover kills another with `SIGKILL`.
 

@@ -10,7 +10,7 @@ leader that had ended but was not yet reaped made no group either.
 
 **Fix.** An orphan is forked from its session's leader, and a leader that has ended makes its group first.
 
-**Test.** `test_an_orphan_comes_back_in_its_leaders_group` in `tests/jobs/test_protect_wrappers.py`, which fails on the old code.
+**Test.** `test_an_orphan_comes_back_in_its_leaders_group` in `tests/jobs/protected_processes/test_protect_wrappers.py`, which fails on the old code.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 | Fortran's literals run into each other, so a name was no whole word | In a binary that reads variables from Fortran, a part of a word counts |
 | The program that a wrapper runs was not read | The programs that a script names are read too |
 
-**Test.** `test_any_variable_that_the_program_reads_tells_cases_apart` in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_any_variable_that_the_program_reads_tells_cases_apart` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** With `--checkpoint-dir`, a start looks up as many as 4,096 words of its scripts as files. More resumes are refused for a variable that does not matter, each with the way to go on.
 A program whose path a script computes has [its own page](case-behind-module-load-is-called-finished.md).

@@ -9,7 +9,7 @@
 **Fix.** It now records the variables of `-x` too, quotes each word, and has a mark for each host's working folder, with links resolved. It has marks too for the
 program that `PATH` leads to, for the value of each bare `-x NAME`, and for the first MiB of a file on standard input. Any other is refused.
 
-**Test.** In `tests/jobs/test_checkpoint_folder.py`: `test_another_case_is_neither_resumed_nor_called_finished` and `test_a_copy_of_a_run_does_not_write_to_the_original`.
+**Test.** In `tests/jobs/protected_runs/test_checkpoint_folder.py`: `test_another_case_is_neither_resumed_nor_called_finished` and `test_a_copy_of_a_run_does_not_write_to_the_original`.
 
 **Cost.** A change of format. A run must be resumed where it began.
 

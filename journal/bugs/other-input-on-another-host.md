@@ -10,7 +10,7 @@
 The next host compares its own before it gives a byte. If they differ, it acts as [one that has none](restart-loses-standard-input.md): a rank that reads
 stops the job, and one that does not goes on.
 
-**Test.** `test_the_inputs_of_hosts_are_compared_by_their_contents` in tests/jobs/test_lost_input.py.
+**Test.** `test_the_inputs_of_hosts_are_compared_by_their_contents` in tests/jobs/launching/test_lost_input.py.
 
 **Cost.** With `--node-index`, each host reads a file on standard input once as it starts, and a stream costs up to ten floods a second. The announcement has changed.
 Without `--max-restarts` or `--protect`, a stream of over 1 MiB is now refused to a replacement on another host, as it was on the same.

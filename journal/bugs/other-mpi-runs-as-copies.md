@@ -17,7 +17,7 @@ every call on older C libraries.
 There a program with another MPI in `DT_RPATH` still runs alone, but fails at its exit.
 A tester found that a rank's command with another `LD_LIBRARY_PATH` then printed the linker's warning. The folder is now added at its end, after `MPI_Init` too.
 
-**Test.** tests/jobs/test_other_libraries.py.
+**Test.** tests/jobs/binaries/test_other_libraries.py.
 
 **Cost.** Every process of a job loads one more small library. Where it steps in, the constructors of the program's libraries run
 twice. A container that does not see Tocsin's folder gets a warning from the dynamic linker.

@@ -10,7 +10,7 @@ nodes the grace was two seconds, not ten.
 
 **Fix.** After `MPI_Abort` it waits for the longest grace as well.
 
-**Test.** `test_the_other_nodes_do_not_end_the_job_while_such_a_rank_is_waited_for` in `tests/jobs/test_aborts.py`.
+**Test.** `test_the_other_nodes_do_not_end_the_job_while_such_a_rank_is_waited_for` in `tests/jobs/launching/test_aborts.py`.
 
 **Cost.** If a node is frozen, a job that has called `MPI_Abort` ends 10 s later.
 

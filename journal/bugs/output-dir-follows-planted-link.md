@@ -8,7 +8,7 @@
 
 **Fix.** Only links of this user and of root are followed, as for checkpoints. A file with a second name is refused unless its owner is the folder's. The output then counts as lost.
 
-**Test.** `test_a_link_that_another_user_has_planted_gets_no_output` in `tests/jobs/test_other_users.py`.
+**Test.** `test_a_link_that_another_user_has_planted_gets_no_output` in `tests/jobs/launching/test_other_users.py`.
 
 **Cost.** A folder behind a colleague's link must be named by its real path.
 

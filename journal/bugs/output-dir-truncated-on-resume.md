@@ -9,7 +9,7 @@
 **Fix.** A job with `--checkpoint-dir` appends to them. It does so at its first start too, since a host with an empty disk cannot
 tell that the job resumes.
 
-**Test.** `test_a_job_that_resumes_keeps_its_earlier_copy` in tests/jobs/test_lost_output.py.
+**Test.** `test_a_job_that_resumes_keeps_its_earlier_copy` in tests/jobs/launching/test_lost_output.py.
 
 **Cost.** Such a job no longer clears the copies of an unrelated earlier job.
 

@@ -9,7 +9,7 @@
 **Fix.** The draft has a random name, and is made anew. `FILE` itself is written through only if it is a link or a device of the user's or of root's; another user's is replaced.
 The socket's queue is short and is emptied whole, and the tool waits for room in it.
 
-**Test.** In `tests/jobs/test_shared_places.py`: `test_a_report_is_not_written_through_another_users_link` and `test_a_full_queue_does_not_hide_a_job`.
+**Test.** In `tests/jobs/checkpoints/test_shared_places.py`: `test_a_report_is_not_written_through_another_users_link` and `test_a_full_queue_does_not_hide_a_job`.
 
 **Cost.** None.
 

@@ -14,7 +14,7 @@ wait is reported after 10 s. If nothing is busy for `--outage-timeout`, the filt
 An attack on the first fix found that a monitor which had been started from a here-document passed for a filter. So a pipe that
 has no writer when the ranks are in `MPI_Finalize` does not count.
 
-**Test.** `test_a_filter_that_a_wrapper_has_left_is_waited_for` and the test after it, in tests/jobs/test_lost_output.py.
+**Test.** `test_a_filter_that_a_wrapper_has_left_is_waited_for` and the test after it, in tests/jobs/launching/test_lost_output.py.
 
 **Cost.** A daemon that reads a pipe of the ranks' and never exits holds the job's end for `--outage-timeout`, and then fails it.
 

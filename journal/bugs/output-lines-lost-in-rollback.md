@@ -12,7 +12,7 @@ A host publishes its images only once the flush is answered. Half of a line cann
 into it, so it is saved in the rank's image and put back at a restore.
 
 **Test.** `test_no_checkpoint_is_confirmed_while_earlier_lines_wait_on_the_node` and
-`test_half_of_a_line_is_kept_in_the_checkpoint` in tests/jobs/test_lost_output.py.
+`test_half_of_a_line_is_kept_in_the_checkpoint` in tests/jobs/launching/test_lost_output.py.
 
 **Cost.** A reader that stands still holds up the confirmation of checkpoints, which is reported after 10 s; the ranks do not
 pause for it. With `--checkpoint-dir`, output that goes to a file is synced at each checkpoint. An unfinished line of over 1,020

@@ -9,7 +9,7 @@ status 0.
 
 **Fix.** The paths follow each rename. A restored host also takes over those of the checkpoint.
 
-**Test.** `test_a_file_in_a_renamed_folder_on_a_lost_hosts_own_disk_is_named` in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_file_in_a_renamed_folder_on_a_lost_hosts_own_disk_is_named` in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** None.
 

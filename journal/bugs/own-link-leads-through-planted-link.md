@@ -10,7 +10,7 @@ names no file.
 
 **Fix.** Every link on the way is checked. One in `/proc` is left to the kernel, which goes straight to its file.
 
-**Test.** The last two tests of `tests/jobs/test_other_users.py`, which fail on the old code.
+**Test.** The last two tests of `tests/jobs/launching/test_other_users.py`, which fail on the old code.
 
 **Cost.** None.
 

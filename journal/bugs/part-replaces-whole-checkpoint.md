@@ -10,7 +10,7 @@ others' blocks from memory and disk.
 **Fix.** Each process remembers rank 0 of the first communicator on which it has restored since the last shrink. A communicator
 without that process is refused, as `recovery.h` says (`recovery/series_claim.cpp`).
 
-**Test.** `test_a_part_may_not_replace_what_the_whole_job_has_saved` in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_a_part_may_not_replace_what_the_whole_job_has_saved` in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** One more small allreduce in each restore.
 

@@ -10,7 +10,7 @@ one's name and inode number could also pass for one that nobody else held.
 
 **Fix.** An obstacle also has a subject, which for a file is made of its inode and its birth.
 
-**Test.** `test_unlinked_files_that_come_and_go_only_put_checkpoints_off` in `tests/jobs/test_protect_names.py`, which fails on
+**Test.** `test_unlinked_files_that_come_and_go_only_put_checkpoints_off` in `tests/jobs/protected_files/test_protect_names.py`, which fails on
 the old code.
 
 **Cost.** A job that always shares some such file runs on without checkpoints, and says so.

@@ -9,7 +9,7 @@
 **Fix.** The proxy cuts nothing. The agent puts the usual bait into rank 0's empty pipe, and reads it back when the launcher is heard again. Only one of the two can get that byte,
 and the job ends only if the rank does.
 
-**Test.** `test_a_launcher_that_was_stopped_while_no_input_was_needed_gives_the_rest` in `tests/jobs/test_lost_input.py`.
+**Test.** `test_a_launcher_that_was_stopped_while_no_input_was_needed_gives_the_rest` in `tests/jobs/launching/test_lost_input.py`.
 
 **Cost.** A rollback starts the timeout again. The wait for the launcher is still named whenever the pipe is empty, even if rank 0 is not reading.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The tracer names a sender that belongs to another rank of the node (`Families::vouch_for`), and the restored process gives the signal that sender again.
 
-**Test.** `test_a_signal_from_another_rank_goes_on_waiting` in `tests/jobs/test_protect_memories.py`.
+**Test.** `test_a_signal_from_another_rank_goes_on_waiting` in `tests/jobs/protected_processes/test_protect_memories.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@
 **Fix.** The number is kept by a placeholder, a socket's inode opened with `O_PATH`. Reads and writes fail with `EBADF`, and so does opening
 it by `/dev/fd`. Ending the job instead would refuse every pipe that `make` or a shell has merely left open.
 
-**Test.** `test_a_pipe_that_is_withheld_from_the_ranks_refuses_writes` in tests/jobs/test_lost_output.py.
+**Test.** `test_a_pipe_that_is_withheld_from_the_ranks_refuses_writes` in tests/jobs/launching/test_lost_output.py.
 
 **Cost.** None.
 

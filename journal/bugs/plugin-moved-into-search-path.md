@@ -7,7 +7,7 @@ A tester of recent fixes found it. It came with [the rule that ignores names](..
 
 **Fix.** It also counts if the two have one name, versions aside, and the change time of the new one, or of a folder that only it is in, is later than the job's start.
 
-**Test.** `test_an_old_build_may_be_moved_before_another` in tests/jobs/test_same_code.py.
+**Test.** `test_an_old_build_may_be_moved_before_another` in tests/jobs/same_code/test_same_code.py.
 
 **Cost.** A later process calls `lstat` on the folders above each plugin, and its message to the agent has changed. A job ends if, after a death, a rank opens a namesake that is new to the job
 from a folder that has been written to and that a search path names, before it opens its old plugin.

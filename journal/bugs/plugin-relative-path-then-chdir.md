@@ -18,7 +18,7 @@ loss of a node during that ended the job. Each folder is now tried once, and a p
 Another found that an image still knew a library by its build ID, so that a resume went on in one that had been patched. An image now holds a fingerprint of all that is
 loaded from it (`snapshot/image/file_identity.cpp`).
 
-**Test.** tests/jobs/test_same_code.py, and `test_a_library_is_not_known_by_its_build_id_alone` in tests/jobs/test_protect_resuming.py.
+**Test.** tests/jobs/same_code/test_same_code.py, and `test_a_library_is_not_known_by_its_build_id_alone` in tests/jobs/protected_runs/test_protect_resuming.py.
 
 **Cost.** Each rank reads its program and libraries in `MPI_Init`, and each plugin once; so does each agent, in the background. That takes about 0.2 s for a
 gigabyte in the page cache. `dlclose` reads `/proc/self/maps`. The messages about code have changed, between rank and agent and among agents.

@@ -9,7 +9,7 @@
 **Fix.** It also sets those by which the launchers of Open MPI and MPICH [give a rank its place](../../docs/running.md). It sets all of them, since code that finds one may read the rest unchecked.
 Neither MPI goes by them, so a tool that uses one still runs alone. The comparison of cases reads the environment of `mpiexec`, and so does not see them.
 
-**Test.** `tests/jobs/test_launcher_variables.py`.
+**Test.** `tests/jobs/launching/test_launcher_variables.py`.
 
 **Cost.** As under those launchers, a rank's tools inherit the variables, and one that divides its work by them now does so here too.
 

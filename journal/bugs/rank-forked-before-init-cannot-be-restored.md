@@ -9,7 +9,7 @@ rollback or resume died of SIGSEGV.
 
 **Fix.** `MPI_Init` notes the pid again.
 
-**Test.** `test_a_rank_may_be_a_fork_of_the_process_that_has_loaded_mpi`, in `tests/jobs/test_protect_wrappers.py`.
+**Test.** `test_a_rank_may_be_a_fork_of_the_process_that_has_loaded_mpi`, in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost.** None.
 

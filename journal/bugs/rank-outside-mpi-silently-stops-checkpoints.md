@@ -8,7 +8,7 @@
 
 **Fix** Both are, and so are reported after 10 s.
 
-**Test** `test_the_job_says_that_a_rank_outside_mpi_holds_up_its_checkpoints` in `tests/jobs/test_protect_parking.py`.
+**Test** `test_the_job_says_that_a_rank_outside_mpi_holds_up_its_checkpoints` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** None.
 

@@ -10,7 +10,7 @@ returned, so that the rank voted to give up.
 **Fix.** Once `tocsin_start` has been called, an error that an MPI call cannot go on from ends only its process. So does a lack of descriptors in any
 call of `recovery.h`.
 
-**Test.** `test_a_rank_that_runs_out_of_descriptors_is_replaced` in `tests/jobs/test_crash_loops.py`.
+**Test.** `test_a_rank_that_runs_out_of_descriptors_is_replaced` in `tests/jobs/faults/test_crash_loops.py`.
 
 **Cost.** If the limit is too low for any rank, the job ends only after the tries that any crash gets.
 

@@ -9,7 +9,7 @@ writer's stores, and the job exited with 0.
 
 **Fix.** It is looked for with every shared mapping.
 
-**Test.** `test_a_reader_still_sees_the_stores_to_a_mapped_file_that_has_another_name_now` in `tests/jobs/test_protect_memories.py`.
+**Test.** `test_a_reader_still_sees_the_stores_to_a_mapped_file_that_has_another_name_now` in `tests/jobs/protected_processes/test_protect_memories.py`.
 
 **Cost.** One search for each such file that has no name left.
 

@@ -8,7 +8,7 @@
 
 **Fix.** One `srun`, and so one step, for each host, 32 being started at a time. `SLURM_PROCID`, `SLURM_NODEID` and the counts are set as one step set them.
 
-**Test.** In `tests/jobs/test_launcher_links.py`: `test_a_reset_of_sruns_connection_costs_only_that_node` and `test_a_silent_node_holds_up_no_other_nodes_input`.
+**Test.** In `tests/jobs/launching/test_launcher_links.py`: `test_a_reset_of_sruns_connection_costs_only_that_node` and `test_a_silent_node_holds_up_no_other_nodes_input`.
 
 **Cost.** The launcher's machine runs an `srun` for each host, and the controller keeps a step for each. Seconds for `salloc mpiexec true`, with all hosts as namespaces of one
 32-core machine whose load was 70 to 115, so the figures are rough:

@@ -10,7 +10,7 @@ with status 0, and never ran.
 **Fix.** A node leaves marks only once it holds the folder, after a file that names its job. If another job's has appeared since
 the launch, the job is refused, even though that one has ended meanwhile.
 
-**Test.** `test_a_case_that_starts_with_another_leaves_no_mark_and_takes_no_checkpoint` in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_a_case_that_starts_with_another_leaves_no_mark_and_takes_no_checkpoint` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** One more file in the folder.
 

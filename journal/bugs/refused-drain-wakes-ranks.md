@@ -11,7 +11,7 @@ other had left. That resumed its ranks, a moment before the rollback for the oth
 **Fix.** Halted ranks stay parked once a node with ranks has been evicted.
 
 **Test.** `test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked`, in
-`tests/jobs/test_protect_departures.py`, which holds the rollback up by stopping the tracer.
+`tests/jobs/protected_jobs/test_protect_departures.py`, which holds the rollback up by stopping the tracer.
 
 **Cost.** None: the ranks that stay parked are about to be killed. A refusal looks at each node's state once.
 

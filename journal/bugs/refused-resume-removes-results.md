@@ -11,7 +11,7 @@ undo had removed the result, which nothing could now make again but a run from t
 finds counts as it would in the restore, unless the journals show that the job has itself changed that path. No host undoes before all have passed.
 
 **Test.** `test_a_resume_that_cannot_restore_its_ranks_leaves_the_results_alone` and `test_what_the_job_has_itself_changed_is_no_reason_to_refuse`, in
-`tests/jobs/test_protect_resuming.py`.
+`tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** A resume compares those files twice. A large mapped input whose time has changed is read twice.
 
@@ -25,7 +25,7 @@ A tester found that this refused a job which had itself moved such a file by way
 for a change on the second of two file systems; for a user's file in a folder that the job had made; for a working folder or a read-write input that had gone; and any by a host with an empty disk.
 
 Each output is now judged by one rule before and after the undo. Beforehand it is seen through the records, as the undo will leave it (`snapshot/files/undo/preview.hpp`). One host also audits each journal
-before any is undone. A host with an empty disk finds the journals by the checkpoint's list of outputs. The tests are in `tests/jobs/test_protect_refusals.py`.
+before any is undone. A host with an empty disk finds the journals by the checkpoint's list of outputs. The tests are in `tests/jobs/protected_runs/test_protect_refusals.py`.
 A resume now reads and audits the records twice, and each host that has an open output which differs reads them once more. It fences the earlier run even if it is then refused.
 The preview walks the records once for each such output. A tester found it making look-ups at each step, 32 s for 500 outputs and 3,000 renames, so they are now remembered.
 

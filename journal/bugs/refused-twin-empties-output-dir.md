@@ -8,7 +8,7 @@
 
 **Fix** Each node keeps a shared `flock` on its copies, and empties only one that nobody has locked. All append, so neither job writes over the other.
 
-**Test** `test_a_job_empties_an_old_copy_but_not_that_of_a_job_that_runs` in `tests/jobs/test_lost_output.py`.
+**Test** `test_a_job_empties_an_old_copy_but_not_that_of_a_job_that_runs` in `tests/jobs/launching/test_lost_output.py`.
 
 **Cost** A job that starts while a node of an earlier one is still there, if only frozen, adds to that node's copy.
 

@@ -12,7 +12,7 @@ Where hosts share no checkpoint folder, each looks for them then, since a tester
 That also removed the register of a job with the same two paths on other hosts, which then could not add to a common file. Only those that the run has signed are removed now (`test_that_of_a_job_with_the_same_paths_on_other_hosts_stays`).
 
 **Test.** `test_the_register_of_runs_does_not_keep_a_job_from_giving_up_its_working_folder` and `test_and_a_folder_that_was_away_while_the_job_began_afresh`,
-in `tests/jobs/test_protect_lost_runs.py`.
+in `tests/jobs/protected_runs/test_protect_lost_runs.py`.
 
 **Cost.** A job that resumes after such a call is treated as if it came from a backup.
 

@@ -9,7 +9,7 @@ So did that of a file which the first had written.
 
 **Fix.** The tracer remembers those names (`snapshot/files/missing_names.hpp`). If the path of a call that it watches seems to lead to nothing and has such a name in it, it opens the folder above, which brings that up to date, and looks again.
 
-**Test.** `tests/jobs/test_protect_cached_names.py`. Real NFS is untried.
+**Test.** `tests/jobs/protected_files/test_protect_cached_names.py`. Real NFS is untried.
 
 **Cost.** After a rollback on a networked file system, one more request to the server for a call that fails on such a path. Each tracer keeps about 30 bytes for each such name.
 

@@ -8,7 +8,7 @@
 
 **Fix.** They are made only on a disk whose journal their maker has not signed.
 
-**Test.** `test_what_somebody_has_removed_from_a_shared_disk_is_not_made_again` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_what_somebody_has_removed_from_a_shared_disk_is_not_made_again` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** None.
 

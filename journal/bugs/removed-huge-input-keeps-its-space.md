@@ -8,7 +8,7 @@
 
 **Fix.** It does so when the last version that had it open is forgotten, as the journal does with its own link.
 
-**Test.** `test_a_huge_input_that_the_job_has_removed_is_let_go_with_the_next_checkpoint`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_huge_input_that_the_job_has_removed_is_let_go_with_the_next_checkpoint`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** So does the tracer.
 
-**Test.** `test_they_do_for_many_more_steps_than_those_faults_leave_time_for` in `tests/jobs/test_protect_files.py`. The test that first failed is unchanged. 8,000 steps also come out as they do unprotected.
+**Test.** `test_they_do_for_many_more_steps_than_those_faults_leave_time_for` in `tests/jobs/protected_files/test_protect_files.py`. The test that first failed is unchanged. 8,000 steps also come out as they do unprotected.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ To hold the folder open would take a descriptor for every file, and a protected 
 
 The tester then moved the file into the new folder, which passed for the old one under another number. A rank now allows for another number only at the moment of a restore.
 
-**Test.** `test_the_pointer_is_found_after_a_rename` and `test_a_pointer_that_cannot_be_found_does_not_begin_anew` in `tests/jobs/test_shared_pointer.py`.
+**Test.** `test_the_pointer_is_found_after_a_rename` and `test_a_pointer_that_cannot_be_found_does_not_begin_anew` in `tests/jobs/mpi/test_shared_pointer.py`.
 
 **Cost.** One `stat` in `MPI_File_open`, one in `MPI_File_close`, and one at the pointer's first use.
 

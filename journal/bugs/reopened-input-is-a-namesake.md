@@ -10,7 +10,7 @@
 on another disk and opens one that differs, the job ends and names it. Later checkpoints pass the old sample on, so a job with `--checkpoint-dir` can still go on where the right file is.
 The list is the family's, since the ranks that have stayed on a host rightly read that host's file. A file that has been written since the restore is not compared.
 
-**Test.** `tests/jobs/test_protect_local_inputs.py`.
+**Test.** `tests/jobs/protected_files/test_protect_local_inputs.py`.
 
 **Cost.** Each `open` takes the tracer a few more calls. For each rank, a checkpoint looks at up to 256 files and reads up to 8 MiB. A job ends that opens again a file which differs between hosts but does not matter,
 until `--protect-ignore` names it. The format of shards has changed.

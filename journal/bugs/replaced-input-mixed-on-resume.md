@@ -16,7 +16,7 @@ too. A file with another time of modification is compared whole if the tracer ha
 Such a file is now compared whole too, unless the undo has made it.
 
 **Test.** `test_an_edition_is_noticed_that_is_nearly_alike_or_has_the_old_inode`, `test_a_resumed_rank_reads_on_only_in_the_edition_that_it_had_open`, `test_a_rollback_does_not_splice_two_editions_of_an_input` and
-`test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place`, in `tests/jobs/test_protect_resuming.py`.
+`test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** Each checkpoint reads up to 32 KiB of each such file on a file server. A restore reads an open input whole if it finds a copy in its place. A rollback ends a job that used to get a warning. The format of images has changed.
 

@@ -9,7 +9,7 @@ other disks. It went on without the table, and exited with 0.
 
 **Fix.** It keeps at least one for each journal. If that file goes, another that the tracer knows of takes its place.
 
-**Test.** `test_a_job_does_not_resume_without_an_older_file_on_a_hosts_own_disk` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_job_does_not_resume_without_an_older_file_on_a_hosts_own_disk` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** One more state for each file system. Such a job is now refused on other hosts even if it would not have used the file again, as one with fewer outputs always was.
 

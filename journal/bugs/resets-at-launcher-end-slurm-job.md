@@ -10,7 +10,7 @@
 A proxy whose last report is not acknowledged puts the verdict in its exit status, which `srun` learns by a new connection. So `mpiexec` still exits with 0 or 85,
 and the script still requeues the job.
 
-**Test.** `test_a_job_with_an_output_folder_outlives_a_reset_of_every_connection` in `tests/jobs/test_launcher_links.py`.
+**Test.** `test_a_job_with_an_output_folder_outlives_a_reset_of_every_connection` in `tests/jobs/launching/test_launcher_links.py`.
 
 **Cost.** After a reset, that host's output is only in the `--output-dir`. Slurm does not document this use of the variable, so another version may abort as before.
 

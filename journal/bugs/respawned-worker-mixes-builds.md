@@ -9,7 +9,7 @@
 **Fix.** Only the C library's own modules are spared. A worker that is spawned after a rollback or a restart is held to the files that are older than the job, so it may still
 open what the job has made for it. `CodeRegistry::Role` has the cases.
 
-**Test.** `test_a_worker_that_repeats_its_task_must_find_the_same_build` and the two tests after it, in `tests/jobs/test_same_code.py`.
+**Test.** `test_a_worker_that_repeats_its_task_must_find_the_same_build` and the two tests after it, in `tests/jobs/same_code/test_same_code.py`.
 
 **Cost.** One more flag in a report of code. After a fault, a worker that reaches a new plugin by a new link ends the job if it lacks an older plugin of the job's.
 

@@ -17,7 +17,7 @@ if the first host has said that its own is empty. The agent asks the pipe whethe
 An attack on the first fix found that the agent now ate the input of a `while read` loop around `mpiexec`. So without `--protect` it
 only peeks at a stream, until rank 0 has read some of it.
 
-**Test.** tests/jobs/test_lost_input.py.
+**Test.** tests/jobs/launching/test_lost_input.py.
 
 **Cost.** Piped input passes through the agent in every job, which reads up to 128 KiB ahead of a rank 0 that reads at all. The first bytes may be followed by a pause of 100 ms. With `--max-restarts` all
 of it stays in memory on every host; otherwise 1 MiB at most. A launcher sends that much to every host.

@@ -9,7 +9,7 @@
 **Fix.** Such a substitute names the supervisor (`base/lock_keeper.hpp`). The preloaded library takes `flock`, and on a substitute lets it succeed while the supervisor still has the exclusive lock,
 as it would have on the original (`preload/kept_locks.cpp`).
 
-**Test.** `test_a_restarted_rank_may_lock_the_descriptor_that_its_caller_has_locked`, in tests/jobs/test_protect_inherited_files.py.
+**Test.** `test_a_restarted_rank_may_lock_the_descriptor_that_its_caller_has_locked`, in tests/jobs/protected_files/test_protect_inherited_files.py.
 
 **Cost.** One more system call for each `flock` that takes a lock.
 

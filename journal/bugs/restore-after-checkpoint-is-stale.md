@@ -8,7 +8,7 @@
 
 **Fix.** A restore begins with a request to the rank's own server, which answers in order, and an allreduce.
 
-**Test.** `test_a_restore_right_after_a_checkpoint...` in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_a_restore_right_after_a_checkpoint...` in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** One more local request and one small allreduce in each restore.
 

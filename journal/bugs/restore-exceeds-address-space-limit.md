@@ -13,7 +13,7 @@ merged, a second set of descriptors, and a permission that the first `open` had 
 time. A file gets its own number at once, and when numbers are short a mapped file is opened only while it is being mapped. The owner's
 permission is lent for an `open` (`snapshot/image/open_again.hpp`). A mapped file of up to 1 GiB is known by its contents.
 
-**Test** `tests/jobs/test_protect_limits.py`, and `Memory.ALargeMappedFileIsKnownByItsContents`.
+**Test** `tests/jobs/protected_processes/test_protect_limits.py`, and `Memory.ALargeMappedFileIsKnownByItsContents`.
 
 **Cost** A rank reads each large file that it has mapped, but not for writing, once at its first checkpoint, and again after each
 rollback. Checking an image copies it.

@@ -9,7 +9,7 @@
 **Fix.** As promise 18 has it for what cannot be protected, the job ends at its first checkpoint if a rank's uids, gids or user namespace are not `mpiexec`'s, and says so.
 Another process of the rank's family puts checkpoints off for as long as it differs, since it may be a short step.
 
-**Test.** `test_a_rank_that_runs_as_another_user_is_named`, in `tests/jobs/test_protect_wrappers.py`.
+**Test.** `test_a_rank_that_runs_as_another_user_is_named`, in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost.** Such a job used to run for as long as there was no fault. Change the user before `mpiexec`. Each checkpoint reads two more entries of `/proc` for each process.
 

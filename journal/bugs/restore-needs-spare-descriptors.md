@@ -9,7 +9,7 @@
 **Fix** A protected rank holds 32 descriptors in reserve, and lets go of them for each checkpoint (`mpi/protect/descriptor_reserve.hpp`). A process that
 still lacks the room, such as a script, is not saved, and the job says why.
 
-**Test** `test_a_rank_that_has_run_out_of_descriptors_comes_back` in `tests/jobs/test_protect_limits.py`.
+**Test** `test_a_rank_that_has_run_out_of_descriptors_comes_back` in `tests/jobs/protected_processes/test_protect_limits.py`.
 
 **Cost** A protected program can open 32 files fewer.
 

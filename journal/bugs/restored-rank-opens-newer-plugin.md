@@ -8,7 +8,7 @@
 
 **Fix.** A restored process notes the time from its checkpoint to its restore, and what was written then is not its own (`board/process_life.hpp`).
 
-**Test.** `test_what_is_installed_after_a_checkpoint_is_not_a_restored_ranks_own_output` and the test after it, in `tests/jobs/test_same_code.py`.
+**Test.** `test_what_is_installed_after_a_checkpoint_is_not_a_restored_ranks_own_output` and the test after it, in `tests/jobs/same_code/test_same_code.py`.
 
 **Cost.** One reading of the clock in each checkpoint.
 

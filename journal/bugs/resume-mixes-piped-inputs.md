@@ -9,7 +9,7 @@
 **Fix.** Each checkpoint records what rank 0 has been given so far. The launcher takes that much from the pipe, compares it, and has a small process
 bring it again, followed by the rest.
 
-**Test.** `test_all_input_that_a_checkpoint_stands_on_is_compared_before_a_job_goes_on`, in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_all_input_that_a_checkpoint_stands_on_is_compared_before_a_job_goes_on`, in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** Such a resume waits for that input before it starts, and holds it in memory once more for a while.
 

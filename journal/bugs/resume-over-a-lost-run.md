@@ -17,7 +17,7 @@ The guards remain behind that, with three more: for renaming or linking an outpu
 A tester found two needless refusals in that. A `chgrp -R` after a crash made the folder itself pass for a copy, so a checkpoint now holds its file handle, and that of a mark in it, which a backup that is copied into the folder replaces. And a job that had
 [removed its own register](register-blocks-working-folder.md) passed for one that had finished, so it now notes that in the folder.
 
-**Test.** `tests/jobs/test_protect_lost_runs.py`.
+**Test.** `tests/jobs/protected_runs/test_protect_lost_runs.py`.
 
 **Cost.** One `touch` by hand after such a restore, also where the files had been put back too, and after a folder has been moved to another disk following a crash, or the register removed by hand.
 One host lists the working folder, and the one that holds the checkpoint folder, when a run starts. What a checkpoint holds has changed.

@@ -14,7 +14,7 @@ refusal.
 An attack found that a rank on another node, or a rename, got past that doubt. Every host that shares the disk now has it, and knows the file by its inode.
 Another found a rewritten file to which the undo had given the old size and time, so the fingerprint is compared even when those are right.
 
-**Test.** The tests of refusals in `tests/jobs/test_protect_resuming.py`, and one that results may be moved away.
+**Test.** The tests of refusals in `tests/jobs/protected_runs/test_protect_resuming.py`, and one that results may be moved away.
 
 **Cost.** With `--checkpoint-dir`, each cut examines those outputs, and reads up to 64 KiB of each that has changed, while the ranks are parked. The
 roster's format has changed. The number of outputs is bounded: docs/protected-files.md says how.

@@ -9,7 +9,7 @@
 **Fix.** A run marks its streams as it begins, if its folder has had an earlier run. A run that has saved itself and stopped has printed nothing since, so it leaves
 `.tocsin-stopped` there. The next run removes that, and prints no mark.
 
-**Test.** `test_a_run_marks_its_output_as_a_repeat_only_if_the_last_was_cut_short` in `tests/jobs/test_protect_planned.py`.
+**Test.** `test_a_run_marks_its_output_as_a_repeat_only_if_the_last_was_cut_short` in `tests/jobs/protected_jobs/test_protect_planned.py`.
 
 **Cost.** One more file in the folder. A host whose own folder has missed the stop prints a mark that is not needed.
 

@@ -9,7 +9,7 @@ saved with `--checksums off` stayed unchecked when it was resumed without that f
 
 **Fix.** Both leave a mark in the checkpoint folder. A run with another setting is refused before it touches anything, and is told which flag resumes the job.
 
-**Test.** `test_saved_ranks_are_not_resumed_with_other_links` in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_saved_ranks_are_not_resumed_with_other_links` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** Two more marks in the folder.
 

@@ -9,7 +9,7 @@ needed a file that no longer existed.
 
 **Fix.** A restored process reports all of its code again.
 
-**Test.** `test_a_job_that_has_resumed_keeps_its_libraries` in tests/jobs/test_same_code.py.
+**Test.** `test_a_job_that_has_resumed_keeps_its_libraries` in tests/jobs/same_code/test_same_code.py.
 
 **Cost.** One more message from each restored rank.
 

@@ -9,7 +9,7 @@ After a drain the rank went on without the older, and the job exited with 0.
 
 **Fix.** Each node leaves the paths that it knows in the journal on that disk, and a run that resumes takes them up.
 
-**Test.** `test_a_run_that_has_resumed_knows_what_the_last_left_on_a_hosts_own_disk` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_run_that_has_resumed_knows_what_the_last_left_on_a_hosts_own_disk` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** With `--checkpoint-dir` and several nodes, a checkpoint writes that list, of up to about 1 MB, for each local disk that has new paths. Each run's stays until the job has finished.
 

@@ -10,7 +10,7 @@ their home node was, and context ids that were made from their ids.
 
 **Fix.** The roster holds each logical node's last spawned id, and a restored job goes on from there. So a restored process no longer forgets who has departed.
 
-**Test.** `test_no_rollback_gives_a_new_worker_the_id_of_one_that_has_exited` in `tests/jobs/test_disconnecting.py`.
+**Test.** `test_no_rollback_gives_a_new_worker_the_id_of_one_that_has_exited` in `tests/jobs/mpi/test_disconnecting.py`.
 
 **Cost.** Format: a new field in the roster, and in a checkpoint's first vote.
 

@@ -8,7 +8,7 @@
 
 **Fix** In a protected rank a thread of the library's holds the liveness lock.
 
-**Test** `test_a_restored_thread_can_lock_a_robust_mutex` in `tests/jobs/test_protect_limits.py`.
+**Test** `test_a_restored_thread_can_lock_a_robust_mutex` in `tests/jobs/protected_processes/test_protect_limits.py`.
 
 **Cost** One more idle thread in each protected rank.
 

@@ -9,7 +9,7 @@ Both then read the same file, and the job exited with 0 and a wrong sum. Without
 
 **Fix.** Each note has the checkpoint after which it was made, and a rollback forgets only those that it undoes. The job then ends as it does without the kill.
 
-**Test.** `test_a_rollback_forgets_a_taken_name_only_if_it_undoes_that` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_rollback_forgets_a_taken_name_only_if_it_undoes_that` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ on different hosts picked different ones. So would a process that was spawned af
 
 **Fix.** Protected processes do not count: all assume a core for each rank. The order of a reduction does not depend on this.
 
-**Test.** `test_ranks_that_count_their_cores_on_different_hosts_reduce_alike` in `tests/jobs/test_protect_hosts.py`.
+**Test.** `test_ranks_that_count_their_cores_on_different_hosts_reduce_alike` in `tests/jobs/protected_jobs/test_protect_hosts.py`.
 
 **Cost.** Under `--protect`, a communicator within one node that has more ranks than cores gets algorithms that are tuned for
 enough cores. An allreduce of 8 KiB among 64 ranks on 32 cores took no longer; other collectives were not timed.

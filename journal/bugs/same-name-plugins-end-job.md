@@ -10,7 +10,7 @@ a rank of the first was killed. Both ended with 127.
 **Fix.** It is compared with [what its own rank had loaded](../same-code.md#one-rule-contents-and-the-ranks-own-past). A rank that has loaded nothing has nothing to match.
 
 **Test.** `test_later_ranks_may_open_other_plugins_of_the_same_name`, `test_a_second_program_may_be_slow_to_start` and
-`test_a_rank_must_run_its_own_program_again` in tests/jobs/test_same_code.py.
+`test_a_rank_must_run_its_own_program_again` in tests/jobs/same_code/test_same_code.py.
 
 **Cost.** One flood from each node if the job has several executables, or two if a wrapped rank reaches `MPI_Init` 250 ms after the first. It is a new announcement.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The search is a plain loop.
 
-**Test.** `test_so_may_one_that_is_built_with_addresssanitizer` in `tests/jobs/test_embedded_mpi.py`.
+**Test.** `test_so_may_one_that_is_built_with_addresssanitizer` in `tests/jobs/binaries/test_embedded_mpi.py`.
 
 **Cost.** That search is slower. Only a call for one of two names makes it.
 

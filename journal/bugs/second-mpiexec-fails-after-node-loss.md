@@ -8,7 +8,7 @@
 
 **Fix.** A job with spares asks `squeue` which nodes are left, and gives up a spare for each that is not. The working nodes stay as many. Without enough spares, the error names that host.
 
-**Test.** In `tests/jobs/test_launcher_links.py`: `test_a_spare_makes_up_for_a_host_that_the_allocation_has_lost`.
+**Test.** In `tests/jobs/launching/test_launcher_links.py`: `test_a_spare_makes_up_for_a_host_that_the_allocation_has_lost`.
 
 **Cost.** One call of `squeue` at the start of a job with spares.
 

@@ -9,7 +9,7 @@
 **Fix.** A process stands in for the leader: it makes the session, forks the session's orphans, and ends. It is reaped once all have joined its group.
 `/proc` shows its old pid as their session and group.
 
-**Test.** `test_a_session_whose_leader_has_ended_comes_back` in `tests/jobs/test_protect_wrappers.py`, which fails on the old code.
+**Test.** `test_a_session_whose_leader_has_ended_comes_back` in `tests/jobs/protected_processes/test_protect_wrappers.py`, which fails on the old code.
 
 **Cost.** One more fork in a restore, for each such session.
 

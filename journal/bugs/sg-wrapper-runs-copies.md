@@ -10,7 +10,7 @@
 from its own process, for which it has a clearer message, and gives them back to what a wrapper executes. What a rank runs after `MPI_Init` does not get them;
 a tester found that it did where the library is missing, so `MPI_Init` removes them too.
 
-**Test.** `test_no_rank_runs_alone_behind_a_wrapper_that_loses_the_linkers_variables` and the test after it, in `tests/jobs/test_other_libraries.py`.
+**Test.** `test_no_rank_runs_alone_behind_a_wrapper_that_loses_the_linkers_variables` and the test after it, in `tests/jobs/binaries/test_other_libraries.py`.
 
 **Cost.** The job fails, in the other MPI's words. So does a serial tool on another MPI that a wrapper runs in that way, as in a container, unless the wrapper unsets `TOCSIN_CHANNEL` for it.
 

@@ -14,7 +14,7 @@ If the job ends without having made it, an empty one is removed, and any other g
 To leave the folder in place is right for `mkdir -p`, but gives a wrong answer with status 0 for a program that writes a header only into a folder that it has just made.
 To end the job would do so for every user who watches from a shell.
 
-**Test.** `tests/jobs/test_protect_working_folders.py`.
+**Test.** `tests/jobs/protected_runs/test_protect_working_folders.py`.
 
 **Cost.** One more look-up for each `mkdir`. An undo that removes a folder reads `/proc` once.
 

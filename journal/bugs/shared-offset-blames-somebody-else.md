@@ -8,7 +8,7 @@
 
 **Fix.** If a file is longer after a write than that write explains, the tracer reads the offset again. If it has been pushed on, those bytes count as appended.
 
-**Test.** That test, and `test_nodes_that_write_at_one_offset_together_are_not_taken_for_somebody_else`, in `tests/jobs/test_protect_inherited_files.py`.
+**Test.** That test, and `test_nodes_that_write_at_one_offset_together_are_not_taken_for_somebody_else`, in `tests/jobs/protected_files/test_protect_inherited_files.py`.
 
 **Cost.** One more read of `/proc` for a write that is not at the end of a file which has grown since the checkpoint.
 

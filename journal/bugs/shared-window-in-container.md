@@ -10,7 +10,7 @@ with "out of memory".
 **Fix.** Rank 0 sends the descriptor to the agent, which passes it to the others (`messaging/one_sided/shared_memory.hpp`). If a rollback
 loses it on the way, the members begin again.
 
-**Test.** `test_ranks_in_user_namespaces_of_their_own_share_a_window` in tests/jobs/test_one_sided.py.
+**Test.** `test_ranks_in_user_namespaces_of_their_own_share_a_window` in tests/jobs/mpi/test_one_sided.py.
 
 **Cost.** Two new messages between a rank and its agent. Making such a window now waits for the agent, as its communicator already did.
 A member that has no descriptor free then ends the job, as it does when it needs a link.

@@ -11,7 +11,7 @@
 holds it if that has ranks, which sends the blocks to those who ask (`recovery/block_exchange.hpp`). They are staged, so a restore
 that fails still touches no block.
 
-**Test.** `test_after_a_shrink_no_node_needs_room_for_the_whole_state` in `tests/jobs/test_coded_checkpoints.py`.
+**Test.** `test_after_a_shrink_no_node_needs_room_for_the_whole_state` in `tests/jobs/checkpoints/test_coded_checkpoints.py`.
 
 **Cost.** A restore in which blocks change ranks has four more collectives, and a rank holds a second copy of the blocks that it
 receives until the restore ends. Other restores are as before.

@@ -9,7 +9,7 @@ a rollback of that other task left those writes in place, so it repeated its lin
 
 **Fix.** When those are read, a hidden name that has gone gives way to the folder's own, if that is there (`base/aside_name.hpp`).
 
-**Test.** `test_a_protected_sibling_takes_back_what_it_wrote_under_the_hidden_name`, in `tests/jobs/test_protect_working_folders.py`.
+**Test.** `test_a_protected_sibling_takes_back_what_it_wrote_under_the_hidden_name`, in `tests/jobs/protected_runs/test_protect_working_folders.py`.
 
 **Cost.** Two look-ups for each such path, and none for any other.
 

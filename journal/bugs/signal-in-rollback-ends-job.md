@@ -8,7 +8,7 @@
 
 **Fix** The restorer reports the program's pid as soon as it exists, and the script stays parked until the rank goes on. A restore begins before any code of the program.
 
-**Test** `test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_wrapper` and `test_what_a_program_does_before_it_loads_mpi_happens_once` in `tests/jobs/test_protect_wrappers.py`.
+**Test** `test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_wrapper` and `test_what_a_program_does_before_it_loads_mpi_happens_once` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost** One more message from a restored rank to its agent.
 

@@ -12,7 +12,7 @@ just after the checkpoint; `sigwait` and `signalfd` still get it. The tracer not
 signal's frame is on the thread's stack, the checkpoint is put off.
 
 **Test** `test_a_signal_that_kills_a_parked_rank_does_not_kill_it_again`, `test_a_rank_is_not_saved_in_its_crash_handler` and
-`test_a_rank_that_has_handled_a_fatal_signal_is_saved` in `tests/jobs/test_protect_parking.py`.
+`test_a_rank_that_has_handled_a_fatal_signal_is_saved` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** No checkpoint is taken while a thread is in a handler of such a signal. A handler of `SIGTERM`, say, does not run again after a
 rollback for a signal that was waiting. The tracer makes one more `ptrace` call for each signal.

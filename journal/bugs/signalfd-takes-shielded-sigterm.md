@@ -13,7 +13,7 @@ that had been told by `poll` that a signal was there would then block.
 A tester of that fix found that a `SIGTERM` to a helper lifted the rank's shield for good, since they share the mask. A descriptor that another program has merely left
 open is now passed over, and one that a forked helper shares is hidden again once that helper has ended.
 
-**Test.** `test_a_rank_that_reads_a_signalfd_sees_only_the_jobs_own_sigterm` in `tests/jobs/test_protect_parking.py`.
+**Test.** `test_a_rank_that_reads_a_signalfd_sees_only_the_jobs_own_sigterm` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** With `--checkpoint-dir`, a `signalfd` does not show a `SIGTERM` that comes from a timer or from an outsider's `sigqueue`.
 

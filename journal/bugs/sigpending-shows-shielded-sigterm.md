@@ -9,6 +9,6 @@ with that wish.
 
 **Fix.** It is. The tracer takes an outsider's `SIGTERM` out of its result, and notes any other request to end that it shows.
 
-**Test.** `test_a_rank_that_only_looks_for_a_pending_sigterm_is_shielded_too` in `tests/jobs/test_protect_parking.py`.
+**Test.** `test_a_rank_that_only_looks_for_a_pending_sigterm_is_shielded_too` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** Two stops for each `sigpending`.

@@ -8,7 +8,7 @@
 
 **Fix.** They pass on SIGPWR, for which any one node asks the whole job to save itself and stop.
 
-**Test.** In `tests/jobs/test_launcher_links.py`: `test_sigterm_saves_the_job_through_one_login`.
+**Test.** In `tests/jobs/launching/test_launcher_links.py`: `test_sigterm_saves_the_job_through_one_login`.
 
 **Cost.** None.
 

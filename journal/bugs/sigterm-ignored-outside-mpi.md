@@ -8,7 +8,7 @@
 
 **Fix.** They also count while no try can begin, and a launcher's SIGTERM is one like any other.
 
-**Test.** `test_sigterm_ends_a_job_that_is_outside_mpi_for_long` in `tests/jobs/test_launcher_links.py`.
+**Test.** `test_sigterm_ends_a_job_that_is_outside_mpi_for_long` in `tests/jobs/launching/test_launcher_links.py`.
 
 **Cost.** A step after `MPI_Finalize` that needs over 40 s more is cut short, and repeated from the last checkpoint.
 

@@ -7,7 +7,7 @@
 
 **Fix.** The tracer lends such a call a buffer below the thread's stack pointer.
 
-**Test.** `test_a_rank_that_waits_for_sigterm_with_no_siginfo_is_shielded_too`, in `tests/jobs/test_protect_parking.py`.
+**Test.** `test_a_rank_that_waits_for_sigterm_with_no_siginfo_is_shielded_too`, in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost.** None.
 

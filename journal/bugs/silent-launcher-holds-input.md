@@ -8,6 +8,6 @@
 
 **Fix.** The wait is named after 10 s of silence. After `--outage-timeout` more, the input is cut as if the connection had closed: a rank that needs more ends the job, and any other goes on.
 
-**Test.** `test_the_wait_for_a_silent_launchers_input_is_named_and_ends` in `tests/jobs/test_lost_input.py`.
+**Test.** `test_the_wait_for_a_silent_launchers_input_is_named_and_ends` in `tests/jobs/launching/test_lost_input.py`.
 
 **Cost.** A launcher that was stopped for longer than that could give no more input afterwards, until [a later fix](paused-launcher-cuts-unneeded-input.md).

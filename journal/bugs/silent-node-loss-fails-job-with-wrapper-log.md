@@ -8,7 +8,7 @@
 
 **Fix** The wrapper is [saved with its rank](../wrappers.md), and no longer runs again. Its files are opened after the undo.
 
-**Test** `test_a_wrappers_log_survives_a_silent_node` in `tests/jobs/test_protect_wrappers.py`.
+**Test** `test_a_wrappers_log_survives_a_silent_node` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost** That of [saving wrappers](failed-rollback-destroys-outputs.md).
 

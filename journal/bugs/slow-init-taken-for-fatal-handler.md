@@ -8,7 +8,7 @@
 
 **Fix.** It begins when `MPI_Init` returns, and stands still while the agent gets no core.
 
-**Test.** `test_a_slow_init_is_not_taken_for_a_program_that_handles_no_errors` in `tests/jobs/test_repair.py`.
+**Test.** `test_a_slow_init_is_not_taken_for_a_program_that_handles_no_errors` in `tests/jobs/checkpoints/test_repair.py`.
 
 **Cost.** Such a job that does not handle errors ends 0.1 s later. The board's records have changed.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A file and `/dev/null` leave that record too. An empty input counts only once the job has finished or saved a checkpoint, so a run that failed for want of input may be given some.
 
-**Test.** `test_the_input_of_another_case_may_come_in_another_way` and the test after it, in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_the_input_of_another_case_may_come_in_another_way` and the test after it, in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** A later run reads an input file once more. If its own input is a pipe that stays open and empty, as under `ssh` without `-n`, it says after 10 s that it waits,
 and is refused after `--outage-timeout`, with the advice `</dev/null`.

@@ -8,7 +8,7 @@ So was one whose input differed only after 32 KiB of a pipe, or 1 MiB of a file.
 **Fix.** The agent that feeds rank 0 records the length and checksum of what it has given (`agent/children/input_record.hpp`). A later run then knows how much to wait for.
 It compares all of that before it says that the job has finished, and [before it goes on](resume-mixes-piped-inputs.md). A file is compared whole.
 
-**Test.** `test_all_of_the_input_tells_cases_apart_however_late_it_comes` and `test_a_slow_input_is_compared_before_a_job_goes_on`, in tests/jobs/test_checkpoint_folder.py.
+**Test.** `test_all_of_the_input_tells_cases_apart_however_late_it_comes` and `test_a_slow_input_is_compared_before_a_job_goes_on`, in tests/jobs/protected_runs/test_checkpoint_folder.py.
 
 **Cost.** With `--checkpoint-dir`, a file on standard input is read once more, and its mark has changed if it is over 1 MiB. After a run with piped input, one whose
 pipe stays open and empty waits, says so, and is refused after `--outage-timeout`.

@@ -12,7 +12,7 @@ while the program goes on ends the job. But this thread had only waited for a co
 **Fix.** The obstacle counts as lasting only if the thread has had its chance: it sleeps with the signal blocked, or runs without
 taking it. Any other puts the checkpoint off, and the wait is named.
 
-**Test.** `test_a_thread_that_is_slow_to_stop_only_puts_checkpoints_off` in `tests/jobs/test_protect_parking.py`, which fails on
+**Test.** `test_a_thread_that_is_slow_to_stop_only_puts_checkpoints_off` in `tests/jobs/protected_processes/test_protect_parking.py`, which fails on
 the old code. The test after it shows that a thread which blocks the signal still ends the job.
 
 **Cost.** A try that fails in this way takes 0.1 s longer. A job whose thread never leaves the kernel runs on without checkpoints,

@@ -8,7 +8,7 @@
 
 **Fix.** The launcher, the proxies, the supervisors and the agents block SIGUSR1 and SIGUSR2, and the batch script traps them. They are not passed on, since the ranks get their own.
 
-**Test.** In `tests/jobs/test_launcher_links.py`: `test_a_signal_for_the_program_harms_none_of_tocsins_processes`.
+**Test.** In `tests/jobs/launching/test_launcher_links.py`: `test_a_signal_for_the_program_harms_none_of_tocsins_processes`.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ not saved or translated.
 (`snapshot/image/old_senders.hpp`). Each region has its lock and its policy, and `mlockall` lasts.
 
 **Test** `Threads.ASetuidThatIsUnderWayIsFinished`, `Threads.ThousandsOfSignalsMayWait`, `Memory.PagesStayLockedAndBoundToTheirNodes`, and
-`test_a_wrapper_knows_its_child_in_a_signalfd` in `tests/jobs/test_protect_wrappers.py`.
+`test_a_wrapper_knows_its_child_in_a_signalfd` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost** One more system call for each mapping in a checkpoint. The image's format has changed.
 

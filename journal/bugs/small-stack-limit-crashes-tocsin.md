@@ -8,7 +8,7 @@
 
 **Fix.** Under a limit of less than 1 MiB, `tocsin` maps a stack of that size for itself, and makes it the default for its threads (`tools/own_stack.hpp`). The ranks keep the limit.
 
-**Test.** `test_a_low_stack_limit_binds_only_the_ranks` in `tests/jobs/test_protect_limits.py`.
+**Test.** `test_a_low_stack_limit_binds_only_the_ranks` in `tests/jobs/protected_processes/test_protect_limits.py`.
 
 **Cost.** None under an ordinary limit.
 

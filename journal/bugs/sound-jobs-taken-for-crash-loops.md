@@ -10,7 +10,7 @@
 
 **Found by** reading [the fix for endless retries](spawned-crash-rolls-back-for-ever.md), after an independent check had reported regressions in it.
 
-**Test.** `test_a_program_that_keeps_its_own_checkpoints_may_crash_at_a_steady_rate` in `tests/jobs/test_crash_loops.py`;
+**Test.** `test_a_program_that_keeps_its_own_checkpoints_may_crash_at_a_steady_rate` in `tests/jobs/faults/test_crash_loops.py`;
 `SpawnedProcessesThatCrashTogetherCountOnce` and `KillsThatStrikeAtAnyPointAreToleratedForLonger` in `tests/agent/job/crashing_nodes_test.cpp`.
 
 **Cost.** A true crash loop of the last two kinds takes longer to end. `tocsin_start` reads the relocations of the loaded objects, up to the first that calls `tocsin_restore`.

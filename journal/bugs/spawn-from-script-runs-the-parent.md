@@ -12,7 +12,7 @@ script is not the job's own program, so it fails with `MPI_ERR_SPAWN`. The messa
 A tester of that fix found that it took any argument with the same last name as the wrapper for the script. It now has to be the very path that was executed.
 Another found that only Python was known. So now are Julia, Perl, Ruby, Lua and Tcl.
 
-**Test.** `test_a_script_is_not_started_in_place_of_another`, `test_a_wrappers_script_counts_for_the_interpreter_of_its_language` and `test_an_argument_that_a_wrapper_is_named_after_is_no_script` in `tests/jobs/test_spawns.py`.
+**Test.** `test_a_script_is_not_started_in_place_of_another`, `test_a_wrappers_script_counts_for_the_interpreter_of_its_language` and `test_an_argument_that_a_wrapper_is_named_after_is_no_script` in `tests/jobs/mpi/test_spawns.py`.
 
 **Cost.** Availability: a spawn of another script, which seemed to succeed, now fails until the job is started as the message says. The root of each spawn looks at its own
 arguments once more. No format or protocol has changed.

@@ -11,7 +11,7 @@ without end. When SIGKILL struck a different rank each time, it took 200 rollbac
 Where checkpoints tell nothing, the dead process's count of collectives does: 50 crashes at about the same count end the job.
 `agent/job/crash_loop_detector.hpp` has the table.
 
-**Test.** `tests/jobs/test_crash_loops.py`, and `CrashLoopDetector` in `tests/agent/job/crashing_nodes_test.cpp`.
+**Test.** `tests/jobs/faults/test_crash_loops.py`, and `CrashLoopDetector` in `tests/agent/job/crashing_nodes_test.cpp`.
 
 **Cost.** Availability: kills from outside that prevent every checkpoint end a job sooner. A program that keeps its own checkpoints, and whose one
 rank crashes 50 times after as many collectives, is ended even if it was getting on. A program that itself spawns a crashing child again and again is

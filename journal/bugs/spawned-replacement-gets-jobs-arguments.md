@@ -14,7 +14,7 @@ Shrinking, and recovering from a revoke, work as before.
 A tester of that fix found that only survivors had a say, so parents still replaced their only child in a merged communicator. Now each rank
 also refuses if any member is neither from its `tocsin_start` nor a replacement that it has seen made.
 
-**Test.** `test_a_spawned_process_is_not_replaced_by_one_without_parents` and `..._by_its_parents_either` in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_a_spawned_process_is_not_replaced_by_one_without_parents` and `..._by_its_parents_either` in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** Children that never needed their arguments or their parents are no longer repaired.
 

@@ -10,7 +10,7 @@ the parents' confirmed one, and the parents then restored the children's bytes.
 **Fix.** The store grants the series to one world, until a restart. Replacements inherit their world's name, and children take
 their parents' once they restore on a merged communicator.
 
-**Test.** `test_spawned_processes_keep_the_series_or_share_it_but_never_take_it` in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_spawned_processes_keep_the_series_or_share_it_but_never_take_it` in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** The first restore of a job waits for one more decision of the store. Watermarks and a replacement's note have new
 fields.

@@ -9,7 +9,7 @@
 **Fix** Once a checkpoint is due, an agent holds new requests back (`agent/protect/spawn_hold.hpp`). As the processes park it sends each one back, to be
 made again, so that no image waits for an agent that may be gone.
 
-**Test** `test_a_job_that_never_stops_spawning_is_saved` in `tests/jobs/test_protect_parking.py`.
+**Test** `test_a_job_that_never_stops_spawning_is_saved` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** Spawns are held for a quarter of the time for which a checkpoint is overdue: 2 s at first, and up to a minute. The agent's reply to a spawn has a new field.
 

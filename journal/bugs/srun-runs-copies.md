@@ -8,7 +8,7 @@
 
 **Fix.** It fails if the process is one of several to which a launcher offers PMI or PMIx, and names `mpiexec`. No right result is to be had there: only `mpiexec` starts the agents. A command that one of our own ranks runs is still a job of one.
 
-**Test.** `test_the_ranks_of_another_launcher_do_not_run_as_jobs_of_one` in `tests/jobs/test_launcher_variables.py`. The case that showed it ran on a real Slurm; the variables of PMIx were only set by hand.
+**Test.** `test_the_ranks_of_another_launcher_do_not_run_as_jobs_of_one` in `tests/jobs/launching/test_launcher_variables.py`. The case that showed it ran on a real Slurm; the variables of PMIx were only set by hand.
 
 **Cost.** A task farm of serial MPI programs needs `srun --mpi=none`, as it does with other libraries.
 

@@ -10,7 +10,7 @@ node 2's folder. It undid nothing on that disk, and exited with 0 and a line twi
 **Fix.** Hosts that share no folder also list each new journal in the register, and a job that resumes reads that list before its undo. If disks are missing whose hosts
 had another register, as with a working folder on each host, the time since the checkpoint counts as [unrecorded](older-backup-repeats-appended-records.md).
 
-**Test.** `tests/jobs/test_protect_stale_disks.py`.
+**Test.** `tests/jobs/protected_runs/test_protect_stale_disks.py`.
 
 **Cost.** For such hosts, one more synced file in each run, and one more sync for each file system that they write to. A job that has no shared working folder either,
 and resumes with a disk missing, is treated as if it came from a backup. The servers' messages change.

@@ -10,7 +10,7 @@ disk in common were restored as one version.
 **Fix.** Stamps begin above the time of day, a version names the job that saved it, and a fresh start voids all that came before. See [the
 design](../histories.md).
 
-**Test.** `tests/jobs/test_protect_history.py`, and `AFolderInTheOlderFormatIsNamedAndLeftAlone` in `tests/store/server_test.cpp`.
+**Test.** `tests/jobs/protected_jobs/test_protect_history.py`, and `AFolderInTheOlderFormatIsNamedAndLeftAlone` in `tests/store/server_test.cpp`.
 
 **Cost.** The names of flushes and the format of their files change. An older folder is refused by name, and left alone. The numbers of
 checkpoints begin again after some eight million.

@@ -8,7 +8,7 @@
 
 **Fix.** It logs in to the hosts first. One whose folder has no mark, and has been used by a run that the launcher's has not, refuses. A host that the finished job had only lost knows of no such run.
 
-**Test.** `test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts` in `tests/jobs/test_launcher_links.py`.
+**Test.** `test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts` in `tests/jobs/launching/test_launcher_links.py`.
 
 **Cost.** To say "already finished" takes a round of logins, and `--stall-timeout` if a host is silent. The launcher's first message has a new field.
 

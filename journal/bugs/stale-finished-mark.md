@@ -10,7 +10,7 @@ the first hosts, and it exited with 0: "already finished", with half of its resu
 **Fix.** But that run's undo records lie beside its files until it has finished. Each run now leaves a mark there that names its two folders. The launcher
 looks in and above the working folder, and refuses if it finds one that is newer than its own.
 
-**Test.** `test_a_host_that_missed_a_new_run_does_not_call_the_job_finished`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_host_that_missed_a_new_run_does_not_call_the_job_finished`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** One more synced file in such a journal for each run. A later run that writes elsewhere is seen by its [register](original-folder-after-its-copy-repeats-records.md), from its first checkpoint on.
 

@@ -16,7 +16,7 @@ whole page for a part of it; that was read, not tried, since no NFS server was a
 An attack on the first fix found that a reopened file, `MPI_MODE_APPEND` and `MPI_File_preallocate` still went by the cached size. The last two
 overwrote data. The cache is now also dropped at the opening, and before a change of size.
 
-**Test.** `test_no_rank_reads_old_bytes_from_its_nodes_cache` in tests/jobs/test_file_io.py.
+**Test.** `test_no_rank_reads_old_bytes_from_its_nodes_cache` in tests/jobs/mpi/test_file_io.py.
 
 **Cost.** One more allreduce in `MPI_File_open`. On NFS, FUSE and unknown file systems every write, and every read of a writable
 file, goes to the server; this was not timed. Local disks, Lustre, GPFS and Ceph pay nothing else.

@@ -11,7 +11,7 @@ cannot be reaped until their tracer has seen them go, the agent waited for that,
 journal, not the home's. After a signal has ended the job, an agent waits 2 s for its processes and 2 s for its tracer, and `mpiexec` looks into the folder
 only after a success.
 
-**Test.** `tests/jobs/test_protect_stalls.py`.
+**Test.** `tests/jobs/protected_jobs/test_protect_stalls.py`.
 
 **Cost.** An interrupted job whose tracer is busy for over 4 s may leave its undo folder. A job's first write to each file system still waits for the
 checkpoint folder, which has to list its journal.

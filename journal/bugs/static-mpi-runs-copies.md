@@ -9,7 +9,7 @@
 **Fix.** The program cannot run on our MPI, so the job fails, with 127 and the reason. The preloaded library takes `getenv` (`preload/embedded_mpi.cpp`). It ends the process if it is asked for one of those
 variables by an object that holds the text of that MPI, in a job of several ranks, and while the agent still awaits the rank's `MPI_Init`.
 
-**Test.** tests/jobs/test_embedded_mpi.py.
+**Test.** tests/jobs/binaries/test_embedded_mpi.py.
 
 **Cost.** A serial tool of that kind fails too if a wrapper runs it before the rank's program, unless the wrapper unsets `TOCSIN_CHANNEL` for it. Each `getenv` compares two more names.
 

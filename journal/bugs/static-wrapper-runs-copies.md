@@ -9,7 +9,7 @@
 **Fix.** The process has still inherited its channel to the agent, which now bears a mark until it is claimed (`base/unclaimed_channel.hpp`). `MPI_Init` looks for that if the job's variables are gone.
 A tool still runs alone after the rank's `MPI_Init`, or if its wrapper has unset `TOCSIN_CHANNEL`, which now withholds the descriptor too. A nested `mpiexec` does not pass it on.
 
-**Test.** tests/jobs/test_static_wrappers.py.
+**Test.** tests/jobs/binaries/test_static_wrappers.py.
 
 **Cost.** Under `--protect` such a job fails in `MPI_Init`, and says why, since the settings for its images were in the environment. A tool on our MPI that such a wrapper runs
 before the rank's program now joins the job, as it does behind any other wrapper.

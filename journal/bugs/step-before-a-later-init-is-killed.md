@@ -8,7 +8,7 @@
 
 **Fix.** It is compared with that of the process whose group it is in.
 
-**Test.** `test_a_step_is_judged_by_its_own_ranks_mpi_init` in `tests/jobs/test_lost_output.py`.
+**Test.** `test_a_step_is_judged_by_its_own_ranks_mpi_init` in `tests/jobs/launching/test_lost_output.py`.
 
 **Cost.** None.
 

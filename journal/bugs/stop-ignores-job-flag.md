@@ -8,7 +8,7 @@
 
 **Fix.** The job that answers must have that id, or the command fails and says which one it found.
 
-**Test.** In `tests/jobs/test_shared_places.py`: `test_a_command_for_one_job_is_not_given_to_another`.
+**Test.** In `tests/jobs/checkpoints/test_shared_places.py`: `test_a_command_for_one_job_is_not_given_to_another`.
 
 **Cost.** None.
 

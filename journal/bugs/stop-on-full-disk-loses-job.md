@@ -11,7 +11,7 @@ whenever it lost contact. One small disk of five made every flush fail.
 refused, and the ranks go on. A flush goes round one failing disk, or a minority, if the others have every shard; but not round a full disk
 that is shared.
 
-**Test.** The tests of a full disk and of lost contact in `tests/jobs/test_protect_departures.py`, and `AFlushGoesRoundOneDiskThatFails` in
+**Test.** The tests of a full disk and of lost contact in `tests/jobs/protected_jobs/test_protect_departures.py`, and `AFlushGoesRoundOneDiskThatFails` in
 `tests/protocol/checkpoints/commit_test.cpp`.
 
 **Cost.** The protocol of the commands changes. A job may take 10 s longer to exit if a command that waited for it was killed. A version

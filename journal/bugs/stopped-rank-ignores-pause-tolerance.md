@@ -8,7 +8,7 @@
 
 **Fix.** `--stall-timeout` is raised to `--pause-tolerance`, for all its uses (`launch/options.cpp`).
 
-**Test.** `test_a_rank_may_stay_stopped_for_the_pause_tolerance`, in `tests/jobs/test_job_end.py`.
+**Test.** `test_a_rank_may_stay_stopped_for_the_pause_tolerance`, in `tests/jobs/launching/test_job_end.py`.
 
 **Cost.** A `--stall-timeout` below 3 s needs a lower `--pause-tolerance` too.
 

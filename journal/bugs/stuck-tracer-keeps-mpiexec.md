@@ -10,7 +10,7 @@ But what a stuck tracer traces becomes a zombie that only the tracer can let go 
 
 **Fix** A killed child that cannot run is held up, whatever it waits for. Once two looks in a row find the same children all held up, `mpiexec` names those that are stuck in the kernel, and exits.
 
-**Test** `test_sigint_ends_a_job_whose_tracer_cannot_be_killed` in `tests/jobs/test_protect_stalls.py`, whose server stops with a request in hand. The test that first failed is unchanged.
+**Test** `test_sigint_ends_a_job_whose_tracer_cannot_be_killed` in `tests/jobs/protected_jobs/test_protect_stalls.py`, whose server stops with a request in hand. The test that first failed is unchanged.
 With that server, it too failed on the old code with the same backtrace, and passed on the new.
 
 **Cost** 0.1 s more before `mpiexec` gives up on a stuck process.

@@ -12,7 +12,7 @@ the job's asks the store's root for a claim; a later one must include the member
 compare theirs with it.
 
 **Test.** `test_one_part_of_the_job_may_save...` and `test_the_ranks_of_a_node_must_name_one_folder` in
-`tests/jobs/test_checkpoint_usage.py`.
+`tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** A restore on part of the job takes one more round trip to the root. The servers' messages change.
 

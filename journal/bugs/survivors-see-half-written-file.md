@@ -12,7 +12,7 @@ final whatever else had happened, and a death that was seen after it was ignored
 has voted or has been evicted. An agent that is about to kill a process looks whether somebody else already has. A failure that is really the program's own
 comes again in the next generation, and the verdict on a crash loop stays final.
 
-**Test.** `test_a_failure_that_a_fault_has_led_to_is_rolled_back` in `tests/jobs/test_protect.py`.
+**Test.** `test_a_failure_that_a_fault_has_led_to_is_rolled_back` in `tests/jobs/protected_jobs/test_protect.py`.
 
 **Cost.** Protocol: two flags in the agents' votes. A protected job that aborts while a node is silent now waits for that node or its eviction, where it ended
 after a second. A rollback reads `/proc` once for each rank.

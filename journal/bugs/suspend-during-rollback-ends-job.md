@@ -8,7 +8,7 @@
 
 **Fix.** They count the agent's own ticks.
 
-**Test.** `test_a_job_that_is_suspended_in_a_rollback_goes_on` in `tests/jobs/test_long_waits.py`. A wrapper runs again only in a rollback to the
+**Test.** `test_a_job_that_is_suspended_in_a_rollback_goes_on` in `tests/jobs/faults/test_long_waits.py`. A wrapper runs again only in a rollback to the
 start, so that is the one which it holds open.
 
 **Cost.** Those limits may be a second or two longer.

@@ -10,7 +10,7 @@ first was continued, both wrote one mapped file, and the second exited with 0 an
 **Fix.** Each node rewrites the count after an eviction. That the first job could still write is [another
 bug](frozen-node-of-last-job-writes-on.md).
 
-**Test.** `test_a_suspended_job_keeps_its_folder_after_half_of_its_nodes_have_left` in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_a_suspended_job_keeps_its_folder_after_half_of_its_nodes_have_left` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** None.
 

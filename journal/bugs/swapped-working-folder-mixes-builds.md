@@ -10,7 +10,7 @@ After a restart the job ran the new kernel, with status 0.
 **Fix.** Each agent notes the inodes of the folders above a plugin when the job loads it. If that plugin is another file at a later start, the agent looks at them again (`agent/code/pinned_files.cpp`).
 A folder with another inode counts as moved, for a rank that had loaded a plugin from it. Output changes no inode, so it ends no job.
 
-**Test.** `test_a_new_release_of_the_working_folder_is_judged_as_any_package_is`, in tests/jobs/test_same_code.py.
+**Test.** `test_a_new_release_of_the_working_folder_is_judged_as_any_package_is`, in tests/jobs/same_code/test_same_code.py.
 
 **Cost.** One `stat` for each such folder on each node.
 

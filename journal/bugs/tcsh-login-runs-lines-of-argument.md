@@ -8,7 +8,7 @@
 
 **Fix.** The words stay on the proxy's command line, but whatever any shell might read inside quotes is escaped as in a URL, and the proxy decodes it.
 
-**Test.** In `tests/jobs/test_launcher_links.py`: `test_no_login_shell_sees_anything_that_it_could_act_on`.
+**Test.** In `tests/jobs/launching/test_launcher_links.py`: `test_no_login_shell_sees_anything_that_it_could_act_on`.
 
 **Cost.** `ps` shows the escaped form for the proxy.
 

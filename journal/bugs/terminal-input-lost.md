@@ -8,7 +8,7 @@
 
 **Fix.** With `--protect` or `--max-restarts`, the agent reads the terminal, and keeps it as it does a pipe. It reads only while `mpiexec` is in the foreground.
 
-**Test.** `test_what_was_typed_is_read_again` in tests/jobs/test_lost_input.py.
+**Test.** `test_what_was_typed_is_read_again` in tests/jobs/launching/test_lost_input.py.
 
 **Cost.** In such a job rank 0's input is a pipe, as it is over ssh, and lines that are typed ahead for the shell go to the job.
 

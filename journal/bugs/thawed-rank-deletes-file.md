@@ -8,7 +8,7 @@
 
 **Fix.** Both wait for it just before the system call.
 
-**Test.** `test_a_rank_that_thaws_first_neither_deletes_nor_extends_a_file` in `tests/jobs/test_leases.py`.
+**Test.** `test_a_rank_that_thaws_first_neither_deletes_nor_extends_a_file` in `tests/jobs/faults/test_leases.py`.
 
 **Cost.** Each reads the clock.
 

@@ -11,7 +11,7 @@
 **Fix** The restored process opens such files once its threads run (`snapshot/image/thread_files.hpp`), names clocks by the new ids, and registers
 again for its barriers. The tracer names the caller in a `timer_create` for its own clock. A deadline is shifted by its own timer's clock.
 
-**Test** `test_a_thread_keeps_its_files_in_proc_its_timers_and_its_barriers` in `tests/jobs/test_protect_limits.py`, and
+**Test** `test_a_thread_keeps_its_files_in_proc_its_timers_and_its_barriers` in `tests/jobs/protected_processes/test_protect_limits.py`, and
 `Clocks.ADeadlineIsShiftedLikeItsOwnClock`.
 
 **Cost** `timer_create` stops for the tracer. After a rollback, so does a sleep until an instant, or the setting of a timer to one.

@@ -9,7 +9,7 @@
 **Fix** Every thread that the library starts in a rank gets the default stack, or 2 MiB if that is more, plus the storage
 (`base/detached_thread.hpp`).
 
-**Test** `test_thread_local_storage_leaves_the_librarys_threads_their_stacks` in `tests/jobs/test_protect_parking.py`.
+**Test** `test_thread_local_storage_leaves_the_librarys_threads_their_stacks` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** While any job does not answer, one that does is taken only if it began in the current folder, or an id, a port or a key names it (`tools/status/client.cpp`).
 
-**Test.** `test_another_job_is_not_taken_for_one_that_pauses`, in `tests/jobs/test_status.py`.
+**Test.** `test_another_job_is_not_taken_for_one_that_pauses`, in `tests/jobs/tools/test_status.py`.
 
 **Cost.** Elsewhere a frozen job makes `--job` necessary. So does another user's socket that is named like a job's.
 

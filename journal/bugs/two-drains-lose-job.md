@@ -10,7 +10,7 @@ lost.
 **Fix.** Only SIGTERM counts, and without a folder only if no node stays. The drain of the last node is refused. See [the
 design](../departures.md).
 
-**Test.** `test_of_three_drains_at_once_on_three_nodes_one_is_refused` in `tests/jobs/test_protect_departures.py`.
+**Test.** `test_of_three_drains_at_once_on_three_nodes_one_is_refused` in `tests/jobs/protected_jobs/test_protect_departures.py`.
 
 **Cost.** The announcements of demands change.
 

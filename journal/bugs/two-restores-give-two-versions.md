@@ -10,7 +10,7 @@ without ranks was then lost with a shard of it, which revokes nothing, and the s
 **Fix.** If all ranks repeat a restore on one communicator with no checkpoint in between, and the version is another, the call touches nothing and revokes the communicator.
 The program recovers, and begins with its first step.
 
-**Test.** `test_two_restores_in_a_row_give_one_version_or_the_job_recovers`, in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_two_restores_in_a_row_give_one_version_or_the_job_recovers`, in `tests/jobs/checkpoints/test_checkpoint_usage.py`.
 
 **Cost.** One more word in a reduction, and one more recovery in that case.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A process that has loaded `libmpi.so.40` rounds all.
 
-**Test.** `test_an_unaligned_type_has_the_extent_of_the_interface_in_use` in `tests/jobs/test_open_mpi_binaries.py`.
+**Test.** `test_an_unaligned_type_has_the_extent_of_the_interface_in_use` in `tests/jobs/binaries/test_open_mpi_binaries.py`.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ behind first records a branch on every disk, which voids it for this job and all
 which voided the newest checkpoint. The record now waits until every host has checked its journals.
 
 **Test.** `AVersionThatTheJobWentBackPastNeverReturns`, `ALostVersionThatBecomesWholeIsNotGivenAtTheNextRollback` and
-`AFlushWithoutItsRecordIsNotResumed...` in `tests/store/server_test.cpp`; `tests/jobs/test_protect_history.py`; the simulator's sweep of
+`AFlushWithoutItsRecordIsNotResumed...` in `tests/store/server_test.cpp`; `tests/jobs/protected_jobs/test_protect_history.py`; the simulator's sweep of
 checkpoints.
 
 **Cost.** A job with a folder syncs one empty file on each node when it starts. A flush that was whole but had no commit record yet is no

@@ -11,7 +11,7 @@ shared file pointer's file after `MPI_Abort`.
 start leaves the journal as any other does. An undo removes a copy that it cannot complete. A rank tells its agent of a pointer's file, which the agent
 removes if the job ends first, unless the job may resume.
 
-**Test.** The last three in `tests/jobs/test_leftovers.py`, and `test_a_copy_that_fails_is_not_left_behind` in `tests/snapshot/files/test_lost_nodes.py`.
+**Test.** The last three in `tests/jobs/launching/test_leftovers.py`, and `test_a_copy_that_fails_is_not_left_behind` in `tests/snapshot/files/test_lost_nodes.py`.
 
 **Cost.** A rank sends its agent two messages for each file whose shared pointer it uses, so `libmpi` and `mpiexec` must both be of this version.
 

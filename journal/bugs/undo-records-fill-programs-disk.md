@@ -12,7 +12,7 @@ the new file and the way back to the old. A checkpoint would free the room, but 
 
 A second tester found writes to ignored files left out. They are now followed to their result too.
 
-**Test.** `test_a_job_whose_undo_records_fill_the_disk_does_not_succeed` and the next, in `tests/jobs/test_protect_full_disks.py`.
+**Test.** `test_a_job_whose_undo_records_fill_the_disk_does_not_succeed` and the next, in `tests/jobs/protected_files/test_protect_full_disks.py`.
 
 **Cost.** Such a job ends even if its program would have dealt with the error. A write to an ignored file stops once more in the tracer.
 

@@ -9,7 +9,7 @@ removed only the first again. It went on without the second, and the job exited 
 
 **Fix.** It keeps the paths that it knew at each checkpoint until no rollback can go there, and takes them up again after one.
 
-**Test.** `test_a_file_that_a_rollback_has_brought_back_keeps_its_host` in `tests/jobs/test_protect_own_disks.py`.
+**Test.** `test_a_file_that_a_rollback_has_brought_back_keeps_its_host` in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 
 **Cost.** Each checkpoint goes over those paths, up to 8,192 for each file system. They take up to four times that room again in the tracer.
 

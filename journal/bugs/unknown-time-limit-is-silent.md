@@ -8,7 +8,7 @@
 
 **Fix.** Its variables are unset, the line is chosen by the job's id, and it is tried three times. If it still does not say, `mpiexec` warns.
 
-**Test.** In `tests/jobs/test_launcher_links.py`: `test_the_time_limit_is_found_or_its_lack_is_mentioned`.
+**Test.** In `tests/jobs/launching/test_launcher_links.py`: `test_the_time_limit_is_found_or_its_lack_is_mentioned`.
 
 **Cost.** 2 s at the start if `squeue` fails.
 

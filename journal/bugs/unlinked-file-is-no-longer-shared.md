@@ -10,7 +10,7 @@
 **Fix.** At each cut a tracer lists the open files without a name, and the lists go with the votes on the checkpoint. If one host writes such a file
 and another has it open, the checkpoint is dropped. If that lasts, the job ends naming the file, as on one host.
 
-**Test.** `test_an_unlinked_file_that_hosts_share_is_named` in `tests/jobs/test_protect_names.py`, and one that files of the hosts' own disks are told
+**Test.** `test_an_unlinked_file_that_hosts_share_is_named` in `tests/jobs/protected_files/test_protect_names.py`, and one that files of the hosts' own disks are told
 apart.
 
 **Cost.** Each cut looks at every descriptor once more. Such a program cannot run under `--protect`.

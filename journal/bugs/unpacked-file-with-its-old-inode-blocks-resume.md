@@ -8,7 +8,7 @@
 
 **Fix.** If the undo records are a copy themselves, a file that was born after the job's last change to it is judged as [any other copy](archive-of-crashed-job-is-refused.md).
 
-**Test.** `test_a_file_from_an_archive_may_get_its_old_inode_number` in `tests/jobs/test_protect_lost_runs.py`.
+**Test.** `test_a_file_from_an_archive_may_get_its_old_inode_number` in `tests/jobs/protected_runs/test_protect_lost_runs.py`.
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@ and tracing the program's own threads would have broken LeakSanitizer.
 
 A tester found that a program in a pid namespace started no such thread. It now names its namespace too, and the agent looks for the thread among the wrapper's descendants.
 
-**Test.** `test_a_wrapper_cannot_hide_a_kill_after_finalize` and `test_nor_can_one_in_a_pid_namespace` in tests/jobs/test_untold_deaths.py.
+**Test.** `test_a_wrapper_cannot_hide_a_kill_after_finalize` and `test_nor_can_one_in_a_pid_namespace` in tests/jobs/faults/test_untold_deaths.py.
 
 **Cost.** One thread in each wrapped rank, from `MPI_Finalize` on. A script that itself kills its finalized program now fails the job.
 The message `Finalizing` has two new fields.

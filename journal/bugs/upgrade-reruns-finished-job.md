@@ -10,7 +10,7 @@ removed. Both releases also called themselves 0.1.0, so a mix of them passed the
 
 **Fix.** The old record is known by its name and first words, and the job is refused with advice that fits. The version is 0.2.0.
 
-**Test.** `test_the_folder_of_an_older_release_is_named_and_left_alone` in `tests/jobs/test_checkpoint_folder.py`.
+**Test.** `test_the_folder_of_an_older_release_is_named_and_left_alone` in `tests/jobs/protected_runs/test_checkpoint_folder.py`.
 
 **Cost.** None.
 

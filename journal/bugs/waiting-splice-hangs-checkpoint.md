@@ -10,7 +10,7 @@ and its bytes were lost.
 **Fix.** Both went with the saving of wrappers. A companion is now parked too, which interrupts its call, and no process runs during an undo, so no `open` can
 span one.
 
-**Test.** `test_a_companion_that_waits_in_splice_does_not_hold_up_checkpoints` and `test_a_companions_slow_open_does_not_span_an_undo`, in `tests/jobs/test_protect_files.py`.
+**Test.** `test_a_companion_that_waits_in_splice_does_not_hold_up_checkpoints` and `test_a_companions_slow_open_does_not_span_an_undo`, in `tests/jobs/protected_files/test_protect_files.py`.
 
 **Cost.** None of its own.
 

@@ -9,6 +9,6 @@ programs often do, would use the files of the wrong folder.
 
 **Fix.** `--wdir` sets it, unless `-x` does (`launch/run.cpp`).
 
-**Test.** `test_pwd_names_the_folder_of_wdir_for_a_program_that_is_no_shell`, in `tests/jobs/test_launcher.py`.
+**Test.** `test_pwd_names_the_folder_of_wdir_for_a_program_that_is_no_shell`, in `tests/jobs/launching/test_launcher.py`.
 
 **Cost.** None.

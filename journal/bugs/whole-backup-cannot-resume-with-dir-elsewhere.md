@@ -12,7 +12,7 @@ been put back. The journal's records are then dropped, and the outputs are judge
 
 It is not done unasked: those runs may have changed files anywhere on that file system, and the records that would say which are gone.
 
-**Test.** `test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has_gone_on`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has_gone_on`, in `tests/jobs/protected_runs/test_protect_resuming.py`.
 
 **Cost.** One refusal and one `touch` for each backup that is put back.
 

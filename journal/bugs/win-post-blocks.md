@@ -10,7 +10,7 @@ rank's `MPI_Win_start`. `MPI_Win_complete` waited for `MPI_Win_wait` in the same
 **Fix.** Both notices are always eager. There is at most one of each for a window and a peer, so memory stays bounded. A post waits only
 for its links to be opened, which needs only the agents, and not for room in them.
 
-**Test.** `test_post_and_complete_do_not_wait_behind_unreceived_sends` in tests/jobs/test_one_sided.py.
+**Test.** `test_post_and_complete_do_not_wait_behind_unreceived_sends` in tests/jobs/mpi/test_one_sided.py.
 
 **Cost.** None.
 

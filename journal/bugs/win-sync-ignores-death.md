@@ -8,7 +8,7 @@
 
 **Fix.** It fails as the other calls that synchronise do.
 
-**Test.** `test_a_rank_that_polls_a_shared_window_hears_of_a_death` in tests/jobs/test_window_locks.py.
+**Test.** `test_a_rank_that_polls_a_shared_window_hears_of_a_death` in tests/jobs/mpi/test_window_locks.py.
 
 **Cost.** Each call reads the board's counter.
 

@@ -8,7 +8,7 @@
 
 **Fix** Each member compares only its own count, from before a barrier that precedes the handle.
 
-**Test** `test_a_restored_rank_shares_a_window_with_a_new_child` in `tests/jobs/test_protect_parking.py`.
+**Test** `test_a_restored_rank_shares_a_window_with_a_new_child` in `tests/jobs/protected_processes/test_protect_parking.py`.
 
 **Cost** One more barrier in making a window within a node.
 

@@ -9,7 +9,7 @@
 **Fix.** Until some process has died, a spawned one is judged only by its paths and by what is linked to it. And a module that the C library loads by itself, as for `iconv`,
 is displaced only by one of its own name. The first form of this fix [let too much through](respawned-worker-mixes-builds.md).
 
-**Test.** `test_a_worker_may_open_a_plugin_that_its_parent_has_just_compiled` and the test before it, in `tests/jobs/test_same_code.py`.
+**Test.** `test_a_worker_may_open_a_plugin_that_its_parent_has_just_compiled` and the test before it, in `tests/jobs/same_code/test_same_code.py`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix** The agent starts a restorer of its own in place of the job's command ([more](../wrappers.md)).
 
-**Test** `test_the_processes_around_a_program_go_back_with_it` and `test_what_a_program_does_before_it_loads_mpi_happens_once` in `tests/jobs/test_protect_wrappers.py`.
+**Test** `test_the_processes_around_a_program_go_back_with_it` and `test_what_a_program_does_before_it_loads_mpi_happens_once` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost** That of [saving wrappers](failed-rollback-destroys-outputs.md).
 

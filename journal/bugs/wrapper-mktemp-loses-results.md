@@ -8,7 +8,7 @@
 
 **Fix** The wrapper is [saved with its rank](../wrappers.md), and no longer runs again. It keeps its own pid and those of its children (`snapshot/image/old_pids.hpp`).
 
-**Test** `test_a_script_keeps_its_variables_its_folder_and_its_files`, `test_a_step_in_the_background_runs_once` and `test_a_script_can_signal_and_wait_for_what_it_started_before` in `tests/jobs/test_protect_wrappers.py`.
+**Test** `test_a_script_keeps_its_variables_its_folder_and_its_files`, `test_a_step_in_the_background_runs_once` and `test_a_script_can_signal_and_wait_for_what_it_started_before` in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 
 **Cost** That of [saving wrappers](failed-rollback-destroys-outputs.md).
 

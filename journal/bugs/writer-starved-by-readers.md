@@ -14,7 +14,7 @@ next remote request, before the owner looked.
 A plain queue would have deadlocked programs that run today: a reader may keep its lock until a second reader has had one, and a writer
 may come between them. The lazy locks of `MPI_Win_lock_all` make that likely. So a claim is dropped and made again for spans that double.
 
-**Test.** `test_ranks_that_keep_locking_starve_no_other` in tests/jobs/test_one_sided.py. The one after it guards against that deadlock.
+**Test.** `test_ranks_that_keep_locking_starve_no_other` in tests/jobs/mpi/test_one_sided.py. The one after it guards against that deadlock.
 
 **Cost.** One more load when a lock is taken. Behind a writer that must wait long, a reader may wait as long again as the writer has,
 and up to a second more if the target is asleep in MPI.

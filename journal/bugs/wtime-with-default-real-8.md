@@ -8,7 +8,7 @@
 
 **Fix.** All three Fortran interfaces declare them with kind 8.
 
-**Test.** `test_the_clock_is_right_when_default_reals_are_widened` in tests/jobs/test_fortran.py.
+**Test.** `test_the_clock_is_right_when_default_reals_are_widened` in tests/jobs/mpi/test_fortran.py.
 
 **Cost.** None.
 

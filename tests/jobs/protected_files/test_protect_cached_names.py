@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from harness.shared_folder import Mount
 from protecting import kill_rank, needs_images
-from test_protect_resuming import ON_DEMAND, STEPS, go_on, save_at
+from protected_runs.test_protect_resuming import ON_DEMAND, STEPS, go_on, save_at
 
 pytestmark = needs_images
 

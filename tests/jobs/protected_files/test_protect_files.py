@@ -65,7 +65,7 @@ def test_what_a_wrapper_writes_comes_out_once(job, run):
 
 
 def test_fortran_records_come_out_as_without_faults(job, run, tmp_path):
-    source = Path(__file__).parents[1] / "fortran" / "records.f90"
+    source = Path(__file__).parents[2] / "fortran" / "records.f90"
     subprocess.run([tool("mpifort"), "-o", tmp_path / "records", source], cwd=tmp_path, check=True)
     job.start(tmp_path / "records", ranks=3, nodes=3, flags=PROTECT)
     kill_after_checkpoints(job, [0, 1, 2])

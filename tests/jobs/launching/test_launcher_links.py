@@ -11,7 +11,7 @@ from harness import processes, program
 from harness.job import ROOT
 from harness.power import PoweredDisk
 from protecting import ORDINARY, needs_images
-from test_protect_slurm import await_steps, check_one_unbroken_run
+from protected_runs.test_protect_slurm import await_steps, check_one_unbroken_run
 
 SCRIPT = ROOT / "examples/protect.sbatch"
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from harness import BUILD, HANG_LIMIT, SANITIZED, tool
 
-EXAMPLE = Path(__file__).resolve().parents[1] / "programs" / "hangs.cpp"
+EXAMPLE = Path(__file__).resolve().parents[2] / "programs" / "hangs.cpp"
 
 
 def output_of(*command, **options):

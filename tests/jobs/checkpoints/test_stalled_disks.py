@@ -12,7 +12,7 @@ from harness import processes, program
 from harness.disks import LoopDisk, stalled_listing
 from recovering import (
     checkpoints, confirmed, finish, latest_restore, wait_for_checkpoint, wait_until_running_without)
-from test_status import status_when
+from tools.test_status import status_when
 
 ERR_DISK = -5
 # A disk counts as stalled after a third of this.

@@ -1,6 +1,6 @@
 """One binary does the same random things on Debian's MPICH and on us, and must see the same.
 
-For a longer search: TOCSIN_SEEDS=100 pytest tests/jobs/test_differential.py
+For a longer search: TOCSIN_SEEDS=100 pytest tests/jobs/mpi/test_differential.py
 """
 
 import os

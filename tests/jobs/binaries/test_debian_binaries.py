@@ -62,7 +62,7 @@ def test_parallel_hdf5_writes_what_a_serial_reader_expects(job):
     flags = subprocess.run(["pkg-config", "--cflags", "--libs", "hdf5-mpich"], stdout=subprocess.PIPE, text=True, check=False)
     if flags.returncode != 0:
         pytest.skip("libhdf5-mpich-dev is missing")
-    source = Path(__file__).parents[1] / "programs/third_party/parallel_hdf5.c"
+    source = Path(__file__).parents[2] / "programs/third_party/parallel_hdf5.c"
     subprocess.run(["mpicc.mpich", source, *flags.stdout.split(), "-o", "writer"], cwd=job.folder, check=True)
     job.start("./writer", ranks=6, nodes=3)
     assert job.wait() == 0
