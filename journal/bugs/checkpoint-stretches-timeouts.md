@@ -8,7 +8,7 @@ full pipe returned with a part done.
 **Cause** The kernel tells nobody when such a wait began, so it was begun again. And it wakes a traced thread even for a signal that is ignored.
 
 **Fix** The start of such a wait stops for the tracer, which notes the time. It tells the park signal's handler, and shortens a wait that it
-restarts itself. After an ignored signal it sends a writer back for the rest (`snapshot/files/tracing/woken_calls.hpp`).
+restarts itself. After an ignored signal it sends a writer back for the rest (`snapshot/tracer/woken_calls.hpp`).
 
 **Test** `test_a_checkpoint_does_not_stretch_a_timeout` and `test_ignored_signals_neither_stretch_a_wait_nor_cut_a_write_short` in
 `tests/jobs/protected_processes/test_protect_parking.py`.

@@ -8,7 +8,7 @@ the scheduler's, stopped short, and the job exited with 0.
 **Cause.** Such a read takes a signal without a stop for the tracer. To trap every `read` would slow all programs.
 
 **Fix.** A process that makes a `signalfd` is made to add a seccomp filter for that one number, and for each duplicate
-(`snapshot/files/tracing/signal_reads.hpp`). A request to end that it reads there counts as one that a handler gets. If it is the scheduler's `SIGTERM`, which
+(`snapshot/tracer/signal_reads.hpp`). A request to end that it reads there counts as one that a handler gets. If it is the scheduler's `SIGTERM`, which
 an old kernel cannot hide, the process is killed before the read returns, and the job goes back. A request that was only waiting in an image is dropped by the
 restore, unless the job itself had sent it.
 

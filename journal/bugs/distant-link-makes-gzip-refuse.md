@@ -6,7 +6,7 @@
 
 **Cause.** The journal keeps a removed file by a link, unless it finds another name nearby.
 
-**Fix.** A process that opens a file with such a link is given one more seccomp filter, and `stat` then shows it the count without the journal's links (`snapshot/files/tracing/link_counts.hpp`).
+**Fix.** A process that opens a file with such a link is given one more seccomp filter, and `stat` then shows it the count without the journal's links (`snapshot/tracer/link_counts.hpp`).
 A wider search for the other name would have walked through other people's folders at each removal, and then copied the file.
 
 **Test.** `tests/jobs/protected_files/test_protect_link_counts.py`.

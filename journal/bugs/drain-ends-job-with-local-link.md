@@ -6,7 +6,7 @@
 
 **Cause.** Whether the heir can [make the leaver's links again](drain-loses-local-scratch-folder.md) was first asked when that had left.
 
-**Fix.** Each node that stays looks for something else under those names before the departure (`snapshot/files/node_files.cpp`), and the drain is refused.
+**Fix.** Each node that stays looks for something else under those names before the departure (`snapshot/tracer/node_files.cpp`), and the drain is refused.
 
 **Test.** `test_a_host_whose_link_another_has_too_is_not_drained`, in `tests/jobs/protected_runs/test_protect_own_disks.py`.
 

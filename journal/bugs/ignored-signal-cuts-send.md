@@ -7,7 +7,7 @@ the program ignored.
 
 **Cause.** The kernel wakes a traced thread even for such a signal. The tracer could only send a thread back into a call that it traps.
 
-**Fix.** It sends the thread into one that is always trapped, and there puts the rest of the transfer in its place (`snapshot/files/tracing/detours.hpp`).
+**Fix.** It sends the thread into one that is always trapped, and there puts the rest of the transfer in its place (`snapshot/tracer/detours.hpp`).
 Blocking sends are trapped, since another thread may take the signal.
 
 **Test.** `test_ignored_signals_cut_no_other_transfer_short` in `tests/jobs/protected_processes/test_protect_parking.py`.

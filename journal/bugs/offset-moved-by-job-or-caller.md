@@ -14,7 +14,7 @@ And a job that never used it could not move from one machine to several.
 **Cause.** Use by the job was inferred from the offset, which the caller moves too and which a job can put back. In the fourth, each tracer saved
 the old bytes at the offset that it had read, and the other nodes' writes then pushed its own further on.
 
-**Fix.** The tracers note each use (`snapshot/files/tracing/inherited_offsets.hpp`). Reads and seeks are trapped for the inherited numbers, and for
+**Fix.** The tracers note each use (`snapshot/tracer/inherited_offsets.hpp`). Reads and seeks are trapped for the inherited numbers, and for
 the numbers of their copies. `kcmp` tells whether the descriptor is still the inherited one; where that is forbidden, any of the same file counts.
 Each use has a stamp, in memory that the machine's agents share, and an image holds the latest. So:
 

@@ -8,7 +8,7 @@ of a mutex that they shared. The status was 0.
 
 **Cause** Each process had only its own tables, and what `/proc` shows was not translated at all.
 
-**Fix** A restored rank has the tracer read its family's tables (`snapshot/family/tracing/known_ids.hpp`). The tracer then answers for the
+**Fix** A restored rank has the tracer read its family's tables (`snapshot/tracer/families/known_ids.hpp`). The tracer then answers for the
 whole host: to a process that meets an id that it does not know, and to each new thread or child, which goes by another id if its own is
 taken (`snapshot/image/id_query.hpp`). It translates the paths and calls of ranks as it did those of scripts, lists `/proc` under the old pids, and
 opens `stat`, `status` and `children` as copies that have them (`snapshot/family/named_pids.hpp`). One number may be an old id and a new

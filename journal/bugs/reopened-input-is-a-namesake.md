@@ -6,7 +6,7 @@
 
 **Cause.** Only the inputs that were open or mapped at the checkpoint were compared.
 
-**Fix.** The tracer notes the files that each family reads on the host's own disks, and the family's shard holds a sample of each (`snapshot/family/tracing/local_inputs.hpp`). If the family is restored
+**Fix.** The tracer notes the files that each family reads on the host's own disks, and the family's shard holds a sample of each (`snapshot/tracer/families/local_inputs.hpp`). If the family is restored
 on another disk and opens one that differs, the job ends and names it. Later checkpoints pass the old sample on, so a job with `--checkpoint-dir` can still go on where the right file is.
 The list is the family's, since the ranks that have stayed on a host rightly read that host's file. A file that has been written since the restore is not compared.
 

@@ -9,7 +9,7 @@ was made to call `malloc`, though the signal had interrupted `malloc`.
 moment to load it.
 
 **Fix.** The library has an unwinder of its own, since no exception of the program's passes through it. The tracer notes a signal that interrupts a wrapper outside
-a system call, and loads nothing while its frame is on the stack and it is blocked (`snapshot/family/tracing/injection.cpp`).
+a system call, and loads nothing while its frame is on the stack and it is blocked (`snapshot/tracer/families/injection.cpp`).
 
 **Test.** `test_a_wrapper_that_has_been_saved_can_still_load_a_libgcc_of_its_own` and the next, in `tests/jobs/protected_processes/test_protect_wrappers.py`.
 

@@ -8,7 +8,7 @@
 that had been told by `poll` that a signal was there would then block.
 
 **Fix.** The tracer takes `SIGTERM` out of the descriptor's mask, and puts it back when the job itself sends one to that process. See
-`snapshot/family/tracing/signal_descriptors.hpp`.
+`snapshot/tracer/families/signal_descriptors.hpp`.
 
 A tester of that fix found that a `SIGTERM` to a helper lifted the rank's shield for good, since they share the mask. A descriptor that another program has merely left
 open is now passed over, and one that a forked helper shares is hidden again once that helper has ended.

@@ -1,1 +1,1 @@
-tocsin_layer(agent tocsin_protocol tocsin_board tocsin_files tocsin_store nlohmann_json::nlohmann_json)
+tocsin_layer(agent tocsin_protocol tocsin_board tocsin_tracer tocsin_store nlohmann_json::nlohmann_json)

@@ -12,7 +12,7 @@
 #include "launch/remote/launch_proxy.hpp"
 #include "launch/run.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
-#include "snapshot/files/tracer_process.hpp"
+#include "snapshot/tracer/tracer_process.hpp"
 #include "tools/control.hpp"
 #include "tools/doctor.hpp"
 #include "tools/own_stack.hpp"

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/event_loop.hpp"
-#include "snapshot/files/tracing/enlistment.hpp"
+#include "snapshot/tracer/enlistment.hpp"
 
 namespace tocsin::agent {
 

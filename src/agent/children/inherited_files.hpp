@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "agent/children/shared_descriptions.hpp"
-#include "snapshot/files/offset_table.hpp"
+#include "snapshot/tracer/offset_table.hpp"
 
 namespace tocsin::agent {
 

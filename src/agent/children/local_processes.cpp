@@ -20,8 +20,8 @@
 #include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
-#include "snapshot/files/watcher.hpp"
 #include "snapshot/image/local_file_sample.hpp"
+#include "snapshot/tracer/watcher.hpp"
 
 namespace tocsin::agent {
 namespace {

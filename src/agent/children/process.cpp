@@ -10,7 +10,7 @@
 #include "agent/limits.hpp"
 #include "base/overloaded.hpp"
 #include "board/wakeups.hpp"
-#include "snapshot/files/watcher.hpp"
+#include "snapshot/tracer/watcher.hpp"
 
 namespace tocsin::agent {
 namespace {

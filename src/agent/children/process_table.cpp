@@ -25,7 +25,7 @@
 #include "base/close_descriptors.hpp"
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
-#include "snapshot/files/watcher.hpp"
+#include "snapshot/tracer/watcher.hpp"
 
 namespace tocsin::agent {
 namespace {

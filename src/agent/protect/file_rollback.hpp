@@ -7,7 +7,7 @@
 #include "agent/protect/roster.hpp"
 #include "base/lifetime.hpp"
 #include "protocol/recovery/plan.hpp"
-#include "snapshot/files/watcher.hpp"
+#include "snapshot/tracer/watcher.hpp"
 
 namespace tocsin::agent {
 

@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp tracing/*.cpp restoring/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp restoring/*.cpp)
 add_library(tocsin_family STATIC ${sources})
 target_link_libraries(tocsin_family PUBLIC tocsin_board tocsin_image)
 

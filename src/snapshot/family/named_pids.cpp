@@ -13,8 +13,8 @@
 #include <climits>
 
 #include "snapshot/family/proc_text.hpp"
-#include "snapshot/family/tracing/remote.hpp"
-#include "snapshot/family/tracing/survey.hpp"
+#include "snapshot/family/remote.hpp"
+#include "snapshot/family/survey.hpp"
 #include "snapshot/image/call_filter.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/tracer_hooks.hpp"

@@ -1,1 +1,1 @@
-tocsin_layer(files tocsin_board tocsin_family ${SODIUM_LIBRARY})
+tocsin_layer(files tocsin_board tocsin_image ${SODIUM_LIBRARY})

@@ -1,5 +1,5 @@
 // Whether the job has used the offset of a file that mpiexec was started with. Only the tracer
-// knows (files/tracing/inherited_offsets.hpp). A process asks it as it does with a NameQuery.
+// knows (tracer/inherited_offsets.hpp). A process asks it as it does with a NameQuery.
 #pragma once
 
 #include <linux/filter.h>

@@ -13,8 +13,8 @@
 #include "agent/children/async_exec.hpp"
 #include "agent/children/process_table.hpp"
 #include "agent/signals.hpp"
-#include "snapshot/files/tracer_process.hpp"
-#include "snapshot/files/watcher.hpp"
+#include "snapshot/tracer/tracer_process.hpp"
+#include "snapshot/tracer/watcher.hpp"
 
 namespace {
 

@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "snapshot/files/recording/other_names.hpp"
-#include "snapshot/files/tracing/tracee.hpp"
+#include "snapshot/files/tracee.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {

@@ -5,8 +5,8 @@
 #include <fstream>
 
 #include "snapshot/files/file_system.hpp"
-#include "snapshot/files/tracer_process.hpp"
-#include "snapshot/files/tracing/tracee.hpp"
+#include "snapshot/files/tracee.hpp"
+#include "snapshot/files/tracer_name.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {

@@ -1,0 +1,265 @@
+#include "snapshot/family/survey.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+#include <map>
+#include <set>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "snapshot/image/memory_map.hpp"
+#include "snapshot/image/proc.hpp"
+
+namespace tocsin::snapshot::family {
+namespace {
+
+using image::Inode;
+using image::ShortText;
+
+std::string link_of(pid_t process, std::string_view name) {
+  std::array<char, PATH_MAX> buffer;
+  return std::string(image::read_link(ShortText("/proc/{}/{}", process, name).c_str(), buffer));
+}
+
+// The fields of /proc/PID/stat, numbered as in proc(5).
+class ProcessStatus {
+ public:
+  enum Field : std::uint8_t { parent = 4, group = 5, session = 6, exit_code = 52 };
+
+  explicit ProcessStatus(pid_t process) {
+    std::string text;
+    std::getline(std::ifstream(ShortText("/proc/{}/stat", process).c_str()), text, '\0');
+    std::istringstream words(text.substr(text.rfind(')') + 1));
+    fields_.insert(fields_.end(), std::istream_iterator<std::string>(words), {});
+  }
+  [[nodiscard]] int operator[](Field field) const {
+    return field < fields_.size() ? std::atoi(fields_[field].c_str()) : 0;
+  }
+
+ private:
+  std::vector<std::string> fields_{3};
+};
+
+struct OpenDescriptor {
+  int number = 0;
+  Inode inode;
+  mode_t type = 0;  // Zero for an eventfd and its like, all of which have one inode.
+};
+
+std::vector<OpenDescriptor> descriptors_of(pid_t process) {
+  std::vector<OpenDescriptor> descriptors;
+  image::NumberReader numbers(ShortText("/proc/{}/fd", process).c_str());
+  while (const auto number = numbers.next()) {
+    const std::string name = fmt::format("fd/{}", *number);
+    struct stat status {};
+    if (::stat(ShortText("/proc/{}/{}", process, name).c_str(), &status) < 0) continue;
+    const std::string target = link_of(process, name);
+    if (target == "anon_inode:[pidfd]") continue;  // It has no state to share.
+    const bool is_kernel_object = target.starts_with("anon_inode:");
+    descriptors.push_back(
+        {*number, {status.st_dev, status.st_ino}, is_kernel_object ? 0 : status.st_mode & S_IFMT});
+  }
+  return descriptors;
+}
+
+int flags_of(pid_t process, int number) {
+  const ShortText path("/proc/{}/fdinfo/{}", process, number);
+  return static_cast<int>(image::read_field(path.c_str(), "flags:", 8).value_or(0));
+}
+
+std::vector<pid_t> children_of(pid_t process) {
+  std::vector<pid_t> children;
+  image::NumberReader threads(ShortText("/proc/{}/task", process).c_str());
+  while (const auto thread = threads.next()) {
+    std::ifstream list(ShortText("/proc/{}/task/{}/children", process, *thread).c_str());
+    children.insert(children.end(), std::istream_iterator<pid_t>(list), {});
+  }
+  return children;
+}
+
+Member describe(pid_t process, std::optional<std::uint32_t> parent, bool has_ended) {
+  const ProcessStatus status(process);
+  rlimit stack{};
+  ::prlimit(process, RLIMIT_STACK, nullptr, &stack);
+  return {.parent = parent,
+          .pid = process,
+          .group = status[ProcessStatus::group],
+          .session = status[ProcessStatus::session],
+          .wait_status = has_ended ? std::optional(status[ProcessStatus::exit_code]) : std::nullopt,
+          .name = name_of(process),
+          .executable = link_of(process, "exe"),
+          .stack_limit = stack.rlim_cur};
+}
+
+bool is_gone(pid_t process) { return ::getpgid(process) < 0 && errno == ESRCH; }
+
+// The first member's group and session are the agent's to make.
+void add_former_leaders(std::vector<Member>& members) {
+  const auto is_listed = [&](int pid) {
+    return std::ranges::count(members, pid, &Member::pid) > 0;
+  };
+  for (std::size_t index = 1; index < members.size(); ++index) {
+    const int session = members[index].session;
+    if (members[index].wait_status || is_listed(session) || !is_gone(session)) continue;
+    if (can_remake_session(members, session))
+      members.push_back({.pid = session, .group = session, .session = session, .wait_status = 0});
+  }
+  for (std::size_t index = 1; index < members.size(); ++index) {
+    const int group = members[index].group;
+    if (members[index].wait_status || group == members[0].group || is_listed(group)) continue;
+    members.push_back({.pid = group, .group = group, .wait_status = 0});
+  }
+}
+
+// Each image holds a copy of such memory.
+void check_for_shared_memory(const Manifest& manifest) {
+  std::map<std::uint64_t, const Member*> owners;
+  for (const Member& member : manifest.members) {
+    image::LineReader lines(ShortText("/proc/{}/maps", member.pid).c_str());
+    while (const auto line = lines.next()) {
+      const image::MapsLine mapping = image::parse_maps_line(*line);
+      if (!image::is_anonymous_shared(mapping.name)) continue;
+      const Member* owner = owners.emplace(mapping.inode, &member).first->second;
+      if (owner == &member) continue;
+      throw Error(
+          fmt::format("has processes, `{}` and `{}`, that share memory; let one of them end",
+                      owner->name, member.name));
+    }
+  }
+}
+
+// Devices have no offset, and each image describes its own sockets. The MPI library has hundreds of
+// kernel objects, none of which it has inherited.
+bool may_be_shared(pid_t process, bool is_rank, const OpenDescriptor& descriptor) {
+  if (descriptor.type == 0)
+    return !is_rank || (flags_of(process, descriptor.number) & O_CLOEXEC) == 0;
+  return descriptor.type == S_IFREG || descriptor.type == S_IFDIR || descriptor.type == S_IFIFO;
+}
+
+}  // namespace
+
+Endowment survey_endowment(pid_t first) {
+  Endowment endowment;
+  ::sched_getaffinity(first, sizeof endowment.cores, &endowment.cores);
+  for (const OpenDescriptor& descriptor : descriptors_of(first)) {
+    endowment.descriptors.add({descriptor.number, descriptor.inode});
+    // Under --protect the agent passes on no other socket.
+    if (descriptor.type == S_IFSOCK && descriptor.number > STDERR_FILENO) {
+      endowment.channel = descriptor.number;
+    }
+  }
+  return endowment;
+}
+
+std::string name_of(pid_t process) {
+  image::LineReader name(ShortText("/proc/{}/comm", process).c_str());
+  return std::string(name.next().value_or("name unknown"));
+}
+
+pid_t parent_of(pid_t process) { return ProcessStatus(process)[ProcessStatus::parent]; }
+
+bool is_in_container(pid_t process) {
+  return std::ranges::any_of(std::array{"ns/mnt", "ns/pid", "root"}, [&](const char* name) {
+    const std::string theirs = link_of(process, name);
+    return !theirs.empty() && theirs != link_of(::getpid(), name);
+  });
+}
+
+bool has_changed_user(pid_t process) {
+  const auto identity_of = [](pid_t each) {
+    std::string identity;
+    std::ifstream lines(ShortText("/proc/{}/status", each).c_str());
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with("Uid:") || line.starts_with("Gid:")) identity += line;
+    }
+    return std::array{identity, link_of(each, "ns/user")};
+  };
+  // What cannot be read, as of a process that is ending, is no difference.
+  const auto is_same = [](const std::string& theirs, const std::string& own) {
+    return theirs.empty() || theirs == own;
+  };
+  return !std::ranges::equal(identity_of(process), identity_of(::getpid()), is_same);
+}
+
+Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank) {
+  const auto is_alive = [&](pid_t process) { return std::ranges::count(processes, process) > 0; };
+  if (!is_alive(first)) {
+    // The agent has adopted what that wrapper has left, and a restore begins with it.
+    first = rank;
+    while (is_alive(parent_of(first))) first = parent_of(first);
+  }
+  Manifest manifest{.members = {describe(first, {}, false)}};
+  std::vector<Member>& members = manifest.members;
+  for (const pid_t process : processes) {
+    if (process == first || is_alive(parent_of(process))) continue;
+    members.push_back(describe(process, {}, false));
+  }
+  for (std::uint32_t index = 0; index < members.size(); ++index) {
+    if (members[index].pid == rank) manifest.rank = index;
+    if (members[index].wait_status) continue;
+    for (const pid_t child : children_of(members[index].pid)) {
+      members.push_back(describe(child, index, !is_alive(child)));
+    }
+  }
+  add_former_leaders(members);
+  if (members.size() > image::relatives_max) {
+    throw Error(fmt::format("has more than {} processes; let some end", image::relatives_max));
+  }
+  const auto is_listed = [&](pid_t pid) {
+    return std::ranges::count(members, pid, &Member::pid) == 1;
+  };
+  if (!std::ranges::all_of(processes, is_listed))
+    throw Error("has processes that cannot be listed");
+  if (processes.size() > 1) check_for_shared_memory(manifest);
+  return manifest;
+}
+
+void survey_holdings(const Manifest& manifest, Briefing& briefing) {
+  if (manifest.members.size() == 1) return;
+  std::map<Inode, std::vector<std::pair<pid_t, OpenDescriptor>>> holders;
+  for (const Member& member : manifest.members) {
+    for (const OpenDescriptor& descriptor : descriptors_of(member.pid)) {
+      if (!may_be_shared(member.pid, &member == &manifest.members[manifest.rank], descriptor))
+        continue;
+      holders[descriptor.inode].emplace_back(member.pid, descriptor);
+    }
+  }
+  for (const auto& [inode, list] : holders) {
+    if (list.front().first == list.back().first) continue;
+    // A pipe has no offset, and other ranks may be using this one, so its flags are left alone.
+    std::map<int, int> pipe_ends;
+    for (const auto& [pid, descriptor] : list) {
+      Holding holding{pid, descriptor.number};
+      if (descriptor.type == S_IFIFO) {
+        const int flags = flags_of(pid, descriptor.number) & (O_ACCMODE | O_NONBLOCK);
+        holding.description = pipe_ends.emplace(flags, briefing.holdings.count).first->second;
+      }
+      if (briefing.holdings.add(holding) && briefing.inodes.add(inode)) continue;
+      throw Error("shares too many open files with the processes beside it; have them close some");
+    }
+  }
+}
+
+std::vector<SharedDescriptor> shared_descriptors(const Manifest& manifest,
+                                                 const Briefing& briefing) {
+  std::vector<SharedDescriptor> shared;
+  const std::span<const Inode> inodes = briefing.inodes.all();
+  for (const Holding& holding : briefing.holdings.all()) {
+    const auto index = static_cast<std::uint32_t>(shared.size());
+    const auto member = std::ranges::find(manifest.members, holding.pid, &Member::pid);
+    const auto file = std::ranges::find(inodes, briefing.inodes.items[index]);
+    shared.push_back({.member = static_cast<std::uint32_t>(member - manifest.members.begin()),
+                      .number = holding.number,
+                      .file = static_cast<std::uint32_t>(file - inodes.begin()),
+                      .description = holding.description < 0 ? index : holding.description});
+  }
+  return shared;
+}
+
+}  // namespace tocsin::snapshot::family

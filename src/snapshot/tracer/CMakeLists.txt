@@ -1,0 +1,1 @@
+tocsin_layer(tracer tocsin_files tocsin_family)

@@ -1,0 +1,347 @@
+#include "snapshot/tracer/families/families.hpp"
+
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <fstream>
+#include <vector>
+
+#include "base/logical_node.hpp"
+#include "snapshot/family/remote.hpp"
+#include "snapshot/family/survey.hpp"
+#include "snapshot/image/fatal_signals.hpp"
+#include "snapshot/image/id_query.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/tracer/families/signal_descriptors.hpp"
+
+namespace tocsin::snapshot::family {
+namespace {
+
+pid_t status_field(pid_t thread, std::string_view key) {
+  const image::ShortText path("/proc/{}/status", thread);
+  return static_cast<pid_t>(image::read_field(path.c_str(), key).value_or(0));
+}
+
+std::optional<NodeId> logical_node_of(pid_t process) {
+  const std::string prefix = std::string(logical_node_variable) + '=';
+  std::ifstream variables(image::ShortText("/proc/{}/environ", process).c_str());
+  for (std::string each; std::getline(variables, each, '\0');) {
+    if (each.starts_with(prefix)) return node_at(std::strtoul(&each[prefix.size()], nullptr, 10));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// The child may be a thread, or may have ended already.
+void Families::on_forked(pid_t thread, pid_t child) {
+  if (!processes_.contains(child) && status_field(child, "Tgid:") == child &&
+      status_field(child, "TracerPid:") != 0) {
+    add(child, status_field(thread, "Tgid:"));
+  }
+  if (const auto found = processes_.find(child); found != processes_.end())
+    found->second.parent_thread = thread;
+}
+
+// The parent is still in its fork unless that has been reported.
+void Families::on_started(pid_t process) {
+  if (!processes_.contains(process)) add(process, parent_of(process));
+}
+
+void Families::add(pid_t process, pid_t parent) {
+  const auto found = processes_.find(parent);
+  if (found == processes_.end()) return;
+  processes_[process] = {.family = found->second.family,
+                         .has_been_unshielded = found->second.has_been_unshielded,
+                         .watched_descriptors = found->second.watched_descriptors,
+                         .counts_links = found->second.counts_links};
+  found->second.family->add(process);
+  for (const auto& family : restored_) family->known_ids()->on_reused(process);
+}
+
+void Families::on_executed(pid_t process) {
+  Family* family = find(process);
+  if (family == nullptr) return;
+  family->on_executed(process);
+  if (restored_.empty() || process != family->first() || family->known_ids()) return;
+  // A process that is spawned beside restored ranks shares their host, and so its old name.
+  const std::optional<NodeId> node = logical_node_of(process);
+  for (const auto& neighbor : restored_) {
+    if (neighbor->known_ids()->node() == node) family->take_host_name_of(*neighbor);
+  }
+}
+
+void Families::on_stopped(pid_t process, bool stopped) {
+  if (Family* family = find(process)) family->on_stopped(process, stopped);
+}
+
+bool Families::is_from_outside(pid_t thread, int signal) {
+  siginfo_t info{};
+  if (signal == 0 || ::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0 ||
+      info.si_code != SI_USER)
+    return false;
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end()) return !processes_.contains(info.si_pid);
+  const bool was_sent = (found->second.sent_by_job & image::set_of(signal)) != 0;
+  found->second.sent_by_job &= ~image::set_of(signal);
+  return !was_sent && !is_of_job(*found->second.family, info.si_pid) &&
+         !found->second.has_asked_for(signal);
+}
+
+bool Families::asks_to_end(pid_t thread, const siginfo_t& info) const {
+  const image::SignalSet signal = image::set_of(std::clamp(info.si_signo, 1, image::signal_count));
+  if (info.si_code != SI_USER || (signal & image::termination_signals) == 0) return false;
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  return found != processes_.end() && (found->second.sent_by_job & signal) == 0 &&
+         !found->second.has_asked_for(info.si_signo) &&
+         !found->second.family->is_being_saved(found->first) &&
+         !is_of_job(*found->second.family, info.si_pid);
+}
+
+void Families::vouch_for(pid_t thread, std::uint64_t address, siginfo_t info) const {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end() || !found->second.family->is_being_saved(found->first) ||
+      info.si_code != SI_USER) {
+    return;
+  }
+  const Process& process = found->second;
+  // A signal that has waited through a rollback names another rank by the old pid.
+  const pid_t real =
+      find(info.si_pid) != nullptr ? info.si_pid : real_id(*process.family, info.si_pid);
+  if (const Family* sender = find(real)) {
+    if (sender == process.family.get()) return;  // It knows its relatives.
+    info.si_errno = -known_pid(real);
+    return void(write_remote(thread, address, &info, sizeof info));
+  }
+  const image::SignalSet signal = image::set_of(info.si_signo) & image::termination_signals;
+  if ((process.sent_by_job & signal) == 0) return;
+  info.si_pid = found->first;
+  write_remote(thread, address, &info, sizeof info);
+}
+
+// A save puts back what it takes.
+void Families::on_signal_taken(pid_t thread, const siginfo_t& info) {
+  if (info.si_code != SI_USER) return;
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end() || found->second.family->is_being_saved(found->first)) return;
+  found->second.sent_by_job &= ~image::set_of(std::clamp(info.si_signo, 1, image::signal_count));
+}
+
+bool Families::begins_to_watch(pid_t thread, int descriptor) {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  return found != processes_.end() && found->second.watched_descriptors.insert(descriptor).second;
+}
+
+bool Families::begins_to_count_links(pid_t thread) {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  return found != processes_.end() && !found->second.family->is_being_saved(found->first) &&
+         !std::exchange(found->second.counts_links, true);
+}
+
+bool Families::counts_links(pid_t thread) const {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  return found != processes_.end() && found->second.counts_links &&
+         !found->second.family->is_being_saved(found->first);
+}
+
+// A signal that has waited through a rollback may name its sender by the old pid.
+bool Families::is_of_job(Family& receiver, pid_t sender) const {
+  return processes_.contains(sender) || processes_.contains(real_id(receiver, sender));
+}
+
+void Families::on_signal_from_outside(pid_t thread, int signal) {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end()) return;
+  found->second.foreign_signals |= image::set_of(signal);
+  const auto ignored =
+      image::read_field(image::ShortText("/proc/{}/status", thread).c_str(), "SigIgn:", 16);
+  if ((image::termination_signals & ~ignored.value_or(0) & image::set_of(signal)) != 0)
+    found->second.family->on_asked_to_end(found->first, signal);
+}
+
+void Families::shield_signal_descriptor(pid_t thread, int descriptor) {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end()) return;
+  if (!can_hide_sigterm()) {
+    found->second.has_been_unshielded |= shows_sigterm(found->first, descriptor);
+  } else if (!found->second.expects_sigterm) {
+    hide_sigterm(found->first, descriptor);
+  }
+}
+
+bool Families::has_been_unshielded(pid_t thread) const {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  return found != processes_.end() && found->second.has_been_unshielded;
+}
+
+// The mask is shared, so this waits for the last relative that is to hear from the job.
+void Families::shield_again(const Family& family) {
+  std::vector<pid_t> relatives;
+  for (auto& [pid, process] : processes_) {
+    if (process.family.get() != &family) continue;
+    if (process.expects_sigterm) {
+      process.has_revealed_sigterm = true;
+      return;
+    }
+    relatives.push_back(pid);
+  }
+  std::ranges::for_each(relatives, hide_sigterm_again);
+}
+
+void Families::on_signal_sent(pid_t thread, const SentSignal& sent) {
+  const auto [target, signal, is_like_kill] = sent;
+  if (signal <= 0 || signal > image::signal_count) return;
+  const pid_t group = target == 0 ? ::getpgid(thread) : -target;
+  for (auto& [pid, process] : processes_) {
+    if (target > 0 ? pid != target : ::getpgid(pid) != group) continue;
+    if (signal == SIGTERM) process.expect_sigterm(pid);
+    if (!is_like_kill && signal != SIGKILL) continue;
+    process.sent_by_job |= image::set_of(signal);
+    // A process that has been asked to end often sends the same signal to itself.
+    if (!process.family->was_asked_to_end(pid)) process.foreign_signals &= ~image::set_of(signal);
+  }
+}
+
+void Families::on_death_signal_set(pid_t thread, int signal) {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end()) return;
+  Process& process = found->second;
+  process.death_signal = signal;
+  if (signal == SIGTERM) process.expect_sigterm(found->first);
+  if (has_exited(process.parent_thread)) process.parent_thread = parent_of(found->first);
+}
+
+void Families::Process::expect_sigterm(pid_t pid) {
+  expects_sigterm = true;
+  has_revealed_sigterm |= reveal_sigterm(pid);
+}
+
+bool Families::Process::has_asked_for(int signal) const {
+  return signal == death_signal && has_exited(parent_thread);
+}
+
+// If the parent has died of a fault, that has doomed the family by itself.
+void Families::on_killed(pid_t process) {
+  const auto found = processes_.find(process);
+  if (found != processes_.end() &&
+      (found->second.has_asked_for(SIGKILL) || is_out_of_time(process)))
+    found->second.foreign_signals &= ~image::set_of(SIGKILL);
+}
+
+std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status) {
+  named_pids_.on_gone(thread);
+  const auto entry = processes_.extract(thread);
+  if (!entry) return std::nullopt;
+  const std::shared_ptr<Family>& family = entry.mapped().family;
+  const bool is_fault = WIFSIGNALED(wait_status) && (entry.mapped().foreign_signals &
+                                                     image::set_of(WTERMSIG(wait_status))) != 0;
+  if (entry.mapped().has_revealed_sigterm) shield_again(*family);
+  family->on_ended(thread, is_fault);
+  if (family->is_empty()) restored_.erase(family);
+  if (thread == family->first()) return std::nullopt;
+  return Ending{family->first(), is_fault};
+}
+
+void Families::before_open(pid_t thread, const std::string& path) {
+  if (!samples_.is_local_input(path)) return;
+  const pid_t process = processes_.contains(thread) ? thread : status_field(thread, "Tgid:");
+  if (Family* family = find(process)) family->before_open(process, path);
+}
+
+bool Families::on_call(pid_t thread, user_regs_struct& registers) {
+  if (!restored_.empty()) named_pids_.translate(thread, registers, [&] { return view_of(thread); });
+  if (registers.orig_rax == SYS_write && static_cast<int>(registers.rdi) == image::IdQuery::address)
+    answer_id_query(thread, registers.rsi);
+  if (const auto sent = signal_sent_by(thread, registers)) on_signal_sent(thread, *sent);
+  if (registers.orig_rax == SYS_prctl && static_cast<int>(registers.rdi) == PR_SET_PDEATHSIG)
+    on_death_signal_set(thread, static_cast<int>(registers.rsi));
+  if (registers.orig_rax != SYS_write || static_cast<int>(registers.rdi) != exchange_descriptor ||
+      registers.rdx != sizeof(Exchange)) {
+    return false;
+  }
+  const pid_t process = status_field(thread, "Tgid:");
+  Family* family = find(process);
+  if (family == nullptr) return false;
+  family->on_exchange(process, thread, registers.rsi);
+  if (family->known_ids()) restored_.insert(processes_.at(process).family);
+  return true;
+}
+
+std::optional<IdView> Families::view_for_listing(pid_t thread, int folder) const {
+  return !restored_.empty() && path_of(thread, folder) == "/proc" ? view_of(thread) : std::nullopt;
+}
+
+void Families::on_uname_returned(pid_t thread, std::uint64_t address) const {
+  if (const Family* family = find(status_field(thread, "Tgid:")))
+    family->show_old_host_name(thread, address);
+}
+
+std::optional<IdView> Families::view_of(pid_t thread) const {
+  const pid_t process = status_field(thread, "Tgid:");
+  Family* family = find(process);
+  if (family == nullptr || family->is_being_saved(process)) return std::nullopt;
+  return IdView{.real_id = [this, family](pid_t known) { return real_id(*family, known); },
+                .known_pid = [this](pid_t real) { return known_pid(real); },
+                .is_of_job = [this](pid_t real) { return processes_.contains(real); },
+                .old_host_name = [family, thread] { return family->old_host_name_for(thread); }};
+}
+
+// One number may be an old id and a new one. The asker then means the process nearest to it.
+pid_t Families::real_id(Family& asker, pid_t known) const {
+  const std::optional<KnownIds>& own = asker.known_ids();
+  if (find(known) == &asker && !(own && own->known_pid(known))) return known;
+  if (const std::optional<pid_t> real = own ? own->real_id(known) : std::nullopt) return *real;
+  for (const auto& family : restored_) {
+    const KnownIds& ids = *family->known_ids();
+    const std::optional<pid_t> real = ids.real_id(known);
+    if (real && real != image::unused_pid && (!own || own->node() == ids.node())) return *real;
+  }
+  return known % image::id_limit;
+}
+
+pid_t Families::known_pid(pid_t real) const {
+  if (Family* family = find(real))
+    return family->known_ids() ? family->known_ids()->known_pid(real).value_or(real) : real;
+  // The pid of a leader that has ended still names its group or its session.
+  for (const auto& family : restored_) {
+    const std::optional<pid_t> known = family->known_ids()->known_pid(real);
+    if (known && has_exited(real)) return *known;
+  }
+  return real;
+}
+
+void Families::answer_id_query(pid_t thread, std::uint64_t address) const {
+  std::optional<image::IdQuery> query = read_remote<image::IdQuery>(thread, address);
+  Family* asker = find(status_field(thread, "Tgid:"));
+  if (!query || asker == nullptr) return;
+  query->real = real_id(*asker, query->known);
+  query->is_taken = std::ranges::any_of(restored_, [&](const auto& family) {
+    return family->known_ids()->real_id(query->known).has_value();
+  });
+  write_remote(thread, address, &*query, sizeof *query);
+}
+
+std::optional<int> Families::on_signal(pid_t thread, int signal) {
+  Family* family = find(thread);
+  return family != nullptr ? family->on_signal(thread, signal) : signal;
+}
+
+pid_t Families::first_of(pid_t thread) const {
+  const Family* family = find(processes_.contains(thread) ? thread : status_field(thread, "Tgid:"));
+  return family != nullptr ? family->first() : 0;
+}
+
+std::string Families::first_host_of(pid_t thread, bool may_be_new) const {
+  const Family* family = find(processes_.contains(thread) ? thread : status_field(thread, "Tgid:"));
+  return family != nullptr ? family->first_host(may_be_new) : "";
+}
+
+Family* Families::find(pid_t process) const {
+  const auto found = processes_.find(process);
+  return found != processes_.end() ? found->second.family.get() : nullptr;
+}
+
+}  // namespace tocsin::snapshot::family

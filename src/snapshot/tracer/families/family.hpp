@@ -1,0 +1,126 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/descriptor.hpp"
+#include "base/time.hpp"
+#include "snapshot/family/exchange.hpp"
+#include "snapshot/family/manifest.hpp"
+#include "snapshot/tracer/families/injection.hpp"
+#include "snapshot/tracer/families/known_ids.hpp"
+#include "snapshot/tracer/families/local_inputs.hpp"
+
+namespace tocsin::snapshot::family {
+
+// The tracer's record of one family. It parks and saves the relatives when the rank asks.
+class Family {
+ public:
+  Family(pid_t first, Duration grace, LocalSamples& samples)
+      : first_(first), grace_(grace), inputs_(samples) {
+    add(first);
+  }
+
+  void add(pid_t process) { processes_.try_emplace(process); }
+  void on_executed(pid_t process);
+  void on_stopped(pid_t process, bool stopped) { processes_.at(process).is_stopped = stopped; }
+  void on_ended(pid_t process, bool is_fault);
+  // By a signal from outside the job. Nothing shows whether the process means to obey, so it is
+  // never saved again. If it outlasts the grace, a checkpoint kills it, and the job goes back.
+  void on_asked_to_end(pid_t process, int signal);
+  [[nodiscard]] bool was_asked_to_end(pid_t process) const {
+    return processes_.at(process).request_to_end.has_value();
+  }
+  [[nodiscard]] bool is_empty() const { return processes_.empty(); }
+  [[nodiscard]] pid_t first() const { return first_; }
+
+  // Empty unless the family has been restored.
+  [[nodiscard]] std::optional<KnownIds>& known_ids() { return known_ids_; }
+  // Only the code for images then runs in it, which uses the kernel's ids.
+  [[nodiscard]] bool is_being_saved(pid_t process) const {
+    return process == rank_ || processes_.at(process).stage == Process::Stage::saving;
+  }
+
+  // See LocalInputs::before_open.
+  void before_open(pid_t process, const std::string& path);
+
+  void take_host_name_of(const Family& neighbor) { old_host_name_ = neighbor.old_host_name_; }
+  // The name of the host on which it began. Empty if it has no old one, and cannot be new.
+  [[nodiscard]] std::string first_host(bool may_be_new) const;
+  // For a call of uname that has filled the struct at `address`.
+  void show_old_host_name(pid_t thread, std::uint64_t address) const;
+  // Empty if the host has that name still, or the thread has a namespace of its own.
+  [[nodiscard]] std::string old_host_name_for(pid_t thread) const;
+
+  // `thread` is stopped in an exchange, whose struct is at `address`.
+  void on_exchange(pid_t process, pid_t thread, std::uint64_t address);
+  // See Families::on_signal.
+  [[nodiscard]] std::optional<int> on_signal(pid_t process, int signal);
+
+ private:
+  // A thread that waits for an answer.
+  struct Caller {
+    pid_t thread = 0;
+    std::uint64_t address = 0;
+  };
+  struct RequestToEnd {
+    int signal = 0;
+    Instant time;
+  };
+  struct Process {
+    enum class Stage : std::uint8_t { running, signalled, parked, saving, saved };
+
+    Stage stage = Stage::running;
+    bool is_stopped = false;
+    bool was_busy = false;
+    bool is_armed = false;  // And has yet to get the signal.
+    std::optional<Injection> injection;
+    std::optional<image::Delivery> interruption;  // The newest that may have come inside malloc.
+    std::optional<Caller> caller;
+    std::optional<RequestToEnd> request_to_end;
+  };
+  struct Hindrance {
+    Exchange::Kind kind;
+    std::string text;
+  };
+  // The relatives write their images in turn, each after the last.
+  struct Saving {
+    // The store lets nobody open a shard for writing. This lifts that for as long as it lasts.
+    ~Saving();
+
+    Caller rank;
+    Descriptor shard;
+    Manifest manifest;
+    Briefing briefing;
+  };
+
+  [[nodiscard]] std::optional<Hindrance> park();
+  [[nodiscard]] std::optional<Hindrance> await_requested_ends() const;
+  void begin_restoring(pid_t process, int file);
+  void begin_saving(Caller rank, int file);
+  void save_next();
+  void on_report(pid_t pid, Caller caller, const Exchange& report);
+  void end_saving(const std::optional<Hindrance>& hindrance);
+  void release();
+  // `text` follows the name of the process.
+  [[nodiscard]] Hindrance hindrance_in(pid_t process, Exchange::Kind kind,
+                                       std::string_view text) const;
+  static void answer(Caller caller, const Exchange& exchange);
+  static void answer(Caller caller, const std::optional<Hindrance>& hindrance);
+
+  pid_t first_;     // The agent's child.
+  pid_t rank_ = 0;  // From its first request to park until it releases the others.
+  Duration grace_;
+  LocalInputs inputs_;
+  std::vector<LocalInput> saved_inputs_;  // Until the restore, which opens files too, is over.
+  std::optional<KnownIds> known_ids_;
+  std::optional<HostName> old_host_name_;  // Programs name files after it.
+  std::optional<Endowment> endowment_;
+  std::map<pid_t, Process> processes_;
+  std::optional<Hindrance> hindrance_;  // That a relative has met since then.
+  std::optional<Saving> saving_;
+  bool is_doomed_ = false;  // A fault has taken one of it, and the agent will kill the rest.
+};
+
+}  // namespace tocsin::snapshot::family

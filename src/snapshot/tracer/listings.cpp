@@ -1,0 +1,77 @@
+#include "snapshot/tracer/listings.hpp"
+
+#include <dirent.h>
+#include <sys/ptrace.h>
+#include <sys/uio.h>
+
+#include <cstring>
+
+#include "snapshot/files/journal/aside_folders.hpp"
+#include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/recording/other_names.hpp"
+#include "snapshot/files/tracee.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr int call_instruction_size = 2;
+
+// Empty if the entries are malformed, as when another thread has written over them.
+std::optional<std::string> as_shown(std::string_view entries,
+                                    const std::optional<family::IdView>& pids) {
+  constexpr std::size_t name_offset = offsetof(dirent64, d_name);
+  std::string shown;
+  while (!entries.empty()) {
+    decltype(dirent64::d_reclen) size = 0;
+    if (entries.size() <= name_offset) return std::nullopt;
+    std::memcpy(&size, &entries[offsetof(dirent64, d_reclen)], sizeof size);
+    if (size <= name_offset || size > entries.size()) return std::nullopt;
+    const std::string_view name = entries.substr(name_offset, size - name_offset);
+    if (!pids) {
+      if (!is_hidden_from_job(name.substr(0, name.find('\0')))) shown += entries.substr(0, size);
+    } else if (const auto other = pids->shown_name(name.substr(0, name.find('\0')))) {
+      std::string entry = std::string(entries.substr(0, name_offset)) + *other;
+      const decltype(size) new_size =
+          entry.size() / alignof(dirent64) * alignof(dirent64) + alignof(dirent64);
+      entry.resize(new_size);
+      std::memcpy(&entry[offsetof(dirent64, d_reclen)], &new_size, sizeof new_size);
+      shown += entry;
+    }
+    entries.remove_prefix(size);
+  }
+  return shown;
+}
+
+}  // namespace
+
+// FUSE may be keeping a removed file for another node's tracer.
+bool is_hidden_from_job(std::string_view name) {
+  return name.starts_with(journal_prefix) || is_set_aside(name) || is_hidden_by_fuse(name);
+}
+
+// The shortest entry has 24 bytes, and one with any pid at most 32.
+void leave_room_for_pids(pid_t thread, user_regs_struct registers) {
+  registers.rdx = static_cast<unsigned>(registers.rdx) / 4 * 3UL;
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+}
+
+void edit_listing(pid_t thread, user_regs_struct registers,
+                  const std::optional<family::IdView>& pids) {
+  if (static_cast<long>(registers.rax) <= 0) return;
+  std::string entries(registers.rax, '\0');
+  if (!Tracee(thread, {}).read(registers.rsi, std::as_writable_bytes(std::span(entries)))) return;
+  std::optional<std::string> shown = as_shown(entries, pids);
+  if (!shown || shown == entries) return;
+
+  const iovec local{shown->data(), shown->size()};
+  const iovec remote{reinterpret_cast<void*>(registers.rsi), shown->size()};
+  if (::process_vm_writev(thread, &local, 1, &remote, 1, 0) < 0) return;
+  registers.rax = shown->size();
+  if (shown->empty()) {  // That would mean the end of the folder, so the call is made again.
+    registers.rax = registers.orig_rax;
+    registers.rip -= call_instruction_size;
+  }
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,526 @@
+#include "snapshot/tracer/tracer.hpp"
+
+#include <fcntl.h>
+#include <sys/ptrace.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "base/interrupted_call.hpp"
+#include "base/unwatched.hpp"
+#include "board/undo_query.hpp"
+#include "snapshot/family/remote.hpp"
+#include "snapshot/files/journal/aside_folders.hpp"
+#include "snapshot/image/input_edition.hpp"
+#include "snapshot/image/inspection.hpp"
+#include "snapshot/image/tracer_hooks.hpp"
+#include "snapshot/image/true_name.hpp"
+#include "snapshot/tracer/calls.hpp"
+#include "snapshot/tracer/enlistment.hpp"
+#include "snapshot/tracer/families/signal_descriptors.hpp"
+#include "snapshot/tracer/filter.hpp"
+#include "snapshot/tracer/listings.hpp"
+#include "snapshot/tracer/name_queries.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
+                         PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC |
+                         PTRACE_O_EXITKILL;
+constexpr int call_returned = SIGTRAP | 0x80;
+constexpr int stops_per_poll = 64;
+
+// These fail only if the thread has been killed, which `poll` then learns.
+void resume(pid_t thread, long signal = 0) { ::ptrace(PTRACE_CONT, thread, nullptr, signal); }
+
+void resume_until_return(pid_t thread) { ::ptrace(PTRACE_SYSCALL, thread, nullptr, nullptr); }
+
+std::optional<user_regs_struct> registers_of(pid_t thread) {
+  user_regs_struct registers{};
+  if (::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) != 0) return std::nullopt;
+  return registers;
+}
+
+// The kernel skips a trapped call whose number is -1, and leaves its result as it finds it.
+void skip_call(pid_t thread, user_regs_struct registers, long result) {
+  registers.orig_rax = -1;
+  registers.rax = result;
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+  resume(thread);
+}
+
+std::optional<unsigned long> event_data_of(pid_t thread) {
+  unsigned long data = 0;
+  if (::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &data) != 0) return std::nullopt;
+  return data;
+}
+
+// The first few signals that wait for the whole process.
+std::vector<siginfo_t> waiting_for_process(pid_t thread) {
+  std::vector<siginfo_t> signals(image::signal_count);
+  const __ptrace_peeksiginfo_args request{.flags = PTRACE_PEEKSIGINFO_SHARED,
+                                          .nr = image::signal_count};
+  signals.resize(std::max(::ptrace(PTRACE_PEEKSIGINFO, thread, &request, signals.data()), 0L));
+  return signals;
+}
+
+bool is_ignored(pid_t thread, int signal) {
+  const auto is_in = [&](std::string_view set) {
+    const auto bits = std::strtoull(proc_field(thread, "status", set).c_str(), nullptr, 16);
+    return (bits >> (signal - 1) & 1) != 0;
+  };
+  const bool by_default =
+      signal == SIGCHLD || signal == SIGWINCH || signal == SIGURG || signal == SIGCONT;
+  return by_default ? !is_in("SigCgt") : is_in("SigIgn");
+}
+
+bool may_read(const change::Open& open) {
+  return (open.flags & O_ACCMODE) != O_WRONLY &&
+         (open.flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0;
+}
+
+}  // namespace
+
+void Tracer::attach(pid_t child) {
+  if (::ptrace(PTRACE_SEIZE, child, nullptr, options) != 0) {
+    ::kill(child, Enlistment::refused_signal);
+    return;
+  }
+  processes_.insert(child);
+  families_.on_attached(child);
+  ::kill(child, Enlistment::accepted_signal);
+}
+
+bool Tracer::poll() {
+  for (int count = 0; count < stops_per_poll; ++count) {
+    if (round_.empty()) begin_round();
+    if (round_.empty()) return true;
+    const auto [thread, status] = round_.front();
+    round_.pop_front();
+    if (WIFSTOPPED(status)) {
+      on_stop(thread, WSTOPSIG(status), status >> 16);
+    } else {
+      if (const auto ending = families_.on_ended(thread, status)) {
+        handlers_.on_exit({thread, ending->first, status, ending->is_fault});
+      }
+      on_gone(thread);
+    }
+  }
+  return false;
+}
+
+// The kernel always reports the newest thread that has stopped, so a few that keep stopping would
+// starve the others. None goes on before it is handled, so each is in a round at most once.
+void Tracer::begin_round() {
+  for (siginfo_t next{};
+       ::waitid(P_ALL, 0, &next, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0 && next.si_pid != 0;) {
+    // Once it has been reaped, nothing is left that would tell why it was killed.
+    if (next.si_code == CLD_KILLED && next.si_status == SIGKILL) families_.on_killed(next.si_pid);
+    int status = 0;
+    if (::waitpid(next.si_pid, &status, WNOHANG | __WALL) > 0)
+      round_.emplace_back(next.si_pid, status);
+  }
+}
+
+void Tracer::on_stop(pid_t thread, int signal, int event) {
+  if (event == PTRACE_EVENT_SECCOMP) return on_trap(thread);
+  if (event == PTRACE_EVENT_STOP) return on_job_control(thread, signal != SIGTRAP);
+  if (event == 0)
+    return signal == call_returned ? on_call_returned(thread) : on_signal(thread, signal);
+
+  if (event == PTRACE_EVENT_EXEC) {
+    // If another thread than the first called execve, it has taken over the first one's id.
+    on_gone(thread);
+    processes_.insert(thread);
+    families_.on_executed(thread);
+    handlers_.on_executed(thread);
+  } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
+    families_.on_forked(thread, static_cast<pid_t>(*child));
+    if (image::on_fork_stop(thread, static_cast<pid_t>(*child))) {
+      renaming_.insert(thread);
+      return resume_until_return(thread);
+    }
+  }
+  resume(thread);
+}
+
+void Tracer::on_trap(pid_t thread) {
+  if (cut_transfers_.on_call(thread) || signal_reads_.on_call(thread))
+    return resume_until_return(thread);
+  if (may_have_seen_sigterm(thread)) return void(::kill(thread, SIGKILL));
+  const std::optional<unsigned long> data = event_data_of(thread);
+  if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
+  std::optional<user_regs_struct> registers = registers_of(thread);
+  if (!data || !registers || families_.on_call(thread, *registers)) return;
+  const user_regs_struct& r = *registers;
+  if (*data != foreign_call && !attempt(thread, [&] { offsets_.on_call(thread, r); })) return;
+  if (r.orig_rax == SYS_uname || r.orig_rax == SYS_rt_sigpending || SignalReads::is_watched(r))
+    return resume_until_return(thread);
+  if (change_times_.is_watched(r) || link_counts_.is_watched(r)) return resume_until_return(thread);
+  if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
+  if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
+  if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
+    return resume_until_return(thread);
+  attempt(thread, [&] {
+    if (*data == foreign_call) throw Error("it is a 32-bit program");
+    const std::span<const WatchedCall> calls = watched_calls();
+    const auto watched =
+        std::ranges::find(calls, static_cast<int>(r.orig_rax), &WatchedCall::number);
+    // The process may have added a filter of its own.
+    if (watched == calls.end()) return resume(thread);
+    if (watched->number == SYS_getdents64) {
+      if (!ordered_listings_.on_call(thread, r) &&
+          families_.view_for_listing(thread, static_cast<int>(r.rdi)))
+        leave_room_for_pids(thread, r);
+      return resume_until_return(thread);
+    }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::NameQuery::address) {
+      answer_name_query(thread, r.rsi, recorder_.journals());
+      return resume(thread);
+    }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::DigestQuery::address) {
+      answer_digest_query(thread, r.rsi);
+      return resume(thread);
+    }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::EditionQuery::address) {
+      answer_edition_query(thread, r.rsi);
+      return resume(thread);
+    }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::RenewalQuery::address) {
+      answer_renewal_query(thread, r.rsi);
+      return resume(thread);
+    }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == board::UndoQuery::address) {
+      answer_undo_query(thread, r.rsi);
+      return resume(thread);
+    }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::ChangeQuery::address) {
+      answer_change_query(thread, r.rsi);
+      return resume(thread);
+    }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::OffsetQuery::address) {
+      offsets_.answer_query(thread, r.rsi);
+      return resume(thread);
+    }
+
+    const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}, &missing_names_);
+    try {
+      if (watched->number == SYS_copy_file_range) cut_transfers_.on_copy(thread, tracee);
+      on_watched_call(thread, [&] { return watched->decode(tracee); });
+    } catch (const LookupError& error) {
+      skip_call(thread, r, -error.number());
+    } catch (const JournalUnknown&) {
+      waiting_.push_back(thread);
+    }
+  });
+  if (locks_.owner() == thread && !calls_.contains(thread) &&
+      std::ranges::count(waiting_, thread) == 0) {
+    release_names(thread);
+  }
+  if (!calls_.contains(thread)) offsets_.end_write(thread);
+}
+
+void Tracer::answer_digest_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::DigestQuery>(thread, address);
+  if (!query) return;
+  query->digest = handlers_.digest_of(Tracee(thread, {}).descriptor(query->descriptor));
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_edition_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::EditionQuery>(thread, address);
+  if (!query) return;
+  query->descriptor = handlers_.handle_of_input({query->device, query->inode});
+  if (query->descriptor >= 0) query->holder = ::getpid();
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_renewal_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::RenewalQuery>(thread, address);
+  if (!query || query->first >= renewals_.size()) return;
+  query->count = std::min(renewals_.size() - query->first, query->renewals.size());
+  std::copy_n(&renewals_[query->first], query->count, query->renewals.begin());
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_change_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::ChangeQuery>(thread, address);
+  if (!query) return;
+  query->path.back() = '\0';
+  query->may_be_undone = handlers_.may_be_undone(query->path.data());
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_undo_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<board::UndoQuery>(thread, address);
+  if (!query) return;
+  query->is_by_undo = std::ranges::any_of(renewals_, [&](const image::Renewal& renewal) {
+    return renewal.after.number == query->inode && renewal.changed_after_ns == query->changed_ns;
+  });
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::on_watched_call(pid_t thread,
+                             const std::function<std::optional<change::Change>()>& decode) {
+  // What a call means may change until its names are locked, so it is then decoded again.
+  while (std::optional<change::Change> change = decode()) {
+    if (recorder_.must_wait(*change)) return waiting_.push_back(thread);
+    const NameLocks::Claim claim = recorder_.claim_of(*change);
+    if (locks_.holds(thread, claim))
+      return start_change(thread, std::move(*change), claim.journal != nullptr);
+    if (!locks_.try_lock(thread, claim)) return waiting_.push_back(thread);
+  }
+  resume(thread);
+}
+
+void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
+  const auto* open = std::get_if<change::Open>(&change);
+  if (open != nullptr && may_read(*open) && !recorder_.journals().is_ignored(open->file))
+    families_.before_open(thread, open->file);
+  if (auto* write = std::get_if<change::Write>(&change))
+    write->pushed_by = offsets_.begin_write(thread, write->size);
+  handlers_.before_recording(change, thread);
+  Recorder::Call call = recorder_.before(change);
+  handlers_.after_recording(change, thread);
+  if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
+    handlers_.on_opened(open->file);
+  }
+  if (call.is_empty() && !call.unrecorded && !has_locks) {
+    const bool has_kept_link = open != nullptr && link_counts_.on_open(thread, open->file);
+    return has_kept_link ? resume_until_return(thread) : resume(thread);
+  }
+  const auto* create = call.may_create ? std::get_if<change::Create>(&change) : nullptr;
+  calls_.emplace(thread, std::move(call));
+  if (create == nullptr || !create->folder_mode || !bring_back(create->path, *create->folder_mode))
+    return resume_until_return(thread);
+  const std::optional<user_regs_struct> registers = registers_of(thread);
+  if (complete_call(thread, 0) && registers) skip_call(thread, *registers, 0);
+}
+
+void Tracer::contend() {
+  const pid_t thread = locks_.owner();
+  if (is_contending() && std::erase(waiting_, thread) > 0) on_trap(thread);
+}
+
+void Tracer::release_names(pid_t thread) {
+  attempt(thread, [this] { locks_.unlock(); });
+  retry_waiting();
+}
+
+void Tracer::on_call_returned(pid_t thread) {
+  if (signal_reads_.on_returned(thread) || ordered_listings_.on_returned(thread))
+    return resume(thread);
+  if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
+  std::optional<user_regs_struct> registers = registers_of(thread);
+  if (registers && !calls_.contains(thread)) {
+    cut_transfers_.on_returned(thread, *registers);
+    if (const auto info = timed_waits_.on_returned(thread, *registers))
+      on_signal_taken(thread, *registers, *info);
+  }
+  if (registers) change_times_.on_returned(thread, *registers);
+  if (registers) hide_kept_links(thread, *registers);
+  if (registers && SignalReads::is_watched(*registers)) {
+    on_signal_descriptor_used(thread, *registers);
+    watch_copy_of_inherited(thread, *registers);
+  }
+  if (registers && registers->orig_rax == SYS_rt_sigpending && registers->rax == 0)
+    on_pending_signals_listed(thread, registers->rdi);
+  if (registers && registers->orig_rax == SYS_uname)
+    families_.on_uname_returned(thread, registers->rdi);
+  if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
+        edit_listing(thread, *registers,
+                     families_.view_for_listing(thread, static_cast<int>(registers->rdi)));
+      })) {
+    return;
+  }
+  const auto call = calls_.find(thread);
+  const bool may_go_on = !registers || call == calls_.end() ||
+                         !has_found_no_room(call->second, *registers) ||
+                         attempt(thread, [&] { on_no_room(thread, call->second, *registers); });
+  const auto result = registers ? std::optional<long>(registers->rax) : std::nullopt;
+  if (complete_call(thread, result) && may_go_on) resume(thread);
+}
+
+// A restored process gets no such filter, which would take the place of its own for those calls.
+void Tracer::hide_kept_links(pid_t thread, const user_regs_struct& call) {
+  if (link_counts_.ends_open(thread)) {
+    if (static_cast<long>(call.rax) >= 0 && !image::translates_its_calls(thread) &&
+        families_.begins_to_count_links(thread))
+      signal_reads_.add_filter(thread, call, LinkCounts::filter());
+  } else if (link_counts_.is_watched(call) && call.rax == 0 && families_.counts_links(thread)) {
+    link_counts_.on_returned(thread, call);
+  }
+}
+
+void Tracer::on_no_room(pid_t thread, const Recorder::Call& call,
+                        const user_regs_struct& registers) {
+  using enum RoomWaits::Outcome;
+  Journal* journal = recorder_.journal_of(call);
+  if (journal == nullptr) return;
+  // A rollback repeats what goes to an ignored file, so that takes a disk that flushes go to.
+  const bool may_be_flush =
+      may_flush_ && (!call.unrecorded || recorder_.journals().is_home_on(call.unrecorded->device));
+  const RoomWaits::Outcome room = room_waits_.await_room(*journal, may_be_flush);
+  if (room == full) return check_not_filled_by(*journal);
+  if (may_be_flush && (room == came_back || !may_ask_too_much(registers)))
+    handlers_.on_out_of_room({thread});
+}
+
+bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
+  offsets_.end_write(thread);
+  const auto call = calls_.extract(thread);
+  if (!call) return true;
+  const bool is_done = attempt(thread, [&] { recorder_.after(call.mapped(), result); });
+  if (call.mapped().journal != nullptr && result >= 0) handlers_.on_call_succeeded();
+  if (locks_.owner() == thread) {
+    release_names(thread);
+  } else if (call.mapped().journal != nullptr) {
+    retry_waiting();
+  }
+  return is_done;
+}
+
+void Tracer::retry_waiting() {
+  for (const pid_t thread : std::exchange(waiting_, {})) on_trap(thread);
+}
+
+// The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls
+// such as epoll_wait, which never restart by themselves, and cuts writes short.
+void Tracer::on_signal(pid_t thread, int received) {
+  cut_transfers_.on_signal(thread);
+  timed_waits_.before_signal(thread);
+  const std::optional<int> passed_on = families_.on_signal(thread, received);
+  if (!passed_on) return;
+  const int signal = *passed_on;
+  const bool is_foreign = families_.is_from_outside(thread, signal);
+  const bool is_dropped = signal == 0 || (signal == SIGTERM && is_foreign && drops_sigterm_) ||
+                          image::is_disarmed(thread);
+  // The program may have seen it by `poll`, and then unblocked it.
+  if (signal == SIGTERM && is_foreign && drops_sigterm_ && families_.has_been_unshielded(thread))
+    return void(::kill(thread, SIGKILL));
+  if (is_foreign && !is_dropped) families_.on_signal_from_outside(thread, signal);
+  if (!is_dropped) fatal_deliveries_.on_signal_stop(thread, signal);
+  attempt(thread, [&] {
+    const bool has_no_effect =
+        is_dropped || (signal != image::park_signal && is_ignored(thread, signal));
+    const Duration waited = timed_waits_.on_signal(thread, has_no_effect);
+    image::on_signal_stop(thread, is_dropped ? 0 : signal, waited,
+                          cut_transfers_.copy_size_of(thread));
+    if (has_no_effect) restart_interrupted_call(thread);
+    if (has_no_effect && signal != SIGPIPE) cut_transfers_.on_ignored_signal(thread);
+    resume(thread, is_dropped ? 0 : signal);
+  });
+}
+
+// sigwait takes a signal without a stop for it. One that is to be dropped has the call made again.
+void Tracer::on_signal_taken(pid_t thread, const user_regs_struct& registers,
+                             const siginfo_t& info) {
+  if (!families_.asks_to_end(thread, info)) {
+    families_.vouch_for(thread, registers.rsi, info);
+    return families_.on_signal_taken(thread, info);
+  }
+  if (info.si_signo != SIGTERM || !drops_sigterm_)
+    return families_.on_signal_from_outside(thread, info.si_signo);
+  timed_waits_.repeat(thread, registers);
+}
+
+// Where a signalfd cannot be shielded, `poll` alone tells the program of the scheduler's signal.
+// Before that can have an effect, the program has to write, exit or be saved, and all are trapped.
+bool Tracer::may_have_seen_sigterm(pid_t thread) const {
+  if (!drops_sigterm_ || family::can_hide_sigterm()) return false;
+  const auto is_it = [&](const siginfo_t& info) {
+    return info.si_signo == SIGTERM && families_.asks_to_end(thread, info);
+  };
+  return std::ranges::any_of(waiting_for_process(thread), is_it) &&
+         families_.has_been_unshielded(thread);
+}
+
+// A program may keep a request to end blocked, and only look whether one has come.
+void Tracer::on_pending_signals_listed(pid_t thread, std::uint64_t address) {
+  auto listed = family::read_remote<image::SignalSet>(thread, address);
+  if (!listed || (*listed & image::termination_signals) == 0) return;
+  // One that waits for this thread alone is no `kill`, and so the job's own.
+  const image::SignalSet own =
+      std::strtoull(proc_field(thread, "status", "SigPnd").c_str(), nullptr, 16);
+  for (const siginfo_t& info : waiting_for_process(thread)) {
+    if ((*listed & ~own & image::set_of(info.si_signo)) == 0 ||
+        !families_.asks_to_end(thread, info))
+      continue;
+    if (info.si_signo == SIGTERM && drops_sigterm_) {
+      *listed &= ~image::set_of(SIGTERM);
+    } else {
+      families_.on_signal_from_outside(thread, info.si_signo);
+    }
+  }
+  family::write_remote(thread, address, &*listed, sizeof *listed);
+}
+
+void Tracer::on_signal_descriptor_used(pid_t thread, const user_regs_struct& call) {
+  if (const int made = SignalReads::made_by(thread, call); made >= 0) {
+    if (drops_sigterm_ && call.orig_rax == SYS_signalfd4)
+      families_.shield_signal_descriptor(thread, made);
+    const bool is_restoring = call.orig_rax == SYS_signalfd4 && call.r9 == unwatched_mark &&
+                              static_cast<int>(call.r8) == -1;
+    if (!is_restoring && !image::translates_its_calls(thread) &&
+        families_.begins_to_watch(thread, made))
+      signal_reads_.watch(thread, call, made);
+  }
+  for (const siginfo_t& info : SignalReads::taken_by(thread, call)) {
+    const bool asks_to_end = families_.asks_to_end(thread, info);
+    families_.on_signal_taken(thread, info);
+    if (!asks_to_end) continue;
+    families_.on_signal_from_outside(thread, info.si_signo);
+    // The shield has failed. The read cannot be made again, since `poll` may have promised a
+    // signal.
+    if (info.si_signo == SIGTERM && drops_sigterm_) ::kill(thread, SIGKILL);
+  }
+}
+
+void Tracer::watch_copy_of_inherited(pid_t thread, const user_regs_struct& call) {
+  const int copy = offsets_.copy_made_by(thread, call);
+  if (copy >= 0 && families_.begins_to_watch(thread, copy)) signal_reads_.watch(thread, call, copy);
+}
+
+// A new thread or process also begins with this kind of stop.
+void Tracer::on_job_control(pid_t thread, bool stopped) {
+  if (stopped) image::on_signal_stop(thread, 0);
+  ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
+  attempt(thread, [&] {
+    if (process_of(thread) != thread) return;
+    processes_.insert(thread);
+    families_.on_started(thread);
+    families_.on_stopped(thread, stopped);
+    if (stopped ? stopped_.insert(thread).second : stopped_.erase(thread) > 0) {
+      handlers_.on_job_control({thread, stopped});
+    }
+  });
+}
+
+void Tracer::on_gone(pid_t thread) {
+  std::erase(waiting_, thread);
+  processes_.erase(thread);
+  fatal_deliveries_.on_gone(thread);
+  timed_waits_.on_gone(thread);
+  cut_transfers_.on_gone(thread);
+  signal_reads_.on_gone(thread);
+  link_counts_.on_gone(thread);
+  ordered_listings_.on_gone(thread);
+  renaming_.erase(thread);
+  if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
+  complete_call(thread, std::nullopt);
+  if (locks_.owner() == thread) release_names(thread);
+}
+
+bool Tracer::attempt(pid_t thread, const std::function<void()>& action) const {
+  try {
+    action();
+    return true;
+  } catch (const Error& error) {
+    handlers_.on_refusal({thread, error.what()});
+  }
+  return false;
+}
+
+}  // namespace tocsin::snapshot::files

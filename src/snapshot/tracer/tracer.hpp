@@ -1,0 +1,138 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "snapshot/files/missing_names.hpp"
+#include "snapshot/files/recording/recorder.hpp"
+#include "snapshot/image/fatal_signals.hpp"
+#include "snapshot/image/local_file_sample.hpp"
+#include "snapshot/image/renewals.hpp"
+#include "snapshot/tracer/change_times.hpp"
+#include "snapshot/tracer/families/families.hpp"
+#include "snapshot/tracer/inherited_offsets.hpp"
+#include "snapshot/tracer/link_counts.hpp"
+#include "snapshot/tracer/ordered_listings.hpp"
+#include "snapshot/tracer/room_waits.hpp"
+#include "snapshot/tracer/signal_reads.hpp"
+#include "snapshot/tracer/woken_calls.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Follows processes and all their descendants with ptrace, and holds each call that the seccomp
+// filter traps until the recorder has logged how to undo it. A ptrace stop, unlike seccomp's user
+// notification, cannot be interrupted by a signal, so the call's result is what it would have been.
+//
+// It waits for any child, so its process must have no others.
+class Tracer {
+ public:
+  struct Handlers {
+    std::function<void(const Refusal&)> on_refusal;
+    std::function<void(const JobControl&)> on_job_control;
+    std::function<void(const Exit&)> on_exit;
+    std::function<void(pid_t process)> on_executed;
+    std::function<void(const OutOfRoom&)> on_out_of_room;
+    // For a file that is opened with no change to it.
+    std::function<void(const std::string& path)> on_opened;
+    // For each call that is to run. The first may throw Error.
+    std::function<void(const change::Change&, pid_t thread)> before_recording;
+    std::function<void(const change::Change&, pid_t thread)> after_recording;
+    // For a recorded call by path.
+    std::function<void()> on_call_succeeded;
+    std::function<image::InputDigest(const std::string& link)> digest_of;
+    std::function<int(FileId)> handle_of_input;
+    std::function<bool(const std::string& path)> may_be_undone;
+  };
+
+  Tracer(Recorder& recorder, NameLocks& locks, const Settings& settings, OffsetTable offsets,
+         Handlers handlers)
+      : recorder_(recorder),
+        locks_(locks),
+        drops_sigterm_(settings.drops_sigterm),
+        may_flush_(settings.durable),
+        handlers_(std::move(handlers)),
+        offsets_(std::move(offsets), settings.inherited),
+        families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
+                                    : Duration::max()) {}
+
+  // Answers a child that enlists. If this process dies, the kernel kills all that it watches.
+  void attach(pid_t child);
+  // Handles the threads that have stopped or ended. Call it on SIGCHLD. False if more may be left.
+  bool poll();
+
+  // Whether a thread waits for names that another node has locked. Nothing announces their release.
+  [[nodiscard]] bool is_contending() const { return locks_.is_contending(); }
+  void contend();
+  // Looks again at the calls that wait, as for their journal.
+  void retry_waiting();
+
+  void on_changed_by_job(const std::string& path) { families_.on_changed_by_job(path); }
+  // Before a rollback.
+  void on_ranks_gone() { offsets_.on_ranks_gone(); }
+  // What the processes that are about to be restored will ask for.
+  void set_renewals(std::vector<image::Renewal> renewals) {
+    change_times_ = ChangeTimes(renewals);
+    renewals_ = std::move(renewals);
+  }
+  [[nodiscard]] MissingNames& missing_names() { return missing_names_; }
+  [[nodiscard]] bool shows_old_change_times() const { return !change_times_.is_empty(); }
+
+  // No recorded change is under way.
+  [[nodiscard]] bool is_idle() const { return calls_.empty(); }
+  [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
+  [[nodiscard]] const family::Families& families() const { return families_; }
+
+ private:
+  void begin_round();
+  void on_stop(pid_t thread, int signal, int event);
+  void on_trap(pid_t thread);
+  void answer_digest_query(pid_t thread, std::uint64_t address) const;
+  void answer_edition_query(pid_t thread, std::uint64_t address) const;
+  void answer_change_query(pid_t thread, std::uint64_t address) const;
+  void answer_undo_query(pid_t thread, std::uint64_t address) const;
+  void answer_renewal_query(pid_t thread, std::uint64_t address) const;
+  void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
+  void start_change(pid_t thread, change::Change change, bool has_locks);
+  void release_names(pid_t thread);
+  void on_call_returned(pid_t thread);
+  void hide_kept_links(pid_t thread, const user_regs_struct& call);
+  void on_no_room(pid_t thread, const Recorder::Call& call, const user_regs_struct& registers);
+  void on_signal(pid_t thread, int received);
+  void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
+  [[nodiscard]] bool may_have_seen_sigterm(pid_t thread) const;
+  void on_pending_signals_listed(pid_t thread, std::uint64_t address);
+  void on_signal_descriptor_used(pid_t thread, const user_regs_struct& call);
+  void watch_copy_of_inherited(pid_t thread, const user_regs_struct& call);
+  void on_job_control(pid_t thread, bool stopped);
+  void on_gone(pid_t thread);
+  bool complete_call(pid_t thread, std::optional<long> result);
+  // False if `action` throws. The thread is then left stopped, for the agent to kill.
+  bool attempt(pid_t thread, const std::function<void()>& action) const;
+
+  Recorder& recorder_;
+  NameLocks& locks_;
+  bool drops_sigterm_;
+  bool may_flush_;  // The job writes checkpoints to disk.
+  Handlers handlers_;
+  std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
+  std::set<pid_t> processes_;
+  image::FatalDeliveries fatal_deliveries_;
+  TimedWaits timed_waits_;
+  CutTransfers cut_transfers_;
+  SignalReads signal_reads_;
+  RoomWaits room_waits_;
+  InheritedOffsets offsets_;
+  family::Families families_;
+  std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
+  std::set<pid_t> stopped_;
+  std::vector<image::Renewal> renewals_;
+  ChangeTimes change_times_;
+  MissingNames missing_names_;
+  LinkCounts link_counts_{recorder_.journals()};
+  OrderedListings ordered_listings_{recorder_.orders(), processes_};
+  std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
+  std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,228 @@
+#include "snapshot/tracer/tracer_process.hpp"
+
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "base/event_loop.hpp"
+#include "board/channel.hpp"
+#include "board/priority.hpp"
+#include "snapshot/tracer/node_files.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+Descriptor child_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGCHLD);
+  return Descriptor(
+      checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch for signals"));
+}
+
+// Requests that are served one after another.
+struct Lane {
+  std::deque<Request> requests;
+  std::jthread worker;
+
+  [[nodiscard]] bool is_idle() const { return requests.empty() && !worker.joinable(); }
+};
+
+bool needs_whole_journal(const Request& request) {
+  return std::holds_alternative<Quiesce>(request) || std::holds_alternative<Undo>(request) ||
+         std::holds_alternative<Leave>(request) || std::holds_alternative<Finish>(request) ||
+         std::holds_alternative<Foresee>(request);
+}
+
+// The job cannot go on if one of these fails.
+bool is_essential(const Request& request) {
+  return std::holds_alternative<Cut>(request) || std::holds_alternative<Quiesce>(request) ||
+         std::holds_alternative<Foresee>(request) || std::holds_alternative<Undo>(request) ||
+         std::holds_alternative<Refresh>(request);
+}
+
+class TracerProcess {
+ public:
+  void run() {
+    while (!channel_.closed() || main_.worker.joinable() || forgets_.worker.joinable()) {
+      loop_.run_once();
+      serve_requests(forgets_);
+      serve_requests(main_);
+      if (channel_.closed()) {
+        channel_watch_.reset();
+      } else {
+        channel_watch_.set_events(channel_.has_backlog() ? EPOLLIN | EPOLLOUT : EPOLLIN);
+      }
+      if (files_ && files_->contents().has_bursts() && !burst_timer_.running()) {
+        burst_timer_.start(Contents::idle_time);
+      }
+      if (files_ && !write_watch_ && files_->contents().write_events() >= 0) {
+        write_watch_ = IoWatcher(loop_, files_->contents().write_events(), EPOLLIN,
+                                 [this](std::uint32_t) { note_others_writes(); });
+      }
+      schedule_contention();
+    }
+    if (files_) files_->mark_end();
+  }
+
+ private:
+  void receive() {
+    channel_.flush();
+    while (const auto received = channel_.receive()) {
+      if (!enlisting_watch_) {
+        start(wire::decode<Settings>(received->message).value());
+      } else {
+        const Request request = wire::decode<Request>(received->message).value();
+        (std::holds_alternative<Forget>(request) ? forgets_ : main_).requests.push_back(request);
+      }
+    }
+  }
+
+  void start(const Settings& settings) {
+    try {
+      files_.emplace(settings, OffsetTable(Descriptor(tracer_offset_table)),
+                     [this](const Report& report) { send(report); });
+    } catch (const Error& error) {
+      send(Refusal{0, error.what()});
+    }
+    enlisting_watch_ = IoWatcher(loop_, Descriptor(tracer_enlisting_pipe), EPOLLIN,
+                                 [this](std::uint32_t) { enlist(); });
+  }
+
+  void enlist() {
+    pid_t child = 0;
+    const bool has_child = ::read(enlisting_watch_.get(), &child, sizeof child) == sizeof child;
+    if (has_child && files_) files_->tracer().attach(child);
+  }
+
+  void on_child_signal() {
+    signalfd_siginfo unused{};
+    std::ignore = ::read(signal_watch_.get(), &unused, sizeof unused);
+    if (files_ && !files_->tracer().poll()) ::raise(SIGCHLD);
+  }
+
+  void end_idle_bursts() {
+    refuse_on_error([this] { files_->contents().end_idle_bursts(Clock::now()); });
+  }
+
+  void note_others_writes() {
+    refuse_on_error([this] { files_->contents().note_others_writes(); });
+  }
+
+  void refuse_on_error(const std::function<void()>& action) {
+    try {
+      action();
+    } catch (const Error& error) {
+      send(Refusal{0, error.what()});
+    }
+  }
+
+  // The delay grows, since a thousand nodes may want one name, and is random to keep them apart.
+  void schedule_contention() {
+    constexpr Duration delay_min = 200us;
+    constexpr Duration delay_max = 50ms;
+    if (!files_ || !files_->tracer().is_contending()) {
+      contention_delay_ = delay_min;
+    } else if (!contention_timer_.running()) {
+      contention_delay_ = std::clamp(contention_delay_ * 3 / 2, delay_min, delay_max);
+      contention_timer_.start(Duration(dice_() % contention_delay_.count()));
+    }
+  }
+
+  [[nodiscard]] bool can_serve(const Request& request) const {
+    return files_ && files_->can_serve(request) &&
+           (forgets_.is_idle() || !needs_whole_journal(request));
+  }
+
+  void serve_requests(Lane& lane) {
+    while (!lane.worker.joinable() && !lane.requests.empty() && can_serve(lane.requests.front())) {
+      NodeFiles::Work work;
+      try {
+        work = files_->serve(lane.requests.front());
+      } catch (const Error& error) {
+        work.answer.error = error.what();
+        if (is_essential(lane.requests.front())) report_failed_home();
+      }
+      lane.requests.pop_front();
+      if (work.rest) {
+        start_worker(lane, work);
+      } else {
+        send(work.answer);
+      }
+    }
+  }
+
+  void start_worker(Lane& lane, NodeFiles::Work& work) {
+    try {
+      lane.worker = std::jthread([this, &lane, work]() mutable { complete(lane, work); });
+    } catch (const std::system_error&) {  // The user is at `ulimit -u`, so the ranks have to wait.
+      run_rest(work);
+      send(work.answer);
+    }
+  }
+
+  static void run_rest(NodeFiles::Work& work) {
+    try {
+      work.rest();
+    } catch (const Error& error) {
+      work.answer.error = error.what();
+    }
+  }
+
+  // Runs on the worker.
+  void complete(Lane& lane, NodeFiles::Work& work) {
+    run_rest(work);
+    loop_.post([this, &lane, answer = work.answer] {
+      lane.worker.join();
+      send(answer);
+    });
+  }
+
+  void report_failed_home() {
+    if (const auto failed = files_ ? files_->probe_home() : std::nullopt)
+      channel_.send(wire::encode(Report(*failed)));
+  }
+
+  void send(const Report& report) {
+    if (std::holds_alternative<Refusal>(report)) report_failed_home();
+    channel_.send(wire::encode(report));
+  }
+
+  EventLoop loop_;
+  board::Channel channel_{Descriptor(tracer_channel)};
+  IoWatcher channel_watch_{loop_, channel_.descriptor(), EPOLLIN,
+                           [this](std::uint32_t) { receive(); }};
+  IoWatcher signal_watch_{loop_, child_signals(), EPOLLIN,
+                          [this](std::uint32_t) { on_child_signal(); }};
+  IoWatcher enlisting_watch_;  // Set once the settings have come.
+  Timer burst_timer_{loop_, [this] { end_idle_bursts(); }};
+  Timer contention_timer_{loop_, [this] { files_->tracer().contend(); }};
+  Duration contention_delay_{};
+  std::minstd_rand dice_{std::random_device()()};
+  std::optional<NodeFiles> files_;  // Stays empty if there can be no journal, which ends the job.
+  IoWatcher write_watch_;
+  Lane main_;
+  // Apart, since they visit every journal. A disk that has stalled must not hold up the checkpoints
+  // of a job that writes nothing there.
+  Lane forgets_;
+};
+
+}  // namespace
+
+int run_tracer() {
+  // The agent decides when this process ends. A file at its limit is an error of one call.
+  sigset_t all;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::prctl(PR_SET_NAME, tracer_name);
+  board::raise_priority();
+  TracerProcess().run();
+  return EXIT_SUCCESS;
+}
+
+}  // namespace tocsin::snapshot::files
