@@ -1,12 +1,17 @@
 """Sums up the reports that scripts/test has left in a folder, and fails if anything did."""
 
+import os
 import sys
 from collections import Counter
 from pathlib import Path
 from xml.etree import ElementTree
 
+# How many tests may be skipped in every stage, on a machine where the tests run as root. Without this
+# limit, a missing daemon or a broken fixture would skip hundreds of them, and the run would pass.
+NEVER_RUN_MAX = 40
 
-def outcome(case):
+
+def outcome(case: ElementTree.Element) -> str:
     if case.find("failure") is not None or case.find("error") is not None:
         return "failed"
     if (skipped := case.find("skipped")) is None:
@@ -14,21 +19,38 @@ def outcome(case):
     return "known" if skipped.get("type") == "pytest.xfail" else "skipped"
 
 
-def main(folder):
-    counts = Counter()
+def reason(case: ElementTree.Element) -> str:
+    return next((part.get("message") or "" for part in case), "").partition("\n")[0][:150]
+
+
+def main(folder: Path) -> int:
+    counts: Counter[str] = Counter()
+    skip_reasons: dict[str, str] = {}
+    has_run: set[str] = set()
     for report in sorted(folder.glob("*.xml")):
         for case in ElementTree.parse(report).iter("testcase"):
+            name = f"{case.get('classname')}.{case.get('name')}"
             result = outcome(case)
             counts[result] += 1
-            if result in ("failed", "skipped"):
-                reason = next((part.get("message") or "" for part in case), "").partition("\n")[0]
-                print(f"{result} in {report.stem}: {case.get('name')}  {reason[:150]}")
+            if result == "skipped":
+                skip_reasons[name] = reason(case)
+            else:
+                has_run.add(name)
+            if result == "failed":
+                print(f"failed in {report.stem}: {name}  {reason(case)}")
+
+    never_run = sorted(skip_reasons.keys() - has_run)
+    for name in never_run:
+        print(f"skipped in every stage: {name}  {skip_reasons[name]}")
+    has_skipped_too_many = os.geteuid() == 0 and len(never_run) > NEVER_RUN_MAX
+    if has_skipped_too_many:
+        print(f"{len(never_run)} tests never ran, and at most {NEVER_RUN_MAX} may be left out")
 
     # A stage, such as the build, can fail without any failed test.
     broken = [path for path in folder.glob("*.status") if int(path.read_text()) != 0]
-    failed = max(counts["failed"], len(broken))
+    failed = max(counts["failed"], len(broken), has_skipped_too_many)
     print(f"{counts['known']} tests of known issues failed, as expected")
-    print(f"{counts['passed']} passed, {failed} failed, {counts['skipped']} skipped")
+    print(f"{counts['passed']} passed, {failed:d} failed, {counts['skipped']} skipped")
     return 1 if failed else 0
 
 

@@ -1,8 +1,9 @@
 """The README's known issues, each shown by a script that is expected to fail.
 
 A case is a folder with a `run`, whose first comment says what it does. It exits with 0 if the promise held, 1 if
-the bug showed, and 2 if it could not set up. Many are races, so one that holds once proves nothing. Whoever fixes
-a bug replaces its folder with a short and sure test in tests/jobs, and adds a page to journal/bugs.
+the bug showed, and 2 if it could not set up, which fails the test. Many are races, so one that holds once proves
+nothing. Whoever fixes a bug replaces its folder with a short and sure test in tests/jobs, and adds a
+page to journal/bugs.
 """
 
 import os
@@ -40,10 +41,9 @@ def test_the_promise_holds(case):
             stderr=log, env={**os.environ, "TOCSIN_BIN": str(tool("mpiexec").parent)}, check=False).returncode
         log.seek(0)
         output = log.read()
-    verdict = (output.strip().splitlines() or [f"status {status}"])[-1]
     # Python exits with 1 after an exception too, and a script that broke has shown nothing.
     if status not in (HELD, SHOWED) or "Traceback (most recent call last)" in output:
-        pytest.skip(f"no verdict: {verdict}")
+        pytest.fail(f"no verdict (status {status}):\n{output}")
     if status == SHOWED:
         raise BugShowed(output)
 
