@@ -22,6 +22,7 @@ inline constexpr const char* stopped_mark = ".tocsin-stopped";
 struct ProtectSettings {
   std::optional<Duration> interval;        // Empty means that it follows the measured cost.
   std::vector<std::string> ignored_paths;  // Files at or under these are not rolled back.
+  std::vector<std::string> same_paths;     // Inputs at or under these count as unchanged.
   std::string folder;                      // Absolute. Empty if checkpoints stay in memory.
   // A path to that folder through the launcher's descriptor, which no rename can lead elsewhere.
   std::string checked_folder;

@@ -183,6 +183,14 @@ std::vector<Flag> flags_for(Given& given) {
        given.needs_protect = "--protect-ignore";
        given.protection.ignored_paths.push_back(values[0]);
      }},
+    // Lets a job go on with inputs that cannot be proved to be the ones that it has read, and spares
+    // their checksums. It is off because a wrong claim changes the answer. Use it for an input that
+    // is edited on purpose, or that each host has a copy of. See journal/same-files.md.
+    {{"--same-files"}, {"PATH"}, "With --protect: take inputs at or under this path for the same after a restore; may be repeated",
+     [&](Words values) {
+       given.needs_protect = "--same-files";
+       given.protection.same_paths.push_back(values[0]);
+     }},
     {{"--bind-to"}, {"WHAT"}, "If cores suffice: an equal `share` of them, one `core`, or `none` (share if NUMA)",
      [&](Words values) { options.binding = parse_binding(values[0]); }},
     // Makes a small job forward notices as a large one does, and gains a user nothing. It is off

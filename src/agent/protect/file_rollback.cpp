@@ -34,6 +34,7 @@ files::Settings files_settings(const AgentSettings& settings) {
           .durable = !kept.empty(),
           .drops_sigterm = !kept.empty(),
           .ignored = settings.protect->ignored_paths,
+          .same = settings.protect->same_paths,
           .grace_ms = grace_ms};
 }
 

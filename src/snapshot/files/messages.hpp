@@ -27,6 +27,7 @@ struct Settings {
   bool durable = false;              // The journal must survive a loss of power.
   bool drops_sigterm = false;        // From outside the job, since the job saves itself for that.
   std::vector<std::string> ignored;  // Files at or under these paths are not rolled back.
+  std::vector<std::string> same;     // Inputs at or under these paths count as unchanged.
   // For a process that has been asked to end, from outside the job. Empty means no limit.
   std::optional<std::int64_t> grace_ms;
   std::vector<int>
@@ -34,7 +35,8 @@ struct Settings {
 
   static auto fields(auto& self) {
     return std::tie(self.job, self.host, self.host_count, self.journal, self.naming_key,
-                    self.durable, self.drops_sigterm, self.ignored, self.grace_ms, self.inherited);
+                    self.durable, self.drops_sigterm, self.ignored, self.same, self.grace_ms,
+                    self.inherited);
   }
 };
 
