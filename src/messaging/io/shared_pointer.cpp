@@ -51,7 +51,15 @@ void SharedPointer::tell_agent() {
   agent_->send(board::TemporaryFile{told_agent_});
 }
 
+int SharedPointer::create_file() {
+  tell_agent();
+  const Descriptor created(::open(path().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  return created ? 0 : errno;
+}
+
 Outcome SharedPointer::fetch_add(std::int64_t amount) {
+  if (const int error = creation_error_.value_or(0); error != 0)
+    return {.size = initial_.value, .error = amount != 0 ? error : 0};
   if (!file_) {
     // A second hidden file would begin anew, and the ranks would overwrite each other.
     if (!follow_folder()) return {.error = ESTALE};
@@ -59,9 +67,12 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
     const std::string hidden = path();
     is_cached_ = may_cache_old_bytes(hidden);
     const int flags = O_RDWR | O_CLOEXEC | (is_cached_ ? O_DSYNC : 0);
+    const bool may_create = !creation_error_;
     // A node may also have cached that the name was missing, which only a creation looks past.
-    file_.reset(::open(hidden.c_str(), flags | (amount != 0 || is_cached_ ? O_CREAT : 0), 0600));
+    const bool creates = may_create && (amount != 0 || is_cached_);
+    file_.reset(::open(hidden.c_str(), flags | (creates ? O_CREAT : 0), 0600));
     if (!file_ && amount == 0) file_.reset(::open(hidden.c_str(), flags));
+    if (!file_ && !may_create && errno == ENOENT) return {.error = ESTALE};
     if (!file_ && amount == 0 && errno == ENOENT) return {.size = initial_.value};
     if (!file_) return {.error = errno};
   }

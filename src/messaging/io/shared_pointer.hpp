@@ -13,14 +13,20 @@
 namespace tocsin::io {
 
 // The file pointer that all ranks share. It lives in a small hidden file, so moving it needs no
-// other rank to be in MPI. That file is made only when a rank first moves the pointer by
-// itself.
+// other rank to be in MPI. Unless `create_file` is called, the first rank that moves the pointer
+// creates that file.
 class SharedPointer {
  public:
   SharedPointer() = default;
   // `data` is the open file, and `home` the name of it beside which the hidden one lies.
   SharedPointer(board::AgentClient& agent, Locks& locks, int data, std::string home,
                 std::uint64_t nonce);
+
+  // Creates the hidden file now. Returns an errno value.
+  [[nodiscard]] int create_file();
+  // Every rank calls this with the result of one rank's `create_file`. No rank then creates the
+  // file: if it is missing, the pointer's value is unknown, and `fetch_add` fails.
+  void note_creation(int error) { creation_error_ = error; }
 
   // Every rank calls this with the same value, once all have ended their earlier moves.
   void reset(std::int64_t value) { initial_ = {initial_.epoch + 1, value}; }
@@ -52,6 +58,7 @@ class SharedPointer {
   std::string home_;
   std::optional<ino_t> folder_;
   std::uint64_t nonce_ = 0;
+  std::optional<int> creation_error_;
   Descriptor file_;
   bool is_cached_ = false;  // See client_cache.hpp.
   std::string told_agent_;

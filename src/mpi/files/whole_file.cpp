@@ -104,6 +104,18 @@ messaging::Status agree_on_home_of_pointer(File& file, std::string& home) {
   return status;
 }
 
+// Collective. A restored rank cannot tell the pointer's folder from a new one of the same name,
+// since inode numbers may differ between hosts. So in a protected job the pointer's file exists
+// from the start, and a rank that does not find it fails instead of counting from 0 again.
+messaging::Status create_pointer_if_protected(File& file) {
+  messaging::Communicator& comm = *file.comm;
+  if (comm.size() == 1 || !comm.engine().agent_client().startup_info().is_protected) return {};
+  const io::Outcome created =
+      io::share_error(comm, comm.rank() == 0 ? file.shared_pointer.create_file() : 0);
+  file.shared_pointer.note_creation(created.error);
+  return created.status;
+}
+
 // What rank 0 tells the others, once it has opened the file.
 struct Opening {
   int amode = 0;
@@ -186,6 +198,8 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
 
   file->shared_pointer = io::SharedPointer(file->comm->engine().agent_client(), *file->locks,
                                            file->descriptor.get(), home, opening.nonce);
+  status = create_pointer_if_protected(*file);
+  if (!status.ok()) return outcome(*file->comm, status);
   file->individual_pointer = (amode & MPI_MODE_APPEND) != 0 ? opening.size : 0;
   file->shared_pointer.reset(file->individual_pointer);
   apply_hints(*file, info);

@@ -40,7 +40,7 @@ attached. The memory model is unified, and hints change nothing.
 Every rank needs the file at the same path. Where each node caches it, as on NFS or FUSE, writes are synchronous, and
 reads of a writable file go to the server. Atomic mode and the shared pointer use `fcntl` locks. Where those may not
 reach other nodes, as on FUSE or with NFS's `nolock`, rank 0 serves a lock from a thread. So it does for a file that was open when a protected job was restored. Without `--protect`, an access in atomic mode takes that lock on any file system. Any member's death fails that lock. The pointer makes a hidden file beside the data (beside rank 0's symbolic link, if only that folder can be written to), which stays if the
-job is killed before `MPI_File_close`. That call syncs the file. If it fails for a fault, the hidden file stays until the job ends. A nonblocking call does its work before it returns. The hints are
+job is killed before `MPI_File_close`. Under `--protect`, `MPI_File_open` makes it for every file that several ranks open. `MPI_File_close` syncs the file. If it fails for a fault, the hidden file stays until the job ends. A nonblocking call does its work before it returns. The hints are
 `collective_buffering`, `cb_buffer_size` and `cb_nodes`. Lustre, GPFS and NFS are untried.
 
 ## Fortran

@@ -78,3 +78,16 @@ def test_a_link_in_a_new_folder_does_not_mislead_a_restored_rank(job):
     kill_rank(job, 1)
     (job.folder / "moved").touch()
     assert job.wait() == 0 and (job.folder / "old/log").read_text() == "ab"
+
+
+@needs_images
+def test_a_rank_that_is_restored_into_a_new_folder_does_not_begin_the_pointer_anew(job):
+    (job.folder / "results").mkdir()
+    job.start(PROGRAM, "appends_in_turn", ranks=3, nodes=2, flags=ON_DEMAND)
+    job.wait_for_output("^at moved", count=3)
+    subprocess.run("mv results old; mkdir results; mv old/log results", shell=True, cwd=job.folder, check=True)
+    assert tocsin(job, "checkpoint").returncode == 0
+    kill_rank(job, 1)
+    (job.folder / "moved").touch()
+    assert job.wait() == 0
+    assert (job.folder / "results/log").read_text() == "a" and "refused" in job.stdout
