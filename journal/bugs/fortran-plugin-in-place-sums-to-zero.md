@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Left.** A copy that the dynamic linker never sees, as with `-fwhole-program`; a library with `-Bsymbolic` that is opened [after the first call](symbolic-fortran-library-sums-to-zero.md); and a program that runs without `mpiexec`. The call gets only an address, and nothing tells it from a real buffer's. That is a [known issue](../../tests/known_bugs/mpi/hidden-common-block-sums-to-zero).
+**Left.** A copy that the dynamic linker never sees, as with `-fwhole-program`; a library with `-Bsymbolic` that is opened [after the first call](symbolic-fortran-library-sums-to-zero.md); and a program that runs without `mpiexec`. The call gets only an address, and nothing tells it from a real buffer's. That is a [known issue](hidden-common-block-sums-to-zero.md).
 
 Reproducers: `fortran-plugin-in-place-sums-to-zero`.

@@ -15,4 +15,4 @@
 Reproducers: `symbolic-plugin-is-never-unloaded`.
 
 **Left.** The list is made once. So such a plugin that is opened again at another address, while a second one keeps our library loaded, has its sentinels missed. That order was right before
-the shared copy. It is part of [the known issue](../../tests/known_bugs/mpi/hidden-common-block-sums-to-zero); to look at the list of objects in every call would take the loader's lock each time.
+the shared copy. It is part of [the known issue](hidden-common-block-sums-to-zero.md); to look at the list of objects in every call would take the loader's lock each time.

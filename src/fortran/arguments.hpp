@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "fortran/symbolic_copies.hpp"
+#include "fortran/sentinel_copies.hpp"
 #include "mpi/attributes/fortran_keys.hpp"
 
 // A profiling tool overrides the weak `mpi_` names, and calls the library through the `pmpi_` ones.

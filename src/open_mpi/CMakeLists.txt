@@ -3,7 +3,7 @@ set(generated ${PROJECT_BINARY_DIR}/generated)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(open_mpi SHARED ${sources} ${PROJECT_SOURCE_DIR}/src/fortran/strings.cpp
             ${PROJECT_SOURCE_DIR}/src/fortran/predefined_callbacks.cpp
-            ${PROJECT_SOURCE_DIR}/src/fortran/symbolic_copies.cpp
+            ${PROJECT_SOURCE_DIR}/src/fortran/sentinel_copies.cpp
             ${generated}/open_mpi/objects.cpp ${generated}/open_mpi/c_calls.cpp
             ${generated}/open_mpi/fortran_calls.cpp)
 target_include_directories(open_mpi PRIVATE ${PROJECT_SOURCE_DIR}/src ${generated})

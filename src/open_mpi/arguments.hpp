@@ -8,7 +8,7 @@
 #include <span>
 #include <type_traits>
 
-#include "fortran/symbolic_copies.hpp"
+#include "fortran/sentinel_copies.hpp"
 #include "open_mpi/core.hpp"
 #include "open_mpi/handles.hpp"
 

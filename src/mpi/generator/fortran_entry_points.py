@@ -7,6 +7,7 @@ mpi_f08 is one integer and an absent `ierror` is null, so one function serves al
 from dataclasses import dataclass
 
 from entry_points import NOTICE
+from table import Call, Parameter
 
 # Defined in src/fortran/attributes.cpp and special_calls.cpp.
 HAND_WRITTEN = {"Comm_create_keyval", "Type_create_keyval", "Win_create_keyval", "Keyval_create",
@@ -31,6 +32,21 @@ def fortran_parameters(call):
 
 def has_ierror(call):
     return not call.returns and "variadic" not in call.flags
+
+
+def sentinel_checks(call: Call, in_place_layout: str) -> list[str]:
+    """The statements that find newly loaded copies of the sentinels, if the call may be given one.
+
+    `in_place_layout` is MPI_IN_PLACE's offset in its common block, and that block's size.
+    """
+    def may_be_sentinel(parameter: Parameter) -> bool:
+        return parameter.kind_name in ("buffer", "status", "arguments") or "weights" in parameter.name
+
+    checks = ["update_sentinel_copies();"] * any(map(may_be_sentinel, call.parameters))
+    if "scheduled" in call.flags and call.parameters[0].name == "sendbuf":
+        buffer = "recvbuf" if call.function.startswith("scatter") else "sendbuf"
+        checks.append(f"refuse_possible_in_place({buffer}, {in_place_layout});")
+    return [f"tocsin::fortran::{check}" for check in checks]
 
 
 def argument(call, parameter):
@@ -96,6 +112,7 @@ def entry_point(call):
         body += ["report(error, ierror);"]
     else:
         body = [f"return {invocation}" if call.returns else invocation]
+    body = sentinel_checks(call, "offsetof(SentinelsOne, in_place), sizeof(SentinelsOne)") + body
     returns = call.returns.c if call.returns else "void"
     opening = f"{returns} pmpi_{call.name.lower()}_({', '.join(formal_parameters(call))}) {{"
     return "\n".join([opening, *(f"  {line}" for line in body), "}", *aliases(call)]) + "\n"

@@ -3,7 +3,7 @@
 import fortran_sizeof
 from c_header import declaration, symbols
 from entry_points import NOTICE, first_named
-from fortran_entry_points import fortran_calls, fortran_parameters, has_ierror
+from fortran_entry_points import fortran_calls, fortran_parameters, has_ierror, sentinel_checks
 from open_mpi_values import OBJECT_SIZES, class_of
 
 # Defined in src/open_mpi. Fortran lacks Grequest_start, Type_get_contents and Comm_spawn.
@@ -145,6 +145,7 @@ def fortran_call(call, families):
     body = conclusion(call, result, "*ierror =") if has_ierror(call) else [f"return {result};"]
     body += [f"count_from_one({p.name}, {'*outcount' if p.is_array else 1}, *ierror);"
              for p in call.parameters if p.kind_name == "index"]
+    body = sentinel_checks(call, "0, sizeof(int)") + body
     forms = ["", "_cptr"] if any(p.kind_name == "base_pointer" for p in call.parameters) else [""]
     names = [f"{symbol}{form}_".lower() for symbol in symbols(call) for form in forms]
     return definition(names, "void" if has_ierror(call) else call.returns.c if call.returns else "int", ", ".join(formals), body)

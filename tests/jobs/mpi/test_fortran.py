@@ -92,6 +92,26 @@ def test_libraries_that_python_opens_can_reduce_in_place(job, compiler, library,
     assert (job.wait(), job.stdout.split()) == (0, ["2.0"] * 4)
 
 
+@pytest.mark.parametrize("compiler", [tool("mpifort"), "mpifort.openmpi"], ids=["ours", "openmpi"])
+def test_a_hidden_common_block_is_found_or_if_stripped_is_refused(run, tmp_path, compiler):
+    if SANITIZED or not shutil.which(compiler):
+        pytest.skip(f"needs {compiler}, and no sanitizer")
+    job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", "-fwhole-program"), ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+    job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", "-s"), ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+    job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", "-fwhole-program", "-s"), ranks=2)
+    assert job.status != 0 and job.stdout == "" and "Do not strip it" in job.stderr
+
+
+@pytest.mark.skipif(SANITIZED, reason="needs no sanitizer")
+def test_a_library_with_its_own_common_block_may_be_opened_late(job):
+    compiled(tool("mpifort"), "plugin.f90", job.folder, "-shared", "-fPIC", "-Wl,-Bsymbolic").rename(job.folder / "another")
+    compiled(tool("mpifort"), "plugin.f90", job.folder, "-shared", "-fPIC")
+    job.start("python3", "-c", OPENS_TWO_PLUGINS, "libmpi.so.12", ranks=2)
+    assert (job.wait(), job.stdout.split()) == (0, ["2.0"] * 4)
+
+
 def test_a_library_that_is_linked_symbolically_can_still_be_closed(job):
     if SANITIZED:
         pytest.skip("needs no sanitizer")
