@@ -1,6 +1,7 @@
 """pytest reads options only from the top of the tree that it is asked to run."""
 
 import os
+from pathlib import Path
 
 # No test machine has a fabric, so libfabric's `tcp` provider has to stand in for one.
 os.environ["TOCSIN_EMULATED_FABRIC"] = "1"
@@ -12,7 +13,11 @@ os.environ["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":intercept_tl
 def pytest_addoption(parser):
     parser.addoption("--full", action="store_true", help="run the long tests at their full size")
     parser.addoption("--every", type=int, default=1, metavar="N", help="run only every Nth test")
+    parser.addoption("--speed", choices=["quick", "slow"], help="run only the tests that slow.txt leaves out, or lists")
 
 
 def pytest_collection_modifyitems(config, items):
+    if speed := config.getoption("--speed"):
+        slow = set(Path(__file__).with_name("slow.txt").read_text().split())
+        items[:] = [item for item in items if (f"{item.path.name}::{item.originalname}" in slow) == (speed == "slow")]
     items[:] = items[::config.getoption("--every")]
