@@ -78,8 +78,7 @@ bool is_channel_unclaimed() {
 
 void fail_if_embedded(const MpiBlocker& blocker, const void* caller) {
   Search search{reinterpret_cast<Elf64_Addr>(caller), blocker.telltale};
-  const char* size = next_getenv("TOCSIN_SIZE");
-  if (size == nullptr || std::strcmp(size, "1") == 0 ||
+  if (next_getenv("TOCSIN_SIZE") == nullptr ||
       ::dl_iterate_phdr(is_caller_with_text, &search) == 0 || !is_channel_unclaimed()) {
     return;
   }

@@ -99,13 +99,7 @@ Text path_of_program() {
   return path;
 }
 
-// The only rank of a job is right on any MPI, and the other may have calls that ours lacks. A
-// spawned process has no rank.
-bool may_run_alone() {
-  const char* size = std::getenv("TOCSIN_SIZE");
-  const char* rank = std::getenv("TOCSIN_RANK");
-  return size == nullptr || (std::strcmp(size, "1") == 0 && (rank == nullptr || *rank != '\0'));
-}
+bool is_in_a_job() { return std::getenv("TOCSIN_SIZE") != nullptr; }
 
 class Walk {
  public:
@@ -156,7 +150,7 @@ class Walk {
 // Returns the dlopen that ours hides.
 extern "C" [[gnu::used, gnu::visibility("hidden")]] auto* tocsin_prepare_dlopen(
     const char* name, int flags, const void* return_address) {
-  if (name == nullptr || (flags & RTLD_NOLOAD) != 0 || may_run_alone() || is_loaded(name))
+  if (name == nullptr || (flags & RTLD_NOLOAD) != 0 || !is_in_a_job() || is_loaded(name))
     return next_dlopen();
   const Text program_path = path_of_program();
   const Object program{program_path ? program_path.get() : "", nullptr};

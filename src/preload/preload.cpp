@@ -107,8 +107,7 @@ bool is_other_in_use(const char* path) {
 
 // What is left: a library that we have none like, or one that was opened by its own path.
 [[gnu::destructor]] void fail_if_other_was_used() {
-  const char* size = std::getenv("TOCSIN_SIZE");
-  if (size == nullptr || std::strcmp(size, "1") == 0) return;
+  if (std::getenv("TOCSIN_SIZE") == nullptr) return;
   const auto report = [](const char* path) {
     if (!is_other_in_use(path)) return false;
     std::fprintf(stderr,

@@ -290,9 +290,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
   if (block != nullptr) {
     add_variables_of_other_launchers(variables, *rank, context_.settings.rank_count, *block);
   }
-  if (context_.settings.rank_count > 1) {
-    for (const MpiBlocker& blocker : mpi_blockers) variables.emplace_back(blocker.entry);
-  }
+  for (const MpiBlocker& blocker : mpi_blockers) variables.emplace_back(blocker.entry);
   if (context_.settings.protect && !rank) {
     variables.push_back(
         fmt::format("{}={}", logical_node_variable, index_of(names_.for_ranks(process.id()).node)));

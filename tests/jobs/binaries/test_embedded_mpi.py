@@ -27,9 +27,9 @@ def test_it_fails_a_job_of_several_ranks(run, embedding, wrapper):
     assert job.status == 127 and "another MPI that is linked into" in job.stderr
 
 
-def test_it_may_be_a_job_of_one_rank(run, embedding):
+def test_it_fails_a_job_of_one_rank_too(run, embedding):
     job = run(embedding, ranks=1)
-    assert (job.status, job.stdout) == (0, "1\n")
+    assert (job.status, job.stdout) == (127, "") and "another MPI that is linked into" in job.stderr
 
 
 def test_a_wrapper_may_ask_that_it_run_alone(run, embedding):

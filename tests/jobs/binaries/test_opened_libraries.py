@@ -155,7 +155,19 @@ def test_another_thread_may_open_libraries_meanwhile(run, tmp_path):
     assert run(program, build(tmp_path / "plain.so", ""), extension, ranks=2).status == 0
 
 
-def test_the_only_rank_of_a_job_keeps_the_mpi_that_its_extension_asks_for(run, tmp_path):
+def test_the_only_rank_of_a_job_runs_on_our_mpi_too(run, tmp_path):
+    prints_its_library = """#include <mpi.h>
+        #include <stdio.h>
+        int size(void) {
+          char text[MPI_MAX_LIBRARY_VERSION_STRING];
+          int length;
+          return MPI_Init(0, 0), MPI_Get_library_version(text, &length), puts(text), MPI_Finalize();
+        }"""
+    job = run(*PYTHON, build(tmp_path / "model.so", prints_its_library, rpath(SYSTEM), compiler="mpicc.mpich"), ranks=1)
+    assert job.status == 0 and "Tocsin" in job.stdout
+
+
+def test_the_only_rank_of_a_job_fails_if_its_extension_needs_another_mpi(run, tmp_path):
     with_a_call_that_we_lack = IN_C + "\nvoid MPIR_Err_create_code(void); void* address = MPIR_Err_create_code;"
     job = run(*PYTHON, build(tmp_path / "model.so", with_a_call_that_we_lack, rpath(SYSTEM), compiler="mpicc.mpich"), ranks=1)
-    assert (job.status, job.stdout) == (0, "1\n")
+    assert (job.status, job.stdout) == (1, "") and "MPIR_Err_create_code" in job.stderr

@@ -89,10 +89,9 @@ def test_no_rank_runs_alone_behind_a_wrapper_that_loses_the_linkers_variables(ru
     """As one does that is setuid."""
     subprocess.run(["cc", "-static", "-x", "c", "-", "-o", tmp_path / "wrapper"], input=LOSES_VARIABLES, check=True)
     subprocess.run([compiler, "-x", "c", "-", "-o", tmp_path / "program"], input=IN_C.encode(), check=True)
-    job = run(*before, tmp_path / "wrapper", tmp_path / "program", ranks=2)
-    assert job.status != 0 and job.stdout == "" and "before MPI_Init" in job.stderr
-    job = run(*before, tmp_path / "wrapper", tmp_path / "program", ranks=1)
-    assert (job.status, job.stdout) == (0, "1\n")
+    for ranks in (2, 1):
+        job = run(*before, tmp_path / "wrapper", tmp_path / "program", ranks=ranks)
+        assert job.status != 0 and job.stdout == "" and "before MPI_Init" in job.stderr
 
 
 def test_a_rank_behind_such_a_wrapper_may_still_run_a_tool_on_another_mpi(run, tmp_path):
