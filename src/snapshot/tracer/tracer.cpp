@@ -306,7 +306,7 @@ void Tracer::contend() {
 
 void Tracer::release_names(pid_t thread) {
   attempt(thread, [this] { locks_.unlock(); });
-  retry_waiting();
+  admit_waiting();
 }
 
 void Tracer::on_call_returned(pid_t thread) {
@@ -377,9 +377,22 @@ bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
   if (locks_.owner() == thread) {
     release_names(thread);
   } else if (call.mapped().journal != nullptr) {
-    retry_waiting();
+    admit_waiting();
   }
   return is_done;
+}
+
+// Decoding a call takes several look-ups, so the threads behind one that takes the turn are not
+// decoded at all. They are admitted when its call ends.
+void Tracer::admit_waiting() {
+  if (std::exchange(is_admitting_, true)) return;  // An admitted call has failed at once.
+  for (std::size_t count = waiting_.size(); count > 0 && !waiting_.empty(); --count) {
+    if (locks_.owner() != 0 || recorder_.is_in_call_by_path()) break;
+    const pid_t thread = waiting_.front();
+    waiting_.pop_front();
+    on_trap(thread);
+  }
+  is_admitting_ = false;
 }
 
 void Tracer::retry_waiting() {

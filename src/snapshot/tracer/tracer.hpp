@@ -64,7 +64,7 @@ class Tracer {
   // Whether a thread waits for names that another node has locked. Nothing announces their release.
   [[nodiscard]] bool is_contending() const { return locks_.is_contending(); }
   void contend();
-  // Looks again at the calls that wait, as for their journal.
+  // Looks again at every call that waits, as when a journal has become usable.
   void retry_waiting();
 
   void on_changed_by_job(const std::string& path) { families_.on_changed_by_job(path); }
@@ -95,6 +95,7 @@ class Tracer {
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
   void start_change(pid_t thread, change::Change change, bool has_locks);
   void release_names(pid_t thread);
+  void admit_waiting();
   void on_call_returned(pid_t thread);
   void hide_kept_links(pid_t thread, const user_regs_struct& call);
   void on_no_room(pid_t thread, const Recorder::Call& call, const user_regs_struct& registers);
@@ -133,6 +134,7 @@ class Tracer {
   OrderedListings ordered_listings_{recorder_.orders(), processes_};
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
+  bool is_admitting_ = false;
 };
 
 }  // namespace tocsin::snapshot::files

@@ -40,6 +40,7 @@ class Recorder {
 
   // Calls by path run one at a time, or one could change what another's record has described.
   [[nodiscard]] bool must_wait(const change::Change& change) const;
+  [[nodiscard]] bool is_in_call_by_path() const { return is_in_call_by_path_; }
   // The names that have to be locked from `before` until `after`.
   [[nodiscard]] NameLocks::Claim claim_of(const change::Change& change) {
     return find_claim(change, journals_);
