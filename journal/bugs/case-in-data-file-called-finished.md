@@ -17,7 +17,6 @@ To pass over all that begins with `#!` was tried first, but missed a script that
 **Cost.** With `--checkpoint-dir`, each node reads up to 1,024 files of up to 256 KiB once more. Format: `.tocsin-referred.*`, and a message of the tracer's.
 A run is refused, with the way to go on, for a changed variable to which such a file refers, even if the job has only copied that.
 
-**Left.** A variable is missed if its name is computed ([test](../../tests/known_bugs/launching/computed-variable-case-called-finished)), or stands only in standard input, in another data file, or in
-code below `/usr/bin` or `/usr/lib`. A process reads its environment from its own memory, so nothing shows which variables it has used. And to compare them all would refuse every requeued job. `-x NAME` makes any count.
+**Since.** This search is gone, and [every variable counts](../run-identity.md).
 
 Reproducers: copied-batch-script-blocks-resume, case-in-unexecutable-script-called-finished, usage-comment-hides-cases-variable, venv-prompt-blocks-resume

@@ -12,7 +12,9 @@
 
 **Cost.** Elsewhere a frozen job makes `--job` necessary. So does another user's socket that is named like a job's.
 
-**Left.** If both jobs began in the current folder, the one that answers is taken ([test](../../tests/known_bugs/supervision/tool-takes-other-job-of-same-folder)): the other's folder is known only from its answer.
-The check of the promises showed that with `tocsin status`. No fix has been tried.
+**Later.** If both jobs began in the current folder, the one that answered was still taken, since the other's folder was known only from its answer.
+The name of a job's socket now has a hash of its folder, and a tool asks for `--job` if a silent job has the hash of the current one.
+Asking whenever any job is silent would have been simpler, but one suspended job would then get in the way of all others.
+The test is `test_of_two_jobs_of_one_folder_neither_is_taken_while_one_pauses`.
 
 Reproducers: tool-takes-other-job-while-own-pauses

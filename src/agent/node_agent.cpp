@@ -50,7 +50,6 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                      .on_new_journal =
                          [this](const auto& made) { protection_->files().on_new_journal(made); },
                      .on_home_failed = std::bind_front(&NodeAgent::on_home_failed, this),
-                     .on_code_used = [this](const auto& used) { code_record_.add(used); },
                      .on_out_of_room =
                          [this] {
                            if (!is_over()) protection_->on_out_of_room();
@@ -165,7 +164,7 @@ void NodeAgent::close_watcher() {
   if (folder.empty()) {
     watcher_->request(has_job_ended() ? Request(Finish{}) : Leave{}, [](const Answer&) {});
   } else if (shutdown_ && shutdown_->is_final() && shutdown_->job_result().is_success() &&
-             input_record_.sync() && code_record_.sync() && leave_mark(folder, finished_mark)) {
+             input_record_.sync() && leave_mark(folder, finished_mark)) {
     // Until that mark is on disk, a later job could resume, and would need the records.
     watcher_->request(Finish{}, [](const Answer&) {});
   } else if (shutdown_ && shutdown_->job_result().status == saved_status) {

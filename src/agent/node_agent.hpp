@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 
-#include "agent/code/code_record.hpp"
 #include "agent/code/spare_check.hpp"
 #include "agent/job/job.hpp"
 #include "agent/job/shutdown_handshake.hpp"
@@ -102,7 +101,6 @@ class NodeAgent {
   OutputFlusher output_flusher_;
   std::set<std::string> temporary_files_;  // See board::TemporaryFile.
   InputRecord input_record_{context_};
-  CodeRecord code_record_{context_};
   Job job_;
 
   std::optional<ShutdownHandshake> shutdown_;

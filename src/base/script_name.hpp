@@ -14,10 +14,4 @@ namespace tocsin {
   return std::ranges::any_of(suffixes, [&](std::string_view each) { return name.ends_with(each); });
 }
 
-// Whether this is a module that has been installed for Python.
-[[nodiscard]] inline bool is_installed_module(std::string_view path) {
-  return path.ends_with(".py") &&
-         (path.find("/site-packages/") != path.npos || path.find("/dist-packages/") != path.npos);
-}
-
 }  // namespace tocsin

@@ -6,7 +6,6 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
-#include <cstdlib>
 #include <filesystem>
 
 #include "agent/children/async_exec.hpp"
@@ -14,8 +13,8 @@
 #include "agent/code/pinned_files.hpp"
 #include "base/checksum.hpp"
 #include "base/pipe.hpp"
-#include "launch/named_variables.hpp"
 #include "launch/options.hpp"
+#include "launch/remote/launch_commands.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -112,6 +111,18 @@ std::optional<CaseMark> mark_inherited_input(int number) {
 
 }  // namespace
 
+std::string show_command(const RunOptions& options, Words program) {
+  std::string text;
+  for (const auto* variables : {&options.job.environment, &options.passed_variables}) {
+    for (const std::string& variable : *variables) text += "-x " + shell_word(variable) + " ";
+  }
+  if (!options.working_folder.empty()) text += "--wdir " + shell_word(options.working_folder) + " ";
+  if (!options.run_id.empty()) text += "--run-id " + shell_word(options.run_id) + " ";
+  for (const std::string& word : program) text += shell_word(word) + " ";
+  if (!text.empty()) text.back() = '\n';
+  return text;
+}
+
 std::vector<CaseMark> case_marks(const RunOptions& options) {
   // Images hold absolute paths, so a job that resumed in a copy would write to the original.
   std::error_code ignored;
@@ -125,13 +136,9 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
     marks.push_back(make_mark("program", checksum_of(std::filesystem::canonical(*found, ignored)),
                               "found another " + program + " in its PATH"));
   }
-  for (const std::string& name : options.passed_variables) {
-    if (describes_the_site(name)) continue;
-    const char* value = std::getenv(name.c_str());
-    marks.push_back(make_mark(fmt::format("variable-{:016x}", checksum_of(name)),
-                              checksum_of(value != nullptr ? value : ""),
-                              "had another value of " + name));
-  }
+  marks.push_back(make_mark("id", checksum_of(options.run_id),
+                            options.run_id.empty() ? "was begun with a --run-id"
+                                                   : "was begun with another --run-id, or none"));
   // Restored ranks keep their links, and could not talk to a process that they spawned.
   marks.push_back(make_mark("checksums", options.job.checksums ? 1 : 0,
                             fmt::format("ran with --checksums {}, and can go on only so",
@@ -151,8 +158,8 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
 }
 
 Inherited identify_inherited(const RunOptions& options) {
-  // These count whether anything names them or not.
-  VariableNames given(options.passed_variables.begin(), options.passed_variables.end());
+  // The ranks get these from the command line, whatever the launcher has inherited.
+  VariableNames given;
   for (const std::string& setting : options.job.environment)
     given.insert(setting.substr(0, setting.find('=')));
   Inherited inherited{.variables = list_variables(given)};

@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "agent/children/input_digest.hpp"
+#include "launch/case_variables.hpp"
+#include "launch/flags.hpp"
 
 namespace tocsin::launch {
 
@@ -34,6 +36,10 @@ struct Inherited {
     return std::tie(self.input, self.input_start, self.input_digests, self.variables);
   }
 };
+
+// The words of a command line that say what is run, and not how: -x, --wdir, --run-id, the program
+// and its arguments. It is one line, quoted for a shell.
+[[nodiscard]] std::string show_command(const RunOptions& options, Words program);
 
 // Call it before entering the working folder.
 [[nodiscard]] std::vector<CaseMark> case_marks(const RunOptions& options);

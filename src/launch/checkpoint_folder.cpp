@@ -1,6 +1,7 @@
 #include "launch/checkpoint_folder.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -9,13 +10,11 @@
 #include <regex>
 
 #include "agent/children/input_record.hpp"
-#include "agent/code/code_record.hpp"
 #include "agent/protect/case_marking.hpp"
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
-#include "launch/named_variables.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "snapshot/files/journal/names.hpp"
 #include "store/files.hpp"
@@ -27,6 +26,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The folder may hold the user's files too, so the advice is not to remove it.
+constexpr std::string_view how_to_start_afresh =
+    "name another folder, or remove `.tocsin-*`, `undo` and `version-*.ranks-*` from that one";
 constexpr const char* job_record = ".tocsin-job";
 // The job has finished, and its checkpoints have been removed.
 constexpr const char* cleared_mark = ".tocsin-cleared";
@@ -92,28 +94,27 @@ class CheckedFolder {
     return difference_in_variables();
   }
 
+  // The lists of variables that this host is to be compared with. Empty before the first run.
+  [[nodiscard]] std::vector<std::string> variables_at_start() const {
+    std::vector<std::string> own = read_notes(route(), variables_prefix_of(options_));
+    return own.empty() ? read_notes(route(), variables_prefix) : std::move(own);
+  }
+
  private:
   [[nodiscard]] std::string difference_in_variables() const {
-    std::vector<std::string> lists = read_notes(route(), variables_prefix_of(options_));
-    if (lists.empty()) lists = read_notes(route(), variables_prefix);
+    const VariableNames named(options_.passed_variables.begin(), options_.passed_variables.end());
     VariableNames changed;
-    for (const std::string& list : lists)
-      changed.merge(changed_variables(list, options_.inherited.variables));
+    for (const std::string& list : variables_at_start())
+      changed.merge(changed_variables(list, options_.inherited.variables,
+                                      options_.compared_variables, named));
     if (changed.empty()) return "";
-    const std::vector<std::string> code = read_notes(route(), agent::CodeRecord::prefix);
-    std::optional<std::string> name =
-        find_named(changed, code, options_.job.command, options_.working_folder);
-    if (!name)
-      name = find_listed(changed, read_notes(route(), agent::CodeRecord::variables_prefix));
-    // What is gone may have named any. A job that goes on has its programs, or cannot be restored.
-    const auto is_readable = [](const std::string& path) {
-      return ::access(path.c_str(), R_OK) == 0;
-    };
-    if (!name && has(agent::finished_mark) && !std::ranges::all_of(code, is_readable))
-      name = *changed.begin();
-    if (!name) return "";
-    return fmt::format("had another value of {}\n  If that does not matter, remove {}/{}*", *name,
-                       name_, variables_prefix);
+    const auto is_named = [&](const std::string& name) { return named.contains(name); };
+    return fmt::format(
+        "had another value of {}{}", fmt::join(changed, ", "),
+        std::ranges::any_of(changed, is_named)
+            ? ""
+            : "\n  If the program does not depend on that, add `--compare-variables none`. That is "
+              "the default for a run that is begun with --run-id.");
   }
 
   // A process image is code that will run as this user.
@@ -272,6 +273,14 @@ bool has_finished(const RunOptions& options) {
   return true;
 }
 
+std::string describe_finish(const RunOptions& options) {
+  return fmt::format(
+      "the job in {} has already finished, so nothing was run\n  To run it again, {}.{}",
+      options.job.protect->folder, how_to_start_afresh,
+      options.skips_if_finished ? ""
+                                : "\n  To have this count as a success, add `--if-finished skip`.");
+}
+
 std::vector<std::string> runs_in_checkpoint_folder(const RunOptions& options) {
   const CheckedFolder folder(options);
   if (!folder.has(job_record)) return {};
@@ -312,7 +321,7 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   options.job.protect->markers_at_launch = agent::list_markers(folder.route());
   if (const std::string difference = folder.difference(); !difference.empty())
     throw another_job(name, difference);
-  if (folder.has(agent::finished_mark)) throw Error("the job in " + name + " has already finished");
+  if (folder.has(agent::finished_mark)) throw Error(describe_finish(options));
   // Only all nodes together can tell one frozen node from a suspended job, so they judge the rest.
   for (const std::string& lock : *stale_locks) {
     if (!store::is_locked(folder.get(), lock)) ::unlinkat(folder.get(), lock.c_str(), 0);
@@ -327,7 +336,9 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
       options.job.protect->case_marks.push_back(agent::InputRecord::name_of(digest));
   }
   options.job.protect->variables_prefix = variables_prefix_of(options);
-  options.job.protect->variables = options.inherited.variables;
+  // A resume that was allowed other variables leaves the list as the start made it.
+  const std::vector<std::string> at_start = folder.variables_at_start();
+  options.job.protect->variables = at_start.empty() ? options.inherited.variables : at_start[0];
   options.job.protect->checked_folder = folder.route();
   options.checkpoint_folder = std::make_shared<Descriptor>(folder.release());
 }

@@ -2,8 +2,7 @@
 //
 //   .tocsin-job         The shape, the variables of -x and the command. Another job is refused.
 //   .tocsin-wdir.HASH   The working folder, and likewise other marks of the case (case_marks.hpp).
-//   .tocsin-inherited.  The launcher's variables (named_variables.hpp).
-//   .tocsin-code.HASH   The path of a program or script that was run (agent/code/code_record.hpp).
+//   .tocsin-inherited.  The launcher's variables (case_variables.hpp).
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
 //   .tocsin-stream...   The standard input of rank 0 (agent/children/input_record.hpp).
 //   .tocsin-branch...   Which checkpoint each run went on from (store/folder.hpp).
@@ -20,10 +19,6 @@
 
 namespace tocsin::launch {
 
-// The folder may hold the user's files too, so the advice is not to remove it.
-inline constexpr std::string_view how_to_start_afresh =
-    "name another folder, or remove `.tocsin-*`, `undo` and `version-*.ranks-*` from that one";
-
 // The most that this host's folder knows of the input of earlier runs.
 [[nodiscard]] agent::InputDigest recorded_input(const RunOptions& options);
 // Throws if standard input is another. It may wait for it.
@@ -31,6 +26,8 @@ void compare_with_recorded_input(RunOptions& options, agent::InputDigest recorde
 
 // Changes nothing. Throws if the folder belongs to another job, or others could write to it.
 [[nodiscard]] bool has_finished(const RunOptions& options);
+// What to tell the user then.
+[[nodiscard]] std::string describe_finish(const RunOptions& options);
 
 // Names the runs that have made the folder theirs.
 [[nodiscard]] std::vector<std::string> runs_in_checkpoint_folder(const RunOptions& options);

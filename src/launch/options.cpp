@@ -55,6 +55,8 @@ struct Given {
   bool protect = false;
   agent::ProtectSettings protection;
   std::string needs_protect;  // A flag that was given, and means nothing without --protect.
+  std::string needs_folder;   // Likewise, without --checkpoint-dir.
+  bool shows_command = false;
   bool help = false;
   bool version = false;
 };
@@ -90,6 +92,18 @@ bool means_libfabric(std::string_view transport) {
 bool means_on(std::string_view setting) {
   if (setting == "on" || setting == "off") return setting == "on";
   throw Error(fmt::format("checksums are on or off, not `{}`", setting));
+}
+
+ComparedVariables parse_compared_variables(std::string_view word) {
+  if (word == "all") return ComparedVariables::all;
+  if (word == "old") return ComparedVariables::old;
+  if (word == "none") return ComparedVariables::none;
+  throw Error(fmt::format("`{}` is not one of all, old and none", word));
+}
+
+bool means_skip(std::string_view action) {
+  if (action == "error" || action == "skip") return action == "skip";
+  throw Error(fmt::format("`{}` is neither error nor skip", action));
 }
 
 std::vector<Flag> flags_for(Given& given) {
@@ -175,6 +189,22 @@ std::vector<Flag> flags_for(Given& given) {
        given.needs_protect = "--checkpoint-dir";
        given.protection.folder = store::resolve_folder(values[0]);
      }},
+    {{"--run-id"}, {"NAME"}, "With --checkpoint-dir: name the run, so that a resume need not have the same variables",
+     [&](Words values) {
+       given.needs_folder = "--run-id";
+       options.run_id = values[0];
+       options.compared_variables = ComparedVariables::none;
+     }},
+    {{"--compare-variables"}, {"WHICH"}, "A resume must have `all` variables as at the start, the `old` ones, or `none` (all; none after --run-id)",
+     [&](Words values) {
+       given.needs_folder = "--compare-variables";
+       options.compared_variables = parse_compared_variables(values[0]);
+     }},
+    {{"--if-finished"}, {"error|skip"}, "With --checkpoint-dir: fail or succeed, if its run has already finished (error)",
+     [&](Words values) {
+       given.needs_folder = "--if-finished";
+       options.skips_if_finished = means_skip(values[0]);
+     }},
     // Spares the undo records of files that need not go back; the time saved was not measured. It
     // is off because such a file keeps what a lost attempt wrote. Use it for logs and caches that
     // no result depends on. See journal/undo-log.md.
@@ -219,6 +249,8 @@ std::vector<Flag> flags_for(Given& given) {
     {{"--initial-errhandler"}, {"NAME"}, "The error handler that MPI_Init gives the world (mpi_errors_are_fatal)",
      [&](Words values) { job.environment.push_back(initial_errhandler_setting(values[0])); }},
     {{"--wdir", "-wd"}, {"FOLDER"}, "Run in this folder", text_into(options.working_folder)},
+    {{"--show-command"}, {}, "Only print the program, its arguments, -x, --wdir and --run-id, by which a script can name a run",
+     [&](Words) { given.shows_command = true; }},
     {{"--help", "-h"}, {}, "Show this", [&](Words) { given.help = true; }},
     {{"--version", "-V"}, {}, "Show the version", [&](Words) { given.version = true; }},
 
@@ -256,6 +288,8 @@ void check_hosts(const RunOptions& options) {
 }
 
 std::optional<agent::ProtectSettings> protection_of(const Given& given) {
+  if (!given.needs_folder.empty() && given.protection.folder.empty())
+    throw Error(given.needs_folder + " needs --protect and --checkpoint-dir");
   if (given.protect) return given.protection;
   if (!given.needs_protect.empty()) throw Error(given.needs_protect + " needs --protect");
   return std::nullopt;
@@ -350,6 +384,7 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
   }
   if (names_second_program(program))
     throw Error("a job runs one program, so `:` cannot be followed by another");
+  if (given.shows_command) return {.answer = show_command(given.options, program)};
   given.options.local_nodes = given.local_nodes.value_or(1);
   given.options.hosts =
       context.hosts.empty() && given.read_hosts ? given.read_hosts() : context.hosts;

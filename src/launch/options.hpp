@@ -37,6 +37,9 @@ struct RunOptions {
   std::string working_folder;
   std::vector<std::string> passed_variables;  // Those that -x names without a value.
   Inherited inherited;                        // Only with a checkpoint folder.
+  std::string run_id;                         // Empty unless the user has named the run.
+  ComparedVariables compared_variables = ComparedVariables::all;
+  bool skips_if_finished = false;
   InputComparison input_comparison;
   std::string output_folder;
   Binding binding = default_binding();

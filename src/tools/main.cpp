@@ -59,11 +59,8 @@ int run(std::string_view command, launch::Words words) {
   }
   if (launch::has_finished(options)) {
     if (launch::needs_other_hosts(options)) launch::confirm_finish_with_hosts(options, words);
-    fmt::print(
-        stderr, "{}",
-        launch::as_message(fmt::format("the job in {} has already finished\n  To run it again, {}.",
-                                       options.job.protect->folder, launch::how_to_start_afresh)));
-    return EXIT_SUCCESS;
+    fmt::print(stderr, "{}", launch::as_message(launch::describe_finish(options)));
+    return options.skips_if_finished ? EXIT_SUCCESS : EXIT_FAILURE;
   }
   return launch::needs_other_hosts(options) ? launch::launch_job(std::move(options), words)
                                             : launch::run_job(std::move(options));

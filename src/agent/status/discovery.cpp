@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "agent/status/authenticator.hpp"
+#include "base/checksum.hpp"
 #include "base/same_user_peer.hpp"
 
 namespace tocsin::agent::status {
@@ -19,8 +20,18 @@ constexpr std::size_t discovery_info_size_max = 1 << 16;
 // Any user can connect. A short queue that is emptied whole keeps the owner's turn near.
 constexpr int queue_length = 32;
 
-// The full name continues with JOB.RANDOM, so that no other process can bind it first.
+// The full name continues with JOB.FOLDER_RANDOM. The last part keeps other processes from binding
+// it first.
 std::string name_prefix() { return fmt::format("tocsin.{}.", ::geteuid()); }
+
+std::string tag_of(const std::string& folder) {
+  return fmt::format("{:08x}_", static_cast<std::uint32_t>(checksum(wire::encode(folder))));
+}
+
+std::string current_folder() {
+  std::error_code ignored;
+  return std::filesystem::current_path(ignored);
+}
 
 SocketAddress address_of(const std::string& name) {
   SocketAddress address;
@@ -36,9 +47,7 @@ Descriptor make_socket() {
 }
 
 DiscoveryInfo make_discovery_info(const AgentSettings& settings) {
-  std::error_code ignored;
-  DiscoveryInfo info{.key = status_key(settings.key),
-                     .folder = std::filesystem::current_path(ignored)};
+  DiscoveryInfo info{.key = status_key(settings.key), .folder = current_folder()};
   // Spread out, since neighbors in the list tend to fail together.
   const std::size_t count = settings.nodes.size();
   const std::size_t wanted = std::min(count, contact_nodes_max);
@@ -54,9 +63,9 @@ DiscoveryInfo make_discovery_info(const AgentSettings& settings) {
 DiscoveryServer::DiscoveryServer(EventLoop& loop, const AgentSettings& settings)
     : discovery_info_(wire::encode(make_discovery_info(settings))),
       resume_(loop, [this] { socket_.set_events(EPOLLIN); }) {
-  const SocketAddress address =
-      address_of(fmt::format("{}{:016x}.{:08x}", name_prefix(),
-                             static_cast<std::uint64_t>(settings.job), randombytes_random()));
+  const SocketAddress address = address_of(
+      fmt::format("{}{:016x}.{}{:08x}", name_prefix(), static_cast<std::uint64_t>(settings.job),
+                  tag_of(current_folder()), randombytes_random()));
   Descriptor socket = make_socket();
   if (::bind(socket.get(), address.get(), address.length) < 0) return;
   if (::listen(socket.get(), queue_length) < 0) return;
@@ -88,6 +97,11 @@ std::map<std::string, std::set<std::string>> find_discovery_sockets(const std::s
     by_job[name.substr(0, name.rfind('.'))].insert(name);
   }
   return by_job;
+}
+
+bool may_have_begun_in(const std::string& socket_name, const std::string& folder) {
+  const std::string last = socket_name.substr(socket_name.rfind('.') + 1);
+  return last.starts_with(tag_of(folder)) || last.find('_') == last.npos;
 }
 
 std::optional<DiscoveryInfo> fetch_discovery_info(const std::string& socket_name,

@@ -43,6 +43,9 @@ class DiscoveryServer {
 // hexadecimal id begins with `id` are included.
 [[nodiscard]] std::map<std::string, std::set<std::string>> find_discovery_sockets(
     const std::string& id);
+// False if the socket's name, which has a hash of the job's folder, proves that to be another. So a
+// job that is frozen need not be asked.
+[[nodiscard]] bool may_have_begun_in(const std::string& socket_name, const std::string& folder);
 // Empty if the socket belongs to another user, has closed, or does not answer in time.
 [[nodiscard]] std::optional<DiscoveryInfo> fetch_discovery_info(const std::string& socket_name,
                                                                 Duration timeout);

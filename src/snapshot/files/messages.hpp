@@ -286,16 +286,6 @@ struct HomeFailed {
   static auto fields(auto& self) { return std::tie(self.reason); }
 };
 
-// A process has run this program or script, or opened a data file that refers to variables. Only if
-// the journal is durable.
-struct CodeUsed {
-  std::string path;
-  std::string variables;  // For a data file, in place of its path: a name on each line.
-
-  friend auto operator<=>(const CodeUsed&, const CodeUsed&) = default;
-  static auto fields(auto& self) { return std::tie(self.path, self.variables); }
-};
-
 // A call has failed, or fallen short, for lack of room, and there is room again. The process has
 // yet to learn of that.
 struct OutOfRoom {
@@ -304,7 +294,6 @@ struct OutOfRoom {
   static auto fields(auto& self) { return std::tie(self.thread); }
 };
 
-using Report =
-    std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, CodeUsed, OutOfRoom>;
+using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, OutOfRoom>;
 
 }  // namespace tocsin::snapshot::files

@@ -112,7 +112,6 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                   report(made);
                 }),
       inputs_(journals_),
-      code_(settings, report),
       digests_(journals_),
       outputs_(journals_, settings),
       scratch_files_(journals_, settings.job),
@@ -128,13 +127,8 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,
-               .on_executed = [this](pid_t process) { code_.on_executed(process); },
                .on_out_of_room = report,
-               .on_opened =
-                   [this](const std::string& path) {
-                     inputs_.on_opened(path);
-                     code_.on_opened(path);
-                   },
+               .on_opened = [this](const std::string& path) { inputs_.on_opened(path); },
                .before_recording =
                    [this](const change::Change& change, pid_t thread) {
                      outputs_.before_recording(change);

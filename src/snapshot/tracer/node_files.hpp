@@ -1,6 +1,5 @@
 #pragma once
 
-#include "snapshot/files/recording/code_in_use.hpp"
 #include "snapshot/files/recording/input_digests.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/outputs.hpp"
@@ -68,7 +67,6 @@ class NodeFiles {
   NamelessFiles nameless_;
   Journals journals_;
   Inputs inputs_;
-  CodeInUse code_;
   InputDigests digests_;
   Outputs outputs_;
   ScratchFiles scratch_files_;

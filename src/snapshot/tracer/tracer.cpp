@@ -135,7 +135,6 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     on_gone(thread);
     processes_.insert(thread);
     families_.on_executed(thread);
-    handlers_.on_executed(thread);
   } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
     families_.on_forked(thread, static_cast<pid_t>(*child));
     if (image::on_fork_stop(thread, static_cast<pid_t>(*child))) {

@@ -31,7 +31,6 @@ class Tracer {
     std::function<void(const Refusal&)> on_refusal;
     std::function<void(const JobControl&)> on_job_control;
     std::function<void(const Exit&)> on_exit;
-    std::function<void(pid_t process)> on_executed;
     std::function<void(const OutOfRoom&)> on_out_of_room;
     // For a file that is opened with no change to it.
     std::function<void(const std::string& path)> on_opened;

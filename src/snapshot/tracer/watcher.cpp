@@ -154,7 +154,6 @@ void Watcher::receive() {
                           [this](const Refusal& refusal) { handlers_.on_refusal(refusal); },
                           [this](const NewJournal& made) { handlers_.on_new_journal(made); },
                           [this](const HomeFailed& failed) { handlers_.on_home_failed(failed); },
-                          [this](const CodeUsed& used) { handlers_.on_code_used(used); },
                           [this](const OutOfRoom&) { handlers_.on_out_of_room(); },
                           [this](const JobControl& change) {
                             stopped_.erase(change.pid);

@@ -27,7 +27,6 @@ class Watcher {
     // Only if there are other hosts.
     std::function<void(const NewJournal&)> on_new_journal;
     std::function<void(const HomeFailed&)> on_home_failed = [](const HomeFailed&) {};
-    std::function<void(const CodeUsed&)> on_code_used = [](const CodeUsed&) {};
     std::function<void()> on_out_of_room = [] {};
   };
 

@@ -147,15 +147,23 @@ std::string StatusClient::summary() const {
 }
 
 StatusClient find_job_here(const JobFilter& wanted, Duration timeout) {
-  std::vector<std::future<DiscoveredJob>> searches;
+  std::error_code ignored;
+  const std::string here = std::filesystem::current_path(ignored);
+  const auto may_be_from_here = [&](const std::string& socket) {
+    return agent::status::may_have_begun_in(socket, here);
+  };
+  std::vector<std::pair<std::future<DiscoveredJob>, bool>> searches;
   for (const auto& [job, sockets] : agent::status::find_discovery_sockets(wanted.id)) {
-    searches.push_back(std::async(std::launch::async, reach_job, sockets, timeout));
+    searches.emplace_back(std::async(std::launch::async, reach_job, sockets, timeout),
+                          std::ranges::any_of(sockets, may_be_from_here));
   }
   std::map<std::string, DiscoveredJob> jobs;
   bool any_unresponsive = false;
-  for (std::future<DiscoveredJob>& search : searches) {
+  bool any_unresponsive_here = false;
+  for (auto& [search, may_have_begun_here] : searches) {
     DiscoveredJob found = search.get();
     any_unresponsive |= !found.client;
+    any_unresponsive_here |= !found.client && may_have_begun_here;
     if (!found.client) continue;
     const std::string id = found.client->job_id();
     if (wanted.port && !found.client->listens_on(*wanted.port)) continue;
@@ -173,17 +181,15 @@ StatusClient find_job_here(const JobFilter& wanted, Duration timeout) {
                     any_unresponsive ? "answers" : "is running"));
   }
 
-  std::error_code ignored;
-  const std::string here = std::filesystem::current_path(ignored);
   const auto began_here = [&](const auto& entry) { return entry.second.folder == here; };
-  if (std::ranges::count_if(jobs, began_here) == 1) {
+  if (std::ranges::count_if(jobs, began_here) == 1 && !any_unresponsive_here) {
     return *std::ranges::find_if(jobs, began_here)->second.client;
   }
   std::string list;
   for (const auto& [id, found] : jobs) {
     list += fmt::format("\n  {}  in {}", found.client->summary(), found.folder);
   }
-  if (may_mean_other) list += "\n  and at least one that does not answer now";
+  if (any_unresponsive) list += "\n  and at least one that does not answer now";
   throw Error(
       fmt::format("you have several jobs on this machine; choose one with --job ID{}", list));
 }

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from harness import processes, program
+from harness import processes, program, tool
 from harness.job import ROOT
 from harness.power import PoweredDisk
 from protecting import ORDINARY, needs_images
@@ -195,7 +195,7 @@ def test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts(new_site, job
     def run_on(first, hosts):
         return job.wait_for_exit(site.launch(
             job, "sh", "-c", f'exec {own_disk} "$@"', "sh", "mpiexec", "--hosts", hosts, "--ssh", "sh ./login", "-n", 1,
-            "--protect", "--checkpoint-dir", "own/saved", "test", "-e", "input", node=first))
+            "--protect", "--checkpoint-dir", "own/saved", "--if-finished", "skip", "test", "-e", "input", node=first))
 
     (job.folder / "input").touch()
     assert run_on(0, "h0") == 0
@@ -315,6 +315,24 @@ def test_a_cancelled_job_that_is_submitted_again_goes_on(job, submit):
 
 
 @needs_images
+def test_a_new_submission_may_have_loaded_a_module_but_not_changed_its_case(job, submit):
+    script = submit(1, "-n", 2, ORDINARY, "files", STORM="1")
+    await_steps(job, job)
+    stop_mpiexec(job, script)
+    (job.folder / "stop").touch()
+    assert job.wait_for_exit(submit(2, "-n", 2, ORDINARY, "files", STORM="2")) == 1 and "another value of STORM" in job.stderr
+    module = {"LOADEDMODULES": "gnuplot/5", "GNUPLOT_ROOT": "/opt/gnuplot", "MANPATH": "/opt/gnuplot/man"}
+    assert job.wait_for_exit(submit(3, "-n", 2, ORDINARY, "files", STORM="1", **module)) == 0
+    check_one_unbroken_run(job, job.stdout, 2)
+
+
+@needs_images
+def test_a_finished_run_is_a_success_only_to_a_requeued_job(job, submit):
+    variables = [{}, {"SLURM_RESTART_COUNT": "1"}, {}]
+    assert [job.wait_for_exit(submit(1, "true", **each)) for each in variables] == [0, 0, 1]
+
+
+@needs_images
 def test_a_task_of_an_array_has_a_folder_of_its_own_and_requeues_only_itself(job, submit):
     tasks = [submit(7 + task, ORDINARY, "messages", SLURM_ARRAY_JOB_ID="7", SLURM_ARRAY_TASK_ID=str(task))
              for task in range(2)]
@@ -341,6 +359,6 @@ def test_the_batch_script_reads_flags_as_mpiexec_does(job, submit, words):
         assert job.wait_for_exit(submit(1, *line.split())) == 0
         return (job.folder / "named").read_text()
 
-    (job.folder / "mpiexec").write_text('#!/bin/sh\necho "$3" > named\n')
+    (job.folder / "mpiexec").write_text(f'#!/bin/sh\n[ $1 = --show-command ] && exec {tool("mpiexec")} "$@"\necho "$3" > named\n')
     (job.folder / "mpiexec").chmod(0o700)
     assert folder_for(words.format("one")) == folder_for("-n 2 " + words.format("one")) != folder_for(words.format("two"))

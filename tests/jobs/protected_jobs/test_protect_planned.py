@@ -75,7 +75,7 @@ def test_a_job_stops_twice_goes_on_and_then_says_that_it_has_finished(next_run):
 
     before = contents(job.folder / "saved")
     job = start()
-    assert job.wait() == 0 and "already finished" in job.stderr
+    assert job.wait() == 1 and "already finished" in job.stderr
     assert contents(job.folder / "saved") == before and not job.events()
 
 

@@ -480,14 +480,6 @@ def test_a_command_that_a_rank_has_left_in_the_background_goes_on(job):
     assert end(job) == 0
 
 
-def test_a_restore_does_not_make_tocsin_itself_part_of_the_jobs_code(job):
-    start(job, '"$@" >log; exit', flags=[*PROTECT, "--checkpoint-dir", "saved"])
-    kill_twice(job)
-    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
-    code = b"".join(path.read_bytes() for path in job.folder.glob("saved/.tocsin-code.*"))
-    assert b"ordinary" in code and b"bin/tocsin" not in code
-
-
 def test_a_restored_program_has_its_executable_its_stack_and_its_cores(job):
     core = max(os.sched_getaffinity(0))
     start(job, f'ulimit -S -s 1000000; taskset -c {core} "$@" >log; exit')

@@ -22,7 +22,8 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to act 
 
 
 def on_disk(folder):
-    return [*ON_DEMAND, "--checkpoint-dir", folder]
+    """Status 1 then means that the folder is another run's, and 0 that it is this run's."""
+    return [*ON_DEMAND, "--checkpoint-dir", folder, "--if-finished", "skip"]
 
 
 def save(job, folder, flags=()):
@@ -130,7 +131,7 @@ def test_a_case_may_differ_in_what_it_inherits(job, start, command):
     (job.folder / "script").chmod(0o700)
 
     def run_case(case):
-        site = f"export SLURM_JOB_ID=$$ UNNAMED=$$; {start}"
+        site = f"export SLURM_JOB_ID=$$; {start}"
         return job.wait_for_exit(job.launch("bash", "-c", site, case, tool("mpiexec"), *on_disk("saved"), *command))
 
     assert [run_case(case) for case in ("one", "two", "one")] == [0, 1, 0]
@@ -239,186 +240,6 @@ def test_saved_ranks_are_not_resumed_with_other_links(job, new_job):
     assert later.wait() == 1 and "ran with --checksums off" in later.stderr
     later.start(ORDINARY, "files", ranks=2, flags=[*on_disk("saved"), "--checksums", "off"])
     assert later.wait_for_exit(later.launchers[-1]) == 0
-
-
-@needs_images
-@pytest.mark.parametrize("name, words", [
-    ("INPUT_PATH", ["-x", "INPUT_PATH", "true"]),
-    ("SLURM_ARRAY_TASK_ID", ["-x", "SLURM_ARRAY_TASK_ID", "true"]),
-    ("STORM", ["./model"]),
-    ("STORM", ["./wrapper"]),
-], ids=["path", "array", "fortran", "wrapper"])
-def test_any_variable_that_the_program_reads_tells_cases_apart(job, name, words):
-    if name == "STORM":
-        if not shutil.which("gfortran"):
-            pytest.skip("needs gfortran")
-        (job.folder / "model.f90").write_text('character(9) :: s\ncall get_environment_variable("STORM", s)\nprint *, s\nend\n')
-        subprocess.run(["gfortran", "-o", "model", "model.f90"], cwd=job.folder, check=True)
-        (job.folder / "wrapper").write_text('#!/bin/sh\nexec "$(dirname "$0")/model"\n')
-        (job.folder / "wrapper").chmod(0o700)
-    statuses = [job.wait_for_exit(job.launch("env", f"{name}={case}", tool("mpiexec"), *on_disk("saved"), *words))
-                for case in (1, 2, 1)]
-    assert statuses == [0, 1, 0] and f"another value of {name}" in job.stderr
-
-
-@needs_images
-@pytest.mark.parametrize("script", ["cd bin && exec ./model", "exec $HOME/bin/model", ": OUT/bin/model; bin/model"])
-def test_a_wrapper_may_find_its_program_in_another_folder(job, script):
-    (job.folder / "bin").mkdir()
-    for name, text in {"bin/model": "echo $STORM", "wrapper": script}.items():
-        (job.folder / name).write_text(f"#!/bin/sh\n{text}\n")
-        (job.folder / name).chmod(0o700)
-    command = [f"HOME={job.folder}", tool("mpiexec"), *on_disk("saved"), "./wrapper"]
-    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
-    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
-
-
-@needs_images
-def test_a_wrapper_may_find_its_program_by_a_path_of_its_own(job):
-    (job.folder / "bin").mkdir()
-    source = '#include <mpi.h>\n#include <stdlib.h>\nint main() { return MPI_Init(0, 0) || MPI_Finalize() || !getenv("STORM"); }'
-    subprocess.run([tool("mpicc"), "-x", "c", "-", "-o", "bin/model"], input=source, text=True, cwd=job.folder, check=True)
-    command = [f"HOME={job.folder}", tool("mpiexec"), *on_disk("saved"), "sh", "-c", "PATH=$HOME/bin:$PATH; exec model"]
-    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
-    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
-
-
-READS_STORM = '#include <stdlib.h>\nint reads(void) { return !getenv("STORM"); }\nint main(void) { return reads(); }'
-
-
-@needs_images
-@pytest.mark.parametrize("script", [
-    'eval "$(cat modulefile)"; exec model',
-    'exec "$(find . -name "mod?l")"',
-    'for settings in b*/*.sh; do . "$settings"; done',
-    'cp b*/mod?l copy.$$ && ./copy.$$ && rm copy.$$',
-    'exec b*/thin',
-], ids=["module", "computed", "sourced", "removed", "library"])
-def test_whatever_the_job_has_run_names_the_variables_of_its_case(job, script):
-    (job.folder / "bin").mkdir()
-    (job.folder / "modulefile").write_text(f"PATH={job.folder}/bin:$PATH")
-    (job.folder / "bin/case.sh").write_text(": $STORM")
-    for source, flags in ((READS_STORM, ["-o", "model"]), (READS_STORM, ["-shared", "-fPIC", "-o", "libmodel.so"]),
-                          ("int reads(void);\nint main(void) { return reads(); }", ["-L.", "-lmodel", "-Wl,-rpath,$ORIGIN", "-o", "thin"])):
-        subprocess.run(["cc", "-x", "c", "-", *flags], input=source, text=True, cwd=job.folder / "bin", check=True)
-    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", script]
-    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
-    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
-
-
-@needs_images
-@pytest.mark.parametrize("line", ["input = $STORM/wind", "input: ${STORM}", "variable s getenv STORM", "input: ${oc.env:STORM}",
-                                  "export STORM=${STORM:-1}", "if [ -z $STORM ]; then\nSTORM=1\nfi",
-                                  "# usage: STORM=3 mpiexec\n# export STORM=3\n! STORM=3\ninput = $STORM"])
-def test_a_data_file_may_refer_to_the_variables_of_its_case(job, line):
-    """Its other words do not count, and nor do the files of a login."""
-    for name in ".bashrc", "activate":
-        (job.folder / name).write_text(": $RUN")
-    (job.folder / "settings.cfg").write_text(f"#!/bin/model\n# Set up the env\nRUN = 3\n{line}\n")
-    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat *.cfg .b* act*"]
-    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", f"RUN={run}", *command)) for run, case in enumerate((1, 2, 1))]
-    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
-
-
-@needs_images
-def test_a_data_file_may_be_named_much_like_a_virtual_environments_script(job):
-    (job.folder / "activated-sludge.cfg").write_text("input = $STORM\n")
-    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat *.cfg"]
-    assert [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)] == [0, 1, 0]
-
-
-@needs_images
-@pytest.mark.parametrize("name, literal", [
-    ("NX", '"NX"'), ("REYNOLDS_NUMBER", 'std::string("REYNOLDS_NUMBER").c_str()'),
-    ("NUMBER_OF_STORMS_PER_YEAR", 'std::string("NUMBER_OF_STORMS_PER_YEAR").c_str()')], ids=["short", "in a register", "in a vector"])
-def test_a_binary_may_name_a_variable_of_the_case_by_less_than_a_word(job, name, literal):
-    source = f'#include <cstdlib>\n#include <string>\nconst char* by_chance = "CC";\nint main() {{ return !std::getenv({literal}); }}'
-    subprocess.run(["c++", "-O2", "-x", "c++", "-", "-o", job.folder / "model"], input=source, text=True, check=True)
-    command = [tool("mpiexec"), *on_disk("saved"), "./model"]
-    statuses = [job.wait_for_exit(job.launch("env", f"{name}={case}", f"CC={run}", *command)) for run, case in enumerate((1, 2, 1))]
-    assert statuses == [0, 1, 0] and f"another value of {name}" in job.stderr
-
-
-@needs_images
-@pytest.mark.parametrize("script", ["export STARTED=$(date)\necho $STARTED", "#!/bin/sh\nset -a\nSTARTED=$(date)\necho $STARTED"])
-def test_a_batch_script_that_the_job_copies_names_no_variable(job, script):
-    (job.folder / "job.slurm").write_text(script)
-    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cp *.slurm record"]
-    assert [job.wait_for_exit(job.launch("env", f"STARTED={run}", *command)) for run in range(2)] == [0, 0]
-
-
-@needs_images
-@pytest.mark.parametrize("name", ["SLURM_JOB_NAME", "TEMP", "JOB_CASE", "FLUX_SCHEME", "TERMS", "LINES"])
-def test_a_variable_of_the_case_may_be_named_like_one_of_the_site(job, name):
-    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", f": ${name} $TMP $JOB_ID"]
-    statuses = [job.wait_for_exit(job.launch("env", f"{name}={case}", f"TMP=/scratch/{run}", f"JOB_ID={run}", *command))
-                for run, case in enumerate((300, 350, 300))]
-    assert statuses == [0, 1, 0] and f"another value of {name}" in job.stderr
-
-
-PACKAGES = "env/lib/python3.11/site-packages"
-
-
-@needs_images
-@pytest.mark.parametrize("module", ["own/settings.py", f"{PACKAGES}/settings.py", f"{PACKAGES}/settings/__init__.py"])
-def test_a_module_that_python_has_cached_names_the_variables_of_its_case(job, module):
-    (job.folder / module).parent.mkdir(parents=True)
-    (job.folder / module).write_text('import os\nos.environ["STORM"]')
-    subprocess.run([sys.executable, "-m", "compileall", "-q", job.folder / module], check=True)
-    command = [f"PYTHONPATH=own:{PACKAGES}", tool("mpiexec"), *on_disk("saved"), sys.executable, "-c", "import settings"]
-    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", f"UNNAMED={run}", *command))
-                for run, case in enumerate((1, 2, 1))]
-    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
-
-
-@needs_images
-def test_one_module_may_name_the_variable_that_another_reads(job):
-    (job.folder / PACKAGES).mkdir(parents=True)
-    (job.folder / PACKAGES / "names.py").write_text('case = "STORM"')
-    command = [f"PYTHONPATH={PACKAGES}", tool("mpiexec"), *on_disk("saved"), sys.executable, "-c", "import names, os; os.environ[names.case]"]
-    assert [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)] == [0, 1, 0]
-
-
-@needs_images
-def test_of_an_installed_package_only_what_has_run_and_reads_a_variable_counts(job):
-    package = job.folder / PACKAGES / "river"
-    package.mkdir(parents=True)
-    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", package / "core.so"], input=READS_STORM, text=True, check=True)
-    (package / "unused.py").write_text('import os\nos.environ["OTHER"]')
-    (package / "__init__.py").write_text('import ctypes, os\nos.environ.get("COLORTERM")  # Not the OTHER.\nctypes.CDLL(__path__[0] + "/core.so")')
-    command = [f"PYTHONPATH={PACKAGES}", tool("mpiexec"), *on_disk("saved"), sys.executable, "-c", "import river"]
-    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", f"OTHER={run}", f"COLORTERM={run}", *command))
-                for run, case in enumerate((1, 2, 1))]
-    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
-
-
-@needs_images
-@pytest.mark.parametrize("folder", [f"{PACKAGES}/flood/bin", pytest.param("/usr/src", marks=needs_root)])
-def test_the_users_program_may_be_installed_among_the_systems(job, folder):
-    (job.folder / PACKAGES / "flood/bin").mkdir(parents=True)
-    subprocess.run(["cc", "-x", "c", "-", "-o", f"{PACKAGES}/flood/bin/model"], input=READS_STORM, text=True, cwd=job.folder, check=True)
-    mounted = ["unshare", "--mount", "sh", "-c", f'mount --bind {PACKAGES}/flood/bin /usr/src && exec "$@"', "sh"]
-    command = [*mounted * (folder == "/usr/src"), tool("mpiexec"), *on_disk("saved"), "sh", "-c", f"PATH={folder}; exec model"]
-    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
-    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
-
-
-@needs_images
-def test_a_saved_job_goes_on_only_if_its_program_names_no_changed_variable(job, new_job):
-    (job.folder / "stage").mkdir()
-    (job.folder / "stage/model").write_text('#!/bin/sh\n: $STORM; exec "$@"\n')
-    (job.folder / "stage/model").chmod(0o700)
-
-    def start(run, **variables):
-        return run.start("sh", "-c", 'exec st*/mod?l "$@"', "sh", ORDINARY, "files", ranks=2, flags=on_disk("saved"), env=variables)
-
-    start(job, UNNAMED="1").wait_for_output("^running", count=2)
-    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
-    (job.folder / "stop").touch()
-    other = start(next_run(new_job, job), STORM="2")
-    assert other.wait() == 1 and "another value of STORM" in other.stderr
-    (job.folder / "events.jsonl").touch()
-    assert start(next_run(new_job, job), UNNAMED="2").wait() == 0
 
 
 @needs_images

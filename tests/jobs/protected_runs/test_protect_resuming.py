@@ -125,7 +125,7 @@ def test_a_host_that_missed_a_new_run_does_not_call_the_job_finished(next_run):
     assert refused.wait() == 1 and "begun again on other hosts" in refused.stderr
     assert start("new0", "new1").wait() == 0
     finished = start("old0", "old1")
-    assert finished.wait() == 0 and "has already finished" in finished.stderr
+    assert finished.wait() == 1 and "has already finished" in finished.stderr
 
 
 @pytest.mark.parametrize("failure", [PoweredDisk.fail, PoweredDisk.turn_read_only])

@@ -10,7 +10,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from harness import HANG_LIMIT, program, tool
+from harness import HANG_LIMIT, processes, program, tool
 from prometheus_client.parser import text_string_to_metric_families
 
 HANGS = program("hangs")
@@ -182,6 +182,17 @@ def test_another_job_is_not_taken_for_one_that_pauses(new_job):
     other.wait_until(lambda: str(other.folder) in ask_in(other).stdout, "an answer in its own folder")
     answer = ask_in(paused)
     paused.thaw_nodes(0)
+    assert (answer.returncode, answer.stdout) == (1, "")
+
+
+def test_of_two_jobs_of_one_folder_neither_is_taken_while_one_pauses(job):
+    for _ in range(2):
+        job.launch(tool("mpiexec"), "--pause-tolerance", "5m", *NO_STALL_TIMEOUT, HANGS, "idle", -1, job.folder)
+    job.wait_for_output("^running", count=2)
+    paused = processes.family(job.launchers[0].pid)
+    processes.send(paused, signal.SIGSTOP)
+    answer = ask(job)
+    processes.send(paused, signal.SIGCONT)
     assert (answer.returncode, answer.stdout) == (1, "")
 
 
