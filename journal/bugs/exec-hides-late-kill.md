@@ -12,4 +12,4 @@
 
 **Cost.** What a wrapped program executes after `MPI_Finalize` is traced, so no debugger can attach to it.
 
-**Left.** The kernel holds `exec` until the thread has been reaped, and holds a new tracer until `exec` is over. So the agent cannot trace first, and misses a kill between those two calls of its own.
+**Left.** The kernel holds `exec` until the thread has been reaped, and holds a new tracer until `exec` is over, so a kill between those two calls of the agent's was missed. [That is closed too](unknown-outcome-passed-for-success.md).

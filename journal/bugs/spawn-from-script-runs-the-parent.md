@@ -17,6 +17,6 @@ Another found that only Python was known. So now are Julia, Perl, Ruby, Lua and 
 **Cost.** Availability: a spawn of another script, which seemed to succeed, now fails until the job is started as the message says. The root of each spawn looks at its own
 arguments once more. No format or protocol has changed.
 
-**Left.** What a wrapper adds for an interpreter of another name cannot be told from an input that every child of a compiled program needs: the command lines are alike, and to refuse the one would refuse the other ([test](../../tests/known_bugs/launching/spawn-behind-wrapper-runs-parents-script)).
+**Left.** What a wrapper adds for an interpreter of another name cannot be told from an input that every child of a compiled program needs: the command lines are alike, and to refuse the one would refuse the other (such a job [now fails](unknown-outcome-passed-for-success.md)).
 
 Reproducers: spawn-from-script-runs-the-parent, wrappers-argument-taken-for-script

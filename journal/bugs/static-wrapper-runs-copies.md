@@ -14,7 +14,7 @@ A tool still runs alone after the rank's `MPI_Init`, or if its wrapper has unset
 **Cost.** Under `--protect` such a job fails in `MPI_Init`, and says why, since the settings for its images were in the environment. A tool on our MPI that such a wrapper runs
 before the rank's program now joins the job, as it does behind any other wrapper.
 
-**Left.** A program that was built for another MPI loads that one, so no code of ours runs in the wrapper or in the program ([test](../../tests/known_bugs/launching/static-wrapper-runs-other-mpi)).
+**Left.** A program that was built for another MPI loads that one, so no code of ours runs in the wrapper or in the program (such a job [now fails](unknown-outcome-passed-for-success.md)).
 To the agent it is a command that never calls `MPI_Init`, as `hostname` is. A wrapper that closes the descriptors as well leaves nothing to find.
 
 Reproducers: static-wrapper-runs-copies

@@ -18,7 +18,7 @@ A tester found that a program in a pid namespace started no such thread. It now 
 **Cost.** One thread in each wrapped rank, from `MPI_Finalize` on. A script that itself kills its finalized program now fails the job.
 The message `Finalizing` has two new fields.
 
-**Left.** Where the agent may not trace (Yama's scopes 2 and 3, or a debugger), nobody but the wrapper can learn the status, so the wrapper's stands ([test](../../tests/known_bugs/launching/tracer-hides-late-kill)).
+**Left.** Where the agent may not trace (Yama's scopes 2 and 3, or a debugger), nobody but the wrapper can learn the status, so the wrapper's stands (such a job [now fails](unknown-outcome-passed-for-success.md)).
 Linux 4.18 gives a status only to the parent and the one tracer, so no fix is possible there.
 
 Reproducers: unprotected-wrapper-hides-late-kill, pid-namespace-hides-late-kill

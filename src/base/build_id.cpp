@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <sstream>
 #include <string_view>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t notes_size_max = 64 << 10;
+constexpr std::size_t table_size_max = 256 << 20;  // A larger size means a damaged file.
 constexpr std::size_t block_size = 64 << 10;
 constexpr std::string_view gnu_name(ELF_NOTE_GNU, sizeof ELF_NOTE_GNU);
 
@@ -95,6 +97,31 @@ std::uint64_t checksum_of_code(int file) {
 }
 
 bool is_elf_file(int file) { return !read_segments(file).empty(); }
+
+std::vector<std::string> dynamic_names_of_file(int file) {
+  const std::vector<Elf64_Phdr> segments = read_segments(file);
+  const auto dynamic = std::ranges::find(segments, Elf64_Word{PT_DYNAMIC}, &Elf64_Phdr::p_type);
+  if (dynamic == segments.end() || dynamic->p_filesz > table_size_max) return {};
+  std::vector<Elf64_Dyn> entries(dynamic->p_filesz / sizeof(Elf64_Dyn));
+  if (!read_at(file, std::span(entries), dynamic->p_offset)) return {};
+  const auto value_of = [&](Elf64_Sxword tag) {
+    const auto entry = std::ranges::find(entries, tag, &Elf64_Dyn::d_tag);
+    return entry != entries.end() ? entry->d_un.d_val : 0;
+  };
+  const Elf64_Addr address = value_of(DT_STRTAB);
+  const auto holder = std::ranges::find_if(segments, [&](const Elf64_Phdr& segment) {
+    return segment.p_type == PT_LOAD && address - segment.p_vaddr < segment.p_filesz;
+  });
+  if (holder == segments.end() || value_of(DT_STRSZ) > table_size_max) return {};
+  std::string table(value_of(DT_STRSZ), '\0');
+  if (!read_at(file, std::span(table), holder->p_offset + address - holder->p_vaddr)) return {};
+  std::vector<std::string> names;
+  std::istringstream text(table);
+  for (std::string name; std::getline(text, name, '\0');) {
+    if (!name.empty()) names.push_back(name);
+  }
+  return names;
+}
 
 std::size_t tls_size_of_file(int file) {
   for (const Elf64_Phdr& segment : read_segments(file)) {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/wire.hpp"
 
@@ -19,6 +20,10 @@ namespace tocsin {
 [[nodiscard]] std::uint64_t checksum_of_code(int file);
 
 [[nodiscard]] bool is_elf_file(int file);
+
+// The names in an ELF file's dynamic string table: of the libraries that it needs, and of the
+// symbols that it imports or exports. Empty if the file is linked statically.
+[[nodiscard]] std::vector<std::string> dynamic_names_of_file(int file);
 
 // An upper bound on the thread-local storage that the ELF file needs, with alignment padding.
 [[nodiscard]] std::size_t tls_size_of_file(int file);

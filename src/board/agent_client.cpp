@@ -152,8 +152,8 @@ void AgentClient::report_finalizing(bool departs) {
   // The agent has no pid in a namespace that a wrapper has made.
   const bool is_wrapped = maker == 0 ? ::stat("/proc/self/ns/pid", &pid_namespace) == 0
                                      : maker && maker != ::getppid() && maker != ::getpid();
-  send(Finalizing{is_wrapped && !startup_info_.is_protected ? start_exit_witness() : 0, departs,
-                  pid_namespace.st_ino});
+  send(Finalizing{is_wrapped && !startup_info_.is_protected ? start_exit_witness(*this) : 0,
+                  departs, pid_namespace.st_ino});
 }
 
 std::vector<ProcessId> AgentClient::first_processes() const {

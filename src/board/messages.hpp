@@ -148,6 +148,10 @@ struct Finalizing {
   }
 };
 
+// A wrapped program is about to call exec after MPI_Finalize, and waits until the agent has tried
+// to trace it. Answered by ProcessSlot::may_execute.
+struct Executing {};
+
 struct Abort {
   std::int32_t status = 1;
   std::string reason;               // Completes "The job stopped because ...".
@@ -207,7 +211,8 @@ using AgentRequest =
     std::variant<Attached, Dying, Revoke, InvalidateCompletedCollectives, Dial, LinkStalled,
                  RecordCorrupted, CreationBegan, CreationEnded, AllocateContextId, ReleaseContextId,
                  Agree, HandlesErrors, Spawn, Finalizing, Abort, OpenStore, TemporaryFile, LogEvent,
-                 CodeLoaded, OpenCheckpointChannel, PlaceRegions, ToldOfDeaths, ShareMemory>;
+                 CodeLoaded, OpenCheckpointChannel, PlaceRegions, ToldOfDeaths, ShareMemory,
+                 Executing>;
 
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
 struct RankBlock {

@@ -13,6 +13,8 @@ void ProcessSlot::reset() {
   has_stopped_itself = false;
   is_initialized = false;
   never_restores = false;
+  ending = Ending::unwatched;
+  may_execute = false;
   liveness_lock.reset();
   wait.erase();
   network_call.erase();

@@ -37,6 +37,10 @@ class ProcessSlot {
   std::atomic<bool> is_initialized;
   // Set by tocsin_start, if the program has no call of tocsin_restore.
   std::atomic<bool> never_restores;
+  // What a wrapped program has done since it called MPI_Finalize. See exit_witness.hpp.
+  enum class Ending : std::uint8_t { unwatched, running, executing, exited };
+  std::atomic<Ending> ending;
+  std::atomic<bool> may_execute;  // The agent's answer to Executing.
 
   // Prepares the slot for a new process.
   void reset();

@@ -22,6 +22,7 @@
 
 #include "base/mpi_blockers.hpp"
 #include "base/unclaimed_channel.hpp"
+#include "preload/process_end.hpp"
 
 namespace {
 
@@ -238,16 +239,19 @@ extern "C" {
 void tocsin_forget_job_variables() { awaits_init = false; }
 
 int execve(const char* path, char* const* arguments, char* const* environment) noexcept {
+  tocsin::preload::report_exec();
   return with_blockers(environment,
                        [&](char* const* mended) { return next().execve(path, arguments, mended); });
 }
 
 int execvpe(const char* file, char* const* arguments, char* const* environment) noexcept {
+  tocsin::preload::report_exec();
   return with_blockers(
       environment, [&](char* const* mended) { return next().execvpe(file, arguments, mended); });
 }
 
 int fexecve(int file, char* const* arguments, char* const* environment) noexcept {
+  tocsin::preload::report_exec();
   return with_blockers(
       environment, [&](char* const* mended) { return next().fexecve(file, arguments, mended); });
 }

@@ -18,6 +18,7 @@ int ExitRecord::signal() const {
 ExitRecord::Kind ExitRecord::kind() const {
   if (signal() != 0 || stalled) return Kind::died;
   const int code = status ? status->code : 0;
+  if (is_end_unknown && code == 0) return Kind::died;
   if (stage == Stage::finalized) return code == 0 ? Kind::succeeded : Kind::exited_nonzero;
   return stage == Stage::started && code == 0 && !is_restored ? Kind::never_initialized
                                                               : Kind::died;
@@ -40,6 +41,10 @@ std::string ExitRecord::cause() const {
   if (stalled) return "stayed stopped for longer than --stall-timeout, and was killed";
   if (outlived_channel) return "closed its connection to mpiexec, as exec does, and was killed";
   if (signal() != 0) return "was killed by " + signal_name(signal());
+  if (is_end_unknown && kind() == Kind::died) {
+    return "may have been killed behind its wrapper after MPI_Finalize: it did not call exit, and "
+           "could not be traced";
+  }
   if (!status || (is_status_a_wrappers() && status->code == 0))
     return "ended without calling MPI_Finalize";
   const char* when = stage == Stage::started

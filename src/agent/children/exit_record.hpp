@@ -30,6 +30,7 @@ struct ExitRecord {
   bool outlived_channel = false;        // It closed its channel but kept running, and was killed.
   bool wrapped = false;                 // It was started by a wrapper script.
   bool is_status_the_programs = false;  // Although it was wrapped.
+  bool is_end_unknown = false;          // See ExitTracer. A wrapper's 0 may hide a kill.
   bool is_restored = false;             // Its program called MPI_Init in an earlier generation.
   bool is_spawned = false;              // As a replacement is.
   bool has_departed = false;            // Its MPI_Finalize returned before the job's.

@@ -199,6 +199,7 @@ void LocalProcesses::check_files() {
 void LocalProcesses::on_plan(std::uint32_t serial_limit, const StartPlan& plan) {
   is_checking_ = false;
   if (terminated_) return;
+  opaque_wrapper_ = plan.opaque_wrapper;
   program_.code().set_removed(plan.removed);
   program_.code().set_swapped(plan.swapped);
   if (!plan.refusal.empty())
@@ -522,7 +523,7 @@ void LocalProcesses::on_child_change(const ChildChange& change) {
   process.on_child_reaped(*change.exit);
 }
 
-// Of a witness, or of an orphan that we adopted.
+// Of a thread that an ExitTracer traces, or of an orphan that we adopted.
 void LocalProcesses::on_other_change(const ChildChange& change) {
   const ExitStatus exit = change.exit.value_or(ExitStatus{});
   if (exit.code != 0 || is_crash(exit.signal) ||
@@ -530,9 +531,10 @@ void LocalProcesses::on_other_change(const ChildChange& change) {
     orphans_failure_ = exit;
   }
   for (Process& process : processes_ | std::views::values) {
-    if (process.witness() == change.pid) {
-      change.exit ? process.on_witness_reaped(*change.exit) : pass_on_stop(change.pid);
-      // A witness that is the program itself may have been adopted since.
+    if (process.traces(change.pid)) {
+      change.exit ? process.on_traced_thread_reaped(change.pid, *change.exit)
+                  : pass_on_stop(change.pid);
+      // If that thread is the program's main one, the program may have been adopted since.
       if (!change.exit || process.child() != change.pid) continue;
     }
     if (process.child() == change.pid) {

@@ -148,6 +148,9 @@ void Process::on_child_reaped(ExitStatus status) {
     exit_record_.status = failure_behind_wrapper_;
     exit_record_.is_status_the_programs = true;
   }
+  exit_record_.is_end_unknown = stage() == Stage::finalized && exit_record_.wrapped &&
+                                !exit_record_.is_status_the_programs &&
+                                exit_tracer_.is_end_unknown();
   if (status.as_number() != 0 && !dumping_core_) group_.kill();
 
   if (has_ended()) {
@@ -189,34 +192,15 @@ void Process::note_exit(const snapshot::files::Exit& exit) {
   }
 }
 
-bool Process::watch_exit(pid_t witness, ino_t pid_namespace) {
-  if (child_ == 0) return true;
-  if (pid_namespace != 0) {
-    const pid_t thread = find_thread_below(child_, pid_namespace, witness);
-    outer_pid_ = process_of(thread);
-    if (thread != 0 && trace_thread(thread)) witness_ = thread;
-    return thread == 0 || witness_ != 0 || has_memory(thread);
-  }
-  // An inner wrapper may have been left to the agent too.
-  const pid_t ancestor = child_above(witness);
-  if (ancestor != 0 && ancestor == child_above(pid()) && trace_thread(witness)) witness_ = witness;
-  // Otherwise tracing is forbidden here, or a debugger has come first.
-  return witness_ != 0 || has_memory(witness);
-}
-
 // The wrapper cannot reap the program before this, so its own status is yet to come.
-void Process::on_witness_reaped(ExitStatus status) {
-  const pid_t witness = std::exchange(witness_, 0);
+void Process::on_traced_thread_reaped(pid_t thread, ExitStatus status) {
   if (status.signal != 0) failure_behind_wrapper_ = status;
-  // An exec ends the thread as a success would, and what follows it is still this process.
-  const pid_t program = outer_pid_ != 0 ? outer_pid_ : pid();
-  const bool may_go_on = status.as_number() == 0 && witness != program;
-  const pid_t ancestor = may_go_on ? child_above(program) : 0;
-  if (ancestor != 0 && ancestor != program && trace_thread(program)) witness_ = program;
+  exit_tracer_.on_reaped(thread, status);
 }
 
 // No wrapper has seen this status, so none can forgive it.
 void Process::on_program_reaped(ExitStatus status) {
+  exit_tracer_.on_reaped(pid(), status);
   if (status.as_number() != 0) failure_behind_wrapper_ = status;
 }
 
@@ -291,14 +275,8 @@ void Process::on_request(board::AgentRequest request, std::vector<Descriptor> de
                    exit_record_.status = ExitStatus{.signal = dying.signal};
                    end();
                  },
-                 [&](const board::Finalizing& finalizing) {
-                   if (finalizing.witness != 0 &&
-                       !watch_exit(finalizing.witness, finalizing.pid_namespace))
-                     return;
-                   is_disconnected_ = finalizing.departs;
-                   exit_record_.stage = Stage::finalizing;
-                   if (released_) release();
-                 },
+                 [&](const board::Finalizing& finalizing) { on_finalizing(finalizing); },
+                 [&](const board::Executing&) { on_executing(); },
                  [&](const auto&) {
                    if (terminated_) return;
                    observer_.on_request(*this, std::move(request), std::move(descriptors));
@@ -322,6 +300,21 @@ void Process::on_attached(pid_t pid) {
   slot_.may_stop_itself = pid == child_;
   if (!is_restoring() && !is_doomed_) failure_behind_wrapper_.reset();
   on_program_found(pid);
+}
+
+void Process::on_finalizing(const board::Finalizing& finalizing) {
+  if (finalizing.witness != 0 && child_ != 0 &&
+      !exit_tracer_.watch(child_, pid(), finalizing.witness, finalizing.pid_namespace)) {
+    return;
+  }
+  is_disconnected_ = finalizing.departs;
+  exit_record_.stage = Stage::finalizing;
+  if (released_) release();
+}
+
+void Process::on_executing() {
+  exit_tracer_.trace_program();
+  slot_.may_execute = true;
 }
 
 void Process::on_program_found(pid_t pid) {

@@ -9,6 +9,7 @@
 
 #include "agent/children/core_dump_monitor.hpp"
 #include "agent/children/exit_record.hpp"
+#include "agent/children/exit_tracer.hpp"
 #include "agent/children/exit_watcher.hpp"
 #include "agent/children/kill_guard.hpp"
 #include "agent/children/stall_detector.hpp"
@@ -64,7 +65,8 @@ class Process {
   void on_adopted(pid_t pid) { exit_record_.pid = pid; }
   void on_child_stopped();
   void on_child_reaped(ExitStatus status);
-  void on_witness_reaped(ExitStatus status);
+  // For a thread that `traces` names.
+  void on_traced_thread_reaped(pid_t thread, ExitStatus status);
   // An inner wrapper has left the program to the agent, and the outer one still runs.
   void on_program_reaped(ExitStatus status);
   // The program is not the agent's child, but `pid`.
@@ -103,8 +105,7 @@ class Process {
   [[nodiscard]] std::optional<std::uint32_t> rank() const { return exit_record_.rank; }
   [[nodiscard]] pid_t pid() const { return exit_record_.pid; }
   [[nodiscard]] pid_t child() const { return child_; }
-  // See board/exit_witness.hpp. Zero unless that thread is being traced.
-  [[nodiscard]] pid_t witness() const { return witness_; }
+  [[nodiscard]] bool traces(pid_t thread) const { return exit_tracer_.traces(thread); }
   [[nodiscard]] const board::ProcessSlot& slot() const { return slot_; }
   [[nodiscard]] int doorbell() const { return doorbell_.get(); }
   // The process's own end of the channel, until it has attached. After that, -1.
@@ -155,8 +156,8 @@ class Process {
   // Makes `child_` the agent's child above `program`. False if there is none.
   bool adopt(pid_t program);
   void note_exit(const snapshot::files::Exit& exit);
-  // False if the program has died already.
-  [[nodiscard]] bool watch_exit(pid_t witness, ino_t pid_namespace);
+  void on_finalizing(const board::Finalizing& finalizing);
+  void on_executing();
   void on_stalled();
   void on_liveness_lock_released();
   void start_wrapper_grace();
@@ -186,8 +187,7 @@ class Process {
   bool is_doomed_ = false;  // That was a fault, of the program or of any process around it.
   pid_t first_pid_ = 0;     // What `child_` was at first.
   pid_t child_ = 0;         // Zero before it starts and after it is reaped.
-  pid_t witness_ = 0;
-  pid_t outer_pid_ = 0;  // Of a program in a pid namespace, once it has a witness.
+  ExitTracer exit_tracer_{slot_};
   Instant attached_at_;
   Duration stuck_for_{};
   Duration orphaned_for_{};  // While other ranks have called MPI_Init.

@@ -95,6 +95,7 @@ void PinnedFiles::add_command(std::span<const std::string> command,
   const board::CodeFile program = describe_file(program_);
   absolute_program_ = program.path;
   track(program);
+  opaque_wrapper_ = OpaqueWrapper::find_in(command);
   for (const std::string& word : command.subspan(1)) {
     if (is_script(word)) track(describe_file(word));
   }
@@ -185,7 +186,7 @@ std::size_t PinnedFiles::static_tls_needed() const {
 }
 
 StartPlan PinnedFiles::plan_start() {
-  StartPlan plan{.executable = program_};
+  StartPlan plan{.executable = program_, .opaque_wrapper = opaque_wrapper_};
   std::string redirections;
   for (auto& [path, entry] : entries_) {
     if (is_unchanged(path, entry.status)) continue;

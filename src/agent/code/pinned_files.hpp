@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/code/opaque_wrapper.hpp"
 #include "base/descriptor.hpp"
 #include "board/code_file.hpp"
 
@@ -22,6 +23,7 @@ struct StartPlan {
   std::string executable;
   std::vector<std::string> variables;  // NAME=VALUE.
   std::string refusal;                 // Why that is impossible. Empty if it is possible.
+  std::optional<OpaqueWrapper> opaque_wrapper;
   std::set<std::string> removed;  // The paths of plugins and the like, at which there is no file.
   std::set<std::string> swapped;  // The folders above plugins that others have taken the place of.
 };
@@ -74,6 +76,7 @@ class PinnedFiles {
   std::string other_tunables_;
   std::string program_;           // As it is passed to execve.
   std::string absolute_program_;  // Its key in `entries_`.
+  std::optional<OpaqueWrapper> opaque_wrapper_;
   Descriptor audit_library_;
   std::map<std::string, Entry> entries_;  // By path.
   std::map<std::string, ino_t> folders_;  // Those above plugins, as first seen. In normal form.

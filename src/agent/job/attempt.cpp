@@ -235,6 +235,7 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
       [](const board::Attached&) {},
       [](const board::Dying&) {},
       [](const board::Finalizing&) {},
+      [](const board::Executing&) {},
   };
   std::visit(handle, request);
 }
@@ -402,6 +403,7 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   LogEvent event{died ? "death" : "exit", record.cause(), {{"pid", record.pid}}};
   describe(record.process, record.rank, event);
   context_.log.record(std::move(event), record.time_ns);
+  if (record.kind() == ExitRecord::Kind::never_initialized) stop_if_ranks_may_run_alone();
   // A later checkpoint would not hold that failure, so a rollback would turn it into success.
   if (!died && record.has_departed && context_.settings.protect) {
     attribution_.abort_for_good(
@@ -424,6 +426,13 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   } else {
     stop_if_crash_looping(record);
   }
+}
+
+// A job of one rank gives the right answer even then, unless it is to be protected.
+void Attempt::stop_if_ranks_may_run_alone() {
+  const std::optional<OpaqueWrapper>& wrapper = local_processes_.opaque_wrapper();
+  const bool matters = context_.settings.rank_count > 1 || context_.settings.protect;
+  if (wrapper && matters && !services_.program.time_to_init()) stop_for_host(wrapper->explain());
 }
 
 CrashLoopDetector::Checkpoints Attempt::checkpoints() const {

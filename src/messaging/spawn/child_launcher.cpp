@@ -1,11 +1,14 @@
 #include "messaging/spawn/child_launcher.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <deque>
 #include <numeric>
+#include <span>
 
 #include "base/error.hpp"
 #include "base/scoped_value.hpp"
@@ -33,13 +36,29 @@ Bytes receive_from_parent(Engine& engine) {
   return receive_any_length(context, parent_match_key, message).ok() ? message : Bytes{};
 }
 
-// A wrapper may put arguments of its own in front.
-void check_arguments(const std::vector<std::string>& given) {
+// A wrapper may put arguments of its own in front, and one of those may be a script. Behind
+// `exec interpreter manager.script "$@"`, a spawn of worker.script would run manager.script. That
+// cannot happen if the spawn gives no arguments, or begins with the wrapper's own, as argv + 1
+// does.
+void check_arguments(const JoinMessage& join_message) {
+  const std::vector<std::string>& given = join_message.arguments;
   const std::vector<std::string>& own = board::process_arguments();
-  if (own.size() >= given.size() && std::equal(given.rbegin(), given.rend(), own.rbegin())) return;
-  throw Error(
-      "the wrapper that started it did not pass on the arguments given to MPI_Comm_spawn\n"
-      "  A script must end the program's command line with \"$@\".");
+  if (own.size() < given.size() || !std::equal(given.rbegin(), given.rend(), own.rbegin())) {
+    throw Error(
+        "the wrapper that started it did not pass on the arguments given to MPI_Comm_spawn\n"
+        "  A script must end the program's command line with \"$@\".");
+  }
+  const auto added = std::span(own).first(own.size() - given.size());
+  if (join_message.allows_wrapper_arguments || given.empty() ||
+      std::ranges::mismatch(added, given).in1 == added.end()) {
+    return;
+  }
+  throw Error(fmt::format(
+      "the wrapper that started it put \"{}\" before the arguments given to MPI_Comm_spawn, so it "
+      "may run another script than was asked for\n"
+      "  Give those words to mpiexec instead of the wrapper. If the children need them too, pass "
+      "the info key tocsin_wrapper_arguments=true to MPI_Comm_spawn.",
+      fmt::join(added, " ")));
 }
 
 }  // namespace
@@ -97,7 +116,7 @@ JoinResult await_join(Engine& engine) {
   TOCSIN_ASSERT(join_message);
   engine.homes().record(join_message->members, join_message->homes);
   engine.homes().record(join_message->parents, join_message->parents_homes);
-  check_arguments(join_message->arguments);
+  check_arguments(*join_message);
   const GroupRef members = make_group(std::move(join_message->members));
   JoinResult join_result{.note = std::move(join_message->note)};
   if (join_message->world_context_id) {

@@ -24,11 +24,13 @@ struct JoinMessage {
   std::vector<ProcessId> parents;
   std::vector<NodeId> parents_homes;
   std::optional<ContextId> world_context_id;
-  std::vector<std::string> arguments;  // As given to MPI_Comm_spawn.
+  std::vector<std::string> arguments;     // As given to MPI_Comm_spawn.
+  bool allows_wrapper_arguments = false;  // See SpawnCommand.
 
   static auto fields(auto& self) {
     return std::tie(self.context_id, self.members, self.homes, self.note, self.parents,
-                    self.parents_homes, self.world_context_id, self.arguments);
+                    self.parents_homes, self.world_context_id, self.arguments,
+                    self.allows_wrapper_arguments);
   }
 };
 

@@ -130,7 +130,8 @@ std::optional<JoinMessage> prepare(Communicator& parents, const SpawnCommand& sp
                      .parents = parents.members(),
                      .parents_homes = parents.engine().homes().of(parents.members()),
                      .world_context_id = world_context_id,
-                     .arguments = spawn_command.arguments};
+                     .arguments = spawn_command.arguments,
+                     .allows_wrapper_arguments = spawn_command.allows_wrapper_arguments};
 }
 
 // Any other program may take a script as mere input, which its children need too.

@@ -14,6 +14,8 @@ namespace tocsin::messaging {
 struct SpawnCommand {
   int size = 0;
   std::vector<std::string> arguments;
+  // The job's wrapper may put arguments of its own before those. Otherwise such a child fails.
+  bool allows_wrapper_arguments = false;
 };
 
 // The script that this process interprets, if every child would be given it too, whatever its

@@ -7,6 +7,7 @@
 #include "messaging/spawn/disconnection.hpp"
 #include "mpi/calls/processes.hpp"
 #include "mpi/errors/outcome.hpp"
+#include "mpi/info/info.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -35,7 +36,7 @@ std::optional<Failure> take_script(const std::string& script, std::vector<std::s
 
 // Returns the error in the root's arguments, if any.
 std::optional<Failure> read_spawn_command(messaging::Engine& engine, const char* command,
-                                          char** argv, int maxprocs,
+                                          char** argv, int maxprocs, MPI_Info info,
                                           messaging::SpawnCommand& result) {
   if (command == nullptr) return Failure{MPI_ERR_ARG, "command is a null pointer"};
   if (maxprocs <= 0) {
@@ -51,20 +52,22 @@ std::optional<Failure> read_spawn_command(messaging::Engine& engine, const char*
   result.size = maxprocs;
   for (; argv != MPI_ARGV_NULL && *argv != nullptr; ++argv) result.arguments.emplace_back(*argv);
   const std::optional<std::string> script = inescapable_script(engine);
+  result.allows_wrapper_arguments =
+      script || to_hints(info, "info").get("tocsin_wrapper_arguments") == "true";
   return script ? take_script(*script, result.arguments) : std::nullopt;
 }
 
 }  // namespace
 
-Result comm_spawn(const char* command, char** argv, int maxprocs, MPI_Info /*info*/, int root,
+Result comm_spawn(const char* command, char** argv, int maxprocs, MPI_Info info, int root,
                   messaging::Communicator& comm, MPI_Comm& intercomm, int* array_of_errcodes) {
   require_intra(comm, "comm");
   // The root takes part even if its arguments are invalid, or the other ranks would wait forever.
   std::optional<messaging::SpawnCommand> spawn_command;
-  const auto argument_error =
-      comm.rank() == root
-          ? read_spawn_command(comm.engine(), command, argv, maxprocs, spawn_command.emplace())
-          : std::nullopt;
+  const auto argument_error = comm.rank() == root
+                                  ? read_spawn_command(comm.engine(), command, argv, maxprocs, info,
+                                                       spawn_command.emplace())
+                                  : std::nullopt;
   if (argument_error) spawn_command.reset();
 
   messaging::CommunicatorRef children;

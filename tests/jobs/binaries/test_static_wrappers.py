@@ -56,3 +56,25 @@ def test_a_protected_job_ends_since_its_settings_are_lost(run, built):
 def test_the_tool_of_a_nested_job_does_not_join_the_outer_one(run, built):
     job = run("sh", "-ec", f'{tool("mpiexec")} -n 1 sh -ec \'"$1"; "$0" exec "$1"\' "$0" "$1" </dev/null; "$1"', *built, ranks=2)
     assert (job.status, sorted(job.stdout.split())) == (0, ["1"] * 4 + ["2"] * 2)
+
+
+RAW_WRAPPER = """#include <sys/syscall.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  char* environment[] = {"ASAN_OPTIONS=detect_leaks=0", 0};
+  for (int number = 3; number < 1024; ++number) close(number);
+  return syscall(SYS_execve, words[1], words + 1, environment);
+}"""
+
+
+@pytest.mark.parametrize("linking, in_shell", [("-static", False), ("-static", True), ("-pie", False)])
+def test_ranks_that_a_wrapper_has_cut_off_from_the_job_fail_it(job, built, linking, in_shell):
+    subprocess.run(["cc", linking, "-x", "c", "-", "-o", job.folder / "wrapper"], input=RAW_WRAPPER.encode(), check=True)
+    command = ["sh", "-c", f"./wrapper {built[1]}; true"] if in_shell else ["./wrapper", built[1]]
+    assert job.start(*command, ranks=2).wait() == 127 and "may have run alone" in job.stderr
+
+
+def test_a_command_may_name_an_mpi_program_without_running_it(run, built):
+    wrapper, program = built
+    assert run("cksum", program, ranks=2).status == 0
+    assert run(wrapper, "exec", "/bin/true", ranks=2).status == 0

@@ -1,11 +1,12 @@
 """A death is handled only if a survivor was told of it, or a restart made up for it."""
 
 import os
+import signal
 import subprocess
 import time
 
 import pytest
-from harness import SANITIZED, program
+from harness import SANITIZED, processes, program
 
 UNTOLD = program("untold_deaths")
 
@@ -66,6 +67,44 @@ AWAITS_TRACER = "for try in $(seq 300); do grep -q 'TracerPid:.[1-9]' /proc/$$/s
 def test_nor_a_kill_of_what_the_program_has_then_executed(run, end, status):
     job = run("sh", "-c", '"$@"; true', "wrapper", program("ends_late"), "exec_script", f"{AWAITS_TRACER}; {end}")
     assert job.status == status and job.stdout == ("caught\nwent on\n" if "trap" in end else "")
+
+
+def test_what_the_program_executes_is_traced_before_it_begins(job):
+    """While the agent is stopped, the program must not get past the point at which it asks to be traced."""
+    job.start("sh", "-c", '"$@"; true', "wrapper", program("ends_late"), "exec_later", "kill -9 $$")
+    job.wait_for_output("^finalized")
+    pid, agent = int(job.stdout.split()[1]), job.agent_pid(0)
+    processes.send([agent], signal.SIGSTOP)
+    (job.folder / "go").touch()
+    job.wait_until(lambda: not (job.folder / "go").exists(), "the program to go on")
+    job.wait_until(lambda: processes.state(pid) == "S", "the program to wait outside exec")
+    processes.send([agent], signal.SIGCONT)
+    assert job.wait() == 137
+
+
+DEBUGGER = """
+#include <signal.h>
+#include <stddef.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  if (fork() == 0) return ptrace(PTRACE_TRACEME, 0, NULL, NULL), execv(words[1], words + 1);
+  for (int thread, status; (thread = waitpid(-1, &status, __WALL)) > 0;) {
+    const long stop = WSTOPSIG(status);
+    ptrace(PTRACE_SETOPTIONS, thread, NULL, (long)PTRACE_O_TRACECLONE);
+    ptrace(PTRACE_CONT, thread, NULL, stop == SIGTRAP || stop == SIGSTOP ? 0 : stop);
+  }
+}
+"""
+
+
+@pytest.mark.skipif(SANITIZED, reason="the leak checker cannot run in a debugger")
+@pytest.mark.parametrize("how, status", [("kill", 1), ("kill_at_exit", 1), ("exec", 1), ("return", 0), ("_exit", 0), ("error", 0)])
+def test_a_program_that_cannot_be_traced_succeeds_only_if_it_is_seen_to_exit(job, how, status):
+    subprocess.run(["cc", "-x", "c", "-", "-o", job.folder / "debugger"], input=DEBUGGER.encode(), check=True)
+    assert job.start("./debugger", program("ends_late"), how, ranks=2).wait() == status
+    assert ("may have been killed" in job.stderr) == (status != 0)
 
 
 SLOW_CLOCK = """

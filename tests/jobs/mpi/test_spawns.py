@@ -81,13 +81,19 @@ def test_an_argument_that_a_wrapper_is_named_after_is_no_script(job):
 INTERPRETER = """
 #include <mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
 int main(int count, char** words) {
   MPI_Comm other;
+  MPI_Info info;
   MPI_Init(&count, &words);
+  MPI_Info_create(&info);
+  if (getenv("ALLOW")) MPI_Info_set(info, "tocsin_wrapper_arguments", "true");
   MPI_Comm_get_parent(&other);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   if (other == MPI_COMM_NULL)
-    printf("spawn failed=%d\\n", !!MPI_Comm_spawn(words[0], (char*[]){"worker.jl", NULL}, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE));
+    printf("spawn failed=%d\\n", !!MPI_Comm_spawn(words[0], getenv("SAME") ? words + 1 : (char*[]){"worker.jl", NULL}, 1, info, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE));
+  else
+    puts("the child runs");
   return MPI_Finalize();
 }
 """
@@ -97,5 +103,14 @@ int main(int count, char** words) {
 @pytest.mark.parametrize("name, failed", [("julia", 1), ("model", 0)])
 def test_a_wrappers_script_counts_for_the_interpreter_of_its_language(job, name, failed):
     subprocess.run([tool("mpicc"), "-x", "c", "-", "-o", job.folder / name], input=INTERPRETER.encode(), check=True)
-    assert job.start("sh", "-c", f'exec ./{name} manager.jl "$@"', "sh").wait() == 0
+    assert job.start("sh", "-c", f'exec ./{name} manager.jl "$@"', "sh", env={"ALLOW": "1"}).wait() == 0
     assert job.records("spawn") == [{"failed": failed}]
+
+
+@pytest.mark.skipif(SANITIZED, reason="the program is built without a sanitizer")
+@pytest.mark.parametrize("repeats_own_arguments", [False, True])
+def test_a_child_does_not_run_with_a_wrappers_argument_in_place_of_its_own(job, repeats_own_arguments):
+    subprocess.run([tool("mpicc"), "-x", "c", "-", "-o", job.folder / "model"], input=INTERPRETER.encode(), check=True)
+    status = job.start("sh", "-c", 'exec ./model manager.script "$@"', "sh", env={"SAME": "1"} if repeats_own_arguments else {}).wait()
+    assert (status == 0) == ("the child runs" in job.stdout) == repeats_own_arguments
+    assert repeats_own_arguments or "tocsin_wrapper_arguments" in job.stderr
