@@ -71,6 +71,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [checkpoint-faults](checkpoint-faults.md) | Checkpoints over lossy links, on stalled disks and in crash loops |
 | [histories](histories.md) | Voiding the versions that a job has gone back past |
 | [run-identity](run-identity.md) | Which commands are the same run, and why a finished one is an error |
+| [upgrades](upgrades.md) | Resuming a run after an upgrade, by handing over to a copy of the build that began it |
 | [folder-locks](folder-locks.md) | One job in a checkpoint folder, by a lock that does not outlast it |
 | [whole-job-checkpoints](whole-job-checkpoints.md) | Parking every rank without draining a link, and stopping, resuming and draining a job |
 | [departures](departures.md) | Nodes that leave in turns, while the newest version stays whole |

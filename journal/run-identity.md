@@ -27,9 +27,10 @@ It has to go on after `module load` of something unrelated, which sets variables
 - **Always pass `--run-id`.** This was the plan, and it is wrong. Take `for s in 1 2; do STORM=$s sbatch protect.sbatch ./model; done`. If job 1 is waiting for its requeue
   when job 2 starts, job 2 finishes storm 1, job 1 finds that finished, and both exit with 0. Release 0.2.0 refused job 2.
 - **Ask the module system what it has set**, by `$LMOD_CMD sh purge`. That would be exact, but misses `spack load` and `conda activate`, and starts an interpreter at each launch. It was not built.
-- **`--compare-variables old`**, which was chosen. Loading a module adds variables and extends search paths. So those that the run began with must keep their values, and new ones pass.
+- **`--compare-variables old`**, which was chosen. Loading a module adds variables and extends search paths. So those that the run began with must keep their values, and new ones pass
+  if the loaded modules or the search paths have changed too. At first any new one passed, so `STORM=2 sbatch` resumed a run that had begun with `STORM` unset.
 
-What is left: a run that began with `STORM` unset is resumed by a submission that sets it. That looks exactly like a module. The manual says to give a case's variables with `-x`,
+What is left: a run that began with `STORM` unset is resumed by a submission that sets it and also loads a module. That looks exactly like a module which sets `STORM`. The resume prints the name, and the manual says to give a case's variables with `-x`,
 which also gives each case a folder of its own.
 
 The script used to parse `mpiexec`'s flags, to leave them out of the folder's name, and so had a second table of them. It now asks `mpiexec --show-command`.

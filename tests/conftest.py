@@ -5,6 +5,8 @@ from pathlib import Path
 
 # No test machine has a fabric, so libfabric's `tcp` provider has to stand in for one.
 os.environ["TOCSIN_EMULATED_FABRIC"] = "1"
+# Hundreds of tests leave a --checkpoint-dir behind, and each would hold 20 MB. Those of upgrades turn it on.
+os.environ.setdefault("TOCSIN_KEEP_RUNTIME", "0")
 # LeakSanitizer guesses the bounds of a thread's dynamic variables, and crashes at exit if they happen
 # to begin 16 bytes into a page. It reaches those blocks without the guess.
 os.environ["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":intercept_tls_get_addr=0"

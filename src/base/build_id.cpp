@@ -1,6 +1,7 @@
 #include "base/build_id.hpp"
 
 #include <elf.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -94,6 +95,17 @@ std::uint64_t checksum_of_code(int file) {
       return 0;
   }
   return hash.finish() | 1;
+}
+
+std::uint64_t loaded_size_of_file(int file) {
+  struct stat status {};
+  if (::fstat(file, &status) != 0) return 0;
+  const auto size = static_cast<std::uint64_t>(status.st_size);
+  const auto page = static_cast<std::uint64_t>(::getpagesize());
+  std::uint64_t end = 0;
+  for (const Elf64_Phdr& segment : read_segments(file))
+    end = std::max(end, segment.p_offset + segment.p_filesz);
+  return end == 0 ? size : std::min(size, (end + page - 1) / page * page);
 }
 
 bool is_elf_file(int file) { return !read_segments(file).empty(); }

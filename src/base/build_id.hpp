@@ -19,6 +19,10 @@ namespace tocsin {
 // Of the parts of an ELF file that are loaded, or of all of another. Zero if it cannot be read.
 [[nodiscard]] std::uint64_t checksum_of_code(int file);
 
+// How many bytes from the file's start the dynamic linker maps, in whole pages as far as the file
+// goes. Symbols and debug information come after them. All of a file that is not ELF.
+[[nodiscard]] std::uint64_t loaded_size_of_file(int file);
+
 [[nodiscard]] bool is_elf_file(int file);
 
 // The names in an ELF file's dynamic string table: of the libraries that it needs, and of the

@@ -7,6 +7,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
+#include <map>
+#include <ranges>
 #include <span>
 #include <sstream>
 
@@ -45,15 +48,6 @@ constexpr auto index_or_name_of_job = std::to_array<std::string_view>(
     {"LSB_JOBINDEX", "LSB_JOBNAME", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "PBS_JOBNAME", "SGE_TASK_ID",
      "SLURM_ARRAY_TASK_ID", "SLURM_JOB_NAME"});
 
-std::set<std::string> lines_of(const std::string& text) {
-  std::set<std::string> lines;
-  std::istringstream stream(text);
-  for (std::string line; std::getline(stream, line);) lines.insert(line);
-  return lines;
-}
-
-}  // namespace
-
 bool is_set_by_site(std::string_view name, std::string_view value) {
   if (std::ranges::count(index_or_name_of_job, name) > 0) return false;
   if (name == "TEMP" || name == "TMP") return value.starts_with('/');  // Or else a temperature.
@@ -63,33 +57,104 @@ bool is_set_by_site(std::string_view name, std::string_view value) {
   });
 }
 
+// Sites' prologs export a path for each job under a name of their own, such as
+// JOBSCRATCH=/local/31337. This returns "/local/%j" for that, in job 31337.
+std::string without_job_id(std::string value) {
+  if (!value.starts_with('/')) return value;
+  for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID"}) {
+    const char* found = std::getenv(name);
+    const std::string_view id = found != nullptr ? found : "";
+    for (std::size_t at = 0; !id.empty() && (at = value.find(id, at + 1)) != value.npos;) {
+      const auto is_digit = [&](std::size_t index) {
+        return value[index] >= '0' && value[index] <= '9';
+      };
+      if (!is_digit(at - 1) && !is_digit(at + id.size())) value.replace(at, id.size(), "%j");
+    }
+  }
+  return value;
+}
+
+// Loading a module, a Spack package or a Python environment changes at least one of these.
+std::string describe_loaded_software() {
+  std::string text;
+  for (const char* name :
+       {"LOADEDMODULES", "SPACK_LOADED_HASHES", "CONDA_PREFIX", "PATH", "LD_LIBRARY_PATH"}) {
+    const char* value = std::getenv(name);
+    text += without_job_id(value != nullptr ? value : "") + '\n';
+  }
+  return text;
+}
+
+// The name of the line that stands for `describe_loaded_software`. No variable has a blank in its.
+constexpr std::string_view software_line = "loaded software";
+
+// A line of a list is NAME=EXACT GENERAL. These are checksums of NAME=VALUE, and of the same
+// `without_job_id`. Either may match, since /opt/gcc/12 has the id of job 12 only by chance.
+struct ListedValue {
+  std::string exact;
+  std::string general;
+
+  [[nodiscard]] bool matches(const ListedValue& other) const {
+    return exact == other.exact || general == other.general;
+  }
+};
+
+std::string line_for(std::string_view name, const std::string& value) {
+  const auto checksum_with = [&](const std::string& text) {
+    const std::string setting = fmt::format("{}={}", name, text);
+    return checksum(std::as_bytes(std::span(setting)));
+  };
+  return fmt::format("{}={:016x} {:016x}\n", name, checksum_with(value),
+                     checksum_with(without_job_id(value)));
+}
+
+std::map<std::string, ListedValue> parse_list(const std::string& text) {
+  std::map<std::string, ListedValue> values;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream, line);) {
+    const std::size_t equals = line.find('=');
+    ListedValue& value = values[line.substr(0, equals)];
+    std::istringstream(line.substr(equals + 1)) >> value.exact >> value.general;
+  }
+  return values;
+}
+
+}  // namespace
+
 std::string list_variables(const VariableNames& left_out) {
-  std::set<std::string> lines;
+  std::set<std::string> lines{line_for(software_line, describe_loaded_software())};
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
     const std::string_view name = text.substr(0, text.find('='));
-    const std::string_view value = text.substr(std::min(name.size() + 1, text.size()));
-    if (is_set_by_site(name, value) || left_out.contains(name)) continue;
-    lines.insert(fmt::format("{}={:016x}\n", name, checksum(std::as_bytes(std::span(text)))));
+    const std::string value(text.substr(std::min(name.size() + 1, text.size())));
+    if (!is_set_by_site(name, value) && !left_out.contains(name))
+      lines.insert(line_for(name, value));
   }
   return fmt::format("{}", fmt::join(lines, ""));
 }
 
-VariableNames changed_variables(const std::string& at_start, const std::string& now,
-                                ComparedVariables compared, const VariableNames& named) {
+ChangedVariables compare_variables(const std::string& at_start, const std::string& now,
+                                   ComparedVariables compared, const VariableNames& named) {
+  const std::map<std::string, ListedValue> old_values = parse_list(at_start);
+  const std::map<std::string, ListedValue> new_values = parse_list(now);
   VariableNames changed;
-  const auto add_unmatched = [&](const std::string& list, const std::string& other, bool counts) {
-    const std::set<std::string> others = lines_of(other);
-    for (const std::string& line : lines_of(list)) {
-      const std::string name = line.substr(0, line.find('='));
+  for (const auto* values : {&old_values, &new_values}) {
+    for (const std::string& name : *values | std::views::keys) {
+      const bool is_same = old_values.contains(name) && new_values.contains(name) &&
+                           old_values.at(name).matches(new_values.at(name));
       // An earlier release may have listed a variable that no longer counts.
-      if (others.contains(line) || is_set_by_site(name, "")) continue;
-      if (counts || named.contains(name)) changed.insert(name);
+      if (!is_same && !is_set_by_site(name, "")) changed.insert(name);
     }
-  };
-  add_unmatched(at_start, now, compared != ComparedVariables::none);
-  add_unmatched(now, at_start, compared == ComparedVariables::all);
-  return changed;
+  }
+  const bool has_other_software = changed.erase(std::string(software_line)) > 0;
+  ChangedVariables result;
+  for (const std::string& name : changed) {
+    const bool may_be_of_module = has_other_software && !old_values.contains(name);
+    const bool is_allowed = compared == ComparedVariables::none ||
+                            (compared == ComparedVariables::old && may_be_of_module);
+    (is_allowed && !named.contains(name) ? result.allowed : result.refused).insert(name);
+  }
+  return result;
 }
 
 }  // namespace tocsin::launch

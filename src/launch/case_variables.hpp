@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <set>
 #include <string>
-#include <string_view>
 
 namespace tocsin::launch {
 
@@ -15,21 +14,22 @@ using VariableNames = std::set<std::string, std::less<>>;
 // Which variables a resume must have as the run's start had them.
 enum class ComparedVariables : std::uint8_t {
   all,
-  old,  // Those that were set at the start. A resume may have more, as after `module load`.
+  old,  // Those that were set at the start. A resume that has loaded other software may have more.
   none,
 };
 
-// Whether a scheduler or a login sets this variable, so that it never counts.
-[[nodiscard]] bool is_set_by_site(std::string_view name, std::string_view value);
-
-// The variables of this process that count, a line for each: its name, and the checksum of its
-// value. The values themselves are not stored, since they may be secrets.
+// The variables of this process that count, a line for each. It has checksums in place of values,
+// which may be secrets.
 [[nodiscard]] std::string list_variables(const VariableNames& left_out);
 
-// The names of the variables that differ between two such lists. Those in `named` are compared
-// whatever `compared` says.
-[[nodiscard]] VariableNames changed_variables(const std::string& at_start, const std::string& now,
-                                              ComparedVariables compared,
-                                              const VariableNames& named);
+// The names of the variables that differ between two such lists.
+struct ChangedVariables {
+  VariableNames refused;
+  VariableNames allowed;
+};
+// Those in `named` are refused whatever `compared` says.
+[[nodiscard]] ChangedVariables compare_variables(const std::string& at_start,
+                                                 const std::string& now, ComparedVariables compared,
+                                                 const VariableNames& named);
 
 }  // namespace tocsin::launch

@@ -16,6 +16,7 @@
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
 #include "launch/remote/launch_commands.hpp"
+#include "launch/upgrades/hand_over.hpp"
 #include "snapshot/files/journal/names.hpp"
 #include "store/files.hpp"
 #include "store/folder.hpp"
@@ -66,6 +67,22 @@ Error another_job(const std::string& folder, const std::string& difference) {
       difference, how_to_start_afresh));
 }
 
+// A process image is code that will run as this user, and so is the copy of the runtime.
+void check_owner(int folder, const std::string& name) {
+  struct stat status {};
+  checked(::fstat(folder, &status), "examine " + name);
+  if (status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
+  throw Error(
+      fmt::format("the --checkpoint-dir {0} must be yours, and writable by nobody else\n"
+                  "  Name a new folder, or run `chmod go-w {0}`.",
+                  name));
+}
+
+// Agents inherit the descriptor, and their threads can all reach it this way.
+fs::path route_to(const Descriptor& folder) {
+  return fmt::format("/proc/self/fd/{}", folder.get());
+}
+
 // Others may be able to rename the folder, or one above it. So it is opened first, and that is what
 // is checked and used.
 class CheckedFolder {
@@ -75,14 +92,14 @@ class CheckedFolder {
         name_(options.job.protect->folder),
         handle_(store::open_folder(name_, store::FolderUse::read).handle) {
     if (!handle_) return;
-    check_owner();
+    check_owner(get(), name_);
     check_record();
   }
 
   [[nodiscard]] int get() const { return handle_.get(); }
   [[nodiscard]] Descriptor release() { return std::move(handle_); }
-  // Agents inherit the descriptor, and their threads can all reach it this way.
-  [[nodiscard]] fs::path route() const { return fmt::format("/proc/self/fd/{}", get()); }
+  [[nodiscard]] fs::path route() const { return route_to(handle_); }
+  [[nodiscard]] const RuntimeLabel& label() const { return label_; }
   [[nodiscard]] bool has(const std::string& name) const { return is_present(route() / name); }
 
   // Empty if the folder's case is this one.
@@ -100,15 +117,29 @@ class CheckedFolder {
     return own.empty() ? read_notes(route(), variables_prefix) : std::move(own);
   }
 
+  [[nodiscard]] ChangedVariables changed_variables() const {
+    // Release 0.2.0 listed fewer variables, so one that its list lacks need not be new.
+    const ComparedVariables compared =
+        label_.build.empty() ? std::max(options_.compared_variables, ComparedVariables::old)
+                             : options_.compared_variables;
+    const VariableNames named(options_.passed_variables.begin(), options_.passed_variables.end());
+    ChangedVariables all;
+    for (const std::string& list : variables_at_start()) {
+      ChangedVariables changed =
+          compare_variables(list, options_.inherited.variables, compared, named);
+      all.refused.merge(changed.refused);
+      all.allowed.merge(changed.allowed);
+    }
+    return all;
+  }
+
  private:
   [[nodiscard]] std::string difference_in_variables() const {
-    const VariableNames named(options_.passed_variables.begin(), options_.passed_variables.end());
-    VariableNames changed;
-    for (const std::string& list : variables_at_start())
-      changed.merge(changed_variables(list, options_.inherited.variables,
-                                      options_.compared_variables, named));
+    const VariableNames changed = changed_variables().refused;
     if (changed.empty()) return "";
-    const auto is_named = [&](const std::string& name) { return named.contains(name); };
+    const auto is_named = [&](const std::string& name) {
+      return std::ranges::count(options_.passed_variables, name) > 0;
+    };
     return fmt::format(
         "had another value of {}{}", fmt::join(changed, ", "),
         std::ranges::any_of(changed, is_named)
@@ -117,19 +148,8 @@ class CheckedFolder {
               "the default for a run that is begun with --run-id.");
   }
 
-  // A process image is code that will run as this user.
-  void check_owner() const {
-    struct stat status {};
-    checked(::fstat(get(), &status), "examine " + name_);
-    if (status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
-    throw Error(
-        fmt::format("the --checkpoint-dir {0} must be yours, and writable by nobody else\n"
-                    "  Name a new folder, or run `chmod go-w {0}`.",
-                    name_));
-  }
-
   // The record is made before all else, so another host may have made both since the first look.
-  void check_record() const {
+  void check_record() {
     const std::vector<store::Flush> flushes = store::flushes_in(get());
     const std::string clash = has("undo")       ? "undo"
                               : flushes.empty() ? ""
@@ -142,7 +162,11 @@ class CheckedFolder {
                       "would be removed\n  Name another folder.",
                       name_, clash));
     }
-    const std::string theirs = read_file(route() / job_record);
+    std::string theirs = read_file(route() / job_record);
+    label_ = RuntimeLabel::take_from(theirs);
+    // Of a run that has finished only the marks are left, which every release writes alike.
+    if (!label_.has_own_formats() && !has(agent::finished_mark))
+      throw Error(describe_other_release(name_, label_));
     if (theirs == describe(options_)) return;
     throw Error(
         fmt::format("the --checkpoint-dir {} belongs to another job\n"
@@ -167,16 +191,18 @@ class CheckedFolder {
   const RunOptions& options_;
   std::string name_;
   Descriptor handle_;
+  RuntimeLabel label_;
 };
 
 // Hosts that share the folder write the same text, each by way of a file of its own. Of two jobs
-// that start together, the link lets only one succeed.
-void write_record(const CheckedFolder& folder, const RunOptions& options, std::size_t first_node) {
+// that start together, the link lets only one succeed. Returns whether that is this one.
+bool write_record(const CheckedFolder& folder, const RunOptions& options, std::size_t first_node) {
   const std::string action = "write to " + options.job.protect->folder;
   std::string draft = folder.route() / fmt::format("{}.{}.XXXXXX", job_record, first_node);
   const Descriptor file(checked(::mkostemp(draft.data(), O_CLOEXEC), action));
-  const std::string text = describe(options);
+  const std::string text = RuntimeLabel::own().text() + describe(options);
   const std::string record = folder.route() / job_record;
+  errno = 0;
   const bool is_written =
       ::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
       ::fsync(file.get()) == 0 &&
@@ -186,6 +212,7 @@ void write_record(const CheckedFolder& folder, const RunOptions& options, std::s
   ::unlink(draft.c_str());
   errno = error;
   if (!is_written) throw_system_error(action);
+  return error != EEXIST;
 }
 
 // With a folder on each host, the job may have been begun again without this host. Such a run keeps
@@ -239,6 +266,17 @@ void check_no_backup_put_back(const CheckedFolder& folder, const RunOptions& opt
 
 }  // namespace
 
+void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
+  const std::string& name = options.job.protect->folder;
+  const Descriptor folder = store::open_folder(name, store::FolderUse::read).handle;
+  const fs::path route = route_to(folder);
+  if (!folder || !is_present(route / job_record) || is_present(route / agent::finished_mark))
+    return;
+  check_owner(folder.get(), name);
+  std::string record = read_file(route / job_record);
+  hand_over(route, RuntimeLabel::take_from(record), options, words);
+}
+
 agent::InputDigest recorded_input(const RunOptions& options) {
   // Of hosts that are started one by one, only the first is sure to be given the input.
   if (options.host_index.value_or(0) != 0) return {};
@@ -271,6 +309,15 @@ bool has_finished(const RunOptions& options) {
   check_no_later_run(folder, options);
   check_no_backup_put_back(folder, options);
   return true;
+}
+
+std::string describe_allowed_variables(const RunOptions& options) {
+  const CheckedFolder folder(options);
+  if (!folder.has(job_record) || !folder.difference().empty()) return "";
+  const VariableNames allowed = folder.changed_variables().allowed;
+  if (allowed.empty()) return "";
+  return fmt::format("this goes on with a run that had another value of {}",
+                     fmt::join(allowed, ", "));
 }
 
 std::string describe_finish(const RunOptions& options) {
@@ -309,8 +356,9 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   fs::create_directories(fs::path(name).parent_path(), ignored);
   if (::mkdir(name.c_str(), S_IRWXU) < 0 && errno != EEXIST)
     throw_system_error("make the --checkpoint-dir " + name);
+  bool is_creator = false;
   if (const CheckedFolder folder(options); !folder.has(job_record))
-    write_record(folder, options, first_node);
+    is_creator = write_record(folder, options, first_node);
 
   CheckedFolder folder(options);
   if (!folder.has(job_record)) throw Error("the --checkpoint-dir " + name + " has been replaced");
@@ -326,6 +374,12 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   for (const std::string& lock : *stale_locks) {
     if (!store::is_locked(folder.get(), lock)) ::unlinkat(folder.get(), lock.c_str(), 0);
   }
+
+  // Of the hosts that share a folder, one makes the copy. The first host makes up for one that
+  // could not, in a later run.
+  const bool is_due =
+      is_creator || (first_node == 0 && !options.job.protect->markers_at_launch.empty());
+  if (is_due && folder.label().build == RuntimeLabel::own().build) keep_runtime_in(folder.route());
 
   for (const CaseMark& mark : case_marks(options)) {
     options.job.protect->case_marks.push_back(mark.name);
@@ -351,6 +405,7 @@ void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {
     for (const store::FoundFlush& found : folder.list().flushes) folder.remove(found.flush);
     if (std::ranges::none_of(folder.list().flushes, &store::FoundFlush::is_committed))
       std::ignore = leave_mark(settings.checked_folder, cleared_mark);
+    remove_runtime_from(settings.checked_folder);
   } catch (const Error&) {
     // The job has succeeded all the same.
   }

@@ -1,6 +1,8 @@
 // The folder of --checkpoint-dir, which passes a protected job from one run to the next:
 //
-//   .tocsin-job         The shape, the variables of -x and the command. Another job is refused.
+//   .tocsin-job         The format and the build, then the shape, the variables of -x and the
+//                       command. Another job is refused.
+//   .tocsin-runtime     A copy of the build that began the run (upgrades/runtime.hpp).
 //   .tocsin-wdir.HASH   The working folder, and likewise other marks of the case (case_marks.hpp).
 //   .tocsin-inherited.  The launcher's variables (case_variables.hpp).
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
@@ -19,6 +21,10 @@
 
 namespace tocsin::launch {
 
+// Does not return if another build of Tocsin began the folder's run and can be found: that one
+// takes over, with this command line (upgrades/hand_over.hpp). Call it before any other of these.
+void hand_over_to_runtime_of_run(const RunOptions& options, Words words);
+
 // The most that this host's folder knows of the input of earlier runs.
 [[nodiscard]] agent::InputDigest recorded_input(const RunOptions& options);
 // Throws if standard input is another. It may wait for it.
@@ -28,6 +34,9 @@ void compare_with_recorded_input(RunOptions& options, agent::InputDigest recorde
 [[nodiscard]] bool has_finished(const RunOptions& options);
 // What to tell the user then.
 [[nodiscard]] std::string describe_finish(const RunOptions& options);
+
+// For the user: the variables that differ from the run's start, and are allowed to. Empty if none.
+[[nodiscard]] std::string describe_allowed_variables(const RunOptions& options);
 
 // Names the runs that have made the folder theirs.
 [[nodiscard]] std::vector<std::string> runs_in_checkpoint_folder(const RunOptions& options);

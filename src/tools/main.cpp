@@ -54,6 +54,7 @@ int run(std::string_view command, launch::Words words) {
       launch::parse_run_options(command, words, {.allocation = launch::slurm_allocation()});
   if (!options.answer.empty()) return show(options.answer);
   if (has_checkpoint_folder(options.job)) {
+    launch::hand_over_to_runtime_of_run(options, words);
     options.inherited = launch::identify_inherited(options);
     launch::compare_with_recorded_input(options, launch::recorded_input(options));
   }
@@ -61,6 +62,10 @@ int run(std::string_view command, launch::Words words) {
     if (launch::needs_other_hosts(options)) launch::confirm_finish_with_hosts(options, words);
     fmt::print(stderr, "{}", launch::as_message(launch::describe_finish(options)));
     return options.skips_if_finished ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
+  if (has_checkpoint_folder(options.job) && options.host_index.value_or(0) == 0) {
+    if (const std::string text = launch::describe_allowed_variables(options); !text.empty())
+      fmt::print(stderr, "{}", launch::as_message(text));
   }
   return launch::needs_other_hosts(options) ? launch::launch_job(std::move(options), words)
                                             : launch::run_job(std::move(options));

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <cstring>
 #include <sstream>
 
 #include "base/redirection.hpp"
@@ -36,11 +37,23 @@ Descriptor open_original(const FileIdentity& identity) {
   return {};
 }
 
+// One of Tocsin's own libraries, after an upgrade or a move of the installation. The mpiexec that
+// resumes a run is of the build that began it, and puts its libraries first in the search path.
+Descriptor open_in_own_runtime(const std::string& path, const FileIdentity& identity) {
+  const char* variable = std::getenv("LD_LIBRARY_PATH");
+  const std::string folders = variable != nullptr ? variable : "";
+  const std::string own = folders.substr(0, folders.find(':'));
+  const std::size_t inside = path.rfind("/lib/");
+  if (own.empty() || inside == path.npos) return {};
+  return open_if_same(own + path.substr(inside + std::strlen("/lib")), identity);
+}
+
 }  // namespace
 
 Descriptor open_unchanged(const std::string& path, const FileIdentity& identity) {
   Descriptor file = open_if_same(path, identity);
   if (!file) file = open_original(identity);
+  if (!file) file = open_in_own_runtime(path, identity);
   if (file) return file;
   throw HostMismatch(fmt::format(
       "{}, which the saved process had mapped, {}; put the original back", path,

@@ -43,20 +43,28 @@ def test_every_variable_tells_cases_apart_whether_or_not_anything_names_it(job, 
 
 
 @pytest.mark.parametrize("flags, statuses", [
-    ([], [1, 1, 1]),
-    (["--compare-variables", "old"], [1, 1, 3]),
-    (["--compare-variables", "none"], [3, 3, 3]),
-    (["--run-id", "storm"], [3, 3, 3]),
-    (["--run-id", "storm", "-x", "STORM_1"], [1, 1, 3]),
+    ([], [1, 1, 1, 1]),
+    (["--compare-variables", "old"], [1, 1, 1, 3]),
+    (["--compare-variables", "none"], [3, 3, 3, 3]),
+    (["--run-id", "storm"], [3, 3, 3, 3]),
+    (["--run-id", "storm", "-x", "STORM_1"], [1, 1, 3, 3]),
 ], ids=str)
 def test_the_user_says_which_variables_count(run_case, flags, statuses):
-    """The variable is changed, then removed, and then another is added."""
+    """The variable is changed, then removed, then another is added, and then that comes with a module."""
     assert run_case(*flags, STORM_1="1") == 3
-    assert [run_case(*flags, STORM_1="2"), run_case(*flags), run_case(*flags, STORM_1="1", NEW="1")] == statuses
+    assert [run_case(*flags, STORM_1="2"), run_case(*flags), run_case(*flags, STORM_1="1", NEW="1"),
+            run_case(*flags, STORM_1="1", NEW="1", LOADEDMODULES="new/1")] == statuses
 
 
-def test_a_resume_with_other_variables_leaves_those_of_the_start_in_force(run_case):
+def test_a_path_may_have_the_id_of_its_job_but_a_number_may_not(run_case):
+    assert run_case(SLURM_JOB_ID="12", OWN="/local/12/tmp", GCC="/opt/gcc/12", STORM_1="12") == 3
+    assert run_case(SLURM_JOB_ID="13", OWN="/local/13/tmp", GCC="/opt/gcc/12", STORM_1="12") == 3
+    assert run_case(SLURM_JOB_ID="13", OWN="/local/13/tmp", GCC="/opt/gcc/12", STORM_1="13") == 1
+
+
+def test_a_resume_with_other_variables_leaves_those_of_the_start_in_force(job, run_case):
     assert [run_case(STORM_1="1"), run_case("--compare-variables", "none", STORM_1="2")] == [3, 3]
+    assert "goes on with a run that had another value of STORM_1" in job.stderr
     assert [run_case(STORM_1="2"), run_case(STORM_1="1")] == [1, 3]
 
 

@@ -1,0 +1,90 @@
+#include "launch/upgrades/hand_over.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "launch/messages.hpp"
+#include "launch/options.hpp"
+#include "launch/upgrades/unlabelled_folder.hpp"
+
+namespace tocsin::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Whoever can change these files can run code as this user. A site's installation belongs to an
+// account of its own, which the user trusts already if it owns the running program too.
+bool is_trusted(const fs::path& runtime, bool is_installation) {
+  struct stat own {};
+  if (::stat("/proc/self/exe", &own) != 0) return false;
+  return std::ranges::all_of(std::array{".", "bin", "bin/mpiexec", "lib"}, [&](const char* part) {
+    struct stat status {};
+    if (::stat((runtime / part).c_str(), &status) != 0) return false;
+    if (!is_installation)
+      return status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+    return (status.st_uid == ::geteuid() || status.st_uid == 0 || status.st_uid == own.st_uid) &&
+           (status.st_mode & S_IWOTH) == 0;
+  });
+}
+
+bool is_installed(const RuntimeLabel& label) {
+  if (!label.installation.is_absolute() || !is_trusted(label.installation, true)) return false;
+  return label.build.empty() ? writes_unlabelled_folders(label.installation)
+                             : build_of(label.installation) == label.build;
+}
+
+// Returns only if that fails, with the reason.
+std::string execute(const fs::path& runtime, const std::vector<std::string>& words) {
+  std::error_code ignored;
+  fmt::print(
+      stderr, "{}",
+      as_message("this run was begun by another build of Tocsin, and goes on under that one, in " +
+                 fs::canonical(runtime, ignored).string()));
+  std::string name = "mpiexec";
+  std::vector<char*> arguments{name.data()};
+  for (const std::string& word : words) arguments.push_back(const_cast<char*>(word.c_str()));
+  arguments.push_back(nullptr);
+  ::execv((runtime / "bin/mpiexec").c_str(), arguments.data());
+  return std::generic_category().message(errno);
+}
+
+}  // namespace
+
+void hand_over(const fs::path& folder, RuntimeLabel label, const RunOptions& options, Words words) {
+  if (label.build == RuntimeLabel::own().build) return;
+  const std::string& name = options.job.protect->folder;
+  std::vector<std::string> command(words.begin(), words.end());
+  if (label.build.empty()) {
+    label.installation = installation_named_by_images(folder);
+    command = without_newer_flags(words, options.job.command.size());
+  }
+
+  std::string obstacle;
+  if (const fs::path copy = folder / runtime_copy_name; build_of(copy) == label.build) {
+    if (!is_trusted(copy, false)) {
+      throw Error(
+          fmt::format("{0}/{1} must be yours, and writable by nobody else, since it is to be run\n"
+                      "  If nobody else can have changed it, run `chmod -R go-w {0}/{1}`.",
+                      name, runtime_copy_name));
+    }
+    obstacle = fmt::format("\n  The copy of it in {}/{} cannot be run: {}.", name,
+                           runtime_copy_name, execute(copy, command));
+  }
+  if (is_installed(label))
+    obstacle += "\n  It is there, but cannot be run: " + execute(label.installation, command) + ".";
+  if (!label.has_own_formats()) throw Error(describe_other_release(name, label) + obstacle);
+}
+
+std::string describe_other_release(const std::string& name, const RuntimeLabel& label) {
+  return fmt::format(
+      "the run in the --checkpoint-dir {} was begun by Tocsin {}, and only that release can go on "
+      "with it\n  Install it{}, and give this command to its mpiexec. Nothing has been changed.",
+      name, label.release,
+      label.installation.empty() ? "" : " in " + label.installation.string() + ", where it was");
+}
+
+}  // namespace tocsin::launch

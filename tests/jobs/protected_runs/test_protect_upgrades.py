@@ -1,0 +1,164 @@
+"""What one build has stored is resumed after another has been installed (promise 23)."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import processes, tool
+from harness.job import BUILD, ROOT
+from protecting import needs_images, tocsin
+
+pytestmark = needs_images
+
+# Made by scripts/build-release.
+RELEASE = ROOT / os.environ.get("TOCSIN_RELEASE", "build-release")
+needs_release = pytest.mark.skipif(not (RELEASE / "bin/mpiexec").exists(), reason="scripts/build-release has not been run")
+
+ON_DISK = ["-n", 2, "--local-nodes", 2, "--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]
+STEPS = ["0:echo one >> log", "@a", "0:echo two >> log", "@b", "1:echo three >> log"]
+KEEPS_RUNTIME = {"TOCSIN_KEEP_RUNTIME": "1"}
+
+
+def install(build, prefix):
+    """Replaces what is there, as a package manager would."""
+    shutil.rmtree(prefix, ignore_errors=True)
+    shutil.copytree(build / "lib", prefix / "lib", symlinks=True)
+    (prefix / "bin").mkdir()
+    shutil.copy(build / "bin/tocsin", prefix / "bin")
+    (prefix / "bin/mpiexec").symlink_to("tocsin")
+
+
+def install_another_build(prefix):
+    """Its programs and libraries have other build IDs, so no image of this build fits them."""
+    install(BUILD, prefix)
+    for path in [prefix / "bin/tocsin", *(prefix / "lib").glob("lib*")]:
+        if not path.is_symlink():
+            with path.open("r+b") as file:
+                file.seek(file.read(4096).index(b"\3\0\0\0GNU\0") + 8)
+                file.write(b"upgraded")
+
+
+def contents(folder):
+    return {path: (path.stat().st_mtime_ns, path.is_file() and path.read_bytes()) for path in folder.rglob("*")
+            if not path.name.startswith(("out.", "err."))}
+
+
+@pytest.fixture
+def prefix(tmp_path):
+    yield tmp_path / "tocsin"
+    shutil.rmtree(tmp_path / "tocsin", ignore_errors=True)
+
+
+class Model:
+    """A program behind a script, and linked with no search path of its own, like one from a package."""
+
+    def __init__(self, job):
+        self.job = job
+        source = next((ROOT / "tests/programs").glob("file_steps.*"))
+        subprocess.run(["c++", source, "-I", BUILD / "include", "-L", BUILD / "lib", "-lmpi", "-o", job.folder / "model"], check=True)
+
+    def start(self, mpiexec, *flags, env=KEEPS_RUNTIME):
+        (self.job.folder / "events.jsonl").unlink(missing_ok=True)
+        return self.job.launch(mpiexec, *ON_DISK, "--events", "events.jsonl", *flags, "sh", "-c", './model "$@"; exit', "sh", *STEPS, env=env)
+
+    def stop_at(self, gate, mpiexec, *flags, **options):
+        launcher = self.start(mpiexec, *flags, **options)
+        self.job.wait_for_output(f"^at {gate}")
+        launcher.terminate()
+        assert self.job.wait_for_exit(launcher) == 85
+        (self.job.folder / gate).touch()
+
+    def finish(self, mpiexec, *flags, **options):
+        (self.job.folder / "b").touch()
+        assert self.job.wait_for_exit(self.start(mpiexec, *flags, **options)) == 0
+        assert processes.text_of(self.job.folder / "log") == "one\ntwo\nthree\n"
+        assert self.job.stdout.count("at a") == 1
+
+
+@pytest.fixture
+def model(job):
+    yield Model(job)
+    shutil.rmtree(job.folder / "saved/.tocsin-runtime", ignore_errors=True)
+
+
+def test_a_run_outlives_an_upgrade_in_place(job, model, prefix):
+    install(BUILD, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec")
+    install_another_build(prefix)
+    model.stop_at("b", prefix / "bin/mpiexec")
+    shutil.rmtree(prefix)
+    model.finish(tool("mpiexec"))
+    assert job.stderr.count("begun by another build") == 1
+    assert not (job.folder / "saved/.tocsin-runtime").exists()
+
+
+def test_a_run_that_was_handed_over_still_survives_a_crash(job, model, prefix):
+    install(BUILD, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec")
+    install_another_build(prefix)
+    launcher = model.start(prefix / "bin/mpiexec")
+    job.wait_for_output("^at b")
+    assert tocsin(job, "checkpoint").returncode == 0
+    os.kill(job.events("start")[-1]["pid"], signal.SIGKILL)
+    job.wait_until(lambda: job.events("rollback"), "the rollback")
+    (job.folder / "b").touch()
+    assert job.wait_for_exit(launcher) == 0 and processes.text_of(job.folder / "log") == "one\ntwo\nthree\n"
+
+
+def test_a_run_without_a_copy_goes_on_under_its_own_installation(job, model, prefix):
+    model.stop_at("a", tool("mpiexec"), env={"TOCSIN_KEEP_RUNTIME": "0"})
+    assert not (job.folder / "saved/.tocsin-runtime").exists()
+    install_another_build(prefix)
+    model.finish(prefix / "bin/mpiexec")
+    assert f"goes on under that one, in {BUILD.resolve()}\n" in job.stderr
+
+
+@pytest.mark.parametrize("opened", ["saved", "saved/.tocsin-runtime/lib"])
+def test_a_copy_that_others_can_write_is_not_run(job, model, prefix, opened):
+    model.stop_at("a", tool("mpiexec"))
+    install_another_build(prefix)
+    (job.folder / opened).chmod(0o775)
+    assert job.wait_for_exit(model.start(prefix / "bin/mpiexec")) == 1
+    assert "writable by nobody else" in job.stderr and "goes on under" not in job.stderr
+
+
+def test_a_folder_of_an_unknown_format_is_named_and_left_alone(job):
+    (job.folder / "saved").mkdir(mode=0o700)
+    (job.folder / "saved/.tocsin-job").write_text(
+        "Tocsin checkpoint folder, format 99\nrelease 9.0.0\nbuild 0123456789abcdef\ninstallation /opt/nine\nwhatever follows\n")
+    before = contents(job.folder)
+    assert job.wait_for_exit(job.launch(tool("mpiexec"), *ON_DISK, "true")) == 1
+    assert "begun by Tocsin 9.0.0" in job.stderr and "in /opt/nine" in job.stderr and contents(job.folder) == before
+
+
+@needs_release
+@pytest.mark.parametrize("name", ["tocsin", "with a blank"])
+def test_a_run_of_the_last_release_is_handed_over_to_that(job, model, tmp_path, name):
+    install(RELEASE, tmp_path / name)
+    model.stop_at("a", tmp_path / name / "bin/mpiexec")
+    model.finish(tool("mpiexec"), "--compare-variables", "old", "--if-finished=error")
+    shutil.rmtree(tmp_path / name)
+    assert [job.wait_for_exit(model.start(tool("mpiexec"), "--if-finished", action)) for action in ("error", "skip")] == [1, 0]
+    assert job.stderr.count("has already finished") == 2
+
+
+@needs_release
+def test_if_the_last_release_has_been_replaced_its_run_waits_for_it(job, model, prefix):
+    install(RELEASE, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec")
+    install(BUILD, prefix)
+    (job.folder / "events.jsonl").unlink()
+    before = contents(job.folder)
+    assert job.wait_for_exit(model.start(prefix / "bin/mpiexec")) == 1
+    assert "begun by Tocsin 0.2.0" in job.stderr and f"Install it in {prefix}," in job.stderr and contents(job.folder) == before
+    install(RELEASE, prefix)
+    model.finish(tool("mpiexec"))
+
+
+@needs_release
+def test_the_last_release_refuses_a_newer_folder(job, model):
+    model.stop_at("a", tool("mpiexec"))
+    assert job.wait_for_exit(model.start(RELEASE / "bin/mpiexec")) == 1 and "belongs to another job" in job.stderr
+    model.finish(tool("mpiexec"))
