@@ -39,10 +39,7 @@ number is another file's. A tester measured small reads at 11 to 20 times their 
 **Left.** A copy that has come through a socket is not watched for reads, so a locked file that is read only in that way does not go back. A read
 that pushes a racing overwrite on is not counted among the bytes under way.
 
-**Open.** Two cases remain without `--protect`, where only tracing every job could tell who has used an offset. A read and a rewind between two looks pass for
-no use ([test](../../tests/known_bugs/launching/restart-misses-quick-rewind)); the file's time of access or inotify would not help, since the caller's reads show there too. And a lock that
-appears after the start may be a rank's, whose successor would wait for ever on a substitute, so the caller's offset goes back
-([test](../../tests/known_bugs/launching/restart-rewinds-list-locked-later)).
+**Open.** Two cases remained without `--protect`, and [a rule without samples](restart-set-back-callers-offset.md) has since replaced that part.
 
 The cure for a lock that was there from the start had [a bug of its own](restarted-rank-waits-for-callers-lock.md).
 

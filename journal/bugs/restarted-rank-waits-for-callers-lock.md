@@ -13,7 +13,7 @@ as it would have on the original (`preload/kept_locks.cpp`).
 
 **Cost.** One more system call for each `flock` that takes a lock.
 
-**Left.** The rank cannot change the kept lock. It still waits for ever to make a shared one exclusive ([test](../../tests/known_bugs/launching/restarted-rank-waits-for-callers-shared-lock)), and its unlocking has no effect.
-A lock by `fcntl`, or by a program that does not load the library, still waits too.
+**Left.** The rank cannot change the kept lock. Its unlocking has no effect, and a program that does not load the library still waits.
+A descriptor with any other kind of lock [now gets no substitute](restart-set-back-callers-offset.md).
 
 Reproducers: restarted-rank-waits-for-callers-lock

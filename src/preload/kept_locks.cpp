@@ -7,7 +7,6 @@
 
 #include <array>
 #include <cstdio>
-#include <cstring>
 
 #include "base/lock_keeper.hpp"
 #include "preload/next_definition.hpp"
@@ -19,8 +18,7 @@ bool has_exclusive_lock(const char* description_path) {
   if (lines == nullptr) return false;
   bool is_found = false;
   for (std::array<char, 256> line{}; !is_found && std::fgets(line.data(), line.size(), lines);) {
-    is_found = std::strstr(line.data(), " FLOCK ") != nullptr &&
-               std::strstr(line.data(), " WRITE ") != nullptr;
+    is_found = tocsin::is_exclusive_flock(line.data());
   }
   std::fclose(lines);
   return is_found;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 
 #include "base/error.hpp"
@@ -16,6 +17,8 @@ namespace {
 
 off_t offset_of(int descriptor) { return ::lseek(descriptor, 0, SEEK_CUR); }
 
+std::string link_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
+
 // Status flags belong to the description, and this one means nothing for a regular file.
 bool have_same_description(int first, int second) {
   const int flags = ::fcntl(first, F_GETFL);
@@ -26,12 +29,14 @@ bool have_same_description(int first, int second) {
   return has_changed;
 }
 
-bool holds_lock(int descriptor) {
+// The kernel's lines on them, such as "lock: 1: FLOCK ADVISORY WRITE ...".
+std::vector<std::string> locks_held_by(int descriptor) {
+  std::vector<std::string> locks;
   std::ifstream lines(fmt::format("/proc/self/fdinfo/{}", descriptor));
   for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("lock:")) return true;
+    if (line.starts_with("lock:")) locks.push_back(line);
   }
-  return false;
+  return locks;
 }
 
 }  // namespace
@@ -49,16 +54,19 @@ bool InheritedFiles::File::is_input() const {
                             now.st_mtim.tv_nsec == status.st_mtim.tv_nsec);
 }
 
-// A substitute lacks the locks, as after `flock FILE mpiexec`, and a rank that took one again would
-// wait for ever. But a restart cannot tell whether the job has moved an offset, so it must not set
-// the caller's back. A lock that the caller has brought stays with the supervisor, where
-// preload/kept_locks.cpp finds it.
-Descriptor InheritedFiles::open_substitute(const File& file) const {
-  const bool must_spare_caller = !is_protected_ && file.was_locked && file.is_input() &&
-                                 offset_of(file.descriptor()) != file.offset;
-  if (holds_lock(file.descriptor()) && !must_spare_caller) return {};
-  const std::string link = fmt::format("/proc/self/fd/{}", file.descriptor());
-  return Descriptor(::open(link.c_str(), (file.flags & ~O_NOFOLLOW) | O_CLOEXEC));
+std::string InheritedFiles::File::describe() const {
+  std::error_code ignored;
+  return fmt::format("{} (descriptor {})",
+                     std::filesystem::read_symlink(link_of(descriptor()), ignored).string(),
+                     descriptor());
+}
+
+Descriptor InheritedFiles::File::open_again() const {
+  return Descriptor(::open(link_of(descriptor()).c_str(), (flags & ~O_NOFOLLOW) | O_CLOEXEC));
+}
+
+Descriptor InheritedFiles::File::duplicate() const {
+  return Descriptor(checked(::fcntl(descriptor(), F_DUPFD_CLOEXEC, 0), "keep an input open"));
 }
 
 void InheritedFiles::File::note_if_used(off_t reached) const {
@@ -73,7 +81,9 @@ std::vector<InheritedFiles::File> InheritedFiles::find_files(std::span<const int
     if (::fstat(number, &file.status) < 0 || !S_ISREG(file.status.st_mode)) continue;
     file.offset = offset_of(number);  // After the size, since the caller may be writing.
     if (file.offset < 0) continue;
-    file.was_locked = holds_lock(number);
+    // A substitute lacks the locks, as after `flock FILE mpiexec`, and a rank that took one again
+    // would wait for ever. preload/kept_locks.cpp cures that for an exclusive flock alone.
+    file.must_be_shared = !std::ranges::all_of(locks_held_by(number), is_exclusive_flock);
     const auto same = std::ranges::find_if(files, [&](const File& other) {
       return other.status.st_ino == file.status.st_ino &&
              have_same_description(other.descriptor(), number);
@@ -104,29 +114,45 @@ void InheritedFiles::renew(Generation generation) const {
   is_renewed_ = true;
   shared_.forget_before(generation);
   for (const File& file : files_) {
-    if (!file.is_written_at_end()) renew(file, generation);
+    if (file.is_written_at_end()) continue;
+    const Descriptor renewed = shared_.find_or_add({generation, file.key()}, [&] {
+      return is_protected_ ? open_for_rollback(file) : open_for_attempt(file, generation);
+    });
+    if (!renewed) continue;
+    for (const int number : file.numbers) checked(::dup2(renewed.get(), number), "renew an input");
   }
 }
 
-void InheritedFiles::renew(const File& file, Generation generation) const {
-  const Descriptor renewed = shared_.find_or_add({generation, file.key()}, [&] {
-    file.note_if_used(offset_of(file.descriptor()));
-    Descriptor again = open_substitute(file);
-    if (again) {
-      file.use->has_substitute = true;
-      if (!is_protected_ && file.was_locked) set_lock_keeper(again.get(), supervisor_);
-    } else {
-      again.reset(checked(::fcntl(file.descriptor(), F_DUPFD_CLOEXEC, 0), "keep an input open"));
-    }
-    if (is_protected_) mark_as_inherited(again.get());
-    const off_t wanted =
-        !is_protected_ && file.is_input() ? file.offset : offset_of(file.descriptor());
-    if (offset_of(again.get()) != wanted) ::lseek(again.get(), wanted, SEEK_SET);
-    file.use->given_offset = is_protected_ ? -1 : wanted;
-    return again;
-  });
-  if (!renewed) return;
-  for (const int number : file.numbers) checked(::dup2(renewed.get(), number), "renew an input");
+Descriptor InheritedFiles::open_for_attempt(const File& file, Generation generation) const {
+  const off_t reached = offset_of(file.descriptor());
+  const off_t wanted = generation == 0 || file.is_input() ? file.offset : reached;
+  Descriptor substitute = file.must_be_shared ? Descriptor() : file.open_again();
+  if (substitute) {
+    file.use->has_substitute = true;
+    set_lock_keeper(substitute.get(), supervisor_);
+    ::lseek(substitute.get(), wanted, SEEK_SET);
+    return substitute;
+  }
+  if (generation == 0 || reached == wanted) return file.duplicate();
+  throw Error(fmt::format(
+      "the job cannot restart: its offset in {} has moved, and may be in use by the caller of "
+      "mpiexec\n  The job gets no offset of its own in a file that has a shared lock, or that it "
+      "may "
+      "not open. Lock another file, or close the descriptor for mpiexec.",
+      file.describe()));
+}
+
+Descriptor InheritedFiles::open_for_rollback(const File& file) {
+  const off_t reached = offset_of(file.descriptor());
+  file.note_if_used(reached);
+  file.use->given_offset = -1;
+  Descriptor substitute =
+      locks_held_by(file.descriptor()).empty() ? file.open_again() : Descriptor();
+  if (!substitute) return file.duplicate();
+  file.use->has_substitute = true;
+  mark_as_inherited(substitute.get());
+  ::lseek(substitute.get(), reached, SEEK_SET);
+  return substitute;
 }
 
 // An output that has kept what was added to it is not the ranks' alone, as after `>log 3>&1`.
@@ -153,27 +179,34 @@ void InheritedFiles::note_restored() const {
   }
 }
 
-bool InheritedFiles::sample_offsets() const {
-  bool is_in_doubt = false;
-  for (const File& file : files_) {
-    if (!file.use->has_substitute || file.use->is_jobs) continue;
-    file.note_if_used(offset_of(file.descriptor()));
-    is_in_doubt = true;
-  }
-  return is_in_doubt;
-}
-
 void InheritedFiles::hand_back() const {
   for (const auto& [name, renewed] : shared_.take_all()) {
     const auto file = std::ranges::find(files_, name.key, &File::key);
-    const off_t reached = offset_of(renewed.get());
     if (file == files_.end()) continue;
-    // It may be behind, since a lost attempt has not given back what it had read ahead.
-    file->note_if_used(reached);
-    const bool may_be_used = !is_protected_ || file->use->newest_use() != image::never_used;
-    if (file->use->is_jobs || (may_be_used && reached > offset_of(file->descriptor())))
-      ::lseek(file->descriptor(), reached, SEEK_SET);
+    const off_t reached = offset_of(renewed.get());
+    is_protected_ ? hand_back_after_rollbacks(*file, reached)
+                  : hand_back_after_attempts(*file, reached);
   }
+}
+
+void InheritedFiles::hand_back_after_attempts(const File& file, off_t reached) {
+  if (!file.use->has_substitute || reached == file.offset) return;
+  if (offset_of(file.descriptor()) != file.offset) {
+    throw Error(fmt::format(
+        "the job and its caller have both gone on in {}, so they may have used the same part of "
+        "it\n"
+        "  With --max-restarts the job has an offset of its own. Give it a file of its own.",
+        file.describe()));
+  }
+  ::lseek(file.descriptor(), reached, SEEK_SET);
+}
+
+void InheritedFiles::hand_back_after_rollbacks(const File& file, off_t reached) {
+  // The job may be behind the caller, since a lost attempt has not given back what it read ahead.
+  file.note_if_used(reached);
+  const bool is_used = file.use->newest_use() != image::never_used;
+  if (file.use->is_jobs || (is_used && reached > offset_of(file.descriptor())))
+    ::lseek(file.descriptor(), reached, SEEK_SET);
 }
 
 }  // namespace tocsin::agent

@@ -13,12 +13,24 @@ namespace tocsin::agent {
 
 // The regular files that mpiexec was started with, as by `3<input`. The ranks of a machine have one
 // offset in each, which has to go back with them. But it is also that of mpiexec's caller, who may
-// be the only one to use it. Under --protect the tracers note each use by the job. Without them,
-// only an offset that is the job's alone tells that the job has moved it.
+// be the only one to use it. So the job may get a *substitute*: the same file, opened anew.
+//
+// With --max-restarts, nothing sees who moves a shared offset, so the job never sets one back:
+//
+//   The file is                      The job
+//   read, or overwritten in place    has a substitute from the start. At the end the caller gets
+//   its
+//                                    offset, and the job fails if both have moved.
+//   the same, but with a lock that   shares the offset, and cannot restart once that has moved.
+//   a substitute would wait for
+//   written at its end               shares the offset, and a restart leaves it alone.
+//
+// Under --protect, the tracers note each use by the job:
 //
 //   The file is                      After a fault
-//   read, or overwritten in place    The job goes on with a substitute, which has an offset of its
-//                                    own. The caller gets that at the end, if the job has used it.
+//   read, or overwritten in place    The job goes on with a substitute. The caller gets its offset
+//   at
+//                                    the end, if the job has used it.
 //   the same, but it holds a lock    The offset stays the caller's. In a rollback it goes back only
 //                                    if the job has used it since the checkpoint.
 //   written at its end               Likewise, and only if what was added has been undone.
@@ -34,16 +46,13 @@ class InheritedFiles {
   [[nodiscard]] const snapshot::files::OffsetTable& uses() const { return uses_; }
   [[nodiscard]] const SharedDescriptions& shared() const { return shared_; }
 
-  // Each agent calls this before it starts any process again. For a restart, which undoes no
-  // output, it also rewinds the inputs.
+  // Each agent calls this before it starts the processes of a generation, but for a protected job's
+  // first. For a restart, which undoes no output, it also rewinds the inputs.
   void renew(Generation generation) const;
   // For a rollback to the start, once the files are undone and while no rank runs on any node.
   void rewind() const;
   // Once this node's processes are restored, and before any runs on any node.
   void note_restored() const;
-  // After a restart, from time to time, since a job may use an offset and then put it back. False
-  // once that would tell nothing more.
-  [[nodiscard]] bool sample_offsets() const;
   // For the supervisor, once the agents have ended.
   void hand_back() const;
 
@@ -55,7 +64,7 @@ class InheritedFiles {
     struct stat status {};
     int flags = 0;
     off_t offset = 0;
-    bool was_locked = false;
+    bool must_be_shared = false;  // With --max-restarts, for the sake of the caller's lock.
     Use* use = nullptr;
 
     [[nodiscard]] int descriptor() const { return numbers.front(); }
@@ -63,14 +72,20 @@ class InheritedFiles {
     [[nodiscard]] bool is_read_only() const;
     [[nodiscard]] bool is_written_at_end() const;
     [[nodiscard]] bool is_input() const;
+    [[nodiscard]] std::string describe() const;
+    // Empty if that is impossible, as for a file that only the caller had the right to open.
+    [[nodiscard]] Descriptor open_again() const;
+    [[nodiscard]] Descriptor duplicate() const;
     // Of the offset with which the ranks went on after the last fault.
     void note_if_used(off_t reached) const;
   };
 
   static std::vector<File> find_files(std::span<const int> descriptors);
-  // Empty if there is none to be had, as for a file that only the caller had the right to open.
-  [[nodiscard]] Descriptor open_substitute(const File& file) const;
-  void renew(const File& file, Generation generation) const;
+  // These make the description that all the machine's ranks of a generation get for `file`.
+  [[nodiscard]] Descriptor open_for_attempt(const File& file, Generation generation) const;
+  [[nodiscard]] static Descriptor open_for_rollback(const File& file);
+  static void hand_back_after_attempts(const File& file, off_t reached);
+  static void hand_back_after_rollbacks(const File& file, off_t reached);
 
   bool is_protected_;
   pid_t supervisor_ = ::getpid();

@@ -111,10 +111,7 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
 }
 
 void LocalProcesses::start_ranks() {
-  if (attempt_ > 0 && !context_.settings.protect) {
-    program_.renew_inherited_files(attempt_);
-    program_.sample_inherited_offsets();
-  }
+  if (!context_.settings.protect) program_.renew_inherited_files(attempt_);
   start_first_processes(false, {});
 }
 

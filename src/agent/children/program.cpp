@@ -72,8 +72,7 @@ Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFil
       files_(std::make_shared<PinnedFiles>(value_of("LD_AUDIT=", environment_),
                                            value_of("GLIBC_TUNABLES=", environment_))),
       thread_(context.loop, "program"),
-      code_(context, std::bind_front(&Program::on_code_added, this)),
-      sample_timer_(context.loop, [this] { sample_inherited_offsets(); }) {
+      code_(context, std::bind_front(&Program::on_code_added, this)) {
   thread_.submit("find the program",
                  [files = files_, command = context.settings.command,
                   audit_library = context.settings.audit_library](const TaskContext&) {
@@ -133,18 +132,9 @@ void Program::note_restored_offsets(std::function<void()> on_done) {
 }
 
 void Program::renew_inherited_files(Generation generation) {
+  if (!inherited_files_) return;
   submit("open the inherited files again",
          [files = inherited_files_, generation](const TaskContext&) { files->renew(generation); });
-}
-
-void Program::sample_inherited_offsets() {
-  constexpr Duration interval = 50ms;
-  if (inherited_files_->is_empty()) return;
-  thread_.submit("look at the inherited offsets",
-                 [this, files = inherited_files_, interval](const TaskContext& task) {
-                   if (files->sample_offsets())
-                     task.post([this, interval] { sample_timer_.start(interval); });
-                 });
 }
 
 void Program::share_description(SharedDescriptions::Name name, Descriptor offered,

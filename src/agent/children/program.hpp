@@ -38,8 +38,6 @@ class Program {
   void rewind_inherited_files(std::function<void()> on_done);
   void note_restored_offsets(std::function<void()> on_done);
   void renew_inherited_files(Generation generation);
-  // Goes on for as long as it is of use.
-  void sample_inherited_offsets();
   // Calls back on the loop with the first description that any agent of this machine has offered
   // under `name`, unless the generation is over.
   void share_description(SharedDescriptions::Name name, Descriptor offered,
@@ -69,7 +67,6 @@ class Program {
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.
   store::DiskThread thread_;
   CodeRegistry code_;
-  Timer sample_timer_;
 };
 
 }  // namespace tocsin::agent

@@ -131,9 +131,8 @@ def test_a_restarted_rank_may_lock_the_descriptor_that_its_caller_has_locked(job
 
 
 def test_an_input_that_a_restarted_job_reads_and_later_rewinds_is_left_rewound(job):
-    """Nothing shows when the agent has looked at the offset, so it is given the time for many looks."""
     numbered_input(job)
-    rewind = f"sleep 2; {sys.executable} -c 'import os; os.lseek(3, 0, 0)'"
+    rewind = f"{sys.executable} -c 'import os; os.lseek(3, 0, 0)'"
     with open(job.folder / "input", "rb", buffering=0) as file:
         job.start(*around_gate("read line <&3", rewind), flags=["--max-restarts", 1], **as_descriptor_3(file))
         job.wait_for_output("^at a")
@@ -141,6 +140,50 @@ def test_an_input_that_a_restarted_job_reads_and_later_rewinds_is_left_rewound(j
         job.wait_for_output("^at a", count=2)
         pass_gate(job)
         assert file.tell() == 0
+
+
+def test_a_restart_leaves_the_offset_of_a_file_that_the_caller_has_locked_since(job):
+    numbered_input(job)
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        job.start(STEPS, "@a", flags=["--max-restarts", 1], **as_descriptor_3(file))
+        job.wait_for_output("^at a")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        file.read(4)
+        job.kill_rank(0)
+        job.wait_for_output("^at a", count=2)
+        pass_gate(job)
+        assert file.tell() == 4
+
+
+@pytest.mark.parametrize("is_locked", [False, True])
+def test_an_input_that_a_restarted_job_rewinds_at_once_is_left_rewound(job, is_locked):
+    numbered_input(job)
+    script = 'import os; os.read(3, 99); os.environ["TOCSIN_ATTEMPT"] == "0" and os.kill(os.getpid(), 9); os.lseek(3, 0, 0)'
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        if is_locked:
+            fcntl.flock(file, fcntl.LOCK_EX)
+        job.start(sys.executable, "-c", script, flags=["--max-restarts", 1], **as_descriptor_3(file))
+        assert job.wait() == 0 and file.tell() == 0
+
+
+def test_a_job_that_can_restart_fails_if_its_caller_has_read_on_beside_it(job):
+    numbered_input(job)
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        job.start(*around_gate("true", "read line <&3"), flags=["--max-restarts", 1], **as_descriptor_3(file))
+        job.wait_for_output("^at a")
+        file.read(8)
+        (job.folder / "a").touch()
+        assert job.wait() == 1 and "have both gone on" in job.stderr and file.tell() == 8
+
+
+@pytest.mark.parametrize("use, status", [("true", 0), ("read line <&3", 1)])
+def test_an_offset_that_stays_shared_for_its_lock_allows_a_restart_until_it_has_moved(job, use, status):
+    numbered_input(job)
+    script = f"flock 3; {use}; [ $TOCSIN_ATTEMPT = 1 ] || kill -KILL $$"
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        job.start("sh", "-c", script, flags=["--max-restarts", 1], **as_descriptor_3(file))
+        assert job.wait() == status and ("cannot restart" in job.stderr) == (status != 0)
 
 
 @needs_images
