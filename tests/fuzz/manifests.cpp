@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "agent/protect/node_notes.hpp"
 #include "agent/protect/roster.hpp"
 #include "input.hpp"
 #include "snapshot/family/manifest.hpp"
@@ -57,6 +58,7 @@ void read_outputs(fuzz::Input& input, const std::string& folder) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const ByteView bytes = std::as_bytes(std::span(data, size));
   fuzz::check_decoder<agent::Roster>(bytes);
+  fuzz::check_decoder<agent::NodeNotes>(bytes);
   fuzz::check_decoder<std::vector<files::OutputState>>(bytes);
 
   fuzz::Input input(data, size);

@@ -7,7 +7,6 @@
 
 #include "agent/limits.hpp"
 #include "agent/protect/host_vote.hpp"
-#include "agent/protect/shared_nameless_file.hpp"
 #include "agent/protect/stamps.hpp"
 #include "protocol/checkpoints/crowding.hpp"
 
@@ -45,6 +44,14 @@ struct Population {
     return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes,
                     self.image_count);
   }
+};
+
+// A host's note when it has saved. Most hosts have neither of these to tell, and add no note.
+struct Remark {
+  std::optional<NodeId> leaver;
+  std::optional<snapshot::files::SharedNamelessFile> shared;
+
+  static auto fields(auto& self) { return std::tie(self.leaver, self.shared); }
 };
 
 Duration processor_time() {
@@ -203,7 +210,11 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
     case Question::saved:
       return on_saving_decided(decided.decision);
     case Question::movable:
-      return on_moving_decided(decided.decision);
+      on_moving_decided(decided.decision);
+      return on_all_saved();
+    case Question::reachable:
+      on_moving_decided(decided.decision);
+      return on_confirmed(version(), "");
   }
 }
 
@@ -213,6 +224,8 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   parked_at_ = Clock::now();
   roster_ = {.rank_count = context_.settings.rank_count,
              .nodes_per_mpiexec = services_.first_nodes_per_mpiexec};
+  for (const auto& block : services_.attempt.placement().blocks())
+    roster_.nodes.push_back(block.node);
   heirs_room_ = 0;
   const std::size_t host_count = live_count(context_);
   for (const Bytes& note : decision.notes) {
@@ -261,46 +274,40 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   refusals_at_halt_ = services_.demands.refusal_count();
   parked_since_ = stamp_;
   const bool halts = must_halt() && (precedes_departure_ || services_.demands.is_stopping());
+  Remark remark{.shared = snapshot_->shared_nameless_file()};
+  if (is_leaving() && services_.attempt.placement().has_ranks(context_.settings.self))
+    remark.leaver = context_.settings.self;
   vote({.flags = (is_saved ? has_saved : 0) | (halts ? knows_why_to_halt : 0),
-        .notes = snapshot_->notes()});
+        .notes = std::vector<Bytes>(remark.leaver || remark.shared ? 1 : 0, wire::encode(remark))});
 }
 
 void Checkpointer::on_saving_decided(const Decision& decision) {
   pause_ = Clock::now() - parked_at_;
+  leaver_.reset();
+  std::optional<snapshot::files::SharedNamelessFile> shared;
   for (const Bytes& note : decision.notes) {
-    if (auto outputs = wire::decode<HostFiles>(note))
-      roster_.outputs.push_back(std::move(*outputs));
+    const Remark remark = wire::decode<Remark>(note).value_or(Remark{});
+    if (!leaver_) leaver_ = remark.leaver;
+    if (!shared) shared = remark.shared;
   }
-  const auto shared = find_shared_nameless_file(roster_.outputs);
   shares_nameless_file_ = shared.has_value();
-  if (shared) {
-    note({true,
-          "ranks on different nodes share " + shared->path +
-              ", and a file without a name cannot be shared again after a rollback; have the "
-              "program remove it only when it is done",
-          stamp_, shared->key});
-  }
+  if (shared) note({true, shared->reason, stamp_, shared->key});
   const bool all_saved = (decision.flags & has_saved) != 0 && !shared;
   if (all_saved) obstacles_.clear();
   halts_ = all_saved && (decision.flags & knows_why_to_halt) != 0;
   if (!halts_) resume();
   if (!all_saved) return postpone();
   stranded_.clear();
-  const auto leaver = std::ranges::find_if(
-      roster_.outputs, [](const HostFiles& host) { return host.held_paths.has_value(); });
-  halts_&& leaver != roster_.outputs.end() ? check_departure(*leaver) : on_all_saved();
+  halts_&& leaver_ ? check_departure() : on_all_saved();
 }
 
 bool Checkpointer::is_leaving() const {
   return precedes_departure_ && services_.demands.has_turn(context_.settings.self);
 }
 
-void Checkpointer::check_departure(const HostFiles& leaver) {
+void Checkpointer::check_departure() {
   question_ = Question::movable;
-  const snapshot::files::CheckDeparture check{
-      .is_leaving = is_leaving(),
-      .held_paths = leaver.held_paths.value_or(std::vector<snapshot::files::HeldPath>()),
-      .bare_entries = leaver.bare_entries};
+  const snapshot::files::CheckDeparture check{.is_leaving = is_leaving()};
   // Only now can a full disk do no harm: all ranks are parked, and no parity is being made.
   services_.store.try_room(check.is_leaving ? 0 : heirs_room_, lifetime_, [this, check] {
     services_.files.check_departure(check, lifetime_, [this, check](const std::string& error) {
@@ -330,20 +337,37 @@ void Checkpointer::vote_on_moving(const std::string& objection) {
 
 void Checkpointer::on_moving_decided(const Decision& decision) {
   for (const Bytes& note : decision.notes) stranded_ = wire::decode<std::string>(note).value_or("");
-  on_all_saved();
+}
+
+store::Version Checkpointer::version() const {
+  return {stamp_, label_of(stamp_), roster_.shard_count(), context_.settings.job};
 }
 
 void Checkpointer::on_all_saved() {
   retry_delay_ = {};
   spawn_hold_.on_taken();
   processor_time_before_ = processor_time();
-  const store::Version version{stamp_, label_of(stamp_), roster_.shard_count(),
-                               context_.settings.job};
-  snapshot_->publish(version, roster_, [this, version](const std::optional<Obstacle>& obstacle) {
+  snapshot_->publish(version(), roster_, [this](const std::optional<Obstacle>& obstacle) {
     if (obstacle) return note(*obstacle);
-    services_.store.await(version, store::StorageLevel::memory, lifetime_,
-                          std::bind_front(&Checkpointer::on_confirmed, this, version));
+    services_.store.await(
+        version(), store::StorageLevel::memory, lifetime_, [this](const std::string& error) {
+          const bool may_leave = halts_ && leaver_ && stranded_.empty();
+          error.empty() && may_leave ? check_leavers_files() : on_confirmed(version(), error);
+        });
   });
+}
+
+// The leaving host's list of files can be fetched only once the store has confirmed it.
+void Checkpointer::check_leavers_files() {
+  question_ = Question::reachable;
+  if (leaver_ == context_.settings.self) return vote_on_moving("");
+  fetch_notes(services_.store, version(),
+              roster_.notes_shards_on(*leaver_, services_.attempt.placement()), lifetime_,
+              [this](const std::vector<NodeNotes>& notes, const std::string& error) {
+                if (!error.empty()) return vote_on_moving(error);
+                services_.files.check_arrival(notes, lifetime_,
+                                              std::bind_front(&Checkpointer::vote_on_moving, this));
+              });
 }
 
 void Checkpointer::on_confirmed(const store::Version& version, const std::string& error) {

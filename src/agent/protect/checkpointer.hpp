@@ -56,7 +56,7 @@ class Checkpointer {
 
  private:
   // What the agreement that comes next is about.
-  enum class Question : std::uint8_t { ready, parked, saved, movable };
+  enum class Question : std::uint8_t { ready, parked, saved, movable, reachable };
 
   void begin();
   [[nodiscard]] bool is_ready() const;
@@ -70,11 +70,13 @@ class Checkpointer {
   void on_saved(const std::optional<Obstacle>& obstacle);
   void on_saving_decided(const Decision& decision);
   [[nodiscard]] bool is_leaving() const;
-  void check_departure(const HostFiles& leaver);
+  void check_departure();
   void check_start();
   void vote_on_moving(const std::string& objection);
   void on_moving_decided(const Decision& decision);
+  [[nodiscard]] store::Version version() const;
   void on_all_saved();
+  void check_leavers_files();
   void on_confirmed(const store::Version& version, const std::string& error);
   void resume();
   void postpone();
@@ -94,6 +96,7 @@ class Checkpointer {
   bool has_given_up_ = false;
   bool precedes_departure_ = false;  // As was known at the cut.
   bool halts_ = false;
+  std::optional<NodeId> leaver_;  // The host that is to leave once this checkpoint is confirmed.
   std::string stranded_;
   std::uint64_t heirs_room_ = 0;  // The most that a host could need, if one left now.
   std::uint64_t refusals_at_halt_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "base/error.hpp"
 #include "snapshot/files/journal/journals.hpp"
@@ -90,6 +91,12 @@ void FileRollback::check_departure(files::CheckDeparture check, const Lifetime& 
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
 }
 
+void FileRollback::check_arrival(const std::vector<NodeNotes>& notes, const Lifetime& caller,
+                                 Handler done) {
+  ask(files::CheckArrival{notes.front().held_paths, notes.front().bare_entries},
+      [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
+}
+
 void FileRollback::sync_last(const Lifetime& caller, Handler done) {
   ask(files::Sync{.is_last = true},
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
@@ -108,14 +115,20 @@ void FileRollback::quiesce(const files::Quiesce& quiesce, const Lifetime& caller
   });
 }
 
-void FileRollback::expect(const std::vector<HostFiles>& outputs,
+void FileRollback::expect(const std::vector<NodeNotes>& notes,
                           const protocol::Placement& placement) {
   refresh_ = {.lacks_disks = lacks_disks_};
   for (const protocol::Placement::Block& block : placement.blocks()) {
     if (block.host == context_.settings.self) refresh_.nodes.push_back(block.node);
   }
-  for (const HostFiles& host : outputs) {
-    const bool runs_here = refresh_.runs_any_of(host.logical_nodes);
+  std::set<NodeId> hosts_taken_over;
+  for (const NodeNotes& each : notes) {
+    if (refresh_.runs_any_of({each.node})) hosts_taken_over.insert(each.host);
+  }
+  std::set<NodeId> hosts_seen;
+  for (const NodeNotes& host : notes) {
+    if (!hosts_seen.insert(host.host).second) continue;
+    const bool runs_here = hosts_taken_over.contains(host.host);
     if (runs_here && host.job == context_.settings.job && !host.manifest.empty())
       refresh_.manifests.push_back(host.manifest);
     if (runs_here) std::ranges::copy(host.bare_entries, std::back_inserter(refresh_.bare_entries));

@@ -4,8 +4,9 @@
 
 #include "agent/context.hpp"
 #include "agent/protect/journal_exchange.hpp"
-#include "agent/protect/roster.hpp"
+#include "agent/protect/node_notes.hpp"
 #include "base/lifetime.hpp"
+#include "protocol/recovery/placement.hpp"
 #include "protocol/recovery/plan.hpp"
 #include "snapshot/tracer/watcher.hpp"
 
@@ -36,13 +37,15 @@ class FileRollback {
   // The same for all that has been written, once the processes are gone.
   void sync_last(const Lifetime& caller, Handler done);
   void check_departure(snapshot::files::CheckDeparture check, const Lifetime& caller, Handler done);
+  // Whether this host could take over the logical nodes of one that is about to leave.
+  void check_arrival(const std::vector<NodeNotes>& notes, const Lifetime& caller, Handler done);
   void forget_before(std::uint64_t version);
 
   void quiesce(const snapshot::files::Quiesce& quiesce, const Lifetime& caller, Handler done);
   // The job begins without the disks of some hosts, and so without their lists of journals.
   void note_missing_disks() { lacks_disks_ = true; }
   // Of the version that is being restored. `refresh` checks them.
-  void expect(const std::vector<HostFiles>& outputs, const protocol::Placement& placement);
+  void expect(const std::vector<NodeNotes>& notes, const protocol::Placement& placement);
   void foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);

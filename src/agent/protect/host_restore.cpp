@@ -7,7 +7,7 @@
 #include <array>
 #include <ranges>
 
-#include "base/checksum.hpp"
+#include "agent/protect/node_notes.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::agent {
@@ -18,43 +18,51 @@ using Kind = CheckpointMessage::Kind;
 
 constexpr Duration resend_interval = 10ms;
 
-std::optional<Roster> read_roster(const ImageStore::Shard& shard) {
-  const Mapping contents = Mapping::read_only(shard.file.get(), shard.size);
-  if (checksum(contents.bytes()) != shard.checksum) return std::nullopt;
-  return wire::decode<Roster>(contents.bytes());
-}
-
 }  // namespace
 
 void HostRestore::prepare(Handler done) {
   if (!placement().has_ranks(services_.context.settings.self)) return done({});
   done_ = std::move(done);
-  fetch_roster(false);
-}
-
-void HostRestore::fetch_roster(bool recheck) {
   const Roster world{services_.context.settings.rank_count};
-  services_.store.fetch(
-      {version_, world.own_shard()}, recheck, lifetime_,
-      [this, recheck](const ImageStore::Shard& shard, const std::string& error) {
-        if (!error.empty()) return give_up_version(error);
-        if (const std::optional<Roster> roster = read_roster(shard)) return start(*roster);
-        if (!recheck) return fetch_roster(true);
-        give_up_version("the checkpoint's list of processes is damaged, or from another build");
-      });
+  fetch_checked(services_.store, {version_, world.own_shard()}, lifetime_,
+                [this](ByteView bytes, const std::string& error) {
+                  if (!error.empty()) return give_up_version(error);
+                  const std::optional<Roster> roster = wire::decode<Roster>(bytes);
+                  if (roster && roster->format == Roster::current_format) return start(*roster);
+                  give_up_version("the checkpoint's list of processes is from another build");
+                });
 }
 
 void HostRestore::start(const Roster& roster) {
   services_.first_nodes_per_mpiexec = std::max(roster.nodes_per_mpiexec, 1U);
-  services_.files.expect(roster.outputs, placement());
   LocalProcesses& processes = services_.attempt.local_processes();
   processes.spawn_after(roster.last_spawned);
   processes.start_restorers(roster.spawned);
-  unfinished_ = 2 * processes.processes().size();  // Each is to be held, and to have its image.
+  // Each process is to be held, and to have its image. The notes count as one more.
+  unfinished_ = 2 * processes.processes().size() + 1;
   for (const Process& process : processes.processes() | std::views::values) {
     parts_[process.id()].shard_number = roster.shard_of(process.id(), placement());
     fetch_image(process.id(), [this] { count_down(); });
   }
+  fetch_notes_of(roster);
+}
+
+// A rollback needs only the notes of the nodes that run here. Between two runs anybody may have
+// changed any output, and any host may be the next to open it, so a resume needs them all.
+void HostRestore::fetch_notes_of(const Roster& roster) {
+  const AgentSettings& settings = services_.context.settings;
+  std::vector<std::uint32_t> shards;
+  if (version_.job == settings.job) {
+    shards = roster.notes_shards_on(settings.self, placement());
+  } else {
+    for (const NodeId node : roster.nodes) shards.push_back(roster.notes_shard_of(node));
+  }
+  fetch_notes(services_.store, version_, std::move(shards), lifetime_,
+              [this](const std::vector<NodeNotes>& notes, const std::string& error) {
+                if (!error.empty()) return give_up_version(error);
+                services_.files.expect(notes, placement());
+                count_down();
+              });
 }
 
 void HostRestore::fetch_image(ProcessId process, std::function<void()> next) {

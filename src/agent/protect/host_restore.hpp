@@ -38,8 +38,8 @@ class HostRestore {
     bool was_damaged = false;
   };
 
-  void fetch_roster(bool recheck);
   void start(const Roster& roster);
+  void fetch_notes_of(const Roster& roster);
   void fetch_image(ProcessId process, std::function<void()> next);
   void send_images(board::CheckpointMessage::Kind order, Handler done);
   void send_image(ProcessId process);

@@ -109,13 +109,14 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
     part.stage = Stage::saving;
   }
   flush_output();
-  services_.files.cut(cut, lifetime_, [this, cut](const snapshot::files::Answer& answer) {
-    files_ = {.job = services_.context.settings.job,
+  services_.files.cut(cut, lifetime_, [this](const snapshot::files::Answer& answer) {
+    notes_ = {.job = services_.context.settings.job,
+              .host = services_.context.settings.self,
               .states = answer.outputs,
               .manifest = answer.manifest,
               .bare_entries = answer.bare_entries,
-              .nameless = answer.nameless,
-              .held_paths = cut.is_leaving ? std::optional(answer.held_paths) : std::nullopt};
+              .held_paths = answer.held_paths};
+    shared_nameless_file_ = answer.shared_nameless_file;
     count_down_or_fail(answer.error);
   });
 }
@@ -148,11 +149,12 @@ void HostSnapshot::resume() {
 }
 
 void HostSnapshot::publish(const store::Version& version, const Roster& roster, Handler done) {
-  const bool has_roster = placement().block_of_rank(0)->host == services_.context.settings.self;
-  begin_step(parts_.size() + (has_roster ? 2 : 1), std::move(done));
-  if (has_roster) publish_roster(version, roster);
+  begin_step(parts_.size() + 1, std::move(done));
+  if (placement().block_of_rank(0)->host == services_.context.settings.self)
+    publish_bytes({version, roster.own_shard()}, wire::encode(roster));
   services_.files.sync(lifetime_, [=, this](const std::string& error) {
     if (!error.empty()) return count_down_or_fail(error);
+    publish_notes(version, roster);
     after_flush_ = [=, this] { publish_images(version, roster); };
     if (!output_wait_) after_flush_();
   });
@@ -177,17 +179,25 @@ void HostSnapshot::publish_images(const store::Version& version, const Roster& r
   count_down();
 }
 
-void HostSnapshot::publish_roster(const store::Version& version, const Roster& roster) {
-  const Bytes bytes = wire::encode(roster);
-  const store::ShardKey key{version, roster.own_shard()};
-  const auto on_reserved = [=, this](ImageStore::Buffer buffer, const std::string& error) {
-    if (!error.empty()) return count_down_or_fail(error);
-    if (::pwrite(buffer.file.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes))
-      return count_down_or_fail("there is no room for the list of its processes");
-    services_.store.publish(std::move(buffer), key, bytes.size(), lifetime_,
-                            std::bind_front(&HostSnapshot::count_down_or_fail, this));
-  };
-  services_.store.reserve(bytes.size(), lifetime_, on_reserved);
+void HostSnapshot::publish_notes(const store::Version& version, const Roster& roster) {
+  for (const protocol::Placement::Block& block : placement().blocks_on(notes_.host)) {
+    notes_.node = block.node;
+    publish_bytes({version, roster.notes_shard_of(block.node)}, wire::encode(notes_));
+  }
+}
+
+void HostSnapshot::publish_bytes(const store::ShardKey& key, Bytes bytes) {
+  ++unfinished_;
+  const std::uint64_t size = bytes.size();
+  services_.store.reserve(
+      size, lifetime_,
+      [this, key, bytes = std::move(bytes)](ImageStore::Buffer buffer, const std::string& error) {
+        if (!error.empty()) return count_down_or_fail(error);
+        if (::pwrite(buffer.file.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes))
+          return count_down_or_fail("there is no room for the lists of its processes and files");
+        services_.store.publish(std::move(buffer), key, bytes.size(), lifetime_,
+                                std::bind_front(&HostSnapshot::count_down_or_fail, this));
+      });
 }
 
 void HostSnapshot::begin_step(std::size_t unfinished, Handler done) {
@@ -222,16 +232,6 @@ std::vector<ProcessId> HostSnapshot::spawned() const {
 bool HostSnapshot::is_complete() const {
   return services_.attempt.local_processes().processes().size() == parts_.size() &&
          services_.attempt.spawner().request_count() == spawn_request_count_;
-}
-
-std::vector<Bytes> HostSnapshot::notes() const {
-  const AgentSettings& settings = services_.context.settings;
-  HostFiles outputs = files_;
-  for (const protocol::Placement::Block& block : placement().blocks()) {
-    if (block.host == settings.self) outputs.logical_nodes.push_back(block.node);
-  }
-  if (outputs.logical_nodes.empty()) return {};
-  return {wire::encode(outputs)};
 }
 
 std::uint64_t HostSnapshot::bytes() const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "agent/protect/node_notes.hpp"
 #include "agent/protect/obstacle.hpp"
 #include "agent/protect/region_layout.hpp"
 #include "agent/protect/roster.hpp"
@@ -28,7 +29,8 @@ class HostSnapshot {
   // The processes stay parked, and the job will go on from this checkpoint with nothing repeated.
   void halt() { withhold_unfinished_lines(true); }
   void resume();
-  // Once every host has saved: hands the images to the store. Rank 0's host adds the roster.
+  // Once every host has saved: hands the images and the notes on files to the store. Rank 0's host
+  // adds the roster.
   void publish(const store::Version& version, const Roster& roster, Handler done);
 
   // Returns the obstacle that it reports, if any, even if the step has ended at another.
@@ -45,8 +47,11 @@ class HostSnapshot {
   // What `bytes` is expected to be, before the images are written.
   [[nodiscard]] std::uint64_t predicted_bytes() const;
   [[nodiscard]] std::size_t image_count() const { return parts_.size(); }
-  // Once it has saved: a HostFiles for the roster, or nothing.
-  [[nodiscard]] std::vector<Bytes> notes() const;
+  // Once it has saved: an unlinked file that keeps the checkpoint from being of use, if any.
+  [[nodiscard]] const std::optional<snapshot::files::SharedNamelessFile>& shared_nameless_file()
+      const {
+    return shared_nameless_file_;
+  }
 
  private:
   enum class Stage : std::uint8_t { running, parking, parked, saving, saved };
@@ -61,7 +66,8 @@ class HostSnapshot {
   void flush_output();
   void withhold_unfinished_lines(bool withholds);
   void publish_images(const store::Version& version, const Roster& roster);
-  void publish_roster(const store::Version& version, const Roster& roster);
+  void publish_notes(const store::Version& version, const Roster& roster);
+  void publish_bytes(const store::ShardKey& key, Bytes bytes);
   void begin_step(std::size_t unfinished, Handler done);
   void count_down(const std::optional<Obstacle>& obstacle = {});
   void count_down_or_fail(const std::string& error);
@@ -74,7 +80,8 @@ class HostSnapshot {
   std::uint64_t spawn_request_count_ = services_.attempt.spawner().request_count();
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.
-  HostFiles files_;
+  NodeNotes notes_;                         // What all logical nodes of this host have in common.
+  std::optional<snapshot::files::SharedNamelessFile> shared_nameless_file_;
   bool has_resumed_ = false;
   WaitRegistry::Registration output_wait_;  // Held until the flush is answered.
   std::function<void()> after_flush_;

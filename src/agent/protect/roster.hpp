@@ -8,42 +8,40 @@
 
 #include "base/wire.hpp"
 #include "protocol/recovery/placement.hpp"
-#include "snapshot/files/messages.hpp"
 
 namespace tocsin::agent {
 
-// How one host left its files.
-struct HostFiles {
-  JobId job{};
-  std::vector<NodeId> logical_nodes;  // Those that it ran.
-  Bytes states;                       // See snapshot/files/recording/output_states.hpp.
-  Bytes manifest;                     // See snapshot/files/recording/outputs.hpp.
-  std::vector<snapshot::files::BareEntry> bare_entries;
-  std::vector<snapshot::files::NamelessFile> nameless;
-  // Only of a host that is about to leave.
-  std::optional<std::vector<snapshot::files::HeldPath>> held_paths;
-
-  static auto fields(auto& self) {
-    return std::tie(self.job, self.logical_nodes, self.states, self.manifest, self.bare_entries,
-                    self.nameless, self.held_paths);
-  }
-};
-
 // Says which processes a checkpoint holds, and is itself one of its shards. The world's ranks come
-// first, each under its own number, then the roster, and then the processes that were spawned.
+// first, each under its own number, then the roster, the processes that were spawned, and the
+// logical nodes' notes on their files (node_notes.hpp).
 struct Roster {
+  static constexpr std::uint32_t current_format = 2;
+
   std::uint32_t rank_count = 0;
   std::vector<ProcessId> spawned;  // Logical ids, sorted.
-  std::vector<HostFiles> outputs;  // Of the hosts that ran any logical node.
+  std::vector<NodeId> nodes;       // The logical ones, in order of rank.
   // Of each logical node that has had one, the last id that a spawned process got. The images may
   // remember a process that is long gone, and hold context ids that were made from its id.
   std::vector<ProcessId> last_spawned;
   // In the job's first run. So many logical nodes in a row share the offset of an inherited file.
   std::uint32_t nodes_per_mpiexec = 1;
+  std::uint32_t format = current_format;
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
   [[nodiscard]] std::uint32_t shard_count() const {
-    return own_shard() + 1 + static_cast<std::uint32_t>(spawned.size());
+    return own_shard() + 1 + static_cast<std::uint32_t>(spawned.size() + nodes.size());
+  }
+  [[nodiscard]] std::uint32_t notes_shard_of(NodeId node) const {
+    return shard_count() - static_cast<std::uint32_t>(nodes.end() - std::ranges::find(nodes, node));
+  }
+  // The shards with the notes of the logical nodes that run on `host`.
+  [[nodiscard]] std::vector<std::uint32_t> notes_shards_on(
+      NodeId host, const protocol::Placement& placement) const {
+    std::vector<std::uint32_t> shards;
+    for (const NodeId node : nodes) {
+      if (placement.host_of(node) == host) shards.push_back(notes_shard_of(node));
+    }
+    return shards;
   }
   // `process` is a physical id.
   [[nodiscard]] std::uint32_t shard_of(ProcessId process,
@@ -54,7 +52,7 @@ struct Roster {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.rank_count, self.spawned, self.outputs, self.last_spawned,
+    return std::tie(self.format, self.rank_count, self.spawned, self.nodes, self.last_spawned,
                     self.nodes_per_mpiexec);
   }
 };

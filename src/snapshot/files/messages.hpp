@@ -97,21 +97,25 @@ struct BareEntry {
   }
 };
 
-// Follows such a cut on every node. It fails, naming a file, if the one that is leaving has written
-// where another cannot reach, or holds a path that this one lacks. A node that is not leaving also
-// signs each journal that it can reach.
+// Follows a cut that precedes a departure, on every node. On the one that is leaving it fails,
+// naming a file, if that node has written where another cannot reach. The others sign each journal
+// that they can reach.
 struct CheckDeparture {
   bool is_leaving = false;
-  std::vector<HeldPath> held_paths;
   // If set, the one that is leaving goes by its files as this older version has them.
   std::optional<std::uint64_t> version;
   std::vector<NodeId> staying;  // For the one that is leaving: any of these may get its ranks.
-  std::vector<BareEntry> bare_entries;  // Its own, which the others may have to make again.
 
-  static auto fields(auto& self) {
-    return std::tie(self.is_leaving, self.held_paths, self.version, self.staying,
-                    self.bare_entries);
-  }
+  static auto fields(auto& self) { return std::tie(self.is_leaving, self.version, self.staying); }
+};
+
+// Follows that on the nodes that stay. It fails, naming a file, if the ranks of the one that is
+// leaving could not go on here.
+struct CheckArrival {
+  std::vector<HeldPath> held_paths;
+  std::vector<BareEntry> bare_entries;  // This node may have to make them again.
+
+  static auto fields(auto& self) { return std::tie(self.held_paths, self.bare_entries); }
 };
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
@@ -151,7 +155,8 @@ struct Undo {
 // Drops what this node has cached of the files that another has undone. It follows the undo.
 // The answer has warnings.
 struct Refresh {
-  // From the answers to the version's cut: of the hosts whose ranks now run here, and of the rest.
+  // From the answers to the version's cut: of the hosts whose ranks now run here, and at a resume
+  // of the rest.
   std::vector<Bytes> outputs;
   std::vector<Bytes> other_outputs;
   std::vector<Bytes> manifests;         // Of the first, if the version is this job's.
@@ -212,15 +217,14 @@ struct Leave {};
 struct Finish {};
 
 using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave,
-                             Finish, CheckDeparture, Foresee>;
+                             Finish, CheckDeparture, CheckArrival, Foresee>;
 
-// An open file that has been unlinked.
-struct NamelessFile {
+// An unlinked file that one host writes and another has open. No checkpoint can hold that.
+struct SharedNamelessFile {
   std::uint64_t key = 0;  // The same on every host that has that file open.
-  bool is_written = false;
-  std::string path;  // That it had, if it is written.
+  std::string reason;     // For the user.
 
-  static auto fields(auto& self) { return std::tie(self.key, self.is_written, self.path); }
+  static auto fields(auto& self) { return std::tie(self.key, self.reason); }
 };
 
 struct Answer {
@@ -230,14 +234,14 @@ struct Answer {
   Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
   std::vector<BareEntry> bare_entries;
   std::vector<ListEntry> entries;
-  std::vector<NamelessFile> nameless;  // At a cut, if there are other hosts.
+  std::optional<SharedNamelessFile> shared_nameless_file;  // To a Cut.
   std::vector<HeldPath> held_paths;
   bool is_to_forget = false;
   std::optional<bool> shows_old_change_times;  // To a Refresh. See tracing/change_times.hpp.
 
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.bare_entries,
-                    self.entries, self.nameless, self.held_paths, self.is_to_forget,
+                    self.entries, self.shared_nameless_file, self.held_paths, self.is_to_forget,
                     self.shows_old_change_times);
   }
 };

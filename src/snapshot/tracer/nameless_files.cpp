@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <system_error>
 
 #include "base/checksum.hpp"
 #include "snapshot/files/recording/other_names.hpp"
@@ -26,7 +29,8 @@ std::optional<std::uint64_t> key_of(const std::string& descriptor, const std::st
 
 }  // namespace
 
-NamelessFiles::NamelessFiles(const OffsetTable& offsets) {
+NamelessFiles::NamelessFiles(const OffsetTable& offsets, NodeId host)
+    : host_prefix_(fmt::format("{} ", index_of(host))) {
   // The tracer's own descriptors may have taken their numbers.
   for (const OffsetTable::Entry& entry : offsets.entries()) inherited_.insert(entry.file);
   for (const std::string& descriptor : descriptors_of(::getpid())) {
@@ -34,9 +38,48 @@ NamelessFiles::NamelessFiles(const OffsetTable& offsets) {
   }
 }
 
-std::vector<NamelessFile> NamelessFiles::list(const std::set<pid_t>& processes,
-                                              Journals& journals) const {
-  std::vector<NamelessFile> files;
+std::optional<SharedNamelessFile> NamelessFiles::find_shared(std::uint64_t version,
+                                                             const std::set<pid_t>& processes,
+                                                             Journals& journals) {
+  for (const std::string& link : std::exchange(links_, {})) ::unlink(link.c_str());
+  std::optional<SharedNamelessFile> shared;
+  std::map<std::uint64_t, const Journal*> by_device;
+  for (const auto& [key, file] : list(processes, journals)) {
+    const Journal*& journal = by_device[file.device];
+    if (journal == nullptr) journal = journals.find_on(file.device);
+    if (journal == nullptr) journal = &journals.home();
+    const std::string reason =
+        announce(file, journal->path(fmt::format("nameless.{:x}.{:x}.", version, key)));
+    if (!shared && !reason.empty()) shared = {key, reason};
+  }
+  return shared;
+}
+
+std::string NamelessFiles::announce(const File& file, const std::string& link_prefix) {
+  constexpr std::size_t target_size_max = 1000;  // XFS allows little more.
+  const std::string read = link_prefix + "read";
+  const std::string written = link_prefix + "written";
+  const std::string& own = file.is_written ? written : read;
+  const std::string target = (host_prefix_ + file.path).substr(0, target_size_max);
+  if (::symlink(target.c_str(), own.c_str()) == 0) {
+    links_.push_back(own);
+  } else if (errno != EEXIST) {
+    return fmt::format("whether other nodes have {} open cannot be told: {}", file.path,
+                       std::generic_category().message(errno));
+  }
+  const std::optional<std::string> writer = read_link(written);
+  const bool is_shared =
+      (writer && !writer->starts_with(host_prefix_)) || (file.is_written && read_link(read));
+  if (!is_shared) return "";
+  return fmt::format(
+      "ranks on different nodes share {}, and a file without a name cannot be shared again after a "
+      "rollback; have the program remove it only when it is done",
+      writer ? writer->substr(writer->find(' ') + 1) : file.path);
+}
+
+std::map<std::uint64_t, NamelessFiles::File> NamelessFiles::list(const std::set<pid_t>& processes,
+                                                                 Journals& journals) const {
+  std::map<std::uint64_t, File> files;
   for (const pid_t process : processes) {
     for (const std::string& descriptor : descriptors_of(process)) {
       const std::optional<std::string> path = read_link(descriptor);
@@ -56,7 +99,7 @@ std::vector<NamelessFile> NamelessFiles::list(const std::set<pid_t>& processes,
       }
       // The link's mode tells how the file was opened.
       const bool writes = (link->attributes.mode & S_IWUSR) != 0;
-      files.push_back({*key, writes, writes ? *path : ""});
+      files.try_emplace(*key, File{status->id.device, *path}).first->second.is_written |= writes;
     }
   }
   return files;

@@ -67,14 +67,12 @@ bool is_agents(const std::string& path) {
                              [&](const std::string& link) { return read_link(link) == path; });
 }
 
-// The working folders, and the open or mapped files, that a restore would have to find. They pass
-// through an agreement, so there is a limit. Standard input is the new agent's to give, unless the
-// job has redirected it.
+// The working folders, and the open or mapped files, that a restore would have to find. Standard
+// input is the new agent's to give, unless the job has redirected it.
 std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests) {
-  constexpr std::size_t count_max = 8192;
   std::set<std::string> paths;
   const auto add = [&](const std::string& path) {
-    if (!path.starts_with('/') || is_kernel_interface(path) || paths.size() == count_max) return;
+    if (!path.starts_with('/') || is_kernel_interface(path)) return;
     const std::optional<Status> status = reachable_status_of(path);
     if (status && (status->is_regular() || status->is_folder() || status->is_pipe()))
       paths.insert(path);
@@ -105,7 +103,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                      const std::function<void(const Report&)>& report)
     : job_(settings.job),
       has_other_hosts_(settings.host_count > 1),
-      nameless_(offsets),
+      nameless_(offsets, settings.host),
       journals_(settings,
                 [this, report](const NewJournal& made) {
                   outputs_.states().on_new_journal(made);
@@ -186,8 +184,10 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   return {.answer = {.manifest = note_manifest(cut.version),
                      .outputs = save_outputs(cut),
                      .bare_entries = outputs_.bare_entries(journals_.home().writer()),
-                     .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
-                                                  : std::vector<NamelessFile>(),
+                     .shared_nameless_file =
+                         has_other_hosts_
+                             ? nameless_.find_shared(cut.version, tracer_.processes(), journals_)
+                             : std::nullopt,
                      .held_paths = cut.is_leaving ? paths_held_by(tracer_.processes(), digests_)
                                                   : std::vector<HeldPath>()}};
 }
@@ -209,6 +209,10 @@ NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
   } else if (const auto next = manifests_.upper_bound(*check.version); next != manifests_.begin()) {
     check_others_reach(std::prev(next)->second, journals_, job_, check.staying);
   }
+  return {};
+}
+
+NodeFiles::Work NodeFiles::on(const CheckArrival& check) {
   for (const auto& [path, sample] : check.held_paths) {
     if (!reachable_status_of(path))
       throw Error(fmt::format("its ranks use {}, which another node lacks", path));

@@ -42,6 +42,7 @@ class NodeFiles {
  private:
   Work on(const Cut& cut);
   Work on(const CheckDeparture& check);
+  Work on(const CheckArrival& check);
   Work on(const Sync& sync);
   Work on(const Quiesce& quiesce);
   Work on(const Foresee& foresee);

@@ -17,12 +17,12 @@ def make_parts(count):
     return f"mkdir own/parts; seq {count} | split -a 4 -l 1 - own/parts/"
 
 
-@pytest.mark.parametrize("count, named", [(100, "own/table"), (8300, "own")])
-def test_a_file_among_many_that_have_gone_keeps_its_host(job, count, named):
+@pytest.mark.parametrize("count", [100, 8300])
+def test_a_file_among_many_that_have_gone_keeps_its_host(job, count):
     start_hosts(job, f"2:echo one > own/table; {make_parts(count)}; rm -r own/parts", "@a", "2:cp own/table result",
                 flags=ON_DEMAND, prefix=OWN_DISK)
     job.wait_for_output("^at a")
-    assert f"only copy of {job.folder}/{named}\n" in tocsin(job, "drain", 2).stderr
+    assert f"only copy of {job.folder}/own/table\n" in tocsin(job, "drain", 2).stderr
     (job.folder / "a").touch()
     assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
 

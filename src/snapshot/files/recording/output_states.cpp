@@ -17,13 +17,6 @@ namespace {
 
 using Use = OutputState::Use;
 
-// The states pass through an agreement while the ranks are parked, so the hosts share a budget.
-constexpr std::size_t open_per_job = 8192;
-constexpr std::size_t open_per_host_min = 16;
-constexpr std::size_t closed_per_job = 1024;
-constexpr std::size_t closed_per_host_min = 4;
-constexpr std::size_t closed_per_host_max = 128;
-
 constexpr std::uint64_t sample_count = 8;
 constexpr std::uint64_t sample_size = 8 << 10;
 constexpr std::uint64_t whole_size_max = sample_count * sample_size;
@@ -90,7 +83,9 @@ StatesByPath index_by_path(const std::vector<OutputState>& states) {
 // even its cache may have old bytes.
 bool is_as_left(const StatesByPath& by_path, const std::string& path, const Preview& file) {
   const auto [first, last] = by_path.equal_range(path);
-  const bool has_many_writers = by_path.count(path) > 1;
+  const bool has_many_writers = std::count_if(first, last, [](const auto& each) {
+                                  return each.second->use != Use::changed;
+                                }) > 1;
   return std::any_of(first, last, [&](const auto& each) {
     return (has_many_writers && file.stamp() == each.second->stamp) ||
            compare(*each.second, file, {}) == Difference::none;
@@ -197,9 +192,6 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
       home_(settings.journal),
       register_(journals, settings),
       writer_(writer_name(settings.job, settings.host)),
-      open_max_(std::max(open_per_job / settings.host_count, open_per_host_min)),
-      closed_max_(std::clamp(closed_per_job / settings.host_count, closed_per_host_min,
-                             closed_per_host_max)),
       mark_changed_ns_(status_of(join(home_, "home." + writer_)).value_or(Status{}).changed_ns),
       home_identity_(journals.home().identity(writer_)),
       signs_other_registers_(settings.durable && index_of(settings.host) == 0) {}
@@ -207,7 +199,6 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
   Known& known = known_[path];
   known = {.state = {path, journal.folder(), writer_, {}, {}, 0, std::move(known.state.nodes)},
-           .order = ++change_count_,
            .families = std::move(known.families)};
   // The job has made it anew, and may yet remove it.
   if (const auto doubt = doubts_.find(path); doubt != doubts_.end() && !doubt->second.found)
@@ -217,15 +208,6 @@ void OutputStates::on_change(const Journal& journal, const std::string& path) {
 void OutputStates::on_used(const std::string& path, pid_t family) {
   if (const auto known = known_.find(path); known != known_.end())
     known->second.families.insert(family);
-}
-
-void OutputStates::recall(const std::string& journal, const std::string& path) {
-  const auto is_there = [&](const auto& each) {
-    const OutputState& state = each.second.state;
-    return state.journal == journal && status_of(state.path).value_or(Status{}).is_regular();
-  };
-  if (is_unlisted(path) && std::ranges::none_of(known_, is_there))
-    known_[path] = {.state = {path, journal, writer_}};
 }
 
 // The call may yet fail, so the old names stay until `save` finds them gone.
@@ -333,38 +315,26 @@ bool OutputStates::bring_up_to_date(Known& known) {
 
 Bytes OutputStates::save(const std::map<std::string, int>& open_files,
                          const std::vector<FamilyNode>& families) {
-  std::vector<Known> newest_first;
-  for (Known& known : known_ | std::views::values) newest_first.push_back(std::move(known));
-  std::ranges::sort(newest_first, std::greater(), &Known::order);
-  known_.clear();
-
   std::vector<OutputState> states;
-  std::size_t open_count = 0;
-  std::size_t closed_count = 0;
-  // Each gets a state, since nothing else tells a new run that it lacks a host's own disk.
-  std::set<std::string> journals;
-  for (Known& known : newest_first) {
-    const auto open = open_files.find(known.state.path);
-    const bool is_open = open != open_files.end();
-    std::size_t& count = is_open ? open_count : closed_count;
-    const bool has_room = count < (is_open ? open_max_ : closed_max_);
-    if ((!has_room && journals.contains(known.state.journal)) || !bring_up_to_date(known)) continue;
-    ++count;
+  for (auto entry = known_.begin(); entry != known_.end();) {
+    Known& known = entry->second;
+    if (!bring_up_to_date(known)) {
+      entry = known_.erase(entry);
+      continue;
+    }
     add_nodes(known.state, std::exchange(known.families, {}), families);
-    journals.insert(known.state.journal);
-    known.state.use = !is_open                         ? Use::closed
+    const auto open = open_files.find(known.state.path);
+    known.state.use = open == open_files.end()         ? Use::closed
                       : (open->second & O_APPEND) != 0 ? Use::appending
                                                        : Use::writing;
     states.push_back(known.state);
-    known_[known.state.path] = known;
+    ++entry;
   }
-  std::size_t doubt_count = 0;
+  // Every host passes on all of its doubts, since a rollback reads no other host's states.
   for (const auto& [path, doubt] : doubts_) {
-    if (!doubt.is_own || known_.contains(path) || doubt_count++ >= closed_max_) continue;
-    if (doubt.is_about(status_of(path))) states.push_back(doubt.state);
+    if (!known_.contains(path) && doubt.is_about(status_of(path))) states.push_back(doubt.state);
   }
   std::vector<std::string> inputs(doubtful_inputs_.begin(), doubtful_inputs_.end());
-  inputs.resize(std::min(inputs.size(), open_max_));
   return wire::encode(HostOutputs{writer_, wall_clock_ns(), std::move(states), unrecorded_,
                                   std::move(inputs), register_.sign(), mark_changed_ns_,
                                   home_identity_});
@@ -476,11 +446,11 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     // An empty file may be only a mark, which the user may well remove.
     if (differs && !is_open &&
         (state.stamp.size > 0 || compare(state, unrecorded_) == Difference::perhaps_ahead)) {
-      Doubt& doubt = doubts_[state.path] = {state, status_of(state.path), is_own};
+      Doubt& doubt = doubts_[state.path] = {state, status_of(state.path)};
       doubt.state.use = Use::changed;
       has_doubted_inode_ |= doubt.found.has_value();
     } else if (is_own) {
-      known_[state.path] = {state, ++change_count_};
+      known_[state.path] = {state};
     }
   }
   if (refresh.has_outputs()) register_.sign(decode_host(refresh.first_outputs()).receipt.folder);

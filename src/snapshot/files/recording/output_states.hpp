@@ -39,9 +39,8 @@ struct OutputState {
 // Keeps a job from resuming over files that are not the ones that its checkpoint stands on. The
 // journal cannot tell, since it knows only what was changed after the checkpoint.
 //
-// A checkpoint holds the state of the outputs that are open, of those written last, and of one
-// on each disk. A job that resumes compares them as the undo will leave them, and again once that
-// is done:
+// A checkpoint holds the state of every output that is still there. A job that resumes compares
+// them as the undo will leave them, and again once that is done:
 //
 //   changed or gone, and open or its journal is gone    the job ends
 //   changed or gone, and closed                         the job ends only if it opens the file to
@@ -59,7 +58,6 @@ struct OutputState {
 class OutputStates {
   struct Known {
     OutputState state;
-    std::uint64_t order = 0;   // Among the changes.
     bool is_stale = true;      // The job has changed it since its fingerprint was taken.
     std::set<pid_t> families;  // That have used it since the last cut.
   };
@@ -68,7 +66,6 @@ class OutputStates {
   struct Doubt {
     OutputState state;
     std::optional<Status> found;  // Once the file differs from this too, the job has replaced it.
-    bool is_own = false;          // This host passes it on to later checkpoints.
 
     [[nodiscard]] bool is_about(const std::optional<Status>& file) const;
   };
@@ -79,8 +76,6 @@ class OutputStates {
   void on_change(const Journal& journal, const std::string& path);
   // `family` is its first process.
   void on_used(const std::string& path, pid_t family);
-  // For an older output, which stands for its disk if all the newer ones there have gone.
-  void recall(const std::string& journal, const std::string& path);
   void on_rename(const std::string& from, const std::string& to);
   void on_new_journal(const NewJournal& made) const { register_.list(made.entries); }
   void on_home_commit(Journal::Reach reach) { register_.note_reach(reach); }
@@ -127,14 +122,11 @@ class OutputStates {
   std::string home_;
   RunRegister register_;
   std::string writer_;
-  std::size_t open_max_;
-  std::size_t closed_max_;
   std::int64_t mark_changed_ns_;
   std::uint64_t home_identity_;
   bool signs_other_registers_;
   bool has_checked_runs_ = false;
   bool lacks_records_ = false;  // That the register knows of.
-  std::uint64_t change_count_ = 0;
   std::map<std::string, Known> known_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;

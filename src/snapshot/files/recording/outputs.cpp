@@ -11,9 +11,6 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-constexpr std::size_t samples_max = 8192;
-// They pass through an agreement while the ranks are parked. More count as a file.
-constexpr std::size_t bare_entries_max = 256;
 constexpr const char* list_prefix = "paths.";
 
 struct ManifestEntry {
@@ -41,12 +38,6 @@ std::vector<ManifestEntry> entries_of(ByteView manifest) {
 bool is_to_be_made(const BareEntry& entry, const Journals& journals) {
   return entry.writer != journals.home().writer() &&
          !Journal::is_signed_by(entry.journal, entry.writer);
-}
-
-std::string folder_above_both(std::string folder, const std::string& path) {
-  if (folder.empty()) return parent_of(path);
-  while (folder != "/" && !is_at_or_under(path, folder)) folder = parent_of(folder);
-  return folder;
 }
 
 std::optional<FileId> id_if_last_name(const std::string& path) {
@@ -129,9 +120,6 @@ void Outputs::on_rename(const std::string& from, const std::string& to) {
   states_.on_rename(from, to);
   on_moved(from, to);
   for (Samples& samples : samples_ | std::views::values) {
-    std::string& crowded = samples.crowded;
-    if (!crowded.empty() && (is_at_or_under(crowded, from) || is_at_or_under(from, crowded)))
-      crowded = folder_above_both(crowded, to);
     std::set<std::string>& others = samples.others;
     std::vector<std::string> moved;
     if (is_at_or_under(samples.named, from)) moved.push_back(samples.named);
@@ -215,10 +203,6 @@ void Outputs::add_sample(const std::string& journal, const std::string& path) {
   std::set<std::string>& others = samples.others;
   if (others.size() >= samples.room) {
     std::erase_if(others, has_gone);
-    while (others.size() > samples_max / 2) {
-      samples.crowded = folder_above_both(samples.crowded, *others.rbegin());
-      others.erase(std::prev(others.end()));
-    }
     samples.room = std::max(samples.room, 2 * others.size());
   }
   others.insert(path);
@@ -232,18 +216,15 @@ std::string Outputs::Samples::find_file() {
     if (!is_no_file(*path)) return named = others.extract(path).value();
     path = bare_entry_at(*path) ? std::next(path) : others.erase(path);
   }
-  if (!crowded.empty() && cached_status_of(crowded)) return crowded;
-  if (others.size() > bare_entries_max) return *others.begin();
   is_bare = inherited.empty();
   return inherited;
 }
 
 Bytes Outputs::manifest(const std::string& writer) {
   std::vector<ManifestEntry> entries;
-  for (auto& [journal, samples] : samples_) {
+  entries.reserve(samples_.size());
+  for (auto& [journal, samples] : samples_)
     entries.push_back({writer, journal, samples.find_file()});
-    if (durable_ && entries.back().file == samples.named) states_.recall(journal, samples.named);
-  }
   return wire::encode(entries);
 }
 
@@ -251,11 +232,7 @@ void Outputs::note_version(std::uint64_t version) {
   for (auto& [journal, each] : samples_) {
     Samples& samples = each;
     const std::size_t known_count = samples.in_versions.size();
-    const auto note = [&](const std::string& path) {
-      // If tries keep failing, the version that the job will go back to is among the first.
-      if (samples.in_versions.size() < 4 * samples_max || samples.in_versions.contains(path))
-        samples.in_versions[path] = version;
-    };
+    const auto note = [&](const std::string& path) { samples.in_versions[path] = version; };
     if (!samples.named.empty()) note(samples.named);
     std::ranges::for_each(samples.others, note);
     if (lists_paths_ && samples.in_versions.size() > known_count) leave_list(journal, samples);

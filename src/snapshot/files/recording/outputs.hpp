@@ -50,7 +50,6 @@ class Outputs {
     std::string named;  // In the last manifest, which so changes seldom.
     std::set<std::string> others;
     std::size_t room = 64;  // For those, before the ones that have gone are taken out.
-    std::string crowded;    // The folder above all files that there was no room for.
     // Those that any recent version had, each with the last such version.
     std::map<std::string, std::uint64_t> in_versions;
     // Stands for all that other hosts wrote there, before their ranks came here.
@@ -61,7 +60,8 @@ class Outputs {
     [[nodiscard]] std::string find_file();
   };
 
-  // A checkpoint names only the newest outputs, so a host's own disk keeps a list for later runs.
+  // A checkpoint names no folder or link where it names a file, so a host's own disk keeps a list
+  // of all that the job has made there, for later runs.
   void leave_list(const std::string& journal, const Samples& samples) const;
   void take_up_lists(const Journal& journal);
   void add_sample(const std::string& journal, const std::string& path);
