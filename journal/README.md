@@ -88,6 +88,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [start-up](start-up.md) | Bootstrap: how nodes find each other and agree on a job id |
 | [launching](launching.md) | Starting by ssh and Slurm, without the job depending on its launcher |
 | [slurm-lammps](slurm-lammps.md) | LAMMPS under the shipped batch script, through a reboot, two losses of power and four time limits |
+| [slots-and-programs](slots-and-programs.md) | Uneven slots, `a : b`, and the flags of other launchers |
 | [placement](placement.md) | Whether and how to bind ranks to cores |
 | [same-code](same-code.md) | Running the original build in a replacement, after the program was rebuilt |
 | [stalled-files](stalled-files.md) | Keeping file-system calls off the agent's event loop |

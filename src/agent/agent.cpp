@@ -12,7 +12,7 @@
 namespace tocsin::agent {
 
 protocol::JobShape shape_of(const AgentSettings& settings) {
-  return {settings.nodes.size(), settings.spare_nodes, settings.rank_count};
+  return {settings.nodes.size(), settings.spare_nodes, settings.rank_count, settings.block_sizes};
 }
 
 protocol::Settings protocol_settings(const AgentSettings& settings, NodeId self) {

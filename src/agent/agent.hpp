@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "agent/app_context.hpp"
 #include "agent/children/inherited_files.hpp"
 #include "agent/children/input_spool.hpp"
 #include "agent/network/address.hpp"
@@ -40,6 +41,7 @@ struct AgentSettings {
   std::vector<NodeAddress> nodes;
   std::uint32_t rank_count = 1;
   std::uint32_t spare_nodes = 0;
+  std::vector<std::uint32_t> block_sizes;  // See protocol::JobShape.
   std::uint16_t max_restarts = 0;
   std::optional<ProtectSettings> protect;
   Duration pause_tolerance = 3s;
@@ -49,6 +51,8 @@ struct AgentSettings {
   bool checksums = true;  // Whether data between nodes is checked from end to end.
   std::optional<std::size_t> overlay_degree;  // An upper limit. Empty: chosen by job size.
   std::vector<std::string> command;           // The program (found in PATH) and its arguments.
+  // Empty unless the job has several programs. `command` is then that of the first.
+  std::vector<AppContext> app_contexts;
 
   NodeId self{};
   // How many nodes one mpiexec has forked. That is all of them, if the hosts are loopback
@@ -88,8 +92,11 @@ struct Resources {
   std::shared_ptr<const InheritedFiles> inherited_files;
 
   // Takes the reading ends of a new process's standard output and error. Must not block.
-  // If not set, children share the agent's streams.
-  std::function<ChildOutput(Descriptor output, Descriptor errors)> forward_output;
+  // `rank` labels its lines, if the user has asked for that. If not set, children share the agent's
+  // streams.
+  std::function<ChildOutput(Descriptor output, Descriptor errors,
+                            std::optional<std::uint32_t> rank)>
+      forward_output;
   FlushSocket output_flushes;  // Answered once a child has been forwarded.
   // Prints whole lines to standard error. Must not block. If not set, the agent writes them itself.
   std::function<void(std::string lines)> print;

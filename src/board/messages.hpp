@@ -115,12 +115,13 @@ struct ToldOfDeaths {
   static auto fields(auto& self) { return std::tie(self.processes); }
 };
 
-// The command is the first `words_kept` words of the job's command, which name the program and its
-// wrappers, followed by `words`.
+// The command is the first `words_kept` words of the job's command number `program`, which name the
+// program and its wrappers, followed by `words`.
 struct SpawnArguments {
   std::uint32_t words_kept = 1;
   std::vector<std::string> words;
-  static auto fields(auto& self) { return std::tie(self.words_kept, self.words); }
+  std::uint32_t program = 0;
+  static auto fields(auto& self) { return std::tie(self.words_kept, self.words, self.program); }
 };
 
 // Starts the job's own program on `node`, with the sender as its parent. Answered by Spawned.
@@ -241,11 +242,13 @@ struct StartupInfo {
   JobId job{};
   std::int64_t job_start_ns = 0;  // By the wall clock of this host.
   std::int64_t outage_timeout_ms = 0;
+  std::uint32_t program = 0;  // Which of those on mpiexec's command line it runs, from 0.
+  std::uint32_t appnum = 0;   // MPI_APPNUM: `program`, but 0 in a child of MPI_Comm_spawn.
   static auto fields(auto& self) {
     return std::tie(self.self, self.node_count, self.world, self.initial_world, self.parent,
                     self.node_name, self.fabric_host, self.checksums, self.command, self.generation,
                     self.slot_stride, self.slot_offset, self.is_protected, self.job,
-                    self.job_start_ns, self.outage_timeout_ms);
+                    self.job_start_ns, self.outage_timeout_ms, self.program, self.appnum);
   }
 };
 

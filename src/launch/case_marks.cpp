@@ -131,11 +131,16 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
   std::vector marks{make_mark("wdir", checksum_of(folder),
                               "ran in another working folder, and would go on writing there")};
   // A bare name means another program after `module load`.
-  const std::string& program = options.job.command.front();
-  if (const auto found = agent::search_path(program); found && program.find('/') == program.npos) {
-    marks.push_back(make_mark("program", checksum_of(std::filesystem::canonical(*found, ignored)),
-                              "found another " + program + " in its PATH"));
-  }
+  const auto mark_program = [&](const std::string& name, const std::string& program) {
+    if (const auto found = agent::search_path(program)) {
+      marks.push_back(make_mark(name, checksum_of(std::filesystem::canonical(*found, ignored)),
+                                "found another " + program + " in its PATH"));
+    }
+  };
+  mark_program("program", options.job.command.front());
+  for (std::size_t appnum = 1; appnum < options.job.app_contexts.size(); ++appnum)
+    mark_program(fmt::format("program{}", appnum),
+                 options.job.app_contexts[appnum].command.front());
   marks.push_back(make_mark("id", checksum_of(options.run_id),
                             options.run_id.empty() ? "was begun with a --run-id"
                                                    : "was begun with another --run-id, or none"));

@@ -15,6 +15,7 @@
 #include "base/mark_file.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
+#include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "launch/upgrades/hand_over.hpp"
 #include "snapshot/files/journal/names.hpp"
@@ -46,8 +47,8 @@ std::string describe(const RunOptions& options) {
   std::string text = fmt::format("{} ranks on {} nodes:", options.job.rank_count,
                                  std::min<std::size_t>(working_nodes, options.job.rank_count));
   for (const std::string& variable : options.job.environment) text += " -x " + shell_word(variable);
-  for (const std::string& word : options.job.command) text += " " + shell_word(word);
-  return text + "\n";
+  for (const std::string& word : words_of_programs(options.job)) text += " " + shell_word(word);
+  return text + describe_layout(options.job) + "\n";
 }
 
 std::size_t count_names(const std::string& folder, std::string_view prefix) {

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <charconv>
+#include <iterator>
 #include <map>
 #include <numeric>
+#include <sstream>
 
 #include "base/error.hpp"
 
@@ -42,6 +44,14 @@ const Flag& find_flag(std::span<const Flag> flags, std::string_view given) {
                           suggestion(given, known)));
 }
 
+// A flag that takes NAME VALUE also takes NAME=VALUE.
+void split_assignment(const Flag& flag, std::vector<std::string>& values) {
+  if (flag.values.size() != 2 || values.size() != 1) return;
+  const std::size_t equals = values.front().find('=');
+  if (equals != std::string::npos)
+    values = {values.front().substr(0, equals), values.front().substr(equals + 1)};
+}
+
 }  // namespace
 
 Words parse_flags(std::span<const Flag> flags, Words words) {
@@ -54,13 +64,15 @@ Words parse_flags(std::span<const Flag> flags, Words words) {
     const std::string name = word.substr(0, equals);
     const Flag& flag = find_flag(flags, name);
     std::vector<std::string> values;
-    if (equals != std::string::npos) values.push_back(word.substr(equals + 1));
+    if (equals != std::string::npos && !flag.is_refused) values.push_back(word.substr(equals + 1));
+    split_assignment(flag, values);
     if (values.size() > flag.values.size()) throw Error(name + " takes no value");
     for (; values.size() < flag.values.size(); words = words.subspan(1)) {
       if (words.empty()) {
         throw Error(fmt::format("{0} needs a value: {0} {1}", name, fmt::join(flag.values, " ")));
       }
       values.push_back(words.front());
+      split_assignment(flag, values);
     }
     // As from a variable that is not set. Taken for a path, it would mean every file, or none.
     if (flag.apply && !values.empty() && values.front().empty()) {
@@ -104,6 +116,13 @@ std::uint32_t parse_number(std::string_view text, std::uint32_t least, std::uint
     throw Error(fmt::format("`{}` is not a whole number from {} to {}", text, least, most));
   }
   return number;
+}
+
+std::vector<std::string> split_command(const std::string& text) {
+  std::istringstream stream(text);
+  std::vector<std::string> words(std::istream_iterator<std::string>(stream), {});
+  if (words.empty()) throw Error("the command is empty");
+  return words;
 }
 
 Duration parse_duration(std::string_view text) {

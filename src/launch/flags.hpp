@@ -22,6 +22,7 @@ struct Flag {
   std::vector<std::string_view> values;     // What the help calls each value that follows.
   std::string_view help;                    // Empty for a flag that the help leaves out.
   std::function<void(Words values)> apply;  // May throw Error. Empty for a flag that is ignored.
+  bool is_refused = false;                  // `apply` says why, whatever value the flag is given.
 };
 
 // Applies the flags that `words` begins with, and returns the rest. Throws Error.
@@ -35,6 +36,7 @@ struct Flag {
 // These throw Error.
 [[nodiscard]] std::uint32_t parse_number(std::string_view text, std::uint32_t least,
                                          std::uint32_t most);
+[[nodiscard]] std::vector<std::string> split_command(const std::string& text);  // At white space.
 [[nodiscard]] Duration parse_duration(std::string_view text);
 [[nodiscard]] std::uint64_t parse_size(std::string_view text);
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
-#include <set>
+#include <map>
 
 #include "base/error.hpp"
 #include "launch/files.hpp"
@@ -20,15 +20,17 @@ void check_count(std::size_t count) {
   if (count > node_count_max) throw Error(fmt::format("more than {} hosts", node_count_max));
 }
 
-// Splits at commas and white space outside brackets, and drops comments.
+// Splits a line at commas and white space outside brackets, and drops its comment.
 std::vector<std::string> split_entries(std::string_view text) {
   std::vector<std::string> entries(1);
   bool in_brackets = false;
-  bool in_comment = false;
   for (const char letter : text) {
-    in_comment = (in_comment || letter == '#') && letter != '\n';
+    if (letter == '#') break;
     const bool space = std::isspace(static_cast<unsigned char>(letter)) != 0;
-    if (in_comment || space || (letter == ',' && !in_brackets)) {
+    // "slots = 4" is one entry.
+    if (space && entries.back().ends_with('=')) continue;
+    if (letter == '=' && entries.back().empty() && entries.size() > 1) entries.pop_back();
+    if (space || (letter == ',' && !in_brackets)) {
       if (!entries.back().empty()) entries.emplace_back();
     } else {
       entries.back() += letter;
@@ -87,34 +89,97 @@ std::vector<std::string> expand(std::string_view pattern) {
   return names;
 }
 
+std::uint32_t parse_slots(std::string_view text, std::string_view entry) {
+  try {
+    return parse_number(text, 0, rank_count_max);
+  } catch (const Error& error) {
+    throw Error(fmt::format("in the slot count of `{}`, {}", entry, error.what()));
+  }
+}
+
+void apply_attribute(std::string_view entry, HostSlots& host) {
+  const std::string_view key = entry.substr(0, entry.find('='));
+  const std::string_view value = entry.substr(key.size() + 1);
+  if (key == "slots" || key == "cpu" || key == "count" || key == "np") {
+    host.slots = parse_slots(value, entry);
+  } else if (key == "max_slots" || key == "max-slots" || key == "slots_max" || key == "slots-max") {
+    host.slots_max = parse_slots(value, entry);
+  } else {
+    throw Error(
+        fmt::format("`{}` is not supported in a host list, which takes slots= and max_slots=\n"
+                    "  For the whole job, there are --bind-to, --interface, --port and --ssh.",
+                    entry));
+  }
+}
+
+// The names in the result may still hold ranges.
+std::vector<HostSlots> parse_line(std::string_view line) {
+  std::vector<HostSlots> patterns;
+  bool follows_count = false;
+  for (const std::string& entry : split_entries(line)) {
+    if (follows_count && entry.find('@') != entry.npos) break;  // Grid Engine's queue.
+    follows_count = !patterns.empty() && entry.find_first_not_of("0123456789") == entry.npos;
+    if (follows_count) {
+      patterns.back().slots = parse_slots(entry, patterns.back().name);
+    } else if (!patterns.empty() && entry.find('=') != entry.npos) {
+      apply_attribute(entry, patterns.back());
+    } else {
+      // An IPv6 address has several colons.
+      const std::size_t mark = entry.find(std::ranges::count(entry, ':') == 1 ? ':' : '*', 1);
+      patterns.push_back({entry.substr(0, mark)});
+      if (mark != entry.npos) patterns.back().slots = parse_slots(entry.substr(mark + 1), entry);
+    }
+  }
+  return patterns;
+}
+
+void add_slots(const HostSlots& repeat, HostSlots& host) {
+  host.slots = host.slots.value_or(1) + repeat.slots.value_or(1);
+  if (host.slots > rank_count_max) throw Error(fmt::format("{} has too many slots", host.name));
+  host.slots_max = std::max(host.slots_max, repeat.slots_max);
+}
+
+std::vector<std::string> names_of(const std::vector<HostSlots>& hosts) {
+  std::vector<std::string> names(hosts.size());
+  std::ranges::transform(hosts, names.begin(), &HostSlots::name);
+  return names;
+}
+
 }  // namespace
 
-std::vector<std::string> parse_hosts(std::string_view text) {
-  std::vector<std::string> hosts;
-  std::set<std::string> slot_counts;
-  for (std::string& entry : split_entries(text)) {
-    if (entry.starts_with("slots=")) {
-      slot_counts.insert(entry.substr(entry.find('=') + 1));
-      continue;
+std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) {
+  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+  std::vector<HostSlots> hosts;
+  std::map<std::string, std::size_t> positions;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    for (HostSlots host : parse_line(line)) {
+      if (!host.slots) host.slots = host.slots_max;
+      if (host.slots == 0) continue;
+      for (const std::string& name : expand(host.name)) {
+        host.name = name;
+        const auto [position, is_new] = positions.try_emplace(name, hosts.size());
+        if (is_new || repeats == Repeats::are_nodes) {
+          hosts.push_back(host);
+        } else {
+          add_slots(host, hosts[position->second]);
+        }
+      }
+      check_count(hosts.size());
     }
-    if (std::ranges::count(entry, ':') == 1 && !entry.starts_with(':')) {  // IPv6 has more.
-      slot_counts.insert(entry.substr(entry.find(':') + 1));
-      entry.erase(entry.find(':'));
-    }
-    for (std::string& name : expand(entry)) hosts.push_back(std::move(name));
-    check_count(hosts.size());
   }
   if (hosts.empty()) throw Error("the list names no host");
-  if (slot_counts.size() > 1) {
-    throw Error(
-        "the hosts have different slot counts, but ranks are placed in equal blocks\n"
-        "  To give a machine twice the share, name it twice. Ports are set with --port.");
-  }
   return hosts;
 }
 
+std::vector<std::string> parse_hosts(std::string_view text) {
+  return names_of(parse_host_slots(text, Repeats::are_nodes));
+}
+
 std::vector<std::string> read_host_file(const std::string& path) {
-  return parse_hosts(read_file(path));
+  return names_of(parse_host_slots(read_file(path), Repeats::are_slots));
 }
 
 }  // namespace tocsin::launch

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,12 +11,33 @@
 namespace tocsin::launch {
 
 inline constexpr std::size_t node_count_max = 65535;
+inline constexpr std::uint32_t rank_count_max = 1U << 24;
+
+struct HostSlots {
+  std::string name;
+  std::optional<std::uint32_t> slots;      // How many ranks it is meant for, if the list says.
+  std::optional<std::uint32_t> slots_max;  // It may not be oversubscribed beyond this.
+};
+
+// What a host that is named more than once stands for.
+enum class Repeats { are_slots, are_nodes };
 
 // Expands "login,h[001-003,7],rack[0-1]n[0-9],10.0.0.[1-4]". Commas and white space separate hosts,
-// and `#` begins a comment. Slot counts ("h1:8", "h1 slots=8") must all be equal and are ignored,
-// because every node gets an equal share of the ranks.
-[[nodiscard]] std::vector<std::string> parse_hosts(std::string_view text);
+// and `#` begins a comment. These all give h four slots:
+//
+//   h slots=4 max_slots=8      Open MPI
+//   h:4                        MPICH and Intel MPI
+//   h np=4                     Torque
+//   h*4                        Slurm
+//   h 4 all.q@h UNDEFINED      Grid Engine; LSF's LSB_MCPU_HOSTS has the first two words
+//   h h h h                    PBS and LSF, on four lines
+//
+// A host with no slots is left out.
+[[nodiscard]] std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats);
 
+// The names alone, repeats included.
+[[nodiscard]] std::vector<std::string> parse_hosts(std::string_view text);
+// Each name once.
 [[nodiscard]] std::vector<std::string> read_host_file(const std::string& path);
 
 }  // namespace tocsin::launch

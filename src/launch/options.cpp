@@ -1,25 +1,27 @@
 #include "launch/options.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <iterator>
 #include <numeric>
-#include <set>
-#include <sstream>
+#include <utility>
 
 #include "base/error.hpp"
+#include "launch/cores/allowance.hpp"
+#include "launch/cores/topology.hpp"
+#include "launch/files.hpp"
+#include "launch/foreign_flags.hpp"
 #include "launch/hosts.hpp"
+#include "launch/programs.hpp"
 #include "store/client.hpp"
 
 namespace tocsin::launch {
 namespace {
 
-constexpr std::uint32_t rank_count_max = 1U << 24;
-
-constexpr std::string_view help_text = R"(Usage: {0} [FLAGS] PROGRAM [ARGUMENTS]
+constexpr std::string_view help_text =
+    R"(Usage: {0} [FLAGS] PROGRAM [ARGUMENTS] [: FLAGS PROGRAM [ARGUMENTS]]...
 
 Runs an MPI program, and keeps it running when ranks or whole nodes die.
 
@@ -31,6 +33,8 @@ Examples:
       The same as eight nodes, any of which can be killed, with a log of what happened.
   {0} -n 4096 --hosts 'h[0-511]' --output-dir logs ./model
       On 512 machines, which are started through ssh.
+  {0} -n 2 ./coupler : -n 62 ./ocean
+      Two programs in one MPI_COMM_WORLD.
   {0} --spare-nodes 2 ./model
       Inside sbatch or salloc: on the nodes and with the counts that Slurm has given.
   {0} -n 4096 --hosts 'h[0-511]' --node-index $I --key-file ~/job.key ./model
@@ -47,11 +51,8 @@ of MPI_Abort or of the first failure.
 // The flags as given, before they are checked against each other.
 struct Given {
   RunOptions options;
-  std::optional<std::uint32_t> ranks;
-  std::optional<std::uint32_t> ranks_per_node;
-  std::optional<std::uint32_t> local_nodes;
-  // Deferred: only the launcher may have the file.
-  std::function<std::vector<std::string>()> read_hosts;
+  LayoutRequest layout;
+  ProgramFlags program;  // The one whose flags are being read.
   bool protect = false;
   agent::ProtectSettings protection;
   std::string needs_protect;  // A flag that was given, and means nothing without --protect.
@@ -67,13 +68,6 @@ std::optional<Duration> parse_progress_warning(const std::string& text) {
   // A rank publishes a blocked call only after a delay (board/blocked_call.hpp).
   if (delay < 2s) throw Error(fmt::format("`{}` is less than 2s", text));
   return delay;
-}
-
-Binding parse_binding(std::string_view word) {
-  if (word == "share") return Binding::share;
-  if (word == "core") return Binding::core;
-  if (word == "none") return Binding::none;
-  throw Error(fmt::format("`{}` is not one of share, core and none", word));
 }
 
 std::string initial_errhandler_setting(const std::string& name) {
@@ -111,22 +105,25 @@ std::vector<Flag> flags_for(Given& given) {
   agent::AgentSettings& job = options.job;
   // clang-format off
   return {
-    {{"-n", "-np"}, {"RANKS"}, "How many ranks to start (one on each node)",
-     number_into(given.ranks, 1, rank_count_max)},
-    {{"-ppn", "-N", "--npernode"}, {"RANKS"}, "How many to start on each node, in place of -n",
-     number_into(given.ranks_per_node, 1, rank_count_max)},
+    {{"-n", "-np", "-c", "--ntasks"}, {"RANKS"}, "How many ranks to start (one for each slot, or else each node)",
+     number_into(given.program.request.ranks, 1, rank_count_max)},
+    {{"-ppn", "-N", "--npernode", "-perhost", "-grr", "--ntasks-per-node"}, {"RANKS"}, "How many to start on each node, in place of -n",
+     number_into(given.program.request.ranks_per_node, 1, rank_count_max)},
     {{"--local-nodes"}, {"COUNT"}, "Run this many nodes on each machine (1)",
-     number_into(given.local_nodes, 1, node_count_max)},
-    {{"--hosts", "--host", "-H"}, {"LIST"}, "The machines: names, addresses and ranges, as in a,h[0-7]",
-     [&](Words values) { given.read_hosts = [hosts = parse_hosts(values[0])] { return hosts; }; }},
-    {{"--hostfile", "--machinefile", "-f"}, {"FILE"}, "The same, from a file",
-     [&](Words values) { given.read_hosts = std::bind_front(read_host_file, values[0]); }},
-    {{"--ssh"}, {"COMMAND"}, "How to log in to them, as in 'ssh -l me -p 2222' (ssh)",
+     number_into(given.layout.local_nodes, 1, node_count_max)},
+    {{"--hosts", "--host", "-H", "-hostlist", "--nodelist"}, {"LIST"}, "The machines: names, addresses, ranges and slots, as in a:2,h[0-7]:8",
      [&](Words values) {
-       std::istringstream words(values[0]);
-       options.ssh.assign(std::istream_iterator<std::string>(words), {});
-       if (options.ssh.empty()) throw Error("the command is empty");
+       std::ignore = parse_hosts(values[0]);  // To refuse a bad list under the flag's name.
+       given.program.request.read_hosts = std::bind_front(parse_host_slots, values[0]);
      }},
+    {{"--hostfile", "--machinefile", "-f", "-machine", "--default-hostfile"}, {"FILE"}, "The same, from a file; a repeated line is another slot",
+     [&](Words values) {
+       given.program.request.read_hosts = [path = values[0]](Repeats) {
+         return parse_host_slots(read_file(path), Repeats::are_slots);
+       };
+     }},
+    {{"--ssh"}, {"COMMAND"}, "How to log in to them, as in 'ssh -l me -p 2222' (ssh)",
+     [&](Words values) { options.ssh = split_command(values[0]); }},
     {{"--interface", "-iface"}, {"NAME"}, "The network to run on, such as ib0 (that of the hosts' names)",
      text_into(options.interface)},
     // libfabric reaches InfiniBand, Slingshot and EFA. That gain was not measured: no such hardware
@@ -162,7 +159,7 @@ std::vector<Flag> flags_for(Given& given) {
     // was not measured. It is off because a spare idles until then. Ask for some when a job is long
     // and fills its nodes. See journal/repair.md and journal/real-machines.md.
     {{"--spare-nodes"}, {"COUNT"}, "The last nodes start with no ranks (0)",
-     number_into(job.spare_nodes, 0, node_count_max)},
+     number_into(given.layout.spare_nodes, 0, node_count_max)},
     // Starts a crashed job again without a new allocation: 128 small ranks on 16 nodes ran again
     // after 40 ms. It is off because nothing puts the program's files back. Turn it on for a
     // program that resumes safely from restart files of its own. See journal/job-end.md.
@@ -221,8 +218,8 @@ std::vector<Flag> flags_for(Given& given) {
        given.needs_protect = "--same-files";
        given.protection.same_paths.push_back(values[0]);
      }},
-    {{"--bind-to"}, {"WHAT"}, "If cores suffice: an equal `share` of them, one `core`, or `none` (share if NUMA)",
-     [&](Words values) { options.binding = parse_binding(values[0]); }},
+    {{"--bind-to"}, {"WHAT"}, "An equal `share` of the cores, a `core`, `numa`, `socket`, or `none` (share if NUMA)",
+     [&](Words values) { apply_bind_to(values[0], options.binding); }},
     // Makes a small job forward notices as a large one does, and gains a user nothing. It is off
     // because a sparse overlay has fewer witnesses, and can miss a bad port. Set it only in tests.
     // See journal/overlay.md and journal/last-resort.md.
@@ -241,33 +238,25 @@ std::vector<Flag> flags_for(Given& given) {
     {{"-x"}, {"NAME=VALUE"}, "Set a variable for the ranks, which inherit all others",
      [&](Words values) {
        const bool has_value = values[0].find('=') != std::string::npos;
-       (has_value ? job.environment : options.passed_variables).push_back(values[0]);
+       // Before a later program, it is for that program alone.
+       auto& environment = given.layout.programs.empty() ? job.environment : given.program.context.environment;
+       (has_value ? environment : options.passed_variables).push_back(values[0]);
      }},
     // With mpi_errors_return, a death fails calls from MPI_Init on, and does not end the job. No
     // gain was measured. It is off because MPI prescribes the fatal handler, and most programs
     // check no result. Turn it on for one that handles every error. See journal/job-end.md.
     {{"--initial-errhandler"}, {"NAME"}, "The error handler that MPI_Init gives the world (mpi_errors_are_fatal)",
      [&](Words values) { job.environment.push_back(initial_errhandler_setting(values[0])); }},
-    {{"--wdir", "-wd"}, {"FOLDER"}, "Run in this folder", text_into(options.working_folder)},
+    {{"--wdir", "-wd"}, {"FOLDER"}, "Run the program in this folder", text_into(given.program.context.folder)},
     {{"--show-command"}, {}, "Only print the program, its arguments, -x, --wdir and --run-id, by which a script can name a run",
      [&](Words) { given.shows_command = true; }},
     {{"--help", "-h"}, {}, "Show this", [&](Words) { given.help = true; }},
     {{"--version", "-V"}, {}, "Show the version", [&](Words) { given.version = true; }},
-
-    // Accepted for compatibility with other launchers. Those without an action are ignored.
-    {{"-genv", "-env"}, {"NAME", "VALUE"}, "",
-     [&](Words values) { job.environment.push_back(values[0] + "=" + values[1]); }},
-    {{"--with-ft"}, {"KIND"}},
-    {{"-disable-auto-cleanup", "--oversubscribe", "--allow-run-as-root", "-genvall"}},
-    {{"--mca"}, {"NAME", "VALUE"}},
   };
   // clang-format on
 }
 
 void check_hosts(const RunOptions& options) {
-  if (options.node_count() > node_count_max) {
-    throw Error(fmt::format("a job can have {} nodes at most", node_count_max));
-  }
   if (!options.host_index) return;
   if (options.hosts.empty()) throw Error("--node-index needs --hosts or --hostfile");
   if (!options.interface.empty()) {
@@ -295,108 +284,110 @@ std::optional<agent::ProtectSettings> protection_of(const Given& given) {
   return std::nullopt;
 }
 
-// Returns the tasks that Slurm has given to each host, if srun can start them all.
-std::vector<std::uint32_t> take_hosts_from(const Allocation& allocation, Given& given) {
-  RunOptions& options = given.options;
-  if (options.host_index || (given.local_nodes && options.hosts.empty())) return {};
-  if (options.hosts.empty()) options.hosts = allocation.hosts;
-  std::vector<std::uint32_t> tasks;
-  for (const std::string& host : options.hosts) {
-    const auto found = std::ranges::find(allocation.hosts, host);
-    if (found == allocation.hosts.end()) return {};
-    tasks.push_back(allocation.tasks[static_cast<std::size_t>(found - allocation.hosts.begin())]);
-  }
-  options.through_slurm =
-      std::set(options.hosts.begin(), options.hosts.end()).size() == tasks.size();
-  return options.through_slurm ? tasks : std::vector<std::uint32_t>();
+// Reads `FLAGS PROGRAM [: FLAGS PROGRAM]...`. The result has at least one program, whose command is
+// empty if none was named.
+std::vector<agent::AppContext> read_programs(std::span<const Flag> flags, Words words,
+                                             Given& given) {
+  std::vector<agent::AppContext> programs;
+  do {
+    const Binding binding = given.options.binding;
+    words = parse_flags(flags, words);
+    if (!programs.empty() && words.empty()) throw Error("no program was named after the last `:`");
+    if (!programs.empty() && given.options.binding != binding)
+      throw Error("all programs are bound alike, so --bind-to and --map-by go before the first");
+    const Words command = words.first(length_of_command(words));
+    words = words.subspan(std::min(command.size() + 1, words.size()));
+    ProgramFlags program = std::exchange(given.program, {});
+    program.context.command.assign(command.begin(), command.end());
+    programs.push_back(std::move(program.context));
+    given.layout.programs.push_back(std::move(program.request));
+  } while (!words.empty());
+  return programs;
 }
 
-void take_ranks_from(std::vector<std::uint32_t> tasks, Given& given) {
-  const std::size_t spare_hosts = given.options.job.spare_nodes / given.options.local_nodes;
-  if (given.ranks || given.ranks_per_node || spare_hosts >= tasks.size()) return;
-  tasks.resize(tasks.size() - spare_hosts);
-  given.ranks = ranks_that_fit(tasks);
-  const std::uint32_t offered = std::accumulate(tasks.begin(), tasks.end(), 0U);
-  if (given.ranks == offered) return;
-  given.options.warning = fmt::format(
-      "Slurm has spread {} tasks unevenly, and equal blocks leave room for only {} ranks\n"
-      "  Ask Slurm for --ntasks-per-node, or use -n {} to oversubscribe the smaller nodes.",
-      offered, *given.ranks, offered);
+// With ppr:N:socket, this machine stands for all in its number of sockets. A host that has fewer
+// refuses to start.
+void count_ranks_per_node(const Binding& binding, RankRequest& request) {
+  if (!binding.ranks_per_part || !binding.map_by || request.ranks_per_node) return;
+  const std::optional<cpu_set_t> allowed = allowed_processors();
+  const std::size_t parts = allowed ? find_topology(*allowed).at(*binding.map_by).size() : 0;
+  if (parts == 0) throw Error("--map-by ppr needs hwloc (libhwloc15), except with `node`");
+  request.ranks_per_node = static_cast<std::uint32_t>(
+      std::min<std::size_t>(parts * *binding.ranks_per_part, rank_count_max));
 }
 
-std::uint32_t count_ranks(const Given& given) {
-  const std::size_t nodes = given.options.node_count();
-  const std::uint32_t spares = given.options.job.spare_nodes;
-  if (spares >= nodes) {
-    throw Error(
-        fmt::format("--spare-nodes {} leaves no node to work, since the job has {} in all\n"
-                    "  Spare nodes count among those of --local-nodes or --hosts, so ask for more.",
-                    spares, nodes));
-  }
-  const std::size_t filled = (nodes - spares) * given.ranks_per_node.value_or(1);
-  if (given.ranks && given.ranks_per_node && *given.ranks > filled) {
-    throw Error(
-        fmt::format("{} ranks do not fit: with -ppn {} there is room for {}\n"
-                    "  Add nodes with --local-nodes or --hosts, or leave out -ppn.",
-                    *given.ranks, *given.ranks_per_node, filled));
-  }
-  if (filled > rank_count_max) throw Error(fmt::format("more than {} ranks", rank_count_max));
-  return given.ranks.value_or(static_cast<std::uint32_t>(filled));
+Layout layout_for(Given& given, const std::optional<Allocation>& allocation) {
+  given.layout.has_node_index = given.options.host_index.has_value();
+  count_ranks_per_node(given.options.binding, given.layout.programs.front());
+  for (std::size_t host = 0; allocation && host < allocation->het_group_of_host.size(); ++host)
+    given.options.het_groups[allocation->hosts[host]] = allocation->het_group_of_host[host];
+  return plan_layout(given.layout, allocation);
 }
 
-// Other launchers take `: FLAGS PROGRAM`. But a colon may be a plain argument, as in `cut -d : -f
-// 1`.
-bool names_second_program(Words program) {
-  bool has_flags = false;  // After some colon.
-  for (std::size_t index = 0; index + 1 < program.size(); ++index) {
-    const std::string_view word = program[index];
-    const std::string_view next = program[index + 1];
-    if (word == ":" && (next.starts_with("-n") || next == "-wdir" || next == "-host")) return true;
-    has_flags = has_flags || (word == ":" && next.starts_with('-'));
-    const bool is_count = !next.empty() && next.find_first_not_of("0123456789") == next.npos;
-    if (has_flags && is_count && (word == "-n" || word == "-np" || word == "--np")) return true;
+void take_programs(const std::vector<agent::AppContext>& programs, RunOptions& options) {
+  const agent::AppContext& first = programs.front();
+  options.job.command = first.command;
+  if (programs.size() > 1) {
+    options.job.app_contexts = programs;
+  } else {
+    std::ranges::copy(first.environment, std::back_inserter(options.job.environment));
+    if (!first.folder.empty()) options.working_folder = first.folder;
   }
-  return false;
+}
+
+void take_layout(const Layout& layout, RunOptions& options) {
+  agent::AgentSettings& job = options.job;
+  options.hosts = layout.hosts;
+  options.through_slurm = layout.through_slurm;
+  job.spare_nodes = layout.spare_nodes;
+  job.block_sizes = layout.block_sizes;
+  job.rank_count =
+      std::accumulate(layout.ranks_of_program.begin(), layout.ranks_of_program.end(), 0U);
+  for (std::size_t index = 0; index < job.app_contexts.size(); ++index)
+    job.app_contexts[index].rank_count = layout.ranks_of_program.at(index);
 }
 
 }  // namespace
-
-Binding default_binding() {
-  const bool has_several_memories = ::access("/sys/devices/system/node/node1", F_OK) == 0;
-  return has_several_memories ? Binding::share : Binding::none;
-}
 
 RunOptions parse_run_options(std::string_view command, Words words, const ParseContext& context) {
   Given given;
   if (const char* transport = std::getenv("TOCSIN_TRANSPORT")) {
     given.options.libfabric = means_libfabric(transport);
   }
-  const std::vector<Flag> flags = flags_for(given);
-  const Words program = parse_flags(flags, words);
+  std::vector<Flag> flags = flags_for(given);
+  std::ranges::move(foreign_flags({given.options, given.layout, given.program}),
+                    std::back_inserter(flags));
+  const std::vector<agent::AppContext> programs = read_programs(flags, words, given);
   if (given.version) return {.answer = version_line()};
   if (given.help && !context.help.empty()) return {.answer = std::string(context.help)};
   if (given.help) {
     return {.answer = fmt::format(help_text, command, describe_flags(flags), agent::fenced_status)};
   }
-  if (program.empty() && context.needs_program) {
+  if (programs.front().command.empty() && context.needs_program) {
     throw Error(
         fmt::format("no program was named\n  Try `{0} -n 4 ./program`, or `{0} --help`.", command));
   }
-  if (names_second_program(program))
-    throw Error("a job runs one program, so `:` cannot be followed by another");
-  if (given.shows_command) return {.answer = show_command(given.options, program)};
-  given.options.local_nodes = given.local_nodes.value_or(1);
-  given.options.hosts =
-      context.hosts.empty() && given.read_hosts ? given.read_hosts() : context.hosts;
-  if (context.allocation) take_ranks_from(take_hosts_from(*context.allocation, given), given);
+  take_programs(programs, given.options);
+  if (given.shows_command)
+    return {.answer = show_command(given.options, words_of_programs(given.options.job))};
+  given.options.local_nodes = given.layout.local_nodes.value_or(1);
+  take_layout(context.layout ? *context.layout : layout_for(given, context.allocation),
+              given.options);
   check_hosts(given.options);
-  given.options.job.rank_count = count_ranks(given);
   given.options.job.protect = protection_of(given);
   // A stop that is no longer than a pause is harmless too.
   if (std::optional<Duration>& stall_timeout = given.options.job.stall_timeout)
     stall_timeout = std::max(*stall_timeout, given.options.job.pause_tolerance);
-  given.options.job.command.assign(program.begin(), program.end());
   return given.options;
+}
+
+Layout layout_of(const RunOptions& options) {
+  const agent::AgentSettings& job = options.job;
+  Layout layout{options.hosts, options.through_slurm, job.spare_nodes, job.block_sizes};
+  for (const agent::AppContext& context : job.app_contexts)
+    layout.ranks_of_program.push_back(context.rank_count);
+  if (job.app_contexts.empty()) layout.ranks_of_program = {job.rank_count};
+  return layout;
 }
 
 std::string version_line() { return "Tocsin " TOCSIN_VERSION "\n"; }

@@ -2,27 +2,22 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "agent/agent.hpp"
+#include "agent/output/forwarder.hpp"
 #include "launch/case_marks.hpp"
+#include "launch/cores/binding.hpp"
 #include "launch/flags.hpp"
+#include "launch/layout.hpp"
 #include "launch/recorded_input.hpp"
 #include "launch/slurm.hpp"
 
 namespace tocsin::launch {
-
-enum class Binding { share, core, none };
-
-// A bound rank cannot migrate away from another process on its core, and the whole job then waits
-// for it: 28 ranks beside 2 busy processes took 53 us for an allreduce, against 2.2 unbound. So
-// binding is the default only on NUMA machines, where it keeps ranks near their memory. That gain
-// was not measured. Elsewhere, bind only if the job has its cores to itself. See
-// journal/placement.md and journal/waiting.md.
-[[nodiscard]] Binding default_binding();
 
 struct RunOptions {
   // Complete except for the job id, the key, the nodes and the per-node settings.
@@ -42,7 +37,9 @@ struct RunOptions {
   bool skips_if_finished = false;
   InputComparison input_comparison;
   std::string output_folder;
-  Binding binding = default_binding();
+  agent::OutputStyle output_style;  // Its labels are patterns: see line_labels.hpp.
+  Binding binding;
+  bool reports_bindings = false;
   bool libfabric = false;
   std::shared_ptr<Descriptor> checkpoint_folder;  // Open, once it has been checked.
 
@@ -50,7 +47,7 @@ struct RunOptions {
   bool through_slurm = false;
   std::vector<std::string> ssh{"ssh"};
   std::string interface;
-  std::string warning;
+  std::map<std::string, std::uint32_t> het_groups;  // By host, in a heterogeneous job of Slurm's.
 
   std::string answer;  // Text to print in place of running anything: the help or the version.
 
@@ -61,7 +58,7 @@ struct RunOptions {
 
 struct ParseContext {
   std::optional<Allocation> allocation;
-  std::vector<std::string> hosts;  // If not empty, overrides the hosts that the flags name.
+  std::optional<Layout> layout;  // The launcher's, which overrides the flags' hosts and counts.
   bool needs_program = true;
   std::string_view help;  // For a command that is not `run`.
 };
@@ -69,6 +66,8 @@ struct ParseContext {
 // `command` is how the user called us. Throws Error.
 [[nodiscard]] RunOptions parse_run_options(std::string_view command, Words words,
                                            const ParseContext& context = {});
+
+[[nodiscard]] Layout layout_of(const RunOptions& options);
 
 [[nodiscard]] std::string version_line();
 

@@ -24,8 +24,10 @@
 #include "launch/cores/allowance.hpp"
 #include "launch/cores/shares.hpp"
 #include "launch/files.hpp"
+#include "launch/line_labels.hpp"
 #include "launch/messages.hpp"
 #include "launch/ports.hpp"
+#include "launch/programs.hpp"
 #include "launch/resident_code.hpp"
 #include "launch/supervisor/supervisor.hpp"
 #include "protocol/links/packet.hpp"
@@ -134,12 +136,19 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
                        /*appends=*/has_checkpoint_folder(settings));
   }
   agent::block_signals();
-  resources.forward_output = std::bind_front(&agent::OutputForwarder::adopt, &output);
+  resources.forward_output = [&](Descriptor printed, Descriptor errors,
+                                 std::optional<std::uint32_t> rank) {
+    return output.adopt(std::move(printed), std::move(errors),
+                        fill_in_labels(options.output_style, rank, settings.nodes[index].name));
+  };
   auto [asking, answering] = agent::FlushSocket::make_pair();
   resources.output_flushes = std::move(asking);
   output.serve_flushes(std::move(answering));
   resources.print = [&](const std::string& lines) { output.print(lines); };
   resources.output_busy_since = [&] { return output.busy_with_files_since(); };
+  if (options.reports_bindings) {
+    for (const std::string& line : describe_shares(settings)) output.print(as_message(line));
+  }
   return agent::run(settings, std::move(resources));
 }
 
@@ -191,7 +200,13 @@ void prepare_to_run(RunOptions& options, std::size_t first) {
     // Only shells check the inherited one. It comes first, so that `-x PWD=...` still counts.
     job.environment.insert(job.environment.begin(), "PWD=" + working_folder());
   }
-  job.command.front() = find_program(job.command.front());
+  for (agent::AppContext& context : job.app_contexts) {
+    // A program's own LD_LIBRARY_PATH takes the place of the job's, so it needs our folder too.
+    context.environment.insert(context.environment.begin(), job.environment.begin(),
+                               job.environment.end());
+    put_our_library_first(context.environment);
+  }
+  find_programs(job);
   put_our_library_first(job.environment);
   job.audit_library = audit_library();
   if (job.protect) check_protection();

@@ -15,15 +15,41 @@
 namespace tocsin::launch {
 namespace {
 
-// One field of this job. Empty if squeue fails three times.
-std::string ask_squeue(std::string_view field) {
+// What ends the names of the variables that describe each component of the job. Only a
+// heterogeneous job has more than one.
+std::vector<std::string> component_suffixes() {
+  std::vector<std::string> suffixes;
+  while (true) {
+    std::string suffix = fmt::format("_HET_GROUP_{}", suffixes.size());
+    if (std::getenv(("SLURM_JOB_NODELIST" + suffix).c_str()) == nullptr) break;
+    suffixes.push_back(std::move(suffix));
+  }
+  if (suffixes.empty()) suffixes.emplace_back();
+  return suffixes;
+}
+
+Allocation component_of_allocation(const std::string& suffix) {
+  const char* hosts = std::getenv(("SLURM_JOB_NODELIST" + suffix).c_str());
+  const char* tasks = std::getenv(("SLURM_TASKS_PER_NODE" + suffix).c_str());
+  if (hosts == nullptr) return {};
+  Allocation component{parse_hosts(hosts)};
+  if (tasks != nullptr) component.tasks = parse_task_counts(tasks);
+  // Inside a step on some of the nodes, the counts are those of that step.
+  if (component.tasks.size() != component.hosts.size()) {
+    component.tasks.assign(component.hosts.size(), 1);
+  }
+  return component;
+}
+
+// One field of a component of this job. Empty if squeue fails three times.
+std::string ask_squeue(std::string_view field, std::string_view suffix = "") {
   // SQUEUE_PARTITION and its like would filter the job out. One task of an array has the id of the
   // whole array, so each line begins with its own.
   const std::string command =
       fmt::format(R"(unset $(env | grep -o '^SQUEUE_[A-Z_]*'); )"
-                  R"(squeue --all --noheader --format='%A {}' --jobs="$SLURM_JOB_ID" | )"
-                  R"(sed -n "s/^$SLURM_JOB_ID //p")",
-                  field);
+                  R"(squeue --all --noheader --format='%A {0}' --jobs="$SLURM_JOB_ID{1}" | )"
+                  R"(sed -n "s/^$SLURM_JOB_ID{1} //p")",
+                  field, suffix);
   std::string answer;
   for (int tries = 0; tries < 3 && answer.empty(); ++tries) {
     if (tries > 0) std::this_thread::sleep_for(1s);
@@ -40,14 +66,26 @@ std::string ask_squeue(std::string_view field) {
 }  // namespace
 
 std::optional<Allocation> slurm_allocation() {
-  const char* hosts = std::getenv("SLURM_JOB_NODELIST");
-  const char* tasks = std::getenv("SLURM_TASKS_PER_NODE");
-  if (std::getenv("SLURM_JOB_ID") == nullptr || hosts == nullptr) return std::nullopt;
-  Allocation allocation{parse_hosts(hosts)};
-  if (tasks != nullptr) allocation.tasks = parse_task_counts(tasks);
-  // Inside a step on some of the nodes, the counts are those of that step.
-  if (allocation.tasks.size() != allocation.hosts.size()) {
-    allocation.tasks.assign(allocation.hosts.size(), 1);
+  if (std::getenv("SLURM_JOB_ID") == nullptr) return std::nullopt;
+  const std::vector<std::string> suffixes = component_suffixes();
+  if (suffixes.size() == 1) {
+    const Allocation allocation = component_of_allocation(suffixes.front());
+    return allocation.hosts.empty() ? std::nullopt : std::optional(allocation);
+  }
+  Allocation allocation;
+  for (std::uint32_t group = 0; group < suffixes.size(); ++group) {
+    const Allocation component = component_of_allocation(suffixes[group]);
+    for (std::size_t index = 0; index < component.hosts.size(); ++index) {
+      // Our one step on a host would get the cores of only one of its components.
+      if (std::ranges::count(allocation.hosts, component.hosts[index]) > 0) {
+        throw Error(fmt::format(
+            "two components of this heterogeneous job share {}\n  Ask Slurm for --exclusive nodes.",
+            component.hosts[index]));
+      }
+      allocation.hosts.push_back(component.hosts[index]);
+      allocation.tasks.push_back(component.tasks[index]);
+      allocation.het_group_of_host.push_back(group);
+    }
   }
   return allocation;
 }
@@ -62,8 +100,13 @@ std::optional<std::uint32_t> seconds_left_in_allocation() {
 }
 
 std::vector<std::string> hosts_left_in_allocation() {
-  const std::string answer = ask_squeue("%N");
-  return answer.empty() ? std::vector<std::string>() : parse_hosts(answer);
+  std::string hosts;
+  for (const std::string& suffix : component_suffixes()) {
+    const std::string answer = ask_squeue("%N", suffix);
+    if (answer.empty()) return {};
+    hosts += answer + '\n';
+  }
+  return parse_hosts(hosts);
 }
 
 std::optional<std::uint32_t> parse_time_left(const std::string& text) {
@@ -91,12 +134,6 @@ std::vector<std::uint32_t> parse_task_counts(std::string_view text) {
     }
   }
   return counts;
-}
-
-std::uint32_t ranks_that_fit(std::span<const std::uint32_t> tasks) {
-  // What does not divide evenly goes to the first hosts, one rank to each.
-  const auto smallest = std::ranges::min_element(tasks);
-  return static_cast<std::uint32_t>(*smallest * tasks.size() + (smallest - tasks.begin()));
 }
 
 }  // namespace tocsin::launch

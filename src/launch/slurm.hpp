@@ -3,17 +3,13 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-namespace tocsin::launch {
+#include "launch/allocation.hpp"
 
-struct Allocation {
-  std::vector<std::string> hosts;
-  std::vector<std::uint32_t> tasks;  // On each host.
-};
+namespace tocsin::launch {
 
 // Empty outside sbatch and salloc. Throws Error.
 [[nodiscard]] std::optional<Allocation> slurm_allocation();
@@ -27,8 +23,5 @@ struct Allocation {
 
 // "4(x2),3" is 4, 4 and 3. Throws Error.
 [[nodiscard]] std::vector<std::uint32_t> parse_task_counts(std::string_view text);
-
-// The most ranks that can be placed in equal blocks with no host getting more than its `tasks`.
-[[nodiscard]] std::uint32_t ranks_that_fit(std::span<const std::uint32_t> tasks);
 
 }  // namespace tocsin::launch

@@ -97,7 +97,7 @@ void print(const CheckResult& result) {
 int run_doctor(launch::Words words) {
   const launch::RunOptions options = launch::parse_run_options(
       "tocsin doctor", words,
-      {.allocation = launch::slurm_allocation(), .needs_program = false, .help = help_text});
+      {.allocation = launch::find_allocation(), .needs_program = false, .help = help_text});
   if (!options.answer.empty()) {
     fmt::print("{}", options.answer);
     return EXIT_SUCCESS;
@@ -105,7 +105,6 @@ int run_doctor(launch::Words words) {
   launch::prepare_process();
 
   std::vector<CheckResult> results;
-  if (!options.warning.empty()) results.push_back({Severity::warning, options.warning});
   if (!options.key_path.empty()) {
     results.push_back(launch::run_check([&] {
       (void)launch::read_key_file(options.key_path);

@@ -51,7 +51,7 @@ int show(std::string_view text) {
 
 int run(std::string_view command, launch::Words words) {
   launch::RunOptions options =
-      launch::parse_run_options(command, words, {.allocation = launch::slurm_allocation()});
+      launch::parse_run_options(command, words, {.allocation = launch::find_allocation()});
   if (!options.answer.empty()) return show(options.answer);
   if (has_checkpoint_folder(options.job)) {
     launch::hand_over_to_runtime_of_run(options, words);

@@ -1,5 +1,6 @@
 #include "launch/options.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <iterator>
@@ -63,14 +64,39 @@ TEST(Options, EachMistakeIsNamed) {
       {"--local-nodes 2 --spare-nodes 2 prog", "leaves no node"},
       {"-n 5 -ppn 2 --local-nodes 2 prog", "do not fit"},
       {"--checkpoint-every 1s prog", "needs --protect"},
-      {"-n 1 one : -n 2 other", "one program"},
-      {"-n 1 one : -wdir . other", "one program"},
-      {"-n 1 one : -x A=1 --np 2 other", "one program"},
-      {"-n 1 cut -d : -f 1 : -n 2 other", "one program"},
+      {"-n 1 one : other", "program 2 needs -n"},
+      {"-n 1 one : -wdir . other", "program 2 needs -n"},
+      {"-n 1 one : -n 2", "no program was named after"},
+      {"-n 1 one : -n 2 --bind-to socket other", "bound alike"},
+      {"--map-bye core prog", "Did you mean --map-by?"},
+      {"--map-by ppr:4 prog", "as in ppr:4:node"},
+      {"--map-by core:nolocal prog", "`nolocal` is none of"},
+      {"--bind-to sokcet prog", "`sokcet` is not one of"},
+      {"--prepend-pattern %t prog", "`%t` is none of"},
+      {"--output-filename=out prog", "--output-dir keeps"},
+      {"--hosts a,b -n 4 --map-by node prog", "--rank-by slot"},
   };
   for (const auto& [line, message] : mistakes) {
     EXPECT_THAT([&text = line] { parse(text); }, ThrowsMessage<Error>(HasSubstr(message))) << line;
   }
+}
+
+TEST(Options, AColonBeginsAnotherProgram) {
+  const auto commands_of = [](const std::string& line) {
+    std::vector<std::string> commands;
+    for (const agent::AppContext& context : parse(line).job.app_contexts)
+      commands.push_back(fmt::format("{} {}", context.rank_count, fmt::join(context.command, " ")));
+    return commands;
+  };
+  EXPECT_THAT(commands_of("-n 1 one : -n 2 other"), ElementsAre("1 one", "2 other"));
+  EXPECT_THAT(commands_of("-n 1 one -v : -x A=1 --np 2 other"), ElementsAre("1 one -v", "2 other"));
+  EXPECT_THAT(commands_of("-n 1 cut -d : -f 1 : -n 2 other"),
+              ElementsAre("1 cut -d : -f 1", "2 other"));
+}
+
+TEST(Options, AVariableMayBeGivenInOneWordOrTwo) {
+  EXPECT_THAT(parse("-genv A=1 -genv B 2=3 -genv=C=4 -env D= prog").job.environment,
+              ElementsAre("A=1", "B=2=3", "C=4", "D="));
 }
 
 TEST(Options, AColonMayBeAnArgument) {
@@ -95,9 +121,9 @@ TEST(Hosts, FilesMayHaveCommentsAndEqualSlotCounts) {
 }
 
 TEST(Hosts, InvalidListsAreRefusedWithoutBeingExpanded) {
-  for (const char* bad :
-       {"", " , ", "h[", "h]", "h[]", "h[3-1]", "h[a-b]", "h[1-]", "h[[1]]", "a/b",
-        "h[0-999999999]", "h[0-9999][0-9999][0-9999]", "a:2,b:4", "-Fconfig"}) {
+  for (const char* bad : {"", " , ", "h[", "h]", "h[]", "h[3-1]", "h[a-b]", "h[1-]", "h[[1]]",
+                          "a/b", "h[0-999999999]", "h[0-9999][0-9999][0-9999]", "a:2,b:x",
+                          "a binding=user:0", "a slots=0", "-Fconfig"}) {
     EXPECT_THROW((void)parse_hosts(bad), Error) << bad;
   }
 }

@@ -40,7 +40,14 @@ BootstrapProtocol::Settings bootstrap_settings(const AgentSettings& settings,
   names.reserve(settings.nodes.size());
   for (const NodeAddress& node : settings.nodes) names.push_back(node.name);
   parameters.push_back({"the digest of the host list", fmt::format("{:x}", digest_of(names))});
-  return {settings.self, std::move(names), std::move(parameters), digest_of(settings.command),
+  std::vector<std::string> counts{fmt::format("{}", fmt::join(settings.block_sizes, ","))};
+  std::vector<std::string> commands = settings.command;
+  for (const AppContext& context : settings.app_contexts) {
+    counts.push_back(std::to_string(context.rank_count));
+    commands.insert(commands.end(), context.command.begin(), context.command.end());
+  }
+  parameters.push_back({"the digest of the rank counts", fmt::format("{:x}", digest_of(counts))});
+  return {settings.self, std::move(names), std::move(parameters), digest_of(commands),
           random_number};
 }
 

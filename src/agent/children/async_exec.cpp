@@ -30,6 +30,7 @@ constexpr long cannot_run_status = 127;
 // Everything that the child reads. Plain pointers, since it may not call a container's members.
 struct ExecPlan {
   const char* executable;
+  const char* folder;
   char* const* arguments;
   char* const* shell_arguments;
   char* const* environment;
@@ -78,6 +79,8 @@ TOCSIN_FREESTANDING long prepare_and_execute(const ExecPlan& plan) {
   if (result >= 0) result = raw_system_call(SYS_fcntl, streams.channel, F_SETFD);
   if (result < 0) return result;
   close_all_but(plan.kept);
+  if (*plan.folder != '\0') result = raw_system_call(SYS_chdir, pointer_argument(plan.folder));
+  if (result < 0) return result;
   if (plan.enlistment != nullptr && !enlist(*plan.enlistment)) {
     return -snapshot::files::Enlistment::error;
   }
@@ -141,6 +144,7 @@ AsyncExec::AsyncExec(EventLoop& loop, Request request, std::function<void(pid_t,
   child_->shell_arguments.front() = owned.executable.data();
   child_->shell_arguments.insert(child_->shell_arguments.begin(), const_cast<char*>("/bin/sh"));
   child_->plan = {.executable = owned.executable.c_str(),
+                  .folder = owned.folder.c_str(),
                   .arguments = child_->arguments.data(),
                   .shell_arguments = child_->shell_arguments.data(),
                   .environment = child_->environment.data(),

@@ -32,6 +32,7 @@ class AsyncExec {
   };
   struct Request {
     std::string executable;
+    std::string folder;  // To start in. Empty means the agent's.
     std::vector<std::string> arguments;
     std::vector<std::string> environment;
     Streams streams;

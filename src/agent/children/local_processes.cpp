@@ -125,10 +125,9 @@ void LocalProcesses::keep_node_name(ProcessId restored, std::string_view name) {
 
 void LocalProcesses::start_first_processes(bool restores, std::span<const ProcessId> spawned) {
   if (terminated_) return;
-  const std::vector<std::string>& command = context_.settings.command;
   if (resources_.singleton) {
-    add(placement_.first_process(0, attempt_), std::move(resources_.singleton->channel), 0, {},
-        command)
+    add(placement_.first_process(0, attempt_), std::move(resources_.singleton->channel), 0, {}, 0,
+        program_.command(0))
         .on_adopted(resources_.singleton->pid);
     return;
   }
@@ -136,12 +135,14 @@ void LocalProcesses::start_first_processes(bool restores, std::span<const Proces
   try {
     check_descriptor_limit(ranks.size());
     for (const std::uint32_t rank : ranks) {
-      enqueue(placement_.first_process(rank, attempt_), rank, {}, command, nullptr);
+      const std::uint32_t appnum = appnum_of(rank, context_.settings.app_contexts);
+      enqueue(placement_.first_process(rank, attempt_), rank, {}, appnum, program_.command(appnum),
+              nullptr);
       if (attempt_ == 0 && !restores) program_.code().expect(rank);
     }
     for (const ProcessId name : spawned) {
       const ProcessId id = names_.for_agents(name);
-      if (id.node == context_.settings.self) enqueue(id, {}, {}, command, nullptr);
+      if (id.node == context_.settings.self) enqueue(id, {}, {}, 0, program_.command(0), nullptr);
     }
     for (const Start& start : unstarted_) start.process->set_restoring(restores);
   } catch (const Error& error) {
@@ -163,25 +164,30 @@ void LocalProcesses::spawn_after(std::span<const ProcessId> last_spawned) {
 }
 
 void LocalProcesses::spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done) {
+  // A replacement runs the program of the rank that died, and any other child that of its parent.
+  const std::uint32_t appnum =
+      request.arguments ? request.arguments->program
+                        : appnum_of(request.rank.value_or(0), context_.settings.app_contexts);
+  std::vector<std::string> command = command_for(request, program_.command(appnum));
   const ProcessId id = next_spawned_id(request.node);
   last_spawned_[request.node] = names_.for_ranks(id);
-  enqueue(id, request.rank, parent, command_for(request, context_.settings.command),
-          std::move(on_done));
+  enqueue(id, request.rank, parent, appnum, std::move(command), std::move(on_done));
   check_files();
   update_oversubscribed();
 }
 
 void LocalProcesses::enqueue(ProcessId id, std::optional<std::uint32_t> rank,
-                             std::optional<ProcessId> parent, std::vector<std::string> command,
-                             SpawnHandler on_done) {
+                             std::optional<ProcessId> parent, std::uint32_t appnum,
+                             std::vector<std::string> command, SpawnHandler on_done) {
   auto [ours, theirs] = board::Channel::make_pair();
-  Process& process = add(id, std::move(ours), rank, parent, command);
+  Process& process = add(id, std::move(ours), rank, parent, appnum, command);
   // Wait for MPI_Init only if the program is known to call it.
   process.await_start(parent || (attempt_ > 0 && program_.time_to_init()),
                       rank ? std::move(interrupted_starts_[*rank]) : nullptr);
   if (released_) process.release();
   if (unstarted_.empty() && executing_.empty()) renew_start_timeout();
-  unstarted_.push_back({&process, std::move(theirs), std::move(command), std::move(on_done)});
+  unstarted_.push_back(
+      {&process, std::move(theirs), appnum, std::move(command), std::move(on_done)});
 }
 
 // One check serves all the processes that were waiting when it began.
@@ -239,7 +245,7 @@ ProcessId LocalProcesses::next_spawned_id(NodeId node) const {
 }
 
 Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std::uint32_t> rank,
-                             std::optional<ProcessId> parent,
+                             std::optional<ProcessId> parent, std::uint32_t appnum,
                              const std::vector<std::string>& command) {
   const AgentSettings& settings = context_.settings;
   next_serial_ = std::max(next_serial_, id.serial + 1);
@@ -263,7 +269,9 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .is_protected = settings.protect.has_value(),
       .job = settings.job,
       .job_start_ns = wall_clock_ns() - (Clock::now() - context_.started) / 1ns,
-      .outage_timeout_ms = settings.outage_timeout / 1ms};
+      .outage_timeout_ms = settings.outage_timeout / 1ms,
+      .program = appnum,
+      .appnum = rank ? appnum : 0};
   return processes_
       .try_emplace(board::Board::slot_of(id), context_, observer_, board_, id, startup_info, rank,
                    std::move(channel))
@@ -342,10 +350,11 @@ void LocalProcesses::execute(Start& start) {
                                    .channel = start.channel.get()};
   process.channel_locator = channel_broker_.locator_for(streams.channel);
   mark_channel(streams.channel, true);
-  AsyncExec::Request request =
-      program_.make_request(*start.plan, std::move(start.command), variables_of(start));
+  AsyncExec::Request request = program_.make_request(*start.plan, start.appnum,
+                                                     std::move(start.command), variables_of(start));
   if (process.is_restoring()) {
     request.executable = "/proc/self/exe";
+    request.folder.clear();
     request.arguments = {"tocsin", snapshot::family::restorer_command};
   }
   request.streams = streams;
@@ -359,8 +368,8 @@ void LocalProcesses::execute(Start& start) {
   process.on_started(start.exec->pid(), std::move(start.channel));
   if (resources_.forward_output) {
     ++forwarded_count_;
-    process.output =
-        resources_.forward_output(std::move(output.reading), std::move(errors.reading));
+    process.output = resources_.forward_output(std::move(output.reading), std::move(errors.reading),
+                                               process.rank());
   }
 }
 
@@ -369,7 +378,7 @@ void LocalProcesses::on_executed(pid_t child, int error) {
   Process& process = *start.process;
   if (process.is_terminated() && !start.on_done) return;
   renew_start_timeout();
-  if (error != 0) return fail(start, program_.explain(error));
+  if (error != 0) return fail(start, program_.explain(start.appnum, error));
   process.on_executed();
   LogEvent event{"start", start.on_done ? "spawned" : "launched", {{"pid", child}}};
   describe(process.id(), process.rank(), event);
@@ -499,8 +508,10 @@ void LocalProcesses::update_oversubscribed() {
   const std::size_t working = std::ranges::count_if(
       processes_, [](const auto& entry) { return !entry.second.has_ended(); });
   const std::size_t on_machine =
-      std::min<std::size_t>(settings.rank_count, std::size_t{placement_.blocks().front().count} *
-                                                     settings.nodes_on_machine);
+      settings.nodes_on_machine == 1
+          ? 0
+          : std::min<std::size_t>(settings.rank_count, std::size_t{placement_.largest_block()} *
+                                                           settings.nodes_on_machine);
   board_->set_oversubscribed(std::max(working, on_machine) > settings.usable_cores);
 }
 

@@ -107,6 +107,7 @@ class LocalProcesses {
   struct Start {
     Process* process = nullptr;
     Descriptor channel;  // The process's own end.
+    std::uint32_t appnum = 0;
     std::vector<std::string> command;
     SpawnHandler on_done;           // Empty for the attempt's first ranks.
     std::optional<StartPlan> plan;  // Once the files have been checked.
@@ -116,9 +117,10 @@ class LocalProcesses {
   void start_first_processes(bool restores, std::span<const ProcessId> spawned);
   [[nodiscard]] ProcessId next_spawned_id(NodeId node) const;
   Process& add(ProcessId id, Descriptor channel, std::optional<std::uint32_t> rank,
-               std::optional<ProcessId> parent, const std::vector<std::string>& command);
+               std::optional<ProcessId> parent, std::uint32_t appnum,
+               const std::vector<std::string>& command);
   void enqueue(ProcessId id, std::optional<std::uint32_t> rank, std::optional<ProcessId> parent,
-               std::vector<std::string> command, SpawnHandler on_done);
+               std::uint32_t appnum, std::vector<std::string> command, SpawnHandler on_done);
   void check_files();
   void on_plan(std::uint32_t serial_limit, const StartPlan& plan);
   void start_next();

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <filesystem>
 #include <string_view>
 #include <system_error>
 
@@ -59,11 +60,25 @@ Descriptor make_placeholder() {
   return Descriptor(checked(::open(path.c_str(), O_PATH | O_CLOEXEC), action));
 }
 
+std::vector<AppContext> contexts_of(const AgentSettings& settings) {
+  if (!settings.app_contexts.empty()) return settings.app_contexts;
+  return {{settings.rank_count, settings.command}};
+}
+
+// The command as the agent can find its files, since a script among the arguments is named from the
+// program's own folder.
+std::vector<std::string> seen_from_agent(const AppContext& context) {
+  std::vector<std::string> words = context.command;
+  for (std::string& word : std::span(words).subspan(1))
+    word = std::filesystem::path(context.folder) / word;
+  return words;
+}
+
 }  // namespace
 
 Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFiles> inherited_files)
     : started_(context.started),
-      name_(context.settings.command.front()),
+      contexts_(contexts_of(context.settings)),
       environment_(own_environment_with(context.settings.environment)),
       inherited_(inheritable_descriptors()),
       inherited_files_(std::move(inherited_files)),
@@ -74,16 +89,22 @@ Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFil
       thread_(context.loop, "program"),
       code_(context, std::bind_front(&Program::on_code_added, this)) {
   thread_.submit("find the program",
-                 [files = files_, command = context.settings.command,
+                 [files = files_, contexts = contexts_,
                   audit_library = context.settings.audit_library](const TaskContext&) {
                    board::raise_priority();  // Starting a replacement waits for this thread.
-                   files->add_command(command, audit_library);
+                   for (const AppContext& each : contexts)
+                     files->add_command(seen_from_agent(each), audit_library);
                  });
 }
 
 // Even closing a file may block, so the thread gets the last reference.
 Program::~Program() {
   thread_.submit("close the files", [files = std::move(files_)](const TaskContext&) {});
+}
+
+const std::vector<std::string>& Program::command(std::uint32_t appnum) const {
+  if (appnum >= contexts_.size()) throw Error(fmt::format("the job has no program {}", appnum));
+  return contexts_[appnum].command;
 }
 
 void Program::on_code_added(const board::CodeFile& file) {
@@ -157,20 +178,23 @@ void Program::submit(std::string purpose, store::DiskThread::Task task) {
   });
 }
 
-AsyncExec::Request Program::make_request(const StartPlan& plan, std::vector<std::string> command,
+AsyncExec::Request Program::make_request(const StartPlan& plan, std::uint32_t appnum,
+                                         std::vector<std::string> command,
                                          std::span<const std::string> variables) const {
-  AsyncExec::Request request{.executable = plan.executable,
+  AsyncExec::Request request{.executable = plan.executables.at(appnum),
+                             .folder = contexts_[appnum].folder,
                              .arguments = std::move(command),
                              .environment = environment_,
                              .inherited = inherited_,
                              .withheld = withheld_,
                              .placeholder = placeholder_.get()};
+  set_variables(request.environment, contexts_[appnum].environment);
   set_variables(request.environment, plan.variables);
   set_variables(request.environment, variables);
   return request;
 }
 
-std::string Program::explain(int error) const {
+std::string Program::explain(std::uint32_t appnum, int error) const {
   if (error == snapshot::files::Enlistment::error) {
     return "--protect cannot watch the program's files, since ptrace or seccomp is not allowed\n"
            "  `tocsin doctor --protect` says more. A debugger that follows mpiexec has this "
@@ -181,8 +205,8 @@ std::string Program::explain(int error) const {
   if (error == ENOENT) {
     advice = "\n  Check its path, and its #! line if it has one. It must be present on every node.";
   }
-  return fmt::format("cannot run '{}': {}{}", name_, std::generic_category().message(error),
-                     advice);
+  return fmt::format("cannot run '{}': {}{}", command(appnum).front(),
+                     std::generic_category().message(error), advice);
 }
 
 }  // namespace tocsin::agent

@@ -16,8 +16,8 @@
 
 namespace tocsin::agent {
 
-// The job's own program, which is the only one that an agent runs for it. No call here blocks: its
-// files are touched only by a background thread.
+// The programs on the agent's own command line, which are the only ones that it runs for the job.
+// No call here blocks: their files are touched only by a background thread.
 class Program {
  public:
   Program(const AgentContext& context, std::shared_ptr<const InheritedFiles> inherited_files);
@@ -25,6 +25,8 @@ class Program {
   ~Program();
 
   [[nodiscard]] CodeRegistry& code() { return code_; }
+  // The command of the program with that MPI_APPNUM. Throws Error if there is no such program.
+  [[nodiscard]] const std::vector<std::string>& command(std::uint32_t appnum) const;
   // How long the job took until its first MPI_Init, on any node. Empty until then.
   [[nodiscard]] std::optional<Duration> time_to_init() const { return time_to_init_; }
 
@@ -43,11 +45,11 @@ class Program {
   void share_description(SharedDescriptions::Name name, Descriptor offered,
                          std::function<void(int descriptor)> on_shared);
   // The caller adds the streams and the cores. `variables` are NAME=VALUE, and override the job's.
-  [[nodiscard]] AsyncExec::Request make_request(const StartPlan& plan,
+  [[nodiscard]] AsyncExec::Request make_request(const StartPlan& plan, std::uint32_t appnum,
                                                 std::vector<std::string> command,
                                                 std::span<const std::string> variables) const;
   // Turns an errno from `AsyncExec` into a message for the user.
-  [[nodiscard]] std::string explain(int error) const;
+  [[nodiscard]] std::string explain(std::uint32_t appnum, int error) const;
 
  private:
   using TaskContext = store::DiskThread::Context;
@@ -58,7 +60,7 @@ class Program {
 
   Instant started_;
   std::optional<Duration> time_to_init_;
-  std::string name_;
+  std::vector<AppContext> contexts_;  // At least one.
   std::vector<std::string> environment_;
   std::vector<int> inherited_;  // What mpiexec was started with, beyond the standard streams.
   std::shared_ptr<const InheritedFiles> inherited_files_;  // Used only on `thread_`.

@@ -91,11 +91,11 @@ void PinnedFiles::add_command(std::span<const std::string> command,
                               const std::string& audit_library) {
   audit_library_ = open_to_read(audit_library);
   // If there is no such program, execve will report it.
-  program_ = search_path(command.front()).value_or(command.front());
-  const board::CodeFile program = describe_file(program_);
-  absolute_program_ = program.path;
+  programs_.push_back(search_path(command.front()).value_or(command.front()));
+  const board::CodeFile program = describe_file(programs_.back());
+  absolute_programs_.push_back(program.path);
   track(program);
-  opaque_wrapper_ = OpaqueWrapper::find_in(command);
+  if (!opaque_wrapper_) opaque_wrapper_ = OpaqueWrapper::find_in(command);
   for (const std::string& word : command.subspan(1)) {
     if (is_script(word)) track(describe_file(word));
   }
@@ -186,7 +186,7 @@ std::size_t PinnedFiles::static_tls_needed() const {
 }
 
 StartPlan PinnedFiles::plan_start() {
-  StartPlan plan{.executable = program_, .opaque_wrapper = opaque_wrapper_};
+  StartPlan plan{.executables = programs_, .opaque_wrapper = opaque_wrapper_};
   std::string redirections;
   for (auto& [path, entry] : entries_) {
     if (is_unchanged(path, entry.status)) continue;
@@ -202,7 +202,9 @@ StartPlan PinnedFiles::plan_start() {
     if (!fault.empty()) return {.refusal = fmt::format("{} {}", path, fault)};
     if (is_unchanged(path, entry.status)) continue;
     redirections += fmt::format("{}\n{}\n", path, path_in_proc(entry.pinned));
-    if (path == absolute_program_) plan.executable = path_in_proc(entry.pinned);
+    for (std::size_t index = 0; index < programs_.size(); ++index) {
+      if (path == absolute_programs_[index]) plan.executables[index] = path_in_proc(entry.pinned);
+    }
   }
   plan.swapped = swapped_;
   if (!redirections.empty() && audit_library_) {

@@ -20,9 +20,9 @@ namespace tocsin::agent {
 
 // How to start the program so that it runs the job's code.
 struct StartPlan {
-  std::string executable;
-  std::vector<std::string> variables;  // NAME=VALUE.
-  std::string refusal;                 // Why that is impossible. Empty if it is possible.
+  std::vector<std::string> executables;  // One for each call of `add_command`.
+  std::vector<std::string> variables;    // NAME=VALUE.
+  std::string refusal;                   // Why that is impossible. Empty if it is possible.
   std::optional<OpaqueWrapper> opaque_wrapper;
   std::set<std::string> removed;  // The paths of plugins and the like, at which there is no file.
   std::set<std::string> swapped;  // The folders above plugins that others have taken the place of.
@@ -74,8 +74,8 @@ class PinnedFiles {
 
   std::string other_auditors_;
   std::string other_tunables_;
-  std::string program_;           // As it is passed to execve.
-  std::string absolute_program_;  // Its key in `entries_`.
+  std::vector<std::string> programs_;           // As they are passed to execve.
+  std::vector<std::string> absolute_programs_;  // Their keys in `entries_`.
   std::optional<OpaqueWrapper> opaque_wrapper_;
   Descriptor audit_library_;
   std::map<std::string, Entry> entries_;  // By path.

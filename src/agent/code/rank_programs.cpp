@@ -1,5 +1,6 @@
 #include "agent/code/rank_programs.hpp"
 
+#include <algorithm>
 #include <filesystem>
 #include <vector>
 
@@ -30,8 +31,12 @@ RankPrograms::RankPrograms(const AgentContext& context)
 
 void RankPrograms::on_executable(const board::CodeFile& executable) {
   using std::filesystem::path;
+  const auto is_run_by = [&](const std::vector<std::string>& command) {
+    return path(executable.path).filename() == path(command.front()).filename();
+  };
   is_command_run_itself_ |=
-      path(executable.path).filename() == path(context_.settings.command.front()).filename();
+      is_run_by(context_.settings.command) ||
+      std::ranges::any_of(context_.settings.app_contexts, is_run_by, &AppContext::command);
   if (executables_.insert(key_of(executable)).second && !timer_.running())
     timer_.start(settling_time);
 }

@@ -49,14 +49,16 @@ std::optional<Instant> OutputForwarder::busy_with_files_since() const {
   return since != Instant::max() ? std::optional(since) : std::nullopt;
 }
 
-ChildOutput OutputForwarder::adopt(Descriptor output, Descriptor errors) {
+ChildOutput OutputForwarder::adopt(Descriptor output, Descriptor errors, const OutputStyle& style) {
   const std::scoped_lock lock(mutex_);
-  const auto add = [this](Descriptor pipe, LineSink& sink, LineSink& copy) {
+  const auto add = [this](Descriptor pipe, bool to_errors, const std::string& label) {
+    LineSink& sink = to_errors ? sinks_.errors() : sinks_.output();
+    LineSink& copy = to_errors ? sinks_.error_copy() : sinks_.output_copy();
     return inbox_.sources.emplace_back(
-        std::make_shared<LineSource>(std::move(pipe), sink, copy, ++last_writer_id_));
+        std::make_shared<LineSource>(std::move(pipe), sink, copy, ++last_writer_id_, label));
   };
-  ChildOutput child{add(std::move(output), sinks_.output(), sinks_.output_copy()),
-                    add(std::move(errors), sinks_.errors(), sinks_.error_copy())};
+  ChildOutput child{add(std::move(output), false, style.output_label),
+                    add(std::move(errors), !style.merges_errors, style.error_label)};
   wake();
   return child;
 }

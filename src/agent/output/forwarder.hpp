@@ -17,6 +17,12 @@
 
 namespace tocsin::agent {
 
+struct OutputStyle {
+  std::string output_label;  // Put before each line of standard output.
+  std::string error_label;
+  bool merges_errors = false;  // Standard error goes to standard output.
+};
+
 // Copies what children print to this process's standard output and error, by whole lines.
 //
 // A separate thread does all writing, so a slow reader blocks the children that print, but never
@@ -38,7 +44,7 @@ class OutputForwarder {
   void flush_through(FlushSocket next) { sinks_.flush_through(std::move(next)); }
 
   // Takes the reading ends of a child's pipes.
-  ChildOutput adopt(Descriptor output, Descriptor errors);
+  ChildOutput adopt(Descriptor output, Descriptor errors, const OutputStyle& style = {});
   // Answers the flushes that come on this socket. If they come from a child that is a forwarder
   // itself, its unfinished lines are passed on too.
   void serve_flushes(FlushSocket socket, ChildOutput child = {});

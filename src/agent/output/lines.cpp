@@ -51,8 +51,13 @@ void LineSink::flush(bool is_durable) {
   if (is_durable) synced_count_ = write_count_;
 }
 
-LineSource::LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uint64_t writer_id)
-    : pipe_(std::move(pipe)), sink_(&sink), copy_(&copy), writer_id_(writer_id) {
+LineSource::LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uint64_t writer_id,
+                       std::string label)
+    : pipe_(std::move(pipe)),
+      sink_(&sink),
+      copy_(&copy),
+      writer_id_(writer_id),
+      label_(std::move(label)) {
   ::fcntl(pipe_.get(), F_SETFL, O_NONBLOCK);
 }
 
@@ -82,11 +87,22 @@ void LineSource::pass_on(bool with_unfinished) {
     ready = text_.substr(0, ready_size_);
     text_.erase(0, std::exchange(ready_size_, 0));
   }
+  if (!label_.empty()) ready = labelled(ready);
   copy_->write(writer_id_, ready);
   sink_->write(writer_id_, ready);
   if (!sink_->broken()) return;
   const std::scoped_lock lock(mutex_);
   pipe_.reset();
+}
+
+std::string LineSource::labelled(std::string_view text) {
+  std::string lines;
+  for (const char letter : text) {
+    if (!is_in_mid_line_) lines += label_;
+    lines += letter;
+    is_in_mid_line_ = letter != '\n';
+  }
+  return lines;
 }
 
 void LineSource::forward() { pass_on(false); }

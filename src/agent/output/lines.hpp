@@ -44,7 +44,9 @@ class LineSource {
   // A longer line is passed on in pieces, so that binary output needs no more memory than this.
   static constexpr std::size_t line_size_max = std::size_t{1} << 20;
 
-  LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uint64_t writer_id);
+  // `label` is put before each line.
+  LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uint64_t writer_id,
+             std::string label = {});
 
   [[nodiscard]] int pipe() const { return pipe_.get(); }
   [[nodiscard]] bool open() const { return static_cast<bool>(pipe_); }
@@ -67,12 +69,15 @@ class LineSource {
   // False once the pipe has ended. The caller holds the lock.
   bool read();
   void pass_on(bool with_unfinished);
+  [[nodiscard]] std::string labelled(std::string_view text);
 
   Descriptor pipe_;
   LineSink* sink_;
   LineSink* copy_;
   std::uint64_t writer_id_;
-  std::mutex mutex_;  // For the pipe and the members below. Never held while writing.
+  std::string label_;
+  bool is_in_mid_line_ = false;  // What was last passed on did not end its line.
+  std::mutex mutex_;             // For the pipe and the members below. Never held while writing.
   std::string text_;
   std::size_t ready_size_ = 0;  // Of the part of `text_` that is to be passed on.
   bool withholds_ = false;

@@ -9,7 +9,7 @@ RollbackMark::RollbackMark(const AgentContext& context, const Resources& resourc
     : context_(context), is_first_(context.first_live_node() == context.settings.self) {
   if (!resources.forward_output || !(is_first_ || context.settings.has_own_output)) return;
   Pipe output = make_pipe();
-  resources.forward_output(std::move(output.reading), make_pipe().reading);
+  resources.forward_output(std::move(output.reading), make_pipe().reading, std::nullopt);
   output_ = std::move(output.writing);
 }
 

@@ -14,6 +14,7 @@
 #include "launch/cores/allowance.hpp"
 #include "launch/cores/topology.hpp"
 #include "launch/files.hpp"
+#include "launch/programs.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -30,7 +31,9 @@ struct Size {
 Size size_of(const RunOptions& options) {
   const std::size_t ranks = options.job.rank_count;
   const std::size_t working = options.node_count() - options.job.spare_nodes;
-  const std::size_t block = (ranks + working - 1) / working;
+  const std::vector<std::uint32_t>& sizes = options.job.block_sizes;
+  const std::size_t block =
+      sizes.empty() ? (ranks + working - 1) / working : std::ranges::max(sizes);
   return {block, std::min(ranks, block * options.local_nodes)};
 }
 
@@ -91,7 +94,8 @@ CheckResult check_cores(const RunOptions& options, const Size& size) {
                         size.ranks_on_machine, cores)};
   }
   const std::optional<cpu_set_t> allowed = allowed_processors();
-  if (options.binding != Binding::none && allowed && find_cores(*allowed).empty()) {
+  if (options.binding.level() != Level::none && allowed &&
+      find_topology(*allowed).at(Level::core).empty()) {
     return {Severity::warning,
             "hwloc cannot be loaded, so ranks will not be bound to cores\n  Install libhwloc15, or "
             "use --bind-to none."};
@@ -154,7 +158,10 @@ std::vector<CheckResult> run_host_checks(const RunOptions& options) {
   results.push_back(run_check([&] {
     const std::string& folder = options.working_folder;
     if (!folder.empty()) checked(::chdir(folder.c_str()), "enter " + folder);
-    return find_program(options.job.command.front()) + " can be run";
+    agent::AgentSettings job = options.job;
+    find_programs(job);
+    return job.app_contexts.empty() ? job.command.front() + " can be run"
+                                    : "every program can be run";
   }));
   return results;
 }

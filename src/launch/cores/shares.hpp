@@ -24,4 +24,7 @@ namespace tocsin::launch {
 [[nodiscard]] std::vector<std::vector<cpu_set_t>> plan_shares(const RunOptions& options,
                                                               std::size_t here);
 
+// For --report-bindings: a line for each rank that the node starts with.
+[[nodiscard]] std::vector<std::string> describe_shares(const agent::AgentSettings& node);
+
 }  // namespace tocsin::launch

@@ -3,8 +3,10 @@
 #include <dlfcn.h>
 #include <hwloc.h>
 
+#include <array>
 #include <cstdlib>
 #include <memory>
+#include <utility>
 
 namespace tocsin::launch {
 namespace {
@@ -50,30 +52,51 @@ hwloc_topology_t start_without_plugins(const Hwloc& hwloc) {
   return status == 0 ? topology : nullptr;
 }
 
+constexpr std::array levels{Level::hwthread, Level::core, Level::l2cache,
+                            Level::l3cache,  Level::numa, Level::socket};
+
+bool is_part_of_level(const hwloc_obj& object, Level level) {
+  static const std::map<Level, hwloc_obj_type_t> types{{Level::hwthread, HWLOC_OBJ_PU},
+                                                       {Level::core, HWLOC_OBJ_CORE},
+                                                       {Level::l2cache, HWLOC_OBJ_L2CACHE},
+                                                       {Level::l3cache, HWLOC_OBJ_L3CACHE},
+                                                       {Level::socket, HWLOC_OBJ_PACKAGE}};
+  // A NUMA node is not above its cores in hwloc's tree. It is attached to an object that is.
+  return level == Level::numa ? object.memory_arity > 0 : object.type == types.at(level);
+}
+
+const hwloc_obj* part_above(const hwloc_obj* thread, Level level) {
+  const hwloc_obj* part = thread;
+  while (part != nullptr && !is_part_of_level(*part, level)) part = part->parent;
+  return part == nullptr && level == Level::core ? thread : part;
+}
+
 }  // namespace
 
-std::vector<Core> find_cores(const cpu_set_t& allowed) {
+Topology find_topology(const cpu_set_t& allowed) {
+  Topology found;
+  for (const Level level : levels) found[level] = {};
   const Hwloc hwloc;
-  if (!hwloc.is_whole) return {};
+  if (!hwloc.is_whole) return found;
   const std::unique_ptr<hwloc_topology, decltype(hwloc.topology_destroy)> topology(
       start_without_plugins(hwloc), hwloc.topology_destroy);
-  if (!topology) return {};
+  if (!topology) return found;
   // The x86 component runs on each processor in turn, which is slow on a busy machine.
   hwloc.topology_set_components(topology.get(), HWLOC_TOPOLOGY_COMPONENTS_FLAG_BLACKLIST, "x86");
-  if (hwloc.topology_load(topology.get()) < 0) return {};
+  if (hwloc.topology_load(topology.get()) < 0) return found;
 
-  std::vector<Core> cores;
-  const hwloc_obj* last_core = nullptr;
+  std::map<Level, const hwloc_obj*> last_parts;
   const int depth = hwloc.get_type_depth(topology.get(), HWLOC_OBJ_PU);
   for (const hwloc_obj* thread = hwloc.get_obj_by_depth(topology.get(), depth, 0);
        thread != nullptr; thread = thread->next_cousin) {
     if (!CPU_ISSET(thread->os_index, &allowed)) continue;
-    const hwloc_obj* core = thread->parent->type == HWLOC_OBJ_CORE ? thread->parent : thread;
-    if (core != last_core) cores.emplace_back();
-    cores.back().push_back(thread->os_index);
-    last_core = core;
+    for (auto& [level, parts] : found) {
+      const hwloc_obj* part = part_above(thread, level);
+      if (std::exchange(last_parts[level], part) != part || parts.empty()) parts.emplace_back();
+      parts.back().push_back(thread->os_index);
+    }
   }
-  return cores;
+  return found;
 }
 
 }  // namespace tocsin::launch

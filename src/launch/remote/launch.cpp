@@ -150,21 +150,19 @@ void wait_for_job(ProxySet& proxies, const RunOptions& options) {
   }
 }
 
-// Gives up a spare for each node of those hosts, or returns false. `words` is the command line,
-// which the proxies parse.
-bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options,
-               std::vector<std::string>& words) {
+// Gives up a spare for each node of those hosts, or returns false.
+bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options) {
   const std::size_t lost_nodes = lost.size() * options.local_nodes;
   if (lost.empty() || lost_nodes > options.job.spare_nodes) return false;
   std::vector<std::string> names;
-  std::vector<std::string> kept;
-  for (HostIndex host = 0; host < options.hosts.size(); ++host)
-    (std::ranges::count(lost, host) > 0 ? names : kept).push_back(options.hosts[host]);
-  options.hosts = kept;
+  names.reserve(lost.size());
+  for (const HostIndex host : lost) names.push_back(options.hosts[host]);
+  // A spare takes the lost host's place in the list, so that every other host keeps its ranks.
+  for (const HostIndex host : std::set<HostIndex, std::greater<>>(lost.begin(), lost.end())) {
+    std::swap(options.hosts[host], options.hosts.back());
+    options.hosts.pop_back();
+  }
   options.job.spare_nodes -= static_cast<std::uint32_t>(lost_nodes);
-  auto flags_end = words.end() - std::ssize(options.job.command);
-  if (flags_end[-1] == "--") --flags_end;
-  words.insert(flags_end, fmt::format("--spare-nodes={}", options.job.spare_nodes));
   fmt::print(stderr, "{}",
              as_message(fmt::format("the job starts without {}, and so with {} spare nodes",
                                     list_briefly(names), options.job.spare_nodes)));
@@ -205,7 +203,6 @@ agent::InputDigest longest_recorded_input(const ProxySet& proxies) {
 // Every host is ready.
 int run_to_end(ProxySet& proxies, const RunOptions& options, const JobSpec& job_spec,
                std::optional<Instant> time_limit) {
-  if (!options.warning.empty()) proxies.print_message(options.warning);
   if (const auto warning = compare_processors(proxies, options)) proxies.print_message(*warning);
 
   const agent::status::DiscoveryServer discovery(proxies.loop(),
@@ -240,10 +237,9 @@ int run_to_end(ProxySet& proxies, const RunOptions& options, const JobSpec& job_
 
 }  // namespace
 
-int launch_job(RunOptions options, Words given) {
+int launch_job(RunOptions options, Words words) {
   prepare_process();
-  std::vector<std::string> words(given.begin(), given.end());
-  leave_out(hosts_lost_from_allocation(options), options, words);
+  leave_out(hosts_lost_from_allocation(options), options);
   const std::optional<Instant> time_limit = end_of_allocation(options);
   sigset_t first_mask;
   ::sigprocmask(SIG_BLOCK, nullptr, &first_mask);
@@ -271,8 +267,7 @@ int launch_job(RunOptions options, Words given) {
     const bool was_refused = std::ranges::any_of(proxies.hosts(), &ProxySet::Host::has_refused);
     proxies.terminate();
     if (problems.empty()) return 128 + proxies.signal().value();
-    if (proxies.signal() || was_refused || !leave_out(unreachable, options, words))
-      return EXIT_FAILURE;
+    if (proxies.signal() || was_refused || !leave_out(unreachable, options)) return EXIT_FAILURE;
   }
 }
 

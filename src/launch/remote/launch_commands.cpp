@@ -70,6 +70,7 @@ void append(std::vector<std::string>& words, Words more) {
 // inside one, and fish reads backslashes there. So they travel as in a URL.
 std::string escape_word(std::string_view word) {
   constexpr std::string_view special = "%'\\!";
+  if (word == ":") return "%3a";  // srun would take it for the start of another component.
   std::string text;
   for (const char letter : word) {
     const auto code = static_cast<unsigned char>(letter);
@@ -136,6 +137,9 @@ LaunchCommand by_srun(const RunOptions& options, HostIndex host, Words words) {
            // The one task gets all that the job has on its node, to share among the ranks.
            "--whole", "--overlap", "--cpu-bind=none",  //
            "--mpi=none", "--input=all", "--export=ALL"}});
+  if (const auto group = options.het_groups.find(options.hosts[host]);
+      group != options.het_groups.end())
+    launch.command.push_back(fmt::format("--het-group={}", group->second));
   append(launch.command, proxy_command(host, words));
   return launch;
 }

@@ -29,7 +29,7 @@ RunOptions adopt_options(const JobSpec& job_spec, Words words) {
     ::setenv(variable.substr(0, equals).c_str(), &variable[equals + 1], 1);
   }
   return parse_run_options("tocsin run", words,
-                           {.hosts = job_spec.hosts, .needs_program = !job_spec.is_check_only});
+                           {.layout = job_spec.layout, .needs_program = !job_spec.is_check_only});
 }
 
 class LaunchProxy {
@@ -41,7 +41,6 @@ class LaunchProxy {
         first_(std::size_t{control.host()} * options_.local_nodes) {
     options_.job.job = job_spec.job;
     options_.job.key = job_spec.key;
-    options_.job.rank_count = job_spec.rank_count;
     options_.job.sigterm_leaves = true;
     enter_folder(job_spec.folder, options_.working_folder);
     if (!options_.job.protect) return;
@@ -108,9 +107,7 @@ class LaunchProxy {
     const agent::SocketAddress own = options_.interface.empty()
                                          ? locate_nodes({host_name()}, 1, 0).front().address
                                          : address_of_interface(options_.interface);
-    // A host that is listed twice has two proxies, which take their ports from one range.
-    const auto proxies = static_cast<std::size_t>(std::ranges::count(options_.hosts, host_name()));
-    const PortRange ports = ports_for(options_.first_port, options_.local_nodes * proxies);
+    const PortRange ports = ports_for(options_.first_port, options_.local_nodes);
     std::vector<ListenAddress> endpoints;
     while (sockets_.size() < options_.local_nodes) {
       agent::NodeAddress node{host_name(), own};
@@ -170,8 +167,9 @@ int run_launch_proxy(std::string_view index, Words words) {
   if (!job_spec || job_spec->version != version_line()) {
     throw Error("the launcher is gone, or is of another version than " + version_line());
   }
-  control.set_host(parse_number(index, 0, static_cast<std::uint32_t>(job_spec->hosts.size() - 1)));
-  if (job_spec->through_slurm) describe_all_steps(control.host(), job_spec->hosts);
+  control.set_host(
+      parse_number(index, 0, static_cast<std::uint32_t>(job_spec->layout.hosts.size() - 1)));
+  if (job_spec->layout.through_slurm) describe_all_steps(control.host(), job_spec->layout.hosts);
 
   int status = EXIT_SUCCESS;
   try {

@@ -16,6 +16,7 @@
 #include "agent/agent.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/checks/check_result.hpp"
+#include "launch/layout.hpp"
 #include "snapshot/image/host.hpp"
 
 namespace tocsin::launch {
@@ -34,22 +35,19 @@ struct JobSpec {
   std::string version;
   JobId job{};
   Bytes key;
-  std::vector<std::string> hosts;
-  std::uint32_t rank_count = 0;
+  Layout layout;
   std::string folder;
   std::vector<std::string> environment;
   std::string checkpoint_folder;  // Absolute, as the launcher resolved it.
   Inherited inherited;
-  bool through_slurm = false;
   bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
   // If set, the launcher's folder says that these runs have finished the job. A host only answers
   // whether its own agrees.
   std::optional<std::vector<std::string>> finished_runs;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
-                    self.environment, self.checkpoint_folder, self.inherited, self.through_slurm,
-                    self.is_check_only, self.finished_runs);
+    return std::tie(self.version, self.job, self.key, self.layout, self.folder, self.environment,
+                    self.checkpoint_folder, self.inherited, self.is_check_only, self.finished_runs);
   }
 };
 

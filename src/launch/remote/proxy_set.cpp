@@ -31,13 +31,11 @@ JobSpec make_job_spec(const RunOptions& options) {
   return {.version = version_line(),
           .job = identity.job,
           .key = identity.key,
-          .hosts = options.hosts,
-          .rank_count = options.job.rank_count,
+          .layout = layout_of(options),
           .folder = working_folder(),
           .environment = variables_to_send(options),
           .checkpoint_folder = options.job.protect ? options.job.protect->folder : "",
-          .inherited = options.inherited,
-          .through_slurm = options.through_slurm};
+          .inherited = options.inherited};
 }
 
 ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& job_spec)
@@ -48,8 +46,8 @@ ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& jo
                  }),
       job_spec_(framed(job_spec)),
       commands_(commands.begin(), commands.end()),
-      printers_(job_spec.hosts.size()) {
-  for (const std::string& name : job_spec.hosts) hosts_.push_back({name});
+      printers_(job_spec.layout.hosts.size()) {
+  for (const std::string& name : job_spec.layout.hosts) hosts_.push_back({name});
   std::signal(SIGPIPE, SIG_IGN);
   agent::block_signals();
   signals_ = agent::watch_signals(loop_, [this](int signal) { on_signal(signal); });

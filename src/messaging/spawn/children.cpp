@@ -73,7 +73,8 @@ board::SpawnArguments replace_own_arguments(Engine& engine, std::vector<std::str
   const std::vector<std::string>& own = board::process_arguments();
   const auto last_kept =
       std::mismatch(command.rbegin(), command.rend() - 1, own.rbegin(), own.rend()).first;
-  return {static_cast<std::uint32_t>(command.rend() - last_kept), std::move(arguments)};
+  return {static_cast<std::uint32_t>(command.rend() - last_kept), std::move(arguments),
+          engine.agent_client().startup_info().program};
 }
 
 // The kernel gives an interpreter the path by which its script was executed.

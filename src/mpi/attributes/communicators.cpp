@@ -1,3 +1,4 @@
+#include "messaging/engine/engine.hpp"
 #include "mpi/calls/attributes.hpp"
 #include "mpi/entry/arguments.hpp"
 #include "mpi/errors/codes.hpp"
@@ -13,6 +14,8 @@ int* predefined_attribute(int keyval) {
   static int host = MPI_PROC_NULL;
   static int io = MPI_ANY_SOURCE;
   static int universe_size = to_comm(MPI_COMM_WORLD, "comm").size();
+  static int appnum = static_cast<int>(
+      to_comm(MPI_COMM_WORLD, "comm").engine().agent_client().startup_info().appnum);
   static int zero = 0;
   static int one = 1;
   switch (keyval) {
@@ -27,8 +30,9 @@ int* predefined_attribute(int keyval) {
     case MPI_LASTUSEDCODE:
       return &last_used_code();
     case MPI_WTIME_IS_GLOBAL:
-    case MPI_APPNUM:
       return &zero;
+    case MPI_APPNUM:
+      return &appnum;
     case MPI_FT:
       return &one;
     default:

@@ -1,6 +1,7 @@
 #include "protocol/recovery/placement.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/error.hpp"
@@ -8,34 +9,62 @@
 namespace tocsin::protocol {
 namespace {
 
-std::vector<NodeId> working_hosts(const JobShape& shape, const std::set<NodeId>& unavailable) {
-  const std::size_t first_spare = shape.host_count - shape.spare_count;
-  std::size_t spare = first_spare;
-  std::vector<NodeId> hosts;
-  for (std::size_t index = 0; index < first_spare; ++index) {
-    std::size_t chosen = index;
-    while (chosen < shape.host_count && unavailable.contains(node_at(chosen))) chosen = spare++;
-    if (chosen < shape.host_count) hosts.push_back(node_at(chosen));
+struct WorkingHosts {
+  std::vector<NodeId> hosts;  // In order of rank.
+  std::vector<std::uint32_t> weights;
+};
+
+// A host that starts with no ranks serves as a spare, whether or not it was asked for as one.
+WorkingHosts working_hosts(const JobShape& shape, const std::set<NodeId>& unavailable) {
+  std::vector<std::uint32_t> weights = shape.block_sizes;
+  if (weights.empty()) weights.assign(shape.host_count - shape.spare_count, 1);
+  weights.resize(shape.host_count);
+  std::vector<NodeId> spares;
+  for (std::size_t index = 0; index < weights.size(); ++index) {
+    if (weights[index] == 0 && !unavailable.contains(node_at(index)))
+      spares.push_back(node_at(index));
   }
-  return hosts;
+  auto spare = spares.begin();
+  WorkingHosts working;
+  for (std::size_t index = 0; index < weights.size(); ++index) {
+    const bool is_lost = unavailable.contains(node_at(index));
+    if (weights[index] == 0 || (is_lost && spare == spares.end())) continue;
+    working.hosts.push_back(is_lost ? *spare++ : node_at(index));
+    working.weights.push_back(weights[index]);
+  }
+  return working;
 }
 
 }  // namespace
 
+std::vector<std::uint32_t> apportion(std::uint32_t total, std::span<const std::uint32_t> weights) {
+  const std::uint64_t sum = std::accumulate(weights.begin(), weights.end(), std::uint64_t{0});
+  TOCSIN_ASSERT(sum > 0);
+  std::vector<std::uint32_t> parts;
+  std::uint32_t left = total;
+  for (const std::uint64_t weight : weights) {
+    parts.push_back(static_cast<std::uint32_t>(total * weight / sum));
+    left -= parts.back();
+  }
+  for (std::size_t index = 0; left > 0; ++index) {
+    if (weights[index] == 0) continue;
+    ++parts[index];
+    --left;
+  }
+  return parts;
+}
+
 Placement::Placement(const JobShape& shape, const std::set<NodeId>& unavailable)
     : by_host_(shape.host_count), by_node_(shape.host_count) {
-  const std::vector<NodeId> hosts = working_hosts(shape, unavailable);
-  TOCSIN_ASSERT(!hosts.empty());
-  const auto host_count = static_cast<std::uint32_t>(hosts.size());
+  const WorkingHosts working = working_hosts(shape, unavailable);
+  const std::vector<std::uint32_t> counts = apportion(shape.rank_count, working.weights);
   std::uint32_t first = 0;
   for (std::uint32_t index = 0; first < shape.rank_count; ++index) {
-    const std::uint32_t count =
-        shape.rank_count / host_count + (index < shape.rank_count % host_count ? 1 : 0);
-    const NodeId host = hosts[index];
-    blocks_.push_back({host, host, first, count});
+    const NodeId host = working.hosts[index];
+    blocks_.push_back({host, host, first, counts[index]});
     by_host_[index_of(host)] = {index};
     by_node_[index_of(host)] = index;
-    first += count;
+    first += counts[index];
   }
 }
 
@@ -56,6 +85,10 @@ Placement Placement::without(const std::set<NodeId>& unavailable) const {
     }
   }
   return moved;
+}
+
+std::uint32_t Placement::largest_block() const {
+  return std::ranges::max(blocks_, {}, &Block::count).count;
 }
 
 std::vector<Placement::Block> Placement::blocks_on(NodeId host) const {

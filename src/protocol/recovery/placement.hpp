@@ -14,13 +14,21 @@ struct JobShape {
   std::size_t host_count = 1;
   std::size_t spare_count = 0;  // The last hosts, which start with no ranks.
   std::uint32_t rank_count = 1;
+  // How many ranks start on each of the first hosts. Empty means equally many on all but the
+  // spares.
+  std::vector<std::uint32_t> block_sizes;
 };
+
+// Divides `total` in proportion to `weights`, of which one must be positive. What is left after
+// rounding down goes to the first parts that have a weight: 8 by {1, 0, 1, 1} is {3, 0, 3, 2}.
+[[nodiscard]] std::vector<std::uint32_t> apportion(std::uint32_t total,
+                                                   std::span<const std::uint32_t> weights);
 
 // Which host runs which ranks in one generation.
 //
-// The ranks are dealt in consecutive blocks of nearly equal size. Each block is a logical node, and
-// is named after the host that it was dealt to. A rollback moves a logical node as a whole, so its
-// ranks still share memory and still add up in the same order. A host may come to run several.
+// The ranks are dealt in consecutive blocks. Each block is a logical node, and is named after the
+// host that it was dealt to. A rollback moves a logical node as a whole, so its ranks still share
+// memory and still add up in the same order. A host may come to run several.
 //
 // A process has two ids. Its logical id is (logical node, 0, index in the block) in every
 // generation, so a process image may hold it. Its physical id is (host, generation, serial), and is
@@ -44,13 +52,15 @@ class Placement {
 
   // Deals the ranks anew, which only processes that start from the beginning can bear. A spare
   // takes over the block of an unavailable host, so that the other ranks keep their hosts and their
-  // local files. The blocks change size only when the spares run out.
+  // local files. Only when the spares run out do the other blocks grow, in proportion to their
+  // sizes.
   explicit Placement(const JobShape& shape, const std::set<NodeId>& unavailable = {});
   // Moves each logical node whose host is unavailable to the host with the fewest ranks, which is a
   // spare if there is one. Some host must be available.
   [[nodiscard]] Placement without(const std::set<NodeId>& unavailable) const;
 
   [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }  // In order of rank.
+  [[nodiscard]] std::uint32_t largest_block() const;                       // Its number of ranks.
   [[nodiscard]] std::vector<Block> blocks_on(NodeId host) const;
   [[nodiscard]] std::vector<std::uint32_t> ranks_on(NodeId host) const;
   [[nodiscard]] bool has_ranks(NodeId host) const { return !by_host_[index_of(host)].empty(); }

@@ -71,7 +71,7 @@ def test_hosts_and_counts_come_from_the_allocation(site, job):
     site.wait_until_clean()
 
 
-def test_uneven_counts_are_followed_as_far_as_equal_blocks_allow(site, new_job):
+def test_uneven_counts_are_followed(site, new_job):
     def run_with(*flags):
         job = new_job()
         site.launch(job, "salloc", "-Q", *flags, "mpiexec", "sh", "-c", WHERE)
@@ -80,8 +80,18 @@ def test_uneven_counts_are_followed_as_far_as_equal_blocks_allow(site, new_job):
 
     assert hosts_of_ranks(run_with("-N2", "-n7")) == ["h0"] * 4 + ["h1"] * 3
     lopsided = run_with("-N2", "-n5", "--distribution=pack")
-    assert hosts_of_ranks(lopsided) == ["h0", "h0", "h1"]
-    assert "5 tasks unevenly" in lopsided.stderr and "only 3 ranks" in lopsided.stderr
+    assert hosts_of_ranks(lopsided) == ["h0"] * 4 + ["h1"]
+    assert lopsided.stderr == ""
+
+
+def test_each_program_gets_its_own_component_of_a_heterogeneous_job(site, job):
+    script = 'mpiexec sh -c "$0" && mpiexec --spare-nodes 1 sh -c "echo first $0" : sh -c "echo second $0"'
+    site.launch(job, "salloc", "-Q", "-N1", "-n2", ":", "-N2", "-n5", "sh", "-c", script, "echo $TOCSIN_RANK $(hostname)")
+    assert job.wait() == 0
+    hosts = ["h0"] * 2 + ["h1"] * 4 + ["h2"]
+    alone = [f"{rank} {host}" for rank, host in enumerate(hosts)]
+    coupled = [f"{'first' if rank < 2 else 'second'} echo {rank} {host}" for rank, host in enumerate(hosts[:-1])]
+    assert sorted(job.stdout.splitlines()) == alone + coupled
 
 
 def test_long_lines_the_status_and_a_choice_of_hosts_come_through(site, job):

@@ -153,12 +153,14 @@ def test_a_drained_node_leaves_and_no_step_is_taken_twice(job):
 
 
 def test_a_host_that_was_named_twice_is_drained_of_both_its_nodes(job):
-    hosts = ",".join(f"127.0.0.{last}" for last in (3, 3, 4, 4, 5))
-    job.start(ORDINARY, "counts_aloud", ranks=5, flags=[*ON_DEMAND, "--hosts", hosts])
+    job.plan(ORDINARY, "counts_aloud", ranks=5, nodes=3, flags=ON_DEMAND)
+    hosts = [job.hosts[index] for index in (0, 1, 1, 2, 2)]
+    for node in range(5):
+        job.start_node(node, flags=["--hosts", ",".join(hosts)])
     job.wait_for_output("^step")
-    assert "has left" in tocsin(job, "drain", "127.0.0.3").stdout
+    assert "has left" in tocsin(job, "drain", job.hosts[1]).stdout
     finish(job, 5)
-    assert {event["subject"] for event in job.events("eviction")} == {0, 1}
+    assert {event["subject"] for event in job.events("eviction")} == {1, 2}
 
 
 def test_sigterm_drains_one_machine_and_stops_the_job_when_most_get_it(job):

@@ -22,10 +22,13 @@ TEST(Slurm, TaskCountsAreExpanded) {
   }
 }
 
-TEST(Slurm, NoHostGetsMoreRanksThanItHasTasks) {
-  EXPECT_EQ(ranks_that_fit(parse_task_counts("4,4,3")), 11);
-  EXPECT_EQ(ranks_that_fit(parse_task_counts("3,4,4")), 9);
-  EXPECT_EQ(ranks_that_fit(parse_task_counts("8,2")), 5);
+TEST(Slurm, EachHostGetsARankForEachOfItsTasks) {
+  for (const Allocation& allocation :
+       {Allocation{{"a", "b", "c"}, {3, 4, 4}}, Allocation{{"a", "b"}, {8, 2}}}) {
+    const std::vector<std::string> words{"model"};
+    EXPECT_EQ(parse_run_options("mpiexec", words, {.allocation = allocation}).job.block_sizes,
+              allocation.tasks);
+  }
 }
 
 TEST(Slurm, FlagsPrevailOverTheAllocation) {

@@ -1,0 +1,27 @@
+// The hosts that a batch scheduler has given to the script that runs mpiexec.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tocsin::launch {
+
+struct Allocation {
+  std::vector<std::string> hosts;
+  std::vector<std::uint32_t> tasks;  // On each host.
+  bool is_slurm = true;              // If not, the hosts are reached by ssh.
+
+  // Empty unless this is a heterogeneous job of Slurm's, as in `salloc -n 2 : -n 6`.
+  std::vector<std::uint32_t> het_group_of_host;
+
+  [[nodiscard]] std::size_t het_group_count() const {
+    return het_group_of_host.empty() ? 0 : het_group_of_host.back() + std::size_t{1};
+  }
+};
+
+// That of Slurm, PBS, Torque, LSF or Grid Engine. Empty outside a batch job. Throws Error.
+[[nodiscard]] std::optional<Allocation> find_allocation();
+
+}  // namespace tocsin::launch

@@ -1,0 +1,82 @@
+#include "launch/programs.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+#include "agent/code/pinned_files.hpp"
+#include "base/error.hpp"
+#include "launch/files.hpp"
+
+namespace tocsin::launch {
+namespace {
+
+// Whether the words after a colon read as our flags, and so cannot be more options of the program.
+bool begins_with_our_flags(Words words) {
+  constexpr auto own_flags = std::to_array<std::string_view>(
+      {"-np", "--np", "-wdir", "--wdir", "-host", "--host", "-ppn"});
+  if (std::ranges::count(own_flags, words.front()) > 0) return true;
+  if (!words.front().starts_with('-')) return false;
+  for (std::size_t index = 0; index + 1 < words.size() && words[index] != ":"; ++index) {
+    const std::string& next = words[index + 1];
+    const bool is_count = !next.empty() && next.find_first_not_of("0123456789") == next.npos;
+    if (is_count && (words[index] == "-n" || words[index] == "-np" || words[index] == "--np"))
+      return true;
+  }
+  return false;
+}
+
+void find_program_in_own_folder(agent::AppContext& context) {
+  namespace fs = std::filesystem;
+  if (!fs::is_directory(context.folder)) {
+    throw Error(fmt::format("cannot run {} in {}, which is not a folder", context.command.front(),
+                            context.folder));
+  }
+  context.folder = fs::absolute(context.folder);
+  context.environment.push_back("PWD=" + context.folder);
+  std::string& program = context.command.front();
+  if (!agent::search_path(program)) program = find_program(fs::path(context.folder) / program);
+}
+
+}  // namespace
+
+std::size_t length_of_command(Words words) {
+  for (std::size_t index = 1; index + 1 < words.size(); ++index) {
+    if (words[index] != ":") continue;
+    const bool follows_option = words[index - 1].starts_with('-');
+    if (!follows_option || words[index + 1].starts_with("./") ||
+        begins_with_our_flags(words.subspan(index + 1))) {
+      return index;
+    }
+  }
+  return words.size();
+}
+
+std::vector<std::string> words_of_programs(const agent::AgentSettings& job) {
+  if (job.app_contexts.empty()) return job.command;
+  std::vector<std::string> words;
+  for (const agent::AppContext& context : job.app_contexts) {
+    if (!words.empty()) words.emplace_back(":");
+    if (!context.folder.empty()) words.insert(words.end(), {"-wdir", context.folder});
+    for (const std::string& variable : context.environment)
+      words.insert(words.end(), {"-env", variable});
+    words.insert(words.end(), context.command.begin(), context.command.end());
+  }
+  return words;
+}
+
+void find_programs(agent::AgentSettings& job) {
+  for (agent::AppContext& context : job.app_contexts) {
+    if (context.folder.empty()) {
+      context.command.front() = find_program(context.command.front());
+    } else {
+      find_program_in_own_folder(context);
+    }
+  }
+  job.command.front() = job.app_contexts.empty() ? find_program(job.command.front())
+                                                 : job.app_contexts.front().command.front();
+}
+
+}  // namespace tocsin::launch

@@ -1,0 +1,84 @@
+#include "launch/layout.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "launch/options.hpp"
+
+namespace tocsin::launch {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// How many ranks start on each node, as in "4 2 0".
+std::string blocks(const std::string& line, std::optional<Allocation> allocation = {}) {
+  RunOptions options =
+      parse_run_options("mpiexec", split_command(line), {.allocation = std::move(allocation)});
+  options.job.nodes.resize(options.node_count());
+  const protocol::Placement placement(agent::shape_of(options.job));
+  std::vector<std::size_t> counts(options.node_count());
+  for (std::size_t node = 0; node < counts.size(); ++node)
+    counts[node] = placement.ranks_on(node_at(node)).size();
+  return fmt::format("{}", fmt::join(counts, " "));
+}
+
+std::string slots_in(std::string_view text) {
+  std::string slots;
+  for (const HostSlots& host : parse_host_slots(text, Repeats::are_slots))
+    slots += fmt::format("{}:{} ", host.name, host.slots.value_or(1));
+  return slots;
+}
+
+TEST(Hosts, EachLaunchersWayToGiveSlotsIsUnderstood) {
+  for (const char* text :
+       {"a slots=3 max_slots=8\nb slots=1\n", "a slots = 3\nb\n", "a max-slots=3\nb", "a:3\nb:1",
+        "a np=3\nb np=1", "a*3\nb", "a 3 b 1", "a 3 all.q@a UNDEFINED\nb 1 all.q@b <NULL>\n",
+        "a\na\na\nb\n", "a\nb\na\na\n", "a:2,b,a", "head slots=0\na\tslots=3 # big\nb",
+        "\xEF\xBB\xBF"
+        "a:3\r\nb\r\n"}) {
+    EXPECT_EQ(slots_in(text), "a:3 b:1 ") << text;
+  }
+}
+
+TEST(Layout, RanksFollowTheSlots) {
+  EXPECT_EQ(blocks("-H a:4,b:4,c:2 model"), "4 4 2");
+  EXPECT_EQ(blocks("-H a:4,b:4,c:2 -n 20 model"), "8 8 4");
+  EXPECT_EQ(blocks("-H a:4,b:4,c:2 -n 6 model"), "4 2 0");
+  EXPECT_EQ(blocks("-H a:4,b:4,c:1 -n 6 --map-by node --rank-by slot model"), "3 2 1");
+  EXPECT_EQ(blocks("-H a:4,b:2,c:4 --spare-nodes 1 model"), "4 2 0");
+  EXPECT_EQ(blocks("-H a:4,b:1,c:3 --local-nodes 2 model"), "2 2 1 0 2 1");
+  EXPECT_EQ(blocks("-H a:4,b:4,c:4 -n 7 -ppn 3 model"), "3 3 1");
+  EXPECT_EQ(blocks("-H a,b,c -n 7 model"), "3 2 2");
+}
+
+TEST(Layout, ASchedulersCountsAreSlots) {
+  Allocation allocation{{"a", "b", "c"}, {4, 4, 1}};
+  EXPECT_EQ(blocks("model", allocation), "4 4 1");
+  EXPECT_EQ(blocks("-n 7 model", allocation), "3 3 1");
+  EXPECT_EQ(blocks("-H c,a model", allocation), "1 4");
+  allocation.is_slurm = false;
+  EXPECT_EQ(blocks("-n 7 model", allocation), "4 3 0");
+}
+
+TEST(Layout, ProgramsShareNodesUnlessTheyAskForTheirOwn) {
+  EXPECT_EQ(blocks("-H a,b -n 1 one : -n 5 two"), "3 3");
+  EXPECT_EQ(blocks("-H a -n 1 one : -H a:1,b:4 two"), "2 4");
+  EXPECT_EQ(blocks("-H a,b,c -n 1 -ppn 1 one : -n 5 -ppn 4 two"), "1 4 1");
+  EXPECT_EQ(blocks("one : two", Allocation{{"a", "b", "c"}, {2, 4, 1}, true, {0, 1, 1}}), "2 4 1");
+  EXPECT_THAT([] { blocks("-H a one : -H b two : -H a three"); },
+              ThrowsMessage<Error>(HasSubstr("go back to a")));
+}
+
+TEST(Layout, ASpareTakesOverAnUnevenBlockAndTheOthersGrowOnlyWithoutOne) {
+  const protocol::JobShape shape{
+      .host_count = 4, .spare_count = 1, .rank_count = 9, .block_sizes = {4, 3, 2}};
+  const protocol::Placement with_spare(shape, {node_at(1)});
+  EXPECT_THAT(with_spare.ranks_on(node_at(3)), testing::ElementsAre(4, 5, 6));
+  const protocol::Placement without(shape, {node_at(1), node_at(3)});
+  EXPECT_THAT(without.ranks_on(node_at(2)), testing::ElementsAre(6, 7, 8));
+}
+
+}  // namespace
+}  // namespace tocsin::launch

@@ -1,0 +1,3 @@
+#include "coupled.h"
+
+int main(int count, char** words) { return run_part("ice", count, words); }
