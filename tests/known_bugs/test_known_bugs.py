@@ -1,4 +1,4 @@
-"""The README's known issues, each shown by a script that is expected to fail.
+"""The known issues, each shown by a script that is expected to fail.
 
 A case is a folder with a `run`, whose first comment says what it does. It exits with 0 if the promise held, 1 if
 the bug showed, and 2 if it could not set up, which fails the test. Many are races, so one that holds once proves
@@ -48,6 +48,6 @@ def test_the_promise_holds(case):
         raise BugShowed(output)
 
 
-def test_the_readme_names_each_case_and_no_other():
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    assert set(re.findall(r"\(tests/known_bugs/([\w/-]+)\)", section)) == {f"{case.parent.name}/{case.name}" for case in CASES}
+def test_the_documents_name_each_case_and_no_other():
+    text = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
+    assert set(re.findall(r"tests/known_bugs/([\w/-]+)\)", text)) == {f"{case.parent.name}/{case.name}" for case in CASES}
