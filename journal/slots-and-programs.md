@@ -31,6 +31,9 @@ Asking whether the next word is an executable was rejected, because a proxy pars
 `a : b` passed every test on one machine and over ssh, and failed on real Slurm: `srun` splits its own command line at a lone colon, even among the arguments of the
 program that it starts. The colon now travels escaped.
 
+`SLURM_TASKS_PER_NODE` was taken for the truth. In `sbatch -n 10 --ntasks-per-node=4` it reads `4(x3)`, which started 12 ranks; only `SLURM_NTASKS` says 10.
+And `srun -n 2 mpiexec ./model` ran the whole job twice. Both showed only on real Slurm.
+
 ## Cost
 
 None of this is on a path that was timed. Labelling output copies each line once more, and only when asked for.

@@ -15,6 +15,10 @@ struct Allocation {
 
   // Empty unless this is a heterogeneous job of Slurm's, as in `salloc -n 2 : -n 6`.
   std::vector<std::uint32_t> het_group_of_host;
+  // The tasks that each host has room for, which is more than `tasks` if the last is not full, as
+  // with `sbatch -n 10 --ntasks-per-node=4`. May be empty if it is the same.
+  std::vector<std::uint32_t> capacity;
+  bool has_other_launchers = false;  // srun has started this command several times.
 
   [[nodiscard]] std::size_t het_group_count() const {
     return het_group_of_host.empty() ? 0 : het_group_of_host.back() + std::size_t{1};

@@ -101,6 +101,11 @@ class Planner {
       return program.read_hosts(request_.has_node_index ? Repeats::are_nodes : Repeats::are_slots);
     std::vector<HostSlots> hosts;
     if (host_lists_.empty() && uses_allocation() && !request_.local_nodes) {
+      if (allocation_->has_other_launchers) {
+        throw Error(
+            "srun has started several copies of mpiexec, and each would run the whole job\n"
+            "  Leave out srun. For a separate job in each task, give --local-nodes 1.");
+      }
       for (const std::string& name : allocation_->hosts) hosts.push_back({name});
     }
     return hosts;
@@ -137,10 +142,18 @@ class Planner {
     return own ? own : request_.programs.front().ranks_per_node;
   }
 
+  // A last node that the scheduler has not filled gets more only if -n asks for more ranks.
+  [[nodiscard]] const Counts& allocated_slots() const {
+    std::uint64_t ranks = 0;
+    for (const RankRequest& program : request_.programs) ranks += program.ranks.value_or(0);
+    const bool needs_more = ranks > sum_of(allocation_->tasks) && !allocation_->capacity.empty();
+    return needs_more ? allocation_->capacity : allocation_->tasks;
+  }
+
   [[nodiscard]] Counts slots_of_nodes(const HostSlots& host, std::size_t program) const {
     std::optional<std::uint32_t> slots = host.slots;
     if (const auto found = allocated_.find(host.name); !slots && found != allocated_.end())
-      slots = allocation_->tasks[found->second];
+      slots = allocated_slots()[found->second];
     if (slots && !ranks_per_node(program)) return equal_parts(*slots, local_nodes_);
     Counts same_for_all(local_nodes_, ranks_per_node(program).value_or(1));
     return same_for_all;

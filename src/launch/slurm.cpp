@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <numeric>
 #include <regex>
 #include <thread>
 
@@ -28,6 +29,20 @@ std::vector<std::string> component_suffixes() {
   return suffixes;
 }
 
+std::uint64_t number_in(const std::string& variable, std::uint64_t otherwise) {
+  const char* text = std::getenv(variable.c_str());
+  return text != nullptr ? std::strtoull(text, nullptr, 10) : otherwise;
+}
+
+// With --ntasks-per-node, SLURM_TASKS_PER_NODE gives every node that many, even if that is more
+// than --ntasks in all. Each node keeps at least one.
+void drop_excess_tasks(std::vector<std::uint32_t>& tasks, std::uint64_t task_count) {
+  std::uint64_t sum = std::accumulate(tasks.begin(), tasks.end(), std::uint64_t{0});
+  for (auto count = tasks.rbegin(); count != tasks.rend(); ++count) {
+    for (; sum > task_count && *count > 1; --sum) --*count;
+  }
+}
+
 Allocation component_of_allocation(const std::string& suffix) {
   const char* hosts = std::getenv(("SLURM_JOB_NODELIST" + suffix).c_str());
   const char* tasks = std::getenv(("SLURM_TASKS_PER_NODE" + suffix).c_str());
@@ -38,6 +53,8 @@ Allocation component_of_allocation(const std::string& suffix) {
   if (component.tasks.size() != component.hosts.size()) {
     component.tasks.assign(component.hosts.size(), 1);
   }
+  component.capacity = component.tasks;
+  drop_excess_tasks(component.tasks, number_in("SLURM_NTASKS" + suffix, UINT64_MAX));
   return component;
 }
 
@@ -68,25 +85,25 @@ std::string ask_squeue(std::string_view field, std::string_view suffix = "") {
 std::optional<Allocation> slurm_allocation() {
   if (std::getenv("SLURM_JOB_ID") == nullptr) return std::nullopt;
   const std::vector<std::string> suffixes = component_suffixes();
-  if (suffixes.size() == 1) {
-    const Allocation allocation = component_of_allocation(suffixes.front());
-    return allocation.hosts.empty() ? std::nullopt : std::optional(allocation);
-  }
-  Allocation allocation;
+  // Under --pty, only the first task has the terminal, and so runs what the user types.
+  Allocation allocation{.has_other_launchers = number_in("SLURM_STEP_NUM_TASKS", 1) > 1 &&
+                                               std::getenv("SLURM_PTY_PORT") == nullptr};
   for (std::uint32_t group = 0; group < suffixes.size(); ++group) {
     const Allocation component = component_of_allocation(suffixes[group]);
     for (std::size_t index = 0; index < component.hosts.size(); ++index) {
       // Our one step on a host would get the cores of only one of its components.
-      if (std::ranges::count(allocation.hosts, component.hosts[index]) > 0) {
+      if (group > 0 && std::ranges::count(allocation.hosts, component.hosts[index]) > 0) {
         throw Error(fmt::format(
             "two components of this heterogeneous job share {}\n  Ask Slurm for --exclusive nodes.",
             component.hosts[index]));
       }
       allocation.hosts.push_back(component.hosts[index]);
       allocation.tasks.push_back(component.tasks[index]);
-      allocation.het_group_of_host.push_back(group);
+      allocation.capacity.push_back(component.capacity[index]);
+      if (suffixes.size() > 1) allocation.het_group_of_host.push_back(group);
     }
   }
+  if (allocation.hosts.empty()) return std::nullopt;
   return allocation;
 }
 

@@ -36,8 +36,7 @@ TEST(Hosts, EachLaunchersWayToGiveSlotsIsUnderstood) {
        {"a slots=3 max_slots=8\nb slots=1\n", "a slots = 3\nb\n", "a max-slots=3\nb", "a:3\nb:1",
         "a np=3\nb np=1", "a*3\nb", "a 3 b 1", "a 3 all.q@a UNDEFINED\nb 1 all.q@b <NULL>\n",
         "a\na\na\nb\n", "a\nb\na\na\n", "a:2,b,a", "head slots=0\na\tslots=3 # big\nb",
-        "\xEF\xBB\xBF"
-        "a:3\r\nb\r\n"}) {
+        "\uFEFFa:3\r\nb\r\n"}) {
     EXPECT_EQ(slots_in(text), "a:3 b:1 ") << text;
   }
 }
@@ -60,6 +59,13 @@ TEST(Layout, ASchedulersCountsAreSlots) {
   EXPECT_EQ(blocks("-H c,a model", allocation), "1 4");
   allocation.is_slurm = false;
   EXPECT_EQ(blocks("-n 7 model", allocation), "4 3 0");
+}
+
+TEST(Layout, ALastNodeThatIsNotFullTakesMoreRanksOnlyIfAsked) {
+  const Allocation allocation{.hosts = {"a", "b", "c"}, .tasks = {4, 4, 2}, .capacity = {4, 4, 4}};
+  EXPECT_EQ(blocks("model", allocation), "4 4 2");
+  EXPECT_EQ(blocks("-n 10 model", allocation), "4 4 2");
+  EXPECT_EQ(blocks("-n 12 model", allocation), "4 4 4");
 }
 
 TEST(Layout, ProgramsShareNodesUnlessTheyAskForTheirOwn) {

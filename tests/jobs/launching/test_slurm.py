@@ -84,6 +84,22 @@ def test_uneven_counts_are_followed(site, new_job):
     assert lopsided.stderr == ""
 
 
+def test_a_last_node_that_is_not_full_gets_only_the_rest(site, job):
+    site.launch(job, "sbatch", "-n10", "--ntasks-per-node=4", "--output=hosts", "--wait", "--wrap=mpiexec hostname")
+    assert job.wait_for_exit(job.launchers[0]) == 0
+    assert sorted((job.folder / "hosts").read_text().split()) == ["h0"] * 4 + ["h1"] * 4 + ["h2"] * 2
+
+
+def test_srun_starts_no_copies_of_a_program_or_of_a_job(site, new_job):
+    def run_in_two_tasks(*command):
+        job = new_job()
+        return job.wait_for_exit(site.launch(job, "srun", "-n2", *command)) == 0, job.stdout
+
+    assert run_in_two_tasks(program("file_steps")) == (False, "")
+    assert run_in_two_tasks("mpiexec", "echo", "ran") == (False, "")
+    assert run_in_two_tasks("mpiexec", "--local-nodes", 1, "echo", "ran") == (True, "ran\nran\n")
+
+
 def test_each_program_gets_its_own_component_of_a_heterogeneous_job(site, job):
     script = 'mpiexec sh -c "$0" && mpiexec --spare-nodes 1 sh -c "echo first $0" : sh -c "echo second $0"'
     site.launch(job, "salloc", "-Q", "-N1", "-n2", ":", "-N2", "-n5", "sh", "-c", script, "echo $TOCSIN_RANK $(hostname)")
