@@ -34,6 +34,9 @@ program that it starts. The colon now travels escaped.
 `SLURM_TASKS_PER_NODE` was taken for the truth. In `sbatch -n 10 --ntasks-per-node=4` it reads `4(x3)`, which started 12 ranks; only `SLURM_NTASKS` says 10.
 And `srun -n 2 mpiexec ./model` ran the whole job twice. Both showed only on real Slurm.
 
+The blocks were at first part of a run's identity, so a resume with other slots was refused. But `sbatch -n 100` gets another spread at each requeue.
+A resume now takes the blocks from the folder's record, even if that oversubscribes a host. With fewer nodes than before it is still refused.
+
 ## Cost
 
 None of this is on a path that was timed. Labelling output copies each line once more, and only when asked for.

@@ -43,12 +43,10 @@ std::string variables_prefix_of(const RunOptions& options) {
 
 // The program is named as it was given, since that is what "the same command" means to the user.
 std::string describe(const RunOptions& options) {
-  const std::size_t working_nodes = options.node_count() - options.job.spare_nodes;
-  std::string text = fmt::format("{} ranks on {} nodes:", options.job.rank_count,
-                                 std::min<std::size_t>(working_nodes, options.job.rank_count));
+  std::string text = describe_layout(options.job, options.node_count()) + ":";
   for (const std::string& variable : options.job.environment) text += " -x " + shell_word(variable);
   for (const std::string& word : words_of_programs(options.job)) text += " " + shell_word(word);
-  return text + describe_layout(options.job) + "\n";
+  return text + "\n";
 }
 
 std::size_t count_names(const std::string& folder, std::string_view prefix) {
@@ -303,6 +301,15 @@ void compare_with_recorded_input(RunOptions& options, agent::InputDigest recorde
 }
 
 // A launcher may know the working folder by another name than the hosts, so they judge that.
+void take_blocks_of_run(RunOptions& options) {
+  const fs::path record = fs::path(options.job.protect->folder) / job_record;
+  std::error_code ignored;
+  if (!options.follows_slots || !fs::is_regular_file(record, ignored)) return;
+  std::string description = read_file(record);
+  std::ignore = RuntimeLabel::take_from(description);
+  take_blocks_from(description, options.job, options.node_count());
+}
+
 bool has_finished(const RunOptions& options) {
   if (!has_checkpoint_folder(options.job)) return false;
   const CheckedFolder folder(options);

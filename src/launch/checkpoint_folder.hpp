@@ -25,6 +25,10 @@ namespace tocsin::launch {
 // takes over, with this command line (upgrades/hand_over.hpp). Call it before any other of these.
 void hand_over_to_runtime_of_run(const RunOptions& options, Words words);
 
+// A run keeps the blocks of ranks that it began with, since the ranks of a block share memory. So
+// they prevail over slots, which a scheduler may spread differently each time it starts the job.
+void take_blocks_of_run(RunOptions& options);
+
 // The most that this host's folder knows of the input of earlier runs.
 [[nodiscard]] agent::InputDigest recorded_input(const RunOptions& options);
 // Throws if standard input is another. It may wait for it.

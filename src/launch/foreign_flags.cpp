@@ -156,6 +156,10 @@ std::vector<Flag> foreign_flags(FlagTargets to) {
        if (level.ends_with('s')) level.pop_back();
        binding.bind_to = parse_level(level == "thread" ? "hwthread" : level == "ldom" ? "numa" : level);
      }},
+    {{"--cpu-set", "--cpu-list"}, {"CORES"}, "",
+     [&binding](Words values) {
+       for (const std::string& core : expand_numbers(values[0])) binding.cpu_set.push_back(parse_number(core, 0, CPU_SETSIZE));
+     }},
     {{"--use-hwthread-cpus"}, {}, "", [&binding](Words) { binding.counts_hwthreads = true; }},
     {{"--report-bindings", "--display-map", "-print-rank-map"}, {}, "Print each rank's host and cores",
      [&options](Words) { options.reports_bindings = true; }},
@@ -168,9 +172,12 @@ std::vector<Flag> foreign_flags(FlagTargets to) {
      [&options](Words) { label_lines("[1,%r]<stdout>:", "[1,%r]<stderr>:", options); }},
     {{"--merge-stderr-to-stdout"}, {}, "", [&options](Words) { options.output_style.merges_errors = true; }},
     {{"--stdin", "-s"}, {"RANK"}, "",
-     [](Words values) {
-       if (values[0] != "0") throw Error("only rank 0 can read standard input; for none, use </dev/null");
+     [&options](Words values) {
+       if (values[0] != "0" && values[0] != "none") throw Error("only rank 0 can read standard input");
+       options.ignores_input = values[0] == "none";
      }},
+    {{"--timeout"}, {"TIME"}, "End the job after this long, as SIGINT does",
+     [&options](Words values) { options.timeout = parse_duration(values[0]); }},
 
     {{"-genv"}, {"NAME", "VALUE"}, "",
      [&options](Words values) { options.job.environment.push_back(values[0] + "=" + values[1]); }},
@@ -194,16 +201,13 @@ std::vector<Flag> foreign_flags(FlagTargets to) {
       "-ordered-output", "--quiet", "-q", "--verbose", "-v"}},
 
     refused({"--rankfile", "-rf"}, "Give each host its slots in a --hostfile, and bind with --map-by."),
-    refused({"--cpu-set", "--cpu-list", "-binding"},
-            "Ranks are bound within the cores that mpiexec has, so use taskset and --bind-to."),
+    refused({"-binding"}, "Use --bind-to and --map-by."),
     refused({"--nolocal"}, "Leave this machine out of --hosts, or give it slots=0."),
     refused({"--nooversubscribe"}, "Give the hosts max_slots in a --hostfile."),
     refused({"--output-filename", "--output", "-outfile-pattern", "-errfile-pattern"},
             "--output-dir keeps each node's output, and --prepend-rank labels its lines."),
     refused({"--timestamp-output"}, "Pipe the output through a filter such as `ts`."),
-    refused({"--timeout"}, "Put `timeout --signal=INT SECONDS` before mpiexec."),
     refused({"-genvnone", "-envnone"}, "Put `env -i` before the program."),
-    refused({"--app", "-configfile"}, "Name the programs on the command line: -n 2 ./a : -n 6 ./b"),
   };
   // clang-format on
 }

@@ -41,24 +41,6 @@ std::vector<std::string> split_entries(std::string_view text) {
   return entries;
 }
 
-// "08-10,3" is 08, 09, 10 and 3.
-std::vector<std::string> expand_numbers(std::string_view list) {
-  std::vector<std::string> numbers;
-  for (const std::string& range : split_entries(list)) {
-    const std::size_t dash = range.find('-');
-    const std::string low = range.substr(0, dash);
-    const std::uint32_t first = parse_number(low, 0, number_max);
-    const std::uint32_t last =
-        dash == std::string::npos ? first : parse_number(range.substr(dash + 1), first, number_max);
-    check_count(numbers.size() + (last - first) + 1);
-    for (std::uint32_t number = first; number <= last; ++number) {
-      numbers.push_back(fmt::format("{:0{}}", number, low.size()));
-    }
-  }
-  if (numbers.empty()) throw Error("the brackets hold no range, such as [0-7]");
-  return numbers;
-}
-
 bool fits_in_a_name(unsigned char letter) {
   return std::isalnum(letter) != 0 || std::string_view("-_.:%").find(letter) != std::string::npos;
 }
@@ -146,6 +128,23 @@ std::vector<std::string> names_of(const std::vector<HostSlots>& hosts) {
 }
 
 }  // namespace
+
+std::vector<std::string> expand_numbers(std::string_view list) {
+  std::vector<std::string> numbers;
+  for (const std::string& range : split_entries(list)) {
+    const std::size_t dash = range.find('-');
+    const std::string low = range.substr(0, dash);
+    const std::uint32_t first = parse_number(low, 0, number_max);
+    const std::uint32_t last =
+        dash == std::string::npos ? first : parse_number(range.substr(dash + 1), first, number_max);
+    check_count(numbers.size() + (last - first) + 1);
+    for (std::uint32_t number = first; number <= last; ++number) {
+      numbers.push_back(fmt::format("{:0{}}", number, low.size()));
+    }
+  }
+  if (numbers.empty()) throw Error("the brackets hold no range, such as [0-7]");
+  return numbers;
+}
 
 std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) {
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";

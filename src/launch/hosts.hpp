@@ -35,6 +35,9 @@ enum class Repeats { are_slots, are_nodes };
 // A host with no slots is left out.
 [[nodiscard]] std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats);
 
+// "08-10,3" is 08, 09, 10 and 3.
+[[nodiscard]] std::vector<std::string> expand_numbers(std::string_view list);
+
 // The names alone, repeats included.
 [[nodiscard]] std::vector<std::string> parse_hosts(std::string_view text);
 // Each name once.

@@ -6,6 +6,7 @@
 #include <map>
 #include <numeric>
 #include <span>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "protocol/recovery/placement.hpp"
@@ -14,6 +15,8 @@ namespace tocsin::launch {
 namespace {
 
 using Counts = std::vector<std::uint32_t>;
+
+constexpr std::string_view uneven_mark = " in blocks of ";
 
 std::uint64_t sum_of(std::span<const std::uint32_t> counts) {
   return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
@@ -85,6 +88,15 @@ class Planner {
       while (blocks_.back() == 0) blocks_.pop_back();
       layout_.block_sizes = blocks_;
     }
+    const auto has_slots = [](const HostSlots& host) { return host.slots.has_value(); };
+    layout_.follows_slots =
+        !request_.programs.front().ranks_per_node && !layout_.hosts.empty() &&
+        (!allocated_.empty() || std::ranges::any_of(host_lists_.front(), has_slots));
+    // A batch script runs on its job's first host. If that is the only one, its name does not
+    // matter.
+    if (layout_.hosts.size() == 1 && !request_.programs.front().read_hosts &&
+        !layout_.through_slurm)
+      layout_.hosts.clear();
     return std::move(layout_);
   }
 
@@ -283,14 +295,33 @@ Layout plan_layout(const LayoutRequest& request, const std::optional<Allocation>
   return Planner(request, allocation).plan();
 }
 
-std::string describe_layout(const agent::AgentSettings& job) {
-  std::string text;
-  if (!job.block_sizes.empty())
-    text = fmt::format(" in blocks of {}", fmt::join(job.block_sizes, ","));
+std::string describe_layout(const agent::AgentSettings& job, std::size_t node_count) {
+  const std::size_t used = job.block_sizes.empty()
+                               ? std::min<std::size_t>(node_count - job.spare_nodes, job.rank_count)
+                               : job.block_sizes.size();
+  std::string text = fmt::format("{} ranks on {} nodes", job.rank_count, used);
+  if (!job.block_sizes.empty() && job.block_sizes != equal_parts(job.rank_count, used))
+    text += fmt::format("{}{}", uneven_mark, fmt::join(job.block_sizes, ","));
   for (const agent::AppContext& context : job.app_contexts)
     text += fmt::format("{}{}", &context == &job.app_contexts.front() ? " with -n " : ",",
                         context.rank_count);
   return text;
+}
+
+void take_blocks_from(const std::string& description, agent::AgentSettings& job,
+                      std::size_t node_count) {
+  const std::string layout = description.substr(0, description.find(':'));
+  std::uint32_t ranks = 0;
+  std::size_t nodes = 0;
+  std::string word;
+  std::istringstream(layout) >> ranks >> word >> word >> nodes;
+  if (ranks != job.rank_count || nodes == 0 || nodes > node_count - job.spare_nodes) return;
+  Counts blocks = equal_parts(ranks, nodes);
+  if (const std::size_t mark = layout.find(uneven_mark); mark != layout.npos) {
+    std::istringstream sizes(layout.substr(mark + uneven_mark.size()));
+    for (std::uint32_t& size : blocks) (sizes >> size).ignore();
+  }
+  if (sum_of(blocks) == ranks) job.block_sizes = blocks;
 }
 
 }  // namespace tocsin::launch

@@ -44,13 +44,14 @@ struct LayoutRequest {
 struct Layout {
   std::vector<std::string> hosts;  // Empty means this machine alone.
   bool through_slurm = false;
+  bool follows_slots = false;  // The blocks come from a host list or the scheduler, not from flags.
   std::uint32_t spare_nodes = 0;
   std::vector<std::uint32_t> block_sizes;  // See protocol::JobShape.
   std::vector<std::uint32_t> ranks_of_program;
 
   static auto fields(auto& self) {
-    return std::tie(self.hosts, self.through_slurm, self.spare_nodes, self.block_sizes,
-                    self.ranks_of_program);
+    return std::tie(self.hosts, self.through_slurm, self.follows_slots, self.spare_nodes,
+                    self.block_sizes, self.ranks_of_program);
   }
 };
 
@@ -58,8 +59,13 @@ struct Layout {
 [[nodiscard]] Layout plan_layout(const LayoutRequest& request,
                                  const std::optional<Allocation>& allocation);
 
-// As in " in blocks of 3,5 with -n 2,6", for uneven blocks and two programs. Empty for equal blocks
-// of one program.
-[[nodiscard]] std::string describe_layout(const agent::AgentSettings& job);
+// As in "8 ranks on 2 nodes", followed by " in blocks of 3,5" if those are uneven, and by
+// " with -n 2,6" if there are several programs.
+[[nodiscard]] std::string describe_layout(const agent::AgentSettings& job, std::size_t node_count);
+
+// Gives `job` the blocks of the layout that `description` begins with, if that has as many ranks,
+// and needs no more nodes than the job has besides its spares.
+void take_blocks_from(const std::string& description, agent::AgentSettings& job,
+                      std::size_t node_count);
 
 }  // namespace tocsin::launch

@@ -53,6 +53,7 @@ struct Given {
   RunOptions options;
   LayoutRequest layout;
   ProgramFlags program;  // The one whose flags are being read.
+  std::string programs_file;
   bool protect = false;
   agent::ProtectSettings protection;
   std::string needs_protect;  // A flag that was given, and means nothing without --protect.
@@ -248,12 +249,36 @@ std::vector<Flag> flags_for(Given& given) {
     {{"--initial-errhandler"}, {"NAME"}, "The error handler that MPI_Init gives the world (mpi_errors_are_fatal)",
      [&](Words values) { job.environment.push_back(initial_errhandler_setting(values[0])); }},
     {{"--wdir", "-wd"}, {"FOLDER"}, "Run the program in this folder", text_into(given.program.context.folder)},
+    {{"--app", "-configfile"}, {"FILE"}, "Read the programs from this file, each on a line after its flags",
+     text_into(given.programs_file)},
     {{"--show-command"}, {}, "Only print the program, its arguments, -x, --wdir and --run-id, by which a script can name a run",
      [&](Words) { given.shows_command = true; }},
     {{"--help", "-h"}, {}, "Show this", [&](Words) { given.help = true; }},
     {{"--version", "-V"}, {}, "Show the version", [&](Words) { given.version = true; }},
   };
   // clang-format on
+}
+
+std::vector<Flag> all_flags_for(Given& given) {
+  std::vector<Flag> flags = flags_for(given);
+  std::ranges::move(foreign_flags({given.options, given.layout, given.program}),
+                    std::back_inserter(flags));
+  return flags;
+}
+
+// Returns `words` followed by the file's programs, between colons. A line that has only flags, as
+// Intel MPI allows, is joined to the next.
+std::vector<std::string> with_programs_from(const std::string& path, Words words) {
+  std::vector<std::string> all(words.begin(), words.end());
+  bool follows_program = false;
+  for (const std::vector<std::string>& line : read_lines_of_words(path)) {
+    if (follows_program) all.emplace_back(":");
+    all.insert(all.end(), line.begin(), line.end());
+    Given scratch;
+    follows_program = !parse_flags(all_flags_for(scratch), line).empty();
+  }
+  if (!follows_program) throw Error(fmt::format("{} does not end with a program", path));
+  return all;
 }
 
 void check_hosts(const RunOptions& options) {
@@ -339,6 +364,7 @@ void take_layout(const Layout& layout, RunOptions& options) {
   agent::AgentSettings& job = options.job;
   options.hosts = layout.hosts;
   options.through_slurm = layout.through_slurm;
+  options.follows_slots = layout.follows_slots;
   job.spare_nodes = layout.spare_nodes;
   job.block_sizes = layout.block_sizes;
   job.rank_count =
@@ -354,15 +380,21 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
   if (const char* transport = std::getenv("TOCSIN_TRANSPORT")) {
     given.options.libfabric = means_libfabric(transport);
   }
-  std::vector<Flag> flags = flags_for(given);
-  std::ranges::move(foreign_flags({given.options, given.layout, given.program}),
-                    std::back_inserter(flags));
+  const std::vector<Flag> flags = all_flags_for(given);
   const std::vector<agent::AppContext> programs = read_programs(flags, words, given);
   if (given.version) return {.answer = version_line()};
   if (given.help && !context.help.empty()) return {.answer = std::string(context.help)};
   if (given.help) {
     return {.answer = fmt::format(help_text, command, describe_flags(flags), agent::fenced_status)};
   }
+  if (!given.programs_file.empty() && !context.layout && !context.has_programs_of_file) {
+    if (!programs.front().command.empty())
+      throw Error(fmt::format("the programs are in {}, so name no other", given.programs_file));
+    ParseContext again = context;
+    again.has_programs_of_file = true;
+    return parse_run_options(command, with_programs_from(given.programs_file, words), again);
+  }
+  given.options.words.assign(words.begin(), words.end());
   if (programs.front().command.empty() && context.needs_program) {
     throw Error(
         fmt::format("no program was named\n  Try `{0} -n 4 ./program`, or `{0} --help`.", command));
@@ -383,7 +415,8 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
 
 Layout layout_of(const RunOptions& options) {
   const agent::AgentSettings& job = options.job;
-  Layout layout{options.hosts, options.through_slurm, job.spare_nodes, job.block_sizes};
+  Layout layout{options.hosts, options.through_slurm, options.follows_slots, job.spare_nodes,
+                job.block_sizes};
   for (const agent::AppContext& context : job.app_contexts)
     layout.ranks_of_program.push_back(context.rank_count);
   if (job.app_contexts.empty()) layout.ranks_of_program = {job.rank_count};

@@ -24,6 +24,7 @@ struct RunOptions {
   agent::AgentSettings job;
 
   std::vector<std::string> hosts;  // Empty means this machine alone.
+  bool follows_slots = false;      // See Layout.
   std::uint32_t local_nodes = 1;   // On each host.
   std::optional<std::uint32_t> host_index;
   std::string key_path;
@@ -40,10 +41,13 @@ struct RunOptions {
   agent::OutputStyle output_style;  // Its labels are patterns: see line_labels.hpp.
   Binding binding;
   bool reports_bindings = false;
+  bool ignores_input = false;
+  std::optional<Duration> timeout;  // After which the job is ended.
   bool libfabric = false;
   std::shared_ptr<Descriptor> checkpoint_folder;  // Open, once it has been checked.
 
   // For starting the other hosts.
+  std::vector<std::string> words;  // The command line, with the programs of any -configfile.
   bool through_slurm = false;
   std::vector<std::string> ssh{"ssh"};
   std::string interface;
@@ -60,7 +64,8 @@ struct ParseContext {
   std::optional<Allocation> allocation;
   std::optional<Layout> layout;  // The launcher's, which overrides the flags' hosts and counts.
   bool needs_program = true;
-  std::string_view help;  // For a command that is not `run`.
+  bool has_programs_of_file = false;  // Those of -configfile have been appended to the words.
+  std::string_view help;              // For a command that is not `run`.
 };
 
 // `command` is how the user called us. Throws Error.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <iomanip>
+#include <sstream>
 
 #include "agent/code/pinned_files.hpp"
 #include "base/error.hpp"
@@ -52,6 +54,22 @@ std::size_t length_of_command(Words words) {
     }
   }
   return words.size();
+}
+
+std::vector<std::vector<std::string>> read_lines_of_words(const std::string& path) {
+  std::vector<std::vector<std::string>> lines;
+  std::istringstream text(read_file(path));
+  for (std::string line; std::getline(text, line);) {
+    std::vector<std::string> words;
+    std::istringstream rest(line);
+    while (!(rest >> std::ws).eof() && rest.peek() != '#') {
+      const char quote = rest.peek() == '\'' ? '\'' : '"';
+      if (!(rest >> std::quoted(words.emplace_back(), quote)))
+        throw Error(fmt::format("{} has a quote that is not closed: {}", path, line));
+    }
+    if (!words.empty()) lines.push_back(std::move(words));
+  }
+  return lines;
 }
 
 std::vector<std::string> words_of_programs(const agent::AgentSettings& job) {

@@ -12,6 +12,10 @@ namespace tocsin::launch {
 // before the next program. A colon that is the value of an option, as in `cut -d : -f 1`, is kept.
 [[nodiscard]] std::size_t length_of_command(Words words);
 
+// The lines of an --app file that are neither empty nor comments. Quotes keep a word together.
+// Throws Error.
+[[nodiscard]] std::vector<std::vector<std::string>> read_lines_of_words(const std::string& path);
+
 // The commands of all programs, between colons, each after its own -wdir and -env.
 [[nodiscard]] std::vector<std::string> words_of_programs(const agent::AgentSettings& job);
 

@@ -5,6 +5,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <sodium.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -163,6 +164,23 @@ void remove_undo_records(const agent::AgentSettings& job, const agent::NodeExit&
 
 }  // namespace
 
+void prepare_launcher(const RunOptions& options) {
+  if (options.ignores_input) {
+    open_standard_streams();
+    const Descriptor empty(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
+    checked(::dup2(empty.get(), STDIN_FILENO), "apply --stdin");
+  }
+  if (!options.timeout) return;
+  // By system calls, since glibc before 2.34 has these functions in a library of their own.
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGINT;
+  int timer = 0;
+  const itimerspec delay{.it_value = {*options.timeout / 1s, *options.timeout % 1s / 1ns}};
+  checked(::syscall(SYS_timer_create, CLOCK_MONOTONIC, &event, &timer), "apply --timeout");
+  checked(::syscall(SYS_timer_settime, timer, 0, &delay, nullptr), "apply --timeout");
+}
+
 void prepare_process() {
   open_standard_streams();
   agent::raise_descriptor_limit();
@@ -218,6 +236,7 @@ CoreShares plan_cores(RunOptions& options, std::size_t first) {
   job.nodes_on_machine = static_cast<std::uint32_t>(std::ranges::count_if(
       job.nodes,
       [&](const agent::NodeAddress& node) { return same_machine(node, job.nodes[first]); }));
+  confine_to_cpu_set(options.binding);
   job.usable_cores = usable_processors();
   return plan_shares(options, first);
 }

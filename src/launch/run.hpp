@@ -17,6 +17,10 @@ struct RelayEnds {
   return job.protect || job.max_restarts > 0;
 }
 
+// Applies the flags that concern only the process that the user started: --stdin and --timeout.
+// Throws Error.
+void prepare_launcher(const RunOptions& options);
+
 // Whether the job must be started with `launch_job`. Throws Error.
 [[nodiscard]] bool needs_other_hosts(const RunOptions& options);
 

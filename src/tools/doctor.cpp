@@ -114,7 +114,7 @@ int run_doctor(launch::Words words) {
   if (!launch::needs_other_hosts(options)) {
     results.push_back(launch::run_check([&] { return check_own_ports(options); }));
     std::ranges::move(launch::run_host_checks(options), std::back_inserter(results));
-  } else if (const std::optional<int> signal = check_hosts(options, words, results)) {
+  } else if (const std::optional<int> signal = check_hosts(options, options.words, results)) {
     return 128 + *signal;
   }
   std::ranges::stable_sort(results, {}, &CheckResult::severity);

@@ -49,12 +49,15 @@ int show(std::string_view text) {
   return EXIT_SUCCESS;
 }
 
-int run(std::string_view command, launch::Words words) {
+int run(std::string_view command, launch::Words given) {
   launch::RunOptions options =
-      launch::parse_run_options(command, words, {.allocation = launch::find_allocation()});
+      launch::parse_run_options(command, given, {.allocation = launch::find_allocation()});
   if (!options.answer.empty()) return show(options.answer);
+  const std::vector<std::string> words = options.words;
+  launch::prepare_launcher(options);
   if (has_checkpoint_folder(options.job)) {
     launch::hand_over_to_runtime_of_run(options, words);
+    launch::take_blocks_of_run(options);
     options.inherited = launch::identify_inherited(options);
     launch::compare_with_recorded_input(options, launch::recorded_input(options));
   }

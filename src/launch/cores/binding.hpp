@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 namespace tocsin::launch {
 
@@ -21,6 +22,7 @@ struct Binding {
   std::optional<std::uint32_t> cores_per_rank;  // PE=N.
   bool counts_hwthreads = false;                // A hardware thread counts as a core.
   bool ranks_in_core_order = false;  // The shares are sorted before ranks get them: --rank-by core.
+  std::vector<std::uint32_t> cpu_set;  // If not empty, the only cores to use, by position from 0.
 
   // What each rank is bound to: `bind_to`, or what the other members imply, or the default.
   [[nodiscard]] Level level() const;

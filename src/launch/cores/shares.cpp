@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <numeric>
 
+#include "base/error.hpp"
 #include "launch/addresses.hpp"
 #include "launch/cores/allowance.hpp"
 #include "launch/cores/mapping.hpp"
@@ -92,6 +93,23 @@ std::vector<cpu_set_t> distribute_cores(std::span<const Core> cores, std::size_t
     for (const unsigned thread : pieces[index]) CPU_SET(thread, &share);
   }
   return shares;
+}
+
+void confine_to_cpu_set(const Binding& binding) {
+  if (binding.cpu_set.empty()) return;
+  const std::vector<Core> cores = find_topology(allowed_processors().value_or(cpu_set_t{}))
+                                      .at(binding.counts_hwthreads ? Level::hwthread : Level::core);
+  if (cores.empty()) throw Error("--cpu-set needs hwloc (libhwloc15)");
+  cpu_set_t chosen{};
+  for (const std::uint32_t position : binding.cpu_set) {
+    if (position >= cores.size()) {
+      throw Error(fmt::format(
+          "--cpu-set names core {}, but those that the job may use are numbered from 0 to {}",
+          position, cores.size() - 1));
+    }
+    for (const unsigned thread : cores[position]) CPU_SET(thread, &chosen);
+  }
+  checked(::sched_setaffinity(0, sizeof chosen, &chosen), "apply --cpu-set");
 }
 
 std::vector<std::vector<cpu_set_t>> plan_shares(const RunOptions& options, std::size_t here) {

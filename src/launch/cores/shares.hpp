@@ -19,6 +19,9 @@ namespace tocsin::launch {
 [[nodiscard]] std::vector<cpu_set_t> distribute_cores(std::span<const Core> cores,
                                                       std::size_t rank_count);
 
+// Confines this process, and so all that it starts, to the cores of --cpu-set. Throws Error.
+void confine_to_cpu_set(const Binding& binding);
+
 // For each node of the job, the shares of its ranks. The list is empty for a node that is not on
 // the machine of node `here`, and for every node if ranks should stay unbound.
 [[nodiscard]] std::vector<std::vector<cpu_set_t>> plan_shares(const RunOptions& options,

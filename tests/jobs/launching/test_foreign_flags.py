@@ -1,5 +1,7 @@
 """Command lines and host files that were written for Open MPI, MPICH, Intel MPI and the schedulers."""
 
+import signal
+
 import pytest
 from harness import tool
 
@@ -24,6 +26,33 @@ def test_the_hosts_of_a_batch_job_need_no_flag(job, variable):
     (job.folder / "hosts").write_text(f"{A}\n{B}\n{B}\n")
     job.launch(tool("mpiexec"), *WHERE, env={variable: "hosts"})
     assert nodes_of_ranks(job) == [0, 1, 1]
+
+
+def test_a_batch_job_of_one_host_needs_no_login(job):
+    (job.folder / "hosts").write_text("node.invalid\n" * 2)
+    job.launch(tool("mpiexec"), *WHERE, env={"PBS_NODEFILE": "hosts"})
+    assert nodes_of_ranks(job) == [0, 0]
+
+
+def test_the_programs_may_be_in_a_file(job):
+    (job.folder / "programs").write_text("-genv A 1\n# The ice\n-n 1 echo 'ice  #1'\r\n\n-np 2 printenv A  # The ocean\n")
+    job.launch(tool("mpiexec"), "-configfile", "programs")
+    assert (job.wait(), sorted(job.stdout.splitlines())) == (0, ["1", "1", "ice  #1"])
+
+
+def test_input_may_be_withheld(run):
+    with open(__file__) as text:
+        job = run("wc", "-c", flags=["--stdin", "none"], stdin=text)
+    assert (job.status, job.stdout) == (0, "0\n")
+
+
+def test_a_job_is_ended_at_its_timeout(run):
+    assert run("sleep", "infinity", ranks=2, nodes=2, flags=["--timeout", 1]).status in (130, -signal.SIGINT)
+
+
+def test_ranks_are_confined_to_the_cpu_set(run):
+    job = run("grep", "Cpus_allowed_list", "/proc/self/status", flags=["--use-hwthread-cpus", "--cpu-set", 0, "--bind-to", "none"])
+    assert job.stdout.split()[1].isdigit()
 
 
 def test_max_slots_is_not_exceeded(job):

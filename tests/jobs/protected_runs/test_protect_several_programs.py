@@ -21,12 +21,13 @@ def test_they_outlive_a_node_and_a_stop(job):
     assert tocsin(job, "checkpoint", "--stop").returncode == 0
     assert job.wait_for_exit(first) == 85
 
-    other_blocks = start(job, [3, 1, 3])
-    assert job.wait_for_exit(other_blocks) == 1 and "in blocks of 1,3" in job.stderr
+    too_few_nodes = start(job, [4, 3])
+    assert job.wait_for_exit(too_few_nodes) == 1 and "in blocks of 1,3" in job.stderr
 
     job.launchers.clear()
     (job.folder / "events.jsonl").unlink()
-    start(job, [1, 3, 3])
+    start(job, [2, 1, 1, 3])  # A scheduler may spread the same ranks differently.
     job.wait_until(lambda: any(event.get("state") == "restored" for event in job.events()), "the resume")
     finish_coupled(job)
     assert not job.records("running")
+    assert {event["rank"]: event["node"] for event in job.events("start")} == {0: 0, 1: 1, 2: 1, 3: 1}
