@@ -6,4 +6,6 @@
 
 **Fix.** `Tracer::admit_waiting` stops at the first call that takes the turn. A file now takes 382 µs with 4 ranks and 484 µs with 128 (best of three, on a busy machine).
 
+**Test.** `tests/snapshot/files/test_turns.py` counts the decodings.
+
 **Cost.** A call that needs no lock waits behind one that contends with another node for its names.

@@ -51,8 +51,8 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                          [this](const auto& made) { protection_->files().on_new_journal(made); },
                      .on_home_failed = std::bind_front(&NodeAgent::on_home_failed, this),
                      .on_out_of_room =
-                         [this] {
-                           if (!is_over()) protection_->on_out_of_room();
+                         [this](const auto& news) {
+                           if (!is_over()) protection_->on_out_of_room(news);
                          }})
               : nullptr),
       context_{settings,      loop_,  node_,

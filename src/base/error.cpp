@@ -12,6 +12,7 @@ void throw_system_error(std::string_view action) {
   std::string text = "cannot " + std::string(action) + ": " + std::generic_category().message(code);
   if (code == EMFILE)
     throw OutOfDescriptors(text + "\n  Raise the limit on file descriptors with `ulimit -n`.");
+  if (code == ENOSPC || code == EDQUOT) throw NoRoom(text);
   if (code == EFBIG) text += "\n  Raise the limit on the size of files with `ulimit -f`.";
   throw Error(text);
 }

@@ -19,6 +19,12 @@ class OutOfDescriptors : public Error {
   using Error::Error;
 };
 
+// A disk is full, or a quota is used up. The same action may succeed later.
+class NoRoom : public Error {
+ public:
+  using Error::Error;
+};
+
 // Throws Error("cannot <action>: <description of errno>").
 [[noreturn]] void throw_system_error(std::string_view action);
 

@@ -38,7 +38,6 @@ class Checkpointer {
   void on_demand();
   // What the processes are doing must not be saved, since a rollback is to undo it.
   void take_no_more() { is_spoilt_ = true; }
-  [[nodiscard]] bool is_spoilt() const { return is_spoilt_; }
   void on_decided(const protocol::Decided& decided);
   void on_report(ProcessId process, const board::CheckpointMessage& report);
   void on_place_regions(Process& process, const board::PlaceRegions& request);

@@ -36,7 +36,8 @@ files::Settings files_settings(const AgentSettings& settings) {
           .drops_sigterm = !kept.empty(),
           .ignored = settings.protect->ignored_paths,
           .same = settings.protect->same_paths,
-          .grace_ms = grace_ms};
+          .grace_ms = grace_ms,
+          .room_patience_ms = settings.outage_timeout / 1ms};
 }
 
 }  // namespace

@@ -178,10 +178,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
 }
 
 bool Protection::secure_results() {
-  if (!has_checkpoint_folder(context_.settings) || !current_ ||
-      !current_->attempt.placement().has_ranks(context_.settings.self)) {
-    return true;
-  }
+  if (!current_ || !current_->attempt.placement().has_ranks(context_.settings.self)) return true;
   if (!current_->has_synced_results) {
     current_->has_synced_results = false;
     files_.sync_last(current_->lifetime, [this](const std::string& error) {
@@ -223,26 +220,14 @@ void Protection::on_confirmed(const store::Version& version, Instant taken) {
   on_demand();
 }
 
-// A flush may have taken the room for a moment, as under a quota that nothing shows, and few
-// programs check their writes. One that fails does so on node after node. But the cause may be the
-// program's own, so in the end it is told.
-void Protection::on_out_of_room() {
-  constexpr int retries_max = 10;
-  if (!has_checkpoint_folder(context_.settings) || !current_ || !current_->checkpointer ||
-      current_->checkpointer->is_spoilt()) {
-    return;
-  }
-  const store::Confirmed confirmed = store_.confirmed();
-  const store::Stamp newest = std::max(confirmed.in_memory.version, settled_).stamp;
-  if (std::exchange(retried_for_room_, newest) != newest) retries_for_room_ = 0;
-  // Another node may be flushing the first version before this one has heard of it.
-  const bool is_flushed = newest != 0 && confirmed.on_disk.version.stamp == newest;
-  if (retries_for_room_ >= (is_flushed ? 1 : retries_max)) return;
-  ++retries_for_room_;
-  current_->checkpointer->take_no_more();
-  current_->attempt.attribution().interrupt(
-      {1, fmt::format("a write on {} found its disk full, which a checkpoint may have filled",
-                      context_.describe(context_.settings.self))});
+void Protection::on_out_of_room(const snapshot::files::OutOfRoom& news) {
+  const store::Stamp newest = std::max(store_.confirmed().in_memory.version, settled_).stamp;
+  const std::optional<FullDisks::Verdict> verdict = full_disks_.on_news(news, newest);
+  if (!verdict || !current_) return;
+  if (current_->checkpointer) current_->checkpointer->take_no_more();
+  FailureAttribution& attribution = current_->attempt.attribution();
+  verdict->ends_job ? attribution.stop({1, verdict->why})
+                    : attribution.interrupt({1, verdict->why});
 }
 
 void Protection::on_demand() {

@@ -7,6 +7,7 @@
 #include "agent/protect/checkpointer.hpp"
 #include "agent/protect/commands.hpp"
 #include "agent/protect/disk_resumption.hpp"
+#include "agent/protect/full_disks.hpp"
 #include "agent/protect/host_restore.hpp"
 #include "agent/protect/planned_exits.hpp"
 #include "agent/status/reports.hpp"
@@ -34,7 +35,7 @@ class Protection final : public Rollback {
   [[nodiscard]] status::CommandResult obey(const status::Command& command, const JobResult* end);
   [[nodiscard]] bool has_waiting_command() const { return commands_.is_any_waiting(); }
   // A call of the program has found a disk full.
-  void on_out_of_room();
+  void on_out_of_room(const snapshot::files::OutOfRoom& news);
   // For an agreement in `checkpoint_group` or `departures_group`.
   void on_decided(const protocol::Decided& decided);
   // To all rollbacks so far: the work that was undone, and the time that it took to go back.
@@ -84,8 +85,7 @@ class Protection final : public Rollback {
   store::Version settled_;            // What the store gave at the last freeze.
   std::optional<std::uint32_t> view_of_last_retry_;
   std::optional<store::Stamp> parked_since_;  // If no process has run since that version.
-  store::Stamp retried_for_room_ = 0;  // The last version that was gone back to for a full disk.
-  int retries_for_room_ = 0;
+  FullDisks full_disks_{context_};
   bool has_undone_ = false;
   std::unique_ptr<Current> current_;
 

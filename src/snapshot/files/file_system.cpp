@@ -18,6 +18,7 @@
 #include <random>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -240,9 +241,19 @@ std::vector<std::string> list_folder(const std::string& folder) {
 }
 
 Descriptor open_file(const std::string& path, int flags) {
-  Descriptor file(::open(ShortPath(path).c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file) throw_system_error("open " + shown(path));
+  Descriptor file;
+  with_room(path, [&] {
+    file.reset(::open(ShortPath(path).c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!file) throw_system_error("open " + shown(path));
+  });
   return file;
+}
+
+void make_private_folder(const std::string& path) {
+  with_room(path, [&] {
+    if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+      throw_system_error("make the folder " + shown(path));
+  });
 }
 
 Bytes read_at(int file, std::uint64_t offset, std::size_t size, std::string_view path) {

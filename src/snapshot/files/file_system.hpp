@@ -122,7 +122,9 @@ void copy_flags(int from, int to);
 // Empty if there is no such folder.
 [[nodiscard]] std::vector<std::string> list_folder(const std::string& folder);
 
+// These two wait for room (room.hpp). The folder may exist already.
 [[nodiscard]] Descriptor open_file(const std::string& path, int flags);
+void make_private_folder(const std::string& path);
 // Fewer bytes than `size` if the file ends first. `path` is for the error.
 [[nodiscard]] Bytes read_at(int file, std::uint64_t offset, std::size_t size,
                             std::string_view path);

@@ -30,13 +30,14 @@ struct Settings {
   std::vector<std::string> same;     // Inputs at or under these paths count as unchanged.
   // For a process that has been asked to end, from outside the job. Empty means no limit.
   std::optional<std::int64_t> grace_ms;
+  std::int64_t room_patience_ms = 0;  // How long a full disk is waited for.
   std::vector<int>
       inherited;  // The descriptors of the regular files that mpiexec was started with.
 
   static auto fields(auto& self) {
     return std::tie(self.job, self.host, self.host_count, self.journal, self.naming_key,
                     self.durable, self.drops_sigterm, self.ignored, self.same, self.grace_ms,
-                    self.inherited);
+                    self.room_patience_ms, self.inherited);
   }
 };
 
@@ -290,12 +291,20 @@ struct HomeFailed {
   static auto fields(auto& self) { return std::tie(self.reason); }
 };
 
-// A call has failed, or fallen short, for lack of room, and there is room again. The process has
-// yet to learn of that.
+// A disk is full, or a quota is used up (room.hpp).
 struct OutOfRoom {
-  pid_t thread = 0;
+  enum class Event : std::uint8_t {
+    wait_began,
+    wait_ended,
+    lost_writes,  // There is room again, but only a rollback makes the job repeat those writes.
+    gave_up,      // The job has to end.
+  };
 
-  static auto fields(auto& self) { return std::tie(self.thread); }
+  Event event = Event::wait_began;
+  std::string path;
+  std::uint64_t held_bytes = 0;  // With `gave_up`: the room that undo records take on that disk.
+
+  static auto fields(auto& self) { return std::tie(self.event, self.path, self.held_bytes); }
 };
 
 using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, OutOfRoom>;

@@ -260,6 +260,8 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_pkey_mprotect, unprotect, makes_writable},
     {SYS_flock, lock_whole},
     {SYS_fcntl, lock_part, lock_is_set},
+    {SYS_fsync, DECODE(make<SyncFile>(descriptor(t)))},
+    {SYS_fdatasync, DECODE(make<SyncFile>(descriptor(t)))},
     {SYS_ftruncate, DECODE(make<Truncate>(descriptor(t), t.argument(1)))},
     {SYS_truncate, DECODE(make<Truncate>(path(t, 0, follow), t.argument(1)))},
 

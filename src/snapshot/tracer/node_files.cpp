@@ -125,7 +125,6 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,
-               .on_out_of_room = report,
                .on_opened = [this](const std::string& path) { inputs_.on_opened(path); },
                .before_recording =
                    [this](const change::Change& change, pid_t thread) {

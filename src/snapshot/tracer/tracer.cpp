@@ -209,6 +209,7 @@ void Tracer::on_trap(pid_t thread) {
       if (watched->number == SYS_copy_file_range) cut_transfers_.on_copy(thread, tracee);
       on_watched_call(thread, [&] { return watched->decode(tracee); });
     } catch (const LookupError& error) {
+      room_waits_.forget(thread);
       skip_call(thread, r, -error.number());
     } catch (const JournalUnknown&) {
       waiting_.push_back(thread);
@@ -286,14 +287,16 @@ void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
   if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
     handlers_.on_opened(open->file);
   }
-  if (call.is_empty() && !call.unrecorded && !has_locks) {
+  const bool may_need_room = room_waits_.on_call(thread, change);
+  if (call.is_empty() && !has_locks) {
     const bool has_kept_link = open != nullptr && link_counts_.on_open(thread, open->file);
-    return has_kept_link ? resume_until_return(thread) : resume(thread);
+    return has_kept_link || may_need_room ? resume_until_return(thread) : resume(thread);
   }
   const auto* create = call.may_create ? std::get_if<change::Create>(&change) : nullptr;
   calls_.emplace(thread, std::move(call));
   if (create == nullptr || !create->folder_mode || !bring_back(create->path, *create->folder_mode))
     return resume_until_return(thread);
+  room_waits_.forget(thread);
   const std::optional<user_regs_struct> registers = registers_of(thread);
   if (complete_call(thread, 0) && registers) skip_call(thread, *registers, 0);
 }
@@ -334,12 +337,11 @@ void Tracer::on_call_returned(pid_t thread) {
       })) {
     return;
   }
-  const auto call = calls_.find(thread);
-  const bool may_go_on = !registers || call == calls_.end() ||
-                         !has_found_no_room(call->second, *registers) ||
-                         attempt(thread, [&] { on_no_room(thread, call->second, *registers); });
   const auto result = registers ? std::optional<long>(registers->rax) : std::nullopt;
-  if (complete_call(thread, result) && may_go_on) resume(thread);
+  if (!complete_call(thread, result)) return;
+  attempt(thread, [&] {
+    if (!registers || room_waits_.on_returned(thread, *registers)) resume(thread);
+  });
 }
 
 // A restored process gets no such filter, which would take the place of its own for those calls.
@@ -351,20 +353,6 @@ void Tracer::hide_kept_links(pid_t thread, const user_regs_struct& call) {
   } else if (link_counts_.is_watched(call) && call.rax == 0 && families_.counts_links(thread)) {
     link_counts_.on_returned(thread, call);
   }
-}
-
-void Tracer::on_no_room(pid_t thread, const Recorder::Call& call,
-                        const user_regs_struct& registers) {
-  using enum RoomWaits::Outcome;
-  Journal* journal = recorder_.journal_of(call);
-  if (journal == nullptr) return;
-  // A rollback repeats what goes to an ignored file, so that takes a disk that flushes go to.
-  const bool may_be_flush =
-      may_flush_ && (!call.unrecorded || recorder_.journals().is_home_on(call.unrecorded->device));
-  const RoomWaits::Outcome room = room_waits_.await_room(*journal, may_be_flush);
-  if (room == full) return check_not_filled_by(*journal);
-  if (may_be_flush && (room == came_back || !may_ask_too_much(registers)))
-    handlers_.on_out_of_room({thread});
 }
 
 bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
@@ -518,6 +506,7 @@ void Tracer::on_gone(pid_t thread) {
   cut_transfers_.on_gone(thread);
   signal_reads_.on_gone(thread);
   link_counts_.on_gone(thread);
+  room_waits_.forget(thread);
   ordered_listings_.on_gone(thread);
   renaming_.erase(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});

@@ -31,7 +31,6 @@ class Tracer {
     std::function<void(const Refusal&)> on_refusal;
     std::function<void(const JobControl&)> on_job_control;
     std::function<void(const Exit&)> on_exit;
-    std::function<void(const OutOfRoom&)> on_out_of_room;
     // For a file that is opened with no change to it.
     std::function<void(const std::string& path)> on_opened;
     // For each call that is to run. The first may throw Error.
@@ -49,7 +48,6 @@ class Tracer {
       : recorder_(recorder),
         locks_(locks),
         drops_sigterm_(settings.drops_sigterm),
-        may_flush_(settings.durable),
         handlers_(std::move(handlers)),
         offsets_(std::move(offsets), settings.inherited),
         families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
@@ -74,6 +72,8 @@ class Tracer {
     change_times_ = ChangeTimes(renewals);
     renewals_ = std::move(renewals);
   }
+  [[nodiscard]] RoomWaits& room_waits() { return room_waits_; }
+  [[nodiscard]] Journals& journals() { return recorder_.journals(); }
   [[nodiscard]] MissingNames& missing_names() { return missing_names_; }
   [[nodiscard]] bool shows_old_change_times() const { return !change_times_.is_empty(); }
 
@@ -97,7 +97,6 @@ class Tracer {
   void admit_waiting();
   void on_call_returned(pid_t thread);
   void hide_kept_links(pid_t thread, const user_regs_struct& call);
-  void on_no_room(pid_t thread, const Recorder::Call& call, const user_regs_struct& registers);
   void on_signal(pid_t thread, int received);
   void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
   [[nodiscard]] bool may_have_seen_sigterm(pid_t thread) const;
@@ -113,7 +112,6 @@ class Tracer {
   Recorder& recorder_;
   NameLocks& locks_;
   bool drops_sigterm_;
-  bool may_flush_;  // The job writes checkpoints to disk.
   Handlers handlers_;
   std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
   std::set<pid_t> processes_;

@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <deque>
 #include <random>
@@ -64,6 +65,8 @@ class TracerProcess {
         write_watch_ = IoWatcher(loop_, files_->contents().write_events(), EPOLLIN,
                                  [this](std::uint32_t) { note_others_writes(); });
       }
+      if (files_ && files_->tracer().room_waits().holds_threads() && !room_timer_.running())
+        room_timer_.start(room_retry_interval);
       schedule_contention();
     }
     if (files_) files_->mark_end();
@@ -73,7 +76,7 @@ class TracerProcess {
   void receive() {
     channel_.flush();
     while (const auto received = channel_.receive()) {
-      if (!enlisting_watch_) {
+      if (!std::exchange(has_settings_, true)) {
         start(wire::decode<Settings>(received->message).value());
       } else {
         const Request request = wire::decode<Request>(received->message).value();
@@ -83,6 +86,9 @@ class TracerProcess {
   }
 
   void start(const Settings& settings) {
+    set_room_policy({.patience = std::chrono::milliseconds(settings.room_patience_ms),
+                     .report = std::bind_front(&TracerProcess::report_room, this),
+                     .is_ending = std::bind_front(&TracerProcess::is_ending, this)});
     try {
       files_.emplace(settings, OffsetTable(Descriptor(tracer_offset_table)),
                      [this](const Report& report) { send(report); });
@@ -91,6 +97,20 @@ class TracerProcess {
     }
     enlisting_watch_ = IoWatcher(loop_, Descriptor(tracer_enlisting_pipe), EPOLLIN,
                                  [this](std::uint32_t) { enlist(); });
+  }
+
+  void report_room(OutOfRoom news) {
+    if (news.event == OutOfRoom::Event::gave_up && files_)
+      news.held_bytes = room_held_by_records(files_->tracer().journals(), news.path);
+    send(news);
+  }
+
+  bool is_ending() {
+    receive();
+    return channel_.closed() || std::ranges::any_of(main_.requests, [](const Request& request) {
+             return std::holds_alternative<Leave>(request) ||
+                    std::holds_alternative<Finish>(request);
+           });
   }
 
   void enlist() {
@@ -201,6 +221,8 @@ class TracerProcess {
   IoWatcher enlisting_watch_;  // Set once the settings have come.
   Timer burst_timer_{loop_, [this] { end_idle_bursts(); }};
   Timer contention_timer_{loop_, [this] { files_->tracer().contend(); }};
+  Timer room_timer_{loop_, [this] { files_->tracer().room_waits().retry(); }};
+  bool has_settings_ = false;
   Duration contention_delay_{};
   std::minstd_rand dice_{std::random_device()()};
   std::optional<NodeFiles> files_;  // Stays empty if there can be no journal, which ends the job.

@@ -154,7 +154,7 @@ void Watcher::receive() {
                           [this](const Refusal& refusal) { handlers_.on_refusal(refusal); },
                           [this](const NewJournal& made) { handlers_.on_new_journal(made); },
                           [this](const HomeFailed& failed) { handlers_.on_home_failed(failed); },
-                          [this](const OutOfRoom&) { handlers_.on_out_of_room(); },
+                          [this](const OutOfRoom& news) { handlers_.on_out_of_room(news); },
                           [this](const JobControl& change) {
                             stopped_.erase(change.pid);
                             if (change.stopped) stopped_.insert(change.pid);

@@ -27,7 +27,7 @@ class Watcher {
     // Only if there are other hosts.
     std::function<void(const NewJournal&)> on_new_journal;
     std::function<void(const HomeFailed&)> on_home_failed = [](const HomeFailed&) {};
-    std::function<void()> on_out_of_room = [] {};
+    std::function<void(const OutOfRoom&)> on_out_of_room = [](const OutOfRoom&) {};
   };
 
   // Starts the tracer. Throws Error.

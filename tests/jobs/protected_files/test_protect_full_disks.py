@@ -1,12 +1,17 @@
-"""Room that Tocsin takes on the program's disk does not cost a write that the program fails to check."""
+"""A full disk makes a job wait, and then fail. It never costs a write that the program fails to check."""
 
 import os
+import signal
 
 import pytest
 from harness import program
+from harness.shared_folder import Mount
+from harness.small_disk import SmallDisk
 from protecting import generation, needs_images, tocsin
 
 pytestmark = [needs_images, pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")]
+
+IMPATIENT = ["--outage-timeout", "2s"]
 
 
 def start(job, *steps, flags=(), meanwhile="true"):
@@ -36,7 +41,7 @@ def test_a_write_is_made_again_after_a_flush_has_had_the_room(job, is_ignored, h
 
 def test_a_job_whose_undo_records_fill_the_disk_does_not_succeed(job):
     write = "head -c 20M /dev/zero > disk/result"
-    start(job, f"0:{write}", "@a", f"0:rm disk/result; {write}; true")
+    start(job, f"0:{write}", "@a", f"0:rm disk/result; {write}; true", flags=IMPATIENT)
     job.wait_for_output("^at a")
     assert tocsin(job, "checkpoint").returncode == 0
     (job.folder / "a").touch()
@@ -45,7 +50,7 @@ def test_a_job_whose_undo_records_fill_the_disk_does_not_succeed(job):
 
 def test_nor_does_one_whose_ignored_file_they_have_cut_short(job):
     start(job, "0:head -c 20M /dev/zero > disk/old", "@a", "0:rm disk/old; head -c 20M /dev/zero > disk/result; true",
-          flags=["--protect-ignore", "disk/result"])
+          flags=[*IMPATIENT, "--protect-ignore", "disk/result"])
     job.wait_for_output("^at a")
     assert tocsin(job, "checkpoint").returncode == 0
     (job.folder / "a").touch()
@@ -55,3 +60,59 @@ def test_nor_does_one_whose_ignored_file_they_have_cut_short(job):
 def test_a_reservation_that_is_too_large_causes_no_rollback(job):
     start(job, "0:! fallocate -l 1G disk/result", flags=["--checkpoint-dir", "saved"])
     assert job.wait() == 0 and generation(job) == 0
+
+
+@pytest.fixture
+def disk(tmp_path):
+    with SmallDisk(tmp_path / "disk") as disk:
+        yield disk
+
+
+def write_to_full_disk(job, disk, folder, enter, every="1h", flags=()):
+    """Starts a job whose rank writes 20,000 lines once `disk` is full, and takes no notice of an error."""
+    job.start(program("file_steps"), "@save", f"0:echo 1 > {folder}/result", "@a", f"0:seq 2 20000 >> {folder}/result; true",
+              flags=["--protect", "--checkpoint-every", every, *flags], under=enter(job.folder))
+    job.wait_for_output("^at save")
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "save").touch()
+    job.wait_for_output("^at a")
+    disk.fill()
+    (job.folder / "a").touch()
+
+
+def is_whole(disk):
+    return (disk.view / "result").read_text().split() == [str(number) for number in range(1, 20001)]
+
+
+def test_a_job_waits_for_a_full_disk_and_says_so(job, disk):
+    write_to_full_disk(job, disk, disk.folder, disk.enter, every="200ms")
+    job.wait_for_output("has waited .* for room on the disk of .*/disk(/result)?, which is full")
+    disk.free()
+    assert job.wait() == 0 and is_whole(disk) and generation(job) == 0
+
+
+def test_it_fails_if_no_room_comes(job, disk):
+    write_to_full_disk(job, disk, disk.folder, disk.enter, flags=IMPATIENT)
+    assert job.wait() == 1 and "there has been no room on the disk of" in job.stderr
+
+
+def test_data_that_a_full_server_drops_at_the_jobs_end_is_written_again(job, disk, tmp_path):
+    (tmp_path / "mounted").mkdir()
+    with Mount(disk.folder, tmp_path / "mounted", enter=disk.enter("/")) as mount:
+        write_to_full_disk(job, disk, tmp_path / "mounted", mount.enter)
+        job.wait_for_output("write error: No space left on device")
+        disk.free()
+        assert job.wait() == 0 and is_whole(disk) and generation(job) == 1
+
+
+def test_a_job_that_waits_for_room_for_its_records_can_be_interrupted(job, disk):
+    (disk.view / "old").write_bytes(bytes(1 << 20))
+    job.start(program("file_steps"), "0:echo 1 > disk/result", "@a", "0:echo overwriting; echo new > disk/old",
+              flags=["--protect", "--checkpoint-every", "1h"], under=disk.enter(disk.folder.parent))
+    job.wait_for_output("^at a")
+    disk.fill()
+    (disk.folder.parent / "a").touch()
+    job.wait_for_output("^overwriting")
+    job.launchers[0].send_signal(signal.SIGINT)
+    assert job.wait() != 0 and (disk.view / "old").read_bytes() == bytes(1 << 20)
+    assert not list(disk.view.glob(".tocsin*"))

@@ -179,10 +179,10 @@ def write_to_a_full_disk(job, relief, times=1, folder="saved"):
     mounted = f'''mkdir disk && mount -t tmpfs -o size=4m disk disk || exit
         for time in $(seq {times}); do until test -e filled/$time; do sleep 0.1; done; sleep 0.5; {relief}; done &
         "$@" && cp disk/log .'''
-    fill = (f"time=$(expr $(ls filled | wc -l) + 1); test $time -gt {times} || "
-            "{ head -c 4M /dev/zero > disk/ballast; touch filled/$time; }")
+    fill = "fallocate -l $(df -B1 --output=avail disk | tail -1) disk/ballast; touch filled/$time"
+    writes = f"for time in $(seq {times}); do {fill}; seq 20000; done"
     (job.folder / "filled").mkdir()
-    job.start(program("file_steps"), "@a", f"0:exec >> disk/log; echo 1; {fill}; seq 2 20000; rm -f disk/ballast",
+    job.start(program("file_steps"), "@a", f"0:exec >> disk/log; {writes}; rm -f disk/ballast",
               flags=[*ON_DEMAND, "--checkpoint-dir", folder, "--protect-ignore", "filled", "--protect-ignore", "disk/ballast"],
               under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
     job.wait_for_output("^at a")
@@ -198,12 +198,7 @@ def test_a_write_that_finds_the_disk_full_is_made_once_more(job):
 
 
 def test_it_is_made_again_and_again_beside_a_flush_that_has_failed(job, full_disk):
-    assert len(write_to_a_full_disk(job, "rm -f disk/ballast", 3, full_disk / "saved")) == 20000
-
-
-def test_a_disk_that_stays_full_is_the_programs_to_deal_with(job):
-    write_to_a_full_disk(job, "true")
-    assert generation(job) == 0 and "seq: write error" in job.stderr
+    assert len(write_to_a_full_disk(job, "rm -f disk/ballast", 3, full_disk / "saved")) == 60000
 
 
 def test_a_flush_goes_round_one_full_disk_and_says_so(job, full_disk):

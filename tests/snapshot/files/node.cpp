@@ -2,6 +2,7 @@
 //
 //   files-node JOB HOST JOURNAL volatile|durable [IGNORED...]
 //
+// It waits for a full disk for ROOM_PATIENCE_MS, if that variable is set.
 // It reads requests from standard input and writes events to standard output, as lines of JSON.
 #include <fcntl.h>
 
@@ -55,6 +56,10 @@ class Node {
                   .on_tracer_lost =
                       [] {
                         emit({{"refusal", "the tracer is lost"}});
+                      },
+                  .on_out_of_room =
+                      [](const OutOfRoom& news) {
+                        emit({{"room", news.event}});
                       }}) {
     emit({{"tracer", watcher_.enlistment().tracer}});
   }
@@ -120,10 +125,12 @@ int main(int count, char** arguments) {
   const std::vector<std::string> words(arguments + 1, arguments + count);
   if (words.at(0) == tracer_command) return run_tracer();
   agent::block_signals();
+  const char* patience = std::getenv("ROOM_PATIENCE_MS");
   Node({.job = JobId{std::stoull(words.at(0))},
         .host = node_at(std::stoul(words.at(1))),
         .journal = words.at(2),
         .durable = words.at(3) == "durable",
-        .ignored = {words.begin() + 4, words.end()}})
+        .ignored = {words.begin() + 4, words.end()},
+        .room_patience_ms = patience != nullptr ? std::stol(patience) : 0})
       .run();
 }

@@ -87,6 +87,7 @@ class Node:
     def __init__(self, folder, host, job=1, durable=False, ignored=(), enter=(), journal=JOURNAL):
         self.host = host
         self.refusals = []
+        self.room_events = []
         self._statuses = {}
         self._answers = queue.Queue()
         self._children = []
@@ -104,6 +105,8 @@ class Node:
         for event in map(json.loads, self._process.stdout):
             if "answer" in event:
                 self._answers.put(event["answer"])
+            elif "room" in event:
+                self.room_events.append(["wait_began", "wait_ended", "lost_writes", "gave_up"][event["room"]])
             elif "exit" in event:
                 self._statuses[event["exit"]] = event["status"]
             else:

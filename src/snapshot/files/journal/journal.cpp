@@ -10,6 +10,7 @@
 
 #include "base/checksum.hpp"
 #include "base/mark_file.hpp"
+#include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -71,7 +72,7 @@ void Journal::append(Entry entry, std::uint64_t call) {
   }
   // These two need no place among the records of other nodes.
   if (!std::holds_alternative<CallStart>(entry) && !std::holds_alternative<CallEnd>(entry)) {
-    time_ = tick();
+    with_room(path("clock"), [this] { time_ = tick(); });
     // After a loss of power, the next job's records must come later than these.
     if (durable_ && !networked_) unsynced_.insert(folder_.path("clock"));
   }
@@ -131,9 +132,7 @@ std::uint64_t Journal::tick() const {
 
 std::string Journal::make_version_folder(std::uint64_t version) const {
   std::string folder = path(std::to_string(version));
-  if (::mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    throw_system_error("make the folder " + name_of(folder));
-  }
+  make_private_folder(folder);
   if (is_synchronous()) sync_path(path());
   return folder;
 }

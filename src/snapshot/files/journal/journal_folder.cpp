@@ -51,9 +51,7 @@ std::optional<JournalFolder> JournalFolder::open(std::string name) {
 }
 
 std::optional<JournalFolder> JournalFolder::make(std::string name) {
-  if (::mkdir(name.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    throw_system_error("make the folder " + name);
-  }
+  make_private_folder(name);
   std::optional<JournalFolder> folder = open_private(std::move(name));
   // In this order, since another node may be making it too.
   if (!folder || (!folder->is_empty() && !folder->has_label())) return std::nullopt;

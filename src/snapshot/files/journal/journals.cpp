@@ -267,11 +267,6 @@ void Journals::open_listed() {
   for (const std::string& folder : listing().journals()) open_afresh(folder);
 }
 
-bool Journals::is_home_on(std::uint64_t device) const {
-  const std::optional<Status> status = cached_status_of(home_->path());
-  return status && status->id.device == device;
-}
-
 Journal* Journals::find_on(std::uint64_t device) {
   open_listed();
   Journal* found = nullptr;

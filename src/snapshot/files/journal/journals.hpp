@@ -33,8 +33,6 @@ class Journals {
   // Throws if this node is fenced in the journal that it uses for `path`. It touches no other disk.
   void check_fence_at(const std::string& path) const;
   [[nodiscard]] bool is_ignored(const std::string& path) const;
-  [[nodiscard]] bool has_ignored_paths() const { return !ignored_.empty(); }
-  [[nodiscard]] bool is_home_on(std::uint64_t device) const;
   [[nodiscard]] Journal& home() { return *home_; }
   [[nodiscard]] const Journal& home() const { return *home_; }
   [[nodiscard]] const std::string& run_mark() const { return run_mark_; }

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -60,12 +61,14 @@ std::vector<ListEntry> entries_in(const std::string& path, std::string_view pref
 
 void add_entries(const std::string& path, const std::string& folder_name,
                  const std::vector<ListEntry>& entries) {
-  for (const auto& [name, target] : entries) {
+  for (const ListEntry& entry : entries) {
+    const std::string& name = entry.name;
     const bool is_entry = name.starts_with(journal_entry) || name.starts_with(use_entry);
     if (!is_entry || name.find('/') != name.npos) continue;
-    if (::symlink(target.c_str(), join(path, name).c_str()) != 0 && errno != EEXIST) {
-      throw_system_error("make " + join(folder_name, name));
-    }
+    with_room(path, [&] {
+      if (::symlink(entry.target.c_str(), join(path, name).c_str()) != 0 && errno != EEXIST)
+        throw_system_error("make " + join(folder_name, name));
+    });
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/checksum.hpp"
 #include "base/error.hpp"
+#include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -34,23 +35,36 @@ void LogWriter::append(std::uint64_t time, std::uint64_t call, Entry entry) {
   const ByteView record = ByteView(frame).subspan(sizeof(FrameHeader));
   const FrameHeader header{size_, record.size(), checksum(record)};
   std::memcpy(frame.data(), &header, sizeof header);
-  write_at(file_.get(), size_, frame, path_);
   size_ += frame.size();
+  unsynced_.insert(unsynced_.end(), frame.begin(), frame.end());
+  write(frame.size(), synchronous_ && unsynced_.size() > record_size_max);
+}
+
+// Writes the last `count` bytes of the log. A file server that is full may drop any that have not
+// been synced, so each further try writes all of those.
+void LogWriter::write(std::size_t count, bool syncs) {
+  with_room(path_, [&] {
+    const ByteView bytes = ByteView(unsynced_).last(std::exchange(count, unsynced_.size()));
+    write_at(file_.get(), size_ - bytes.size(), bytes, path_);
+    if (syncs) sync_file(file_.get(), path_);
+  });
+  if (syncs || !synchronous_) unsynced_.clear();
 }
 
 void LogWriter::commit() {
-  if (synchronous_ && committed_ < size_) sync_file(file_.get(), path_);
+  if (!unsynced_.empty()) write(0, synchronous_);
   committed_before_ = std::exchange(committed_, size_);
 }
 
 void LogWriter::retract() {
   size_ = committed_ = committed_before_;
+  unsynced_.clear();
   checked(::ftruncate(file_.get(), size_), "shorten " + shown(path_));
 }
 
 void write_log_size(int file, std::uint64_t size, std::string_view path) {
   const std::array note{size, ~size};
-  write_at(file, 0, std::as_bytes(std::span(note)), path);
+  with_room(std::string(path), [&] { write_at(file, 0, std::as_bytes(std::span(note)), path); });
   ::sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 

@@ -25,9 +25,12 @@ class LogWriter {
   void retract();
 
  private:
+  void write(std::size_t count, bool syncs);
+
   std::string path_;
   bool synchronous_;
   Descriptor file_;
+  Bytes unsynced_;  // The end of the log.
   std::uint64_t size_ = 0;
   std::uint64_t committed_ = 0;
   std::uint64_t committed_before_ = 0;

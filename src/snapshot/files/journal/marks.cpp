@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -46,7 +47,7 @@ void MarkWriter::set(Mark mark) {
   }
   mark.is_last = synchronous_ && slot.syncs_each_write;
   slot.may_change = mark.may_change;
-  write(slot, mark);
+  with_room(path_, [&] { write(slot, mark); });
 }
 
 // The grant is exact for as long as that is cheap, since somebody else's bytes could hide in more.
@@ -58,8 +59,10 @@ void MarkWriter::renew(Slot& slot, Mark mark) {
       slot.syncs_each_write ? needed : Growth{with_slack(needed.appended), with_slack(needed.end)};
   mark.may_change = mark.is_mapped;  // It may still be on the disk long after this write.
   mark.omits_write = slot.may_change;
-  write(slot, mark);
-  sync_file(file_.get(), path_);
+  with_room(path_, [&] {
+    write(slot, mark);
+    sync_file(file_.get(), path_);
+  });
   synced_at_ = Clock::now();
   in_debt_until_ =
       std::min(std::max(in_debt_until_, start) + (synced_at_ - start) * time_per_sync_time,

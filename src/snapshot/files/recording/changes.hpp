@@ -32,6 +32,11 @@ struct Truncate {
   bool grows_freely = false;  // Other contents take the place of what is cut off.
 };
 
+// Changes nothing, but may report that earlier writes have found no room.
+struct SyncFile {
+  std::string file;
+};
+
 // A shared mapping, through which the process may write at any time once it is writable.
 struct Map {
   std::string file;
@@ -90,7 +95,7 @@ struct SetExtendedAttribute {
   std::string name;
 };
 
-using Change = std::variant<Write, Truncate, Map, Unprotect, Lock, Open, Create, Remove, Rename,
-                            SetAttributes, SetTimes, SetExtendedAttribute>;
+using Change = std::variant<Write, Truncate, SyncFile, Map, Unprotect, Lock, Open, Create, Remove,
+                            Rename, SetAttributes, SetTimes, SetExtendedAttribute>;
 
 }  // namespace tocsin::snapshot::files::change

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "snapshot/files/recording/moved_files.hpp"
+#include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -355,11 +356,15 @@ void Contents::end_burst_if_idle(FileId id) {
 }
 
 // Each name of a file may have a cache of its own.
-void Contents::flush(const File& file) {
+void Contents::flush(File& file) try {
   if (!file.journal->is_networked()) return;
   const std::string way = path_through(file.handle.get());
   if (!file.opened || shown(path_through(file.opened.get())) != shown(way)) sync_path(way);
   if (file.opened) sync_file(file.opened.get(), file.path);
+} catch (const NoRoom&) {
+  recover_lost_writes(file.path);
+  // The file is now shorter than this node's writes have made it, and that is nobody else's doing.
+  if (const auto status = status_of(file.handle.get())) file.left = inode_state_of(*status);
 }
 
 // Once a burst has ended, none of it is in this node's cache, and no more of it can follow.

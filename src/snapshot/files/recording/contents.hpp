@@ -115,7 +115,7 @@ class Contents {
   // Takes the target's handle.
   void follow(File& file, Target& target);
   void save(FileId id, Extent extent);
-  static void flush(const File& file);
+  static void flush(File& file);
   void take_checksum(File& file);
   void end_burst_if_idle(FileId id);
   void end_burst(FileId id);

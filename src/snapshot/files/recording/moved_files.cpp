@@ -105,7 +105,7 @@ std::optional<Target> find_again(int handle, FileId id, Journal& journal, Journa
 }
 
 std::optional<Descriptor> open_to_sync(const Target& target) {
-  if (target.is_removed || !is_on_fuse(path_through(target.handle.get()))) return Descriptor();
+  if (target.is_removed || !target.journal->is_networked()) return Descriptor();
   const ShortPath path(target.path);
   const auto open = [&](int access) {
     return with_retries(

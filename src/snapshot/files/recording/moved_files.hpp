@@ -16,9 +16,10 @@ namespace tocsin::snapshot::files {
 [[nodiscard]] std::optional<Target> find_again(int handle, FileId id, Journal& journal,
                                                Journals& journals);
 
-// A descriptor through which the file can be synced, whatever name it has by then. It is closed
-// where the handle will do for that, and for a file that has been removed. Empty if the name has
-// failed.
+// A descriptor through which a file on a server can be synced, whatever name it has by then. The
+// kernel reports a failed write-back to every descriptor that was open at the time, so that sync
+// also fails if the program has seen the error at `close` and ignored it. The result is closed for
+// a local file and for one that has been removed, and empty if the name has failed.
 [[nodiscard]] std::optional<Descriptor> open_to_sync(const Target& target);
 
 // Such a descriptor makes the server hide a file that another node on this mount removes. Whether

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -54,13 +55,16 @@ bool NameLocks::create(const std::string& lock) {
   const auto make = [&] {
     return Descriptor(::open(lock.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
   };
-  Descriptor file = make();
-  if (!file && errno == ENOENT) {
-    ::mkdir(parent_of(lock).c_str(), S_IRWXU);
-    std::ignore = status_of(parent_of(lock));  // Another node may have made it.
+  Descriptor file;
+  with_room(lock, [&] {
     file = make();
-  }
-  if (!file && errno != EEXIST) throw_system_error("make " + shown(lock));
+    if (!file && errno == ENOENT) {
+      make_private_folder(parent_of(lock));
+      std::ignore = status_of(parent_of(lock));  // Another node may have made it.
+      file = make();
+    }
+    if (!file && errno != EEXIST) throw_system_error("make " + shown(lock));
+  });
   if (file) {
     created_.push_back(lock);
   } else {

@@ -85,6 +85,7 @@ Recorder::Recorder(Journals& journals, std::function<void(Journal&, const std::s
 
 bool Recorder::must_wait(const change::Change& change) const {
   return is_in_call_by_path_ && !std::holds_alternative<change::Write>(change) &&
+         !std::holds_alternative<change::SyncFile>(change) &&
          !std::holds_alternative<change::Unprotect>(change);
 }
 
@@ -180,9 +181,6 @@ void Recorder::start_call_if_by_path(const std::string& file, Call& call) {
 
 void Recorder::record(const change::Write& write, Call& call) {
   call.written = contents_.before_write(write);
-  if (call.written || !journals_.has_ignored_paths()) return;
-  const std::optional<Status> file = cached_status_of(write.file);
-  if (file && file->is_regular()) call.unrecorded = {file->id.device, write.size};
 }
 
 void Recorder::record(const change::Truncate& truncate, Call& call) {

@@ -11,16 +11,9 @@ namespace tocsin::snapshot::files {
 // change must not happen. After a LookupError its call may be failed, and the job go on.
 class Recorder {
  public:
-  // To an ignored file. It is followed only for its result.
-  struct UnrecordedWrite {
-    std::uint64_t device = 0;
-    std::uint64_t size = 0;
-  };
-
   // What has to be completed once a call has returned.
   struct Call {
     std::optional<Contents::Writing> written;
-    std::optional<UnrecordedWrite> unrecorded;
     // The rest is for calls by path.
     Journal* journal = nullptr;
     std::uint64_t number = 0;
@@ -50,12 +43,6 @@ class Recorder {
   // There is no result if the process died before its call was seen to return.
   void after(const Call& call, std::optional<long> result);
 
-  // On the disk of a call that is under way. Null if the job has none there.
-  [[nodiscard]] Journal* journal_of(const Call& call) const {
-    if (call.unrecorded) return journals_.find_on(call.unrecorded->device);
-    return call.written ? &contents_.journal_of(*call.written) : call.journal;
-  }
-
   // Returns the files that have been locked since the last call.
   std::set<FileId> end_version();
   void record_lock(const change::Lock& lock);
@@ -69,6 +56,7 @@ class Recorder {
 
   void record(const change::Write& write, Call& call);
   void record(const change::Truncate& truncate, Call& call);
+  static void record(const change::SyncFile&, Call&) {}
   void record(const change::Map& map, Call& call);
   void record(const change::Unprotect& unprotect, Call& call);
   void record(const change::Lock& lock, Call& call);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "snapshot/files/room.hpp"
+
 namespace tocsin::snapshot::files {
 
 void publish_paths(const Journal& journal, const History& history, const Undo& request) {
@@ -14,8 +16,10 @@ void publish_paths(const Journal& journal, const History& history, const Undo& r
   const std::string list = join(journal.make_version_folder(request.version),
                                 fmt::format("undone.{}.{}", journal.writer(), request.round));
   const Descriptor file = open_file(list, O_WRONLY | O_CREAT | O_EXCL);
-  write_at(file.get(), 0, wire::encode(std::vector(paths.begin(), paths.end())), list);
-  if (journal.is_networked()) sync_file(file.get(), list);
+  with_room(list, [&] {
+    write_at(file.get(), 0, wire::encode(std::vector(paths.begin(), paths.end())), list);
+    if (journal.is_networked()) sync_file(file.get(), list);
+  });
 }
 
 void refresh_paths(const Journal& journal, std::set<std::string>& lists_seen,

@@ -1,0 +1,112 @@
+"""A call that finds its disk full waits for room, and then has the result that it would have had."""
+
+import contextlib
+
+import pytest
+from harness.shared_folder import Mount
+from harness.small_disk import SmallDisk
+from nodes import Cluster, Node, tree, wait_until
+
+DATA = bytes(range(251)) * 400
+WITH_DATA = "data = bytes(range(251)) * 400\n"
+
+
+@pytest.fixture
+def disk(tmp_path):
+    with SmallDisk(tmp_path / "disk") as disk:
+        yield disk
+
+
+def start(new_node, disk, **options):
+    return new_node(disk.folder, 0, enter=[*disk.enter(disk.folder), "ROOM_PATIENCE_MS=600000"], **options)
+
+
+def run_on_full_disk(node, worker, disk, statements, names=False):
+    disk.fill(names)
+    worker.send(statements)
+    wait_until(lambda: "wait_began" in node.room_events)
+    disk.free()
+    result = worker.receive()
+    wait_until(lambda: node.room_events[-1] == "wait_ended")
+    assert "lost_writes" not in node.room_events
+    return result
+
+
+@pytest.mark.parametrize("head", [100, 4096], ids=["falls short", "fails"])
+@pytest.mark.parametrize("writing", [
+    "os.write(file, data)",
+    "os.writev(file, [data[:10], b'', data[10:5000], data[5000:]])",
+    "os.pwrite(file, data, head)",
+    "os.pwritev(file, [data[:5000], data[5000:]], head)",
+])
+@pytest.mark.parametrize("opening", [
+    "os.open('out', os.O_RDWR | os.O_CREAT)",
+    "os.open('ignored', os.O_RDWR | os.O_CREAT)",
+    "os.open('.', os.O_RDWR | os.O_TMPFILE)",
+], ids=["named", "ignored", "nameless"])
+def test_a_write_is_done_whole(new_node, disk, opening, writing, head):
+    node = start(new_node, disk, ignored=[disk.folder / "ignored"])
+    worker = node.worker()
+    worker(f"{WITH_DATA}import signal; signal.pthread_sigmask(signal.SIG_SETMASK, [signal.SIGUSR1])\n"
+           f"head = {head}; file = {opening}; os.write(file, bytes(head))")
+    assert run_on_full_disk(node, worker, disk, f"result = {writing}") == len(DATA)
+    assert worker("result = os.pread(file, 1 << 20, 0) == bytes(head) + data")
+    assert worker("result = signal.pthread_sigmask(signal.SIG_BLOCK, []) == {signal.SIGUSR1}")
+
+
+@pytest.mark.parametrize("statements", [
+    "os.close(os.open('new', os.O_WRONLY | os.O_CREAT | os.O_EXCL))",
+    "os.mkdir('new')",
+    "os.symlink('old', 'new')",
+    "os.mkdir('ignored/new')",
+    "os.pwrite(os.open('old', os.O_WRONLY), b'!' * 50000, 0)",  # Only its record needs room.
+])
+@pytest.mark.parametrize("has_log", [False, True])
+def test_a_new_name_or_an_undo_record_waits_too(new_node, disk, statements, has_log):
+    (disk.view / "old").write_bytes(DATA)
+    (disk.view / "ignored").mkdir()
+    cluster = Cluster([start(new_node, disk, ignored=[disk.folder / "ignored"])])
+    before = tree(disk.view)
+    worker = cluster[0].worker()
+    if has_log:
+        worker("open('first', 'w').close()")
+    assert run_on_full_disk(cluster[0], worker, disk, statements, names=True) is None
+    assert tree(disk.view) != before
+    cluster.roll_back(0)
+    assert tree(disk.view).items() >= before.items() and not (disk.view / "new").is_symlink()
+
+
+def test_an_append_that_has_been_torn_in_two_causes_a_rollback(new_node, disk):
+    """The longer file stands for another process's line, for which there is no room."""
+    node = start(new_node, disk)
+    worker = node.worker()
+    worker(f"{WITH_DATA}file = os.open('out', os.O_WRONLY | os.O_CREAT | os.O_APPEND); os.write(file, b'head')")
+    disk.fill()
+    worker.send("os.write(file, data)")
+    wait_until(lambda: "wait_began" in node.room_events)
+    with open(disk.view / "out", "r+b") as file:
+        file.truncate(5000)
+    disk.free()
+    wait_until(lambda: "lost_writes" in node.room_events)
+
+
+def test_errors_that_are_no_lack_of_room_reach_the_program(new_node, disk):
+    worker = start(new_node, disk).worker()
+    assert worker("os.write(os.open('/dev/full', os.O_WRONLY), b'1')") == "errno 28"
+    assert worker("file = os.open('out', os.O_WRONLY | os.O_CREAT); os.posix_fallocate(file, 0, 1 << 30)") == "errno 28"
+    assert worker("import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (10, 10)); result = os.write(file, bytes(20))") == 10
+
+
+@pytest.mark.parametrize("ending", ["libc.close(file)", "os.fsync(file)", "pass"])
+def test_data_that_a_full_server_drops_is_noticed_before_the_next_cut_ends(disk, folder, ending):
+    with (Mount(disk.folder, folder, enter=disk.enter("/")) as mount,
+          contextlib.closing(Node(folder, 0, enter=[*mount.enter(folder), "ROOM_PATIENCE_MS=600000"])) as node):
+        worker = node.worker()
+        worker(f"{WITH_DATA}file = os.open('out', os.O_WRONLY | os.O_CREAT); os.write(file, b'head')")
+        disk.fill()
+        worker.send(f"os.write(file, data); {ending}")
+        wait_until(lambda: "wait_began" in node.room_events)
+        node.send("cut", version=1)
+        disk.free()
+        node.receive()
+        assert "lost_writes" in node.room_events
