@@ -13,6 +13,7 @@
 #include "base/time.hpp"
 #include "base/wait_registry.hpp"
 #include "protocol/checkpoints/inventory.hpp"
+#include "store/pace.hpp"
 #include "store/requests.hpp"
 
 namespace tocsin::store {
@@ -57,6 +58,7 @@ struct Confirmed {
   // How often `in_memory` has changed, and how often its label did.
   std::uint64_t count = 0;
   std::uint64_t label_changes = 0;
+  Pace pace;
 
   [[nodiscard]] const Version& newest_flushed_or_failed() const {
     return std::max(on_disk.version, flush_failure.flush.version);

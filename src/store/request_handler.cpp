@@ -10,7 +10,7 @@
 namespace tocsin::store {
 namespace {
 
-// The heirs began to rebuild before any rank could restore, so they are seldom far behind.
+// How long a reservation waits for a rebuild that has stopped getting on.
 constexpr Duration layout_patience = 8s;
 
 std::string failure_of(const Watermarks& watermarks) {
@@ -53,6 +53,7 @@ void RequestHandler::advance() {
       watermarks.damaged == watermarks.committed.id) {
     recheck(watermarks.committed.version());
   }
+  pace_.observe(Clock::now(), watermarks);
   waiting_.remove_if([this](const Pending& pending) {
     auto reply = std::holds_alternative<Reserve>(pending.operation) ? reserve(pending)
                                                                     : answer(pending.operation);
@@ -114,7 +115,7 @@ std::optional<Reply> RequestHandler::reserve(const Pending& pending) {
     return context_.holdings.drop_copies(layout, watermarks) ? take_buffer(pending.requester, size)
                                                              : std::move(reply);
   }
-  const Instant deadline = pending.since + layout_patience;
+  const Instant deadline = std::max(pending.since, pace_.last_progress()) + layout_patience;
   if (Clock::now() >= deadline || watermarks.memory_failure.flush.version >= safe ||
       watermarks.history.voids(safe))
     return reply;

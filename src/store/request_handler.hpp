@@ -8,6 +8,7 @@
 #include "store/disk.hpp"
 #include "store/fetcher.hpp"
 #include "store/loader.hpp"
+#include "store/pace.hpp"
 
 namespace tocsin::store {
 
@@ -71,6 +72,7 @@ class RequestHandler {
   std::map<std::uint64_t, Pending> forwarded_;
   std::map<std::uint64_t, Reservation> reservations_;
   Timer reserve_timer_{context_.loop, context_.note_change};
+  Pace pace_;
   Stamp search_ = 0;
   std::uint64_t last_id_ = 0;
   std::atomic<bool> is_relied_on_ = false;

@@ -305,6 +305,7 @@ void CheckpointServer::publish() {
   if (before.label != watermarks.in_memory.version.label) ++confirmed_.label_changes;
   renew(confirmed_.in_memory, watermarks.in_memory.version);
   renew(confirmed_.on_disk, watermarks.on_disk.version);
+  confirmed_.pace.observe(Clock::now(), watermarks);
   confirmed_.flush_failure = watermarks.flush_failure;
   const Version& safe = watermarks.newest_safe();
   is_safe_version_committed_ = !watermarks.is_searching() && !watermarks.history.voids(safe) &&

@@ -133,6 +133,7 @@ bool Checkpointer::must_halt() const {
 
 void Checkpointer::begin() {
   is_resting_ = false;
+  step_began_ = Clock::now();
   if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) {
     spawn_hold_.on_taken();
     return readiness_wait_.reset();
@@ -179,6 +180,12 @@ bool Checkpointer::is_obstructed() const {
          (is_past_finalize() && !services_.attempt.local_processes().is_gone());
 }
 
+std::optional<Instant> Checkpointer::step_began() const {
+  const bool has_parked_all = question_ == Question::saved || question_ == Question::movable;
+  if (is_resting_ || halted_at_ || (is_obstructed() && !has_parked_all)) return std::nullopt;
+  return step_began_;
+}
+
 // A process that MPI_Finalize has let go may exit at any time. The last checkpoint then covers it.
 bool Checkpointer::is_past_finalize() const {
   return services_.attempt.local_processes().is_released();
@@ -202,6 +209,7 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
     return;
   }
   ++round_;
+  step_began_ = Clock::now();
   switch (std::exchange(question_, Question::ready)) {
     case Question::ready:
       return on_all_ready(decided.decision);

@@ -52,6 +52,8 @@ class Checkpointer {
   [[nodiscard]] const std::string& stranded() const { return stranded_; }
   // Whether the last try met an obstacle, on any host.
   [[nodiscard]] bool is_obstructed() const;
+  // If a checkpoint is under way and may well succeed: when it entered its present step.
+  [[nodiscard]] std::optional<Instant> step_began() const;
 
  private:
   // What the agreement that comes next is about.
@@ -107,6 +109,7 @@ class Checkpointer {
   Timer timer_;
   Timer code_check_timer_{context_.loop, [this] { vote_on_moving(""); }};
 
+  Instant step_began_;
   Instant parked_at_;
   Duration pause_{};
   Duration processor_time_before_{};

@@ -9,16 +9,14 @@ namespace {
 
 // A scheduler's signal takes a moment to reach every host, and so to be known for a stop.
 constexpr Duration departure_grace = 500ms;
-// Whoever asked will not wait for ever. The last checkpoint covers a host that leaves without one.
+// How long a host waits, with nothing getting on, before it leaves without a new checkpoint. The
+// last one then covers it.
 constexpr Duration departure_patience = 30s;
 // The same for a job that has got SIGTERM, while every try at a checkpoint meets an obstacle.
 constexpr Duration termination_patience = 40s;
 // A disk that hangs may be the very reason for a departure.
 constexpr Duration file_check_patience = 10s;
 constexpr Duration poll_interval = 20ms;
-
-// Writing a large job's checkpoint to a busy file server takes minutes.
-Duration margin_before(Duration time_limit) { return std::min<Duration>(time_limit / 3, 5min); }
 
 }  // namespace
 
@@ -29,11 +27,21 @@ PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, FileR
       files_(files),
       handlers_(std::move(handlers)),
       demands_(context, on_change),
-      time_limit_(context.loop, [this] { demands_.ask_to_stop("its time limit is near"); }),
+      time_limit_(context.loop,
+                  [this] {
+                    is_out_of_time_ = true;
+                    demands_.ask_to_stop("its time limit is near");
+                  }),
       poll_(context.loop, on_change) {
-  const ProtectSettings& settings = *context.settings.protect;
-  if (settings.time_limit && !settings.folder.empty())
-    time_limit_.start(*settings.time_limit - margin_before(*settings.time_limit));
+  plan_stop_before_time_limit({});
+}
+
+void PlannedExits::plan_stop_before_time_limit(Duration checkpoint_time) {
+  const ProtectSettings& settings = *context_.settings.protect;
+  if (!settings.time_limit || settings.folder.empty() || is_out_of_time_) return;
+  const Duration saving_time = checkpoint_time + store_.confirmed().pace.flush_time();
+  time_limit_.start(context_.started + *settings.time_limit -
+                    margin_before_time_limit(*settings.time_limit, saving_time));
 }
 
 void PlannedExits::advance(const protocol::Placement* placement, const Checkpointer* checkpointer) {
@@ -74,10 +82,13 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
     return refuse_to_leave("it is the job's last node, so its ranks have nowhere to go");
   }
 
-  const Duration waited = Clock::now() - turn_->began;
   const bool is_saved = checkpointer != nullptr && has_last_checkpoint(*placement, *checkpointer);
-  if (waited < (is_saved ? departure_grace : departure_patience)) return;
-  if (placement != nullptr && placement->has_ranks(self)) {
+  const bool has_ranks = placement != nullptr && placement->has_ranks(self);
+  if (is_saved ? Clock::now() - turn_->began < departure_grace
+               : may_yet_be_saved(has_ranks ? checkpointer : nullptr)) {
+    return;
+  }
+  if (has_ranks) {
     const bool is_halted = checkpointer != nullptr && checkpointer->halted_at();
     const auto stranded = is_halted ? checkpointer->stranded() : find_stranded();
     if (!stranded) return;
@@ -94,9 +105,24 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
     turn_wait_.reset();
     handlers_.leave(
         fmt::format("{} has left the job because {}", context_.describe(self), demand.text));
-  } else if (waited > departure_patience + context_.settings.outage_timeout) {
+  } else if (time_without_progress() > departure_patience + context_.settings.outage_timeout) {
     refuse_to_leave("the newest checkpoint still lacks the copies or the parity of a lost node");
   }
+}
+
+Duration PlannedExits::time_without_progress() const {
+  return Clock::now() - std::max(turn_->began, store_.confirmed().pace.last_progress());
+}
+
+// To leave during a checkpoint would throw it away, and with it the work since the last. Some of
+// its steps show no progress until they end, such as an fsync of the program's output. So those get
+// as long as the job gives any disk or link that is silent.
+bool PlannedExits::may_yet_be_saved(const Checkpointer* checkpointer) const {
+  const Duration idle = time_without_progress();
+  if (idle < departure_patience) return true;
+  const auto step_began = checkpointer != nullptr ? checkpointer->step_began() : std::nullopt;
+  return step_began &&
+         std::min(idle, Clock::now() - *step_began) < context_.settings.outage_timeout;
 }
 
 // With a disk in each host, the version on disk loses a file too. So a newer one goes there first.
@@ -151,7 +177,8 @@ void PlannedExits::stop(const Checkpointer* checkpointer) {
     obstructed_since_.reset();
   } else if (!obstructed_since_) {
     obstructed_since_ = Clock::now();
-  } else if (Clock::now() - *obstructed_since_ > termination_patience) {
+  } else if (Clock::now() - *obstructed_since_ > termination_patience &&
+             !checkpointer->step_began()) {
     give_up_saving();
   }
 

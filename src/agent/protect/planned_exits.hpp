@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -9,6 +10,13 @@
 #include "agent/protect/checkpointer.hpp"
 
 namespace tocsin::agent {
+
+// How long before its time limit a job stops, if it takes `saving_time` to get a checkpoint from
+// its ranks to the disk. One may be under way already, and the file server may be busier than it
+// was. Half of the time always remains for the program.
+[[nodiscard]] inline Duration margin_before_time_limit(Duration time_limit, Duration saving_time) {
+  return std::clamp(3 * saving_time, std::min<Duration>(time_limit / 3, 5min), time_limit / 2);
+}
 
 // Carries out a stop of the job, or this host's departure, once a checkpoint has made it free.
 // What would lose a confirmed checkpoint is refused, and the job runs on.
@@ -25,6 +33,8 @@ class PlannedExits {
 
   [[nodiscard]] Demands& demands() { return demands_; }
   void fail(const std::string& text) const { handlers_.stop_job(1, text); }
+  // Call it after each checkpoint, with the time from its start until it was confirmed in memory.
+  void plan_stop_before_time_limit(Duration checkpoint_time);
   // Takes whatever step has become possible. The checkpointer is null during a rollback.
   void advance(const protocol::Placement* placement, const Checkpointer* checkpointer);
 
@@ -46,6 +56,10 @@ class PlannedExits {
 
   void sign_journals();
   void leave_in_turn(const protocol::Placement* placement, const Checkpointer* checkpointer);
+  // Since this host's turn began, or the store last moved bytes.
+  [[nodiscard]] Duration time_without_progress() const;
+  // Whether to go on waiting for a checkpoint. Pass null if leaving now would lose no work.
+  [[nodiscard]] bool may_yet_be_saved(const Checkpointer* checkpointer) const;
   [[nodiscard]] bool has_last_checkpoint(const protocol::Placement& placement,
                                          const Checkpointer& checkpointer);
   // As Checkpointer::stranded, for the newest confirmed checkpoint. Null until it is known.
@@ -61,7 +75,8 @@ class PlannedExits {
   Handlers handlers_;
   Demands demands_;
   Timer time_limit_;
-  Timer poll_;  // The store tells nobody when a version is whole again.
+  bool is_out_of_time_ = false;  // That timer has fired.
+  Timer poll_;                   // The store tells nobody when a version is whole again.
 
   std::optional<Turn> turn_;
   std::uint64_t refused_attempt_ = 0;

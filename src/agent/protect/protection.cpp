@@ -217,6 +217,7 @@ void Protection::on_confirmed(const store::Version& version, Instant taken) {
   if (uses_disk && is_awaited)
     store_.await(version, store::StorageLevel::disk, lifetime_, [](const std::string&) {});
   announce_interval();
+  exits_.plan_stop_before_time_limit(Clock::now() - taken);
   on_demand();
 }
 

@@ -28,6 +28,7 @@ CommitProtocol::Effects CommitProtocol::step(Instant now, Stamp time_of_day, Pro
     const Watermarks before = watermarks_;
     RootStep root{now, time_of_day, view_, progress, watermarks_};
     decide(root);
+    if (std::exchange(last_work_, progress.work) != progress.work) ++watermarks_.work_changes;
     // A root without children gets no report to trigger the next step.
     if (watermarks_ != before) root.wake_at(now);
     out.events = std::move(root.events);

@@ -57,6 +57,7 @@ class CommitProtocol {
   std::map<NodeId, Report> reports_;
   Report last_report_;
   std::pair<std::uint32_t, Watermarks> last_sent_;
+  Work last_work_;
   FlushCoordinator flushes_;
   SearchCoordinator searches_;
 };

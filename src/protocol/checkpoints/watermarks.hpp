@@ -209,6 +209,10 @@ struct Watermarks {
   std::uint32_t history_settled = 0;
   HistoryRecord history_recorded;
 
+  // Counts the changes in the job's remaining Work. It grows every second or so for as long as a
+  // long save, flush or rebuild is getting on, which tells a slow one from one that is stuck.
+  std::uint64_t work_changes = 0;
+
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
     return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
@@ -219,7 +223,7 @@ struct Watermarks {
                     self.parts_written, self.written_settled, self.on_disk, self.degraded,
                     self.flush_failure, self.search, self.loading, self.search_result, self.resumed,
                     self.reload_requested, self.reload_begun, self.history, self.history_settled,
-                    self.history_recorded);
+                    self.history_recorded, self.work_changes);
   }
 
   // Such a version is not to be committed.

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from harness import processes, program, tool
 from harness.disks import LoopDisk
+from harness.network import Network, execute
 from protecting import ORDINARY, finish, generation, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
@@ -132,6 +133,22 @@ def test_nodes_that_get_no_checkpoint_do_not_lose_patience_together(job):
     assert drain_at_once(job, 1, 4, 7) == [0, 0, 0]
     finish(job, 9)
     check_turns(job, 3)
+
+
+def test_a_drain_waits_for_a_checkpoint_that_is_slow_but_gets_on(job):
+    """Each of the two nodes sends the other a copy of 16 MiB, at a rate that makes that take 40 s."""
+    if why := Network.unavailable():
+        pytest.skip(why)
+    with Network(2) as network:
+        job.start_nodes(ORDINARY, "holds_much", ranks=2, nodes=2, network=network, flags=[*ON_DEMAND, "--outage-timeout", "20s"])
+        await_steps(job)
+        execute(*network.enter(1), "tc", "-batch", "-", script="""qdisc add dev eth0 root handle 1: htb
+            class add dev eth0 parent 1: classid 1:1 htb rate 3500kbit
+            filter add dev eth0 parent 1: protocol ip u32 match ip dsfield 0x20 0xe0 flowid 1:1\n""")
+        job.launchers[1].send_signal(signal.SIGTERM)
+        assert job.wait_for_exit(job.launchers[1]) == 128 + signal.SIGTERM
+        assert job.wait_until(lambda: job.events("rollback"), "the rollback")[0]["version"] == 1
+        finish_with_no_step_twice(job, 2)
 
 
 def test_on_a_full_disk_the_commands_fail_and_the_job_runs_on(job, full_disk):
