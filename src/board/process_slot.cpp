@@ -17,6 +17,7 @@ void ProcessSlot::reset() {
   may_execute = false;
   liveness_lock.reset();
   wait.erase();
+  blocked_since = Instant();
   network_call.erase();
   std::ranges::uninitialized_value_construct(counters_);
   newest_ = 0;

@@ -27,6 +27,9 @@ class ProcessSlot {
   // Since the call or the run of failed tests began. It names only peers on other nodes, and none
   // if it may be waiting for any.
   BlockedCallRecord network_call;
+  // While the process sleeps in an MPI call: when it last got on, by its own clock. Otherwise zero.
+  // Unlike `wait`, this is set from the first sleep on.
+  std::atomic<Instant> blocked_since;
   // The value of `reply_count` when the process last emptied its channel.
   std::atomic<std::uint64_t> replies_read;
   // See lease_watchdog.hpp. The agent allows that only to a process that it could continue.

@@ -1,13 +1,13 @@
 #include "agent/protect/checkpointer.hpp"
 
 #include <algorithm>
-#include <ctime>
 #include <iterator>
 #include <ranges>
 
 #include "agent/limits.hpp"
 #include "agent/protect/host_vote.hpp"
 #include "agent/protect/stamps.hpp"
+#include "base/processor_time.hpp"
 #include "protocol/checkpoints/crowding.hpp"
 
 namespace tocsin::agent {
@@ -30,6 +30,7 @@ constexpr Duration code_check_patience = 10s;
 constexpr std::uint64_t has_saved = 1;
 constexpr std::uint64_t knows_why_to_halt = 2;
 constexpr std::uint64_t has_parked = 4;
+constexpr std::uint64_t is_blocked = 8;
 
 // A host's note when it is ready. No image may hold a link to a process that has departed, whose
 // announcement may still be on its way.
@@ -53,12 +54,6 @@ struct Remark {
 
   static auto fields(auto& self) { return std::tie(self.leaver, self.shared); }
 };
-
-Duration processor_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 std::size_t live_count(const AgentContext& context) {
   std::size_t count = 0;
@@ -197,7 +192,8 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   const Population population{snapshot_->spawned(), attempt.early_exits().take_recent(),
                               attempt.local_processes().last_spawned(),
                               snapshot_->predicted_bytes(), snapshot_->image_count()};
-  vote({.notes = {wire::encode(population)}});
+  vote({.flags = deadlock_check_.is_blocked(attempt.local_processes()) ? is_blocked : 0,
+        .notes = {wire::encode(population)}});
 }
 
 void Checkpointer::on_decided(const protocol::Decided& decided) {
@@ -227,9 +223,6 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
 }
 
 void Checkpointer::on_all_ready(const Decision& decision) {
-  ++stamp_;
-  obstacles_.begin_try();
-  parked_at_ = Clock::now();
   roster_ = {.rank_count = context_.settings.rank_count,
              .nodes_per_mpiexec = services_.first_nodes_per_mpiexec};
   for (const auto& block : services_.attempt.placement().blocks())
@@ -247,11 +240,35 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   }
   std::ranges::sort(roster_.spawned);
 
+  if ((decision.flags & is_blocked) != 0) return on_all_blocked();
+  deadlock_check_.reset();
+  blocked_since_.reset();
+  deadlock_wait_.reset();
+
+  ++stamp_;
+  obstacles_.begin_try();
+  parked_at_ = Clock::now();
   question_ = Question::parked;
   if (is_past_finalize()) return vote({.flags = 0});
   spawn_hold_.set_parked(true);
+  services_.attempt.progress_monitor().set_parked(true);
   snapshot_->park(std::max(retry_delay_, retry_delay_min),
                   std::bind_front(&Checkpointer::on_parked, this));
+}
+
+void Checkpointer::on_all_blocked() {
+  if (!blocked_since_) blocked_since_ = Clock::now();
+  if (is_deadlocked() && !deadlock_wait_ && context_.first_live_node() == context_.settings.self) {
+    deadlock_wait_ = context_.waits.add(
+        WaitKind::rank, "any rank to get on, since a checkpoint of a job that hangs is of no use",
+        *blocked_since_);
+  }
+  resume();
+  postpone();
+}
+
+bool Checkpointer::is_deadlocked() const {
+  return blocked_since_ && Clock::now() - *blocked_since_ >= WaitRegistry::long_wait;
 }
 
 void Checkpointer::on_parked(const std::optional<Obstacle>& obstacle) {
@@ -413,6 +430,7 @@ void Checkpointer::resume() {
   parked_since_.reset();
   snapshot_->resume();
   spawn_hold_.set_parked(false);
+  services_.attempt.progress_monitor().set_parked(false);
 }
 
 void Checkpointer::postpone() {

@@ -5,18 +5,25 @@
 #include <vector>
 
 #include "agent/protect/checkpoint_interval.hpp"
+#include "agent/protect/deadlock_check.hpp"
 #include "agent/protect/host_snapshot.hpp"
 #include "agent/protect/obstacle_history.hpp"
 #include "agent/protect/spawn_hold.hpp"
 
 namespace tocsin::agent {
 
+// Why a job for which `Checkpointer::is_deadlocked` holds is not saved.
+inline constexpr const char* deadlock_excuse =
+    "all its ranks wait in MPI with no data moving, and a checkpoint of that would replace the "
+    "last good one";
+
 // Takes one generation's checkpoints, together with every other host. It is a blocking coordinated
 // checkpoint, as in MPICH-Pcl, but no channel is drained (messaging/engine/safe_point.hpp).
 //
 //   wait     until the interval has passed and every process here is between MPI_Init and its end
 //   reserve  buffers for the images
-//   agree    so that all hosts park at once, and all know which processes have been spawned
+//   agree    so that all hosts park at once, and all know which processes have been spawned. If
+//            every process sleeps in MPI, try again later (deadlock_check.hpp)
 //   park     the processes
 //   agree    on whether every host has parked. Until then, a process elsewhere may change the files
 //   save     write the images, cut the files
@@ -52,6 +59,8 @@ class Checkpointer {
   [[nodiscard]] const std::string& stranded() const { return stranded_; }
   // Whether the last try met an obstacle, on any host.
   [[nodiscard]] bool is_obstructed() const;
+  // Whether the tries have long been put off by the DeadlockCheck.
+  [[nodiscard]] bool is_deadlocked() const;
   // If a checkpoint is under way and may well succeed: when it entered its present step.
   [[nodiscard]] std::optional<Instant> step_began() const;
 
@@ -66,6 +75,7 @@ class Checkpointer {
   [[nodiscard]] bool must_halt() const;
   void on_reserved(const std::optional<Obstacle>& obstacle);
   void on_all_ready(const Decision& decision);
+  void on_all_blocked();
   void on_parked(const std::optional<Obstacle>& obstacle);
   void on_parking_decided(const Decision& decision);
   void on_saved(const std::optional<Obstacle>& obstacle);
@@ -116,6 +126,9 @@ class Checkpointer {
   Duration retry_delay_{};
   WaitRegistry::Registration readiness_wait_;
   Instant unready_since_;  // When that wait began.
+  DeadlockCheck deadlock_check_;
+  std::optional<Instant> blocked_since_;  // The first of the tries that it has put off.
+  WaitRegistry::Registration deadlock_wait_;
   SpawnHold spawn_hold_{context_.loop, services_.attempt.spawner()};
   ObstacleHistory obstacles_{context_.waits};
   Lifetime lifetime_;

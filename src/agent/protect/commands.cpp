@@ -26,7 +26,14 @@ CommandResult Commands::obey(const Command& command, const Checkpointer* checkpo
   }
   clients_.insert(command.client);
   silence_.start(silence_max);
-  if (command.ticket) return outcome_of(command, end);
+  if (command.ticket) {
+    const CommandResult result = outcome_of(command, end);
+    const bool is_in_vain = result.failure.empty() && result.outcome.empty() &&
+                            command.kind != Command::Kind::drain && checkpointer != nullptr &&
+                            checkpointer->is_deadlocked();
+    if (!is_in_vain) return result;
+    return {fmt::format("the job is not saved until it gets on: {}", deadlock_excuse)};
+  }
   return end != nullptr ? CommandResult{"the job has ended"} : accept(command, checkpointer);
 }
 

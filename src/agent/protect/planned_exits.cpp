@@ -175,11 +175,13 @@ void PlannedExits::stop(const Checkpointer* checkpointer) {
   if (demands_.termination()) poll_.start(poll_interval);
   if (!demands_.termination() || checkpointer == nullptr || !checkpointer->is_obstructed()) {
     obstructed_since_.reset();
+  } else if (checkpointer->is_deadlocked()) {
+    give_up_saving(deadlock_excuse);
   } else if (!obstructed_since_) {
     obstructed_since_ = Clock::now();
   } else if (Clock::now() - *obstructed_since_ > termination_patience &&
              !checkpointer->step_began()) {
-    give_up_saving();
+    give_up_saving(fmt::format("no checkpoint could be taken for {} s", termination_patience / 1s));
   }
 
   const auto halted_at = checkpointer != nullptr ? checkpointer->halted_at() : std::nullopt;
@@ -205,13 +207,11 @@ void PlannedExits::on_unsaved(std::uint64_t attempt, const std::string& error) {
 }
 
 // The newest checkpoint that it does have goes to disk first.
-void PlannedExits::give_up_saving() {
+void PlannedExits::give_up_saving(const std::string& reason) {
   if (std::exchange(has_given_up_, true)) return;
-  const auto end = [this](const std::string&) {
-    on_unsaved(
-        0, fmt::format("no checkpoint could be taken for {} s\nThe same command goes on from the "
-                       "last one on disk, if there is one.",
-                       termination_patience / 1s));
+  const auto end = [this, reason](const std::string&) {
+    on_unsaved(0,
+               reason + "\nThe same command goes on from the last one on disk, if there is one.");
   };
   const store::Version newest = store_.confirmed().in_memory.version;
   newest ? store_.await(newest, store::StorageLevel::disk, lifetime_, end) : end("");

@@ -67,7 +67,7 @@ class PlannedExits {
   void refuse_to_leave(const std::string& reason);
   void stop(const Checkpointer* checkpointer);
   void on_unsaved(std::uint64_t attempt, const std::string& error);
-  void give_up_saving();
+  void give_up_saving(const std::string& reason);
 
   const AgentContext& context_;
   ImageStore& store_;

@@ -75,6 +75,7 @@ Duration ProgressMonitor::interval() const {
 
 void ProgressMonitor::check() {
   timer_.start(interval());
+  if (is_parked_) return;
   const Instant now = Clock::now();
   // If the runtime itself is waiting, that is the cause, and it has been reported.
   const bool is_explained = local_processes_.board().lease() < now ||

@@ -23,6 +23,8 @@ class ProgressMonitor {
                   std::uint16_t attempt);
 
   void on_report(NodeId from, const IdleReport& report);
+  // The time for which a checkpoint parks the processes is neither idleness nor progress.
+  void set_parked(bool is_parked) { is_parked_ = is_parked; }
 
  private:
   [[nodiscard]] Duration interval() const;
@@ -36,6 +38,7 @@ class ProgressMonitor {
   Timer timer_;
   // A sum of intervals and not the clock's time, so that a pause of the whole node does not count.
   Duration idle_for_{};
+  bool is_parked_ = false;
   std::optional<NodeId> reported_to_;
 
   // At the collector.

@@ -11,9 +11,10 @@
 namespace tocsin::messaging {
 
 Engine::Engine(board::AgentClient& agent_client, std::unique_ptr<transport::LinkManager> links)
-    : agent_client_(&agent_client),
-      links_(std::move(links)),
-      thread_gate_([this] { links_->interrupt_sleep(); }) {
+    : agent_client_(&agent_client), links_(std::move(links)), thread_gate_([this] {
+        was_nudged_ = true;
+        links_->interrupt_sleep();
+      }) {
   if (agent_client.startup_info().parent) matcher_.begin_creation(0);
 }
 

@@ -204,6 +204,8 @@ class Engine {
   static constexpr Duration long_wait = 500ms;  // Shorter waits are not recorded on the board.
   void for_each_operation(
       const std::function<void(board::BlockedCall::Kind, std::optional<ProcessId>)>& visit);
+  void note_sleep(Instant now, Instant idle_since);
+  void note_wait_ended();
   void note_wait(Instant now, Duration so_far);
   void note_call(Instant now, Duration so_far);
   void note_failed_test();
@@ -231,6 +233,8 @@ class Engine {
   std::set<ProcessId> departed_;
   Connections connections_;
   Instant last_tick_;
+  // Another thread has woken the sleeper or taken the lock. That looks like work, but is none.
+  bool was_nudged_ = false;
   std::uint64_t calls_ended_ = 0;  // Of those that have waited, in any thread.
   Instant first_failed_test_;      // Of the current run.
   Instant last_failed_test_;

@@ -33,6 +33,16 @@ void Engine::for_each_operation(const std::function<void(Kind, std::optional<Pro
   }
 }
 
+void Engine::note_sleep(Instant now, Instant idle_since) {
+  agent_client_->slot().blocked_since.store(idle_since, std::memory_order_relaxed);
+  if (now - idle_since > long_wait) note_wait(coarse_now(), now - idle_since);
+}
+
+void Engine::note_wait_ended() {
+  agent_client_->slot().blocked_since.store(Instant(), std::memory_order_relaxed);
+  agent_client_->slot().wait.erase();
+}
+
 // The engine knows only the condition that it waits for, not the MPI call. So it reports the kind
 // of outstanding operation that is the likeliest cause: programs often post receives far in
 // advance, but seldom start collectives early.

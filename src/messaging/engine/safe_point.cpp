@@ -24,6 +24,8 @@ void SafePoint::leave() {
 
 std::vector<board::RegionPlace> SafePoint::place_regions() {
   board::AgentClient& agent_client = engine_.agent_client();
+  const bool was_unread = agent_client.has_replies();
+  const std::uint64_t replies_read = agent_client.slot().replies_read;
   // A reply that was on its way may open a link, and so add a region.
   do {
     board::PlaceRegions request;
@@ -31,6 +33,8 @@ std::vector<board::RegionPlace> SafePoint::place_regions() {
     agent_client.send(request);
     for (placed_.reset(); !placed_; engine_.read_replies()) agent_client.await_reply();
   } while (placed_->places.size() != SharedRegion::all().size());
+  // The agent takes an emptied channel to mean that the program has called MPI.
+  if (was_unread) agent_client.slot().replies_read = replies_read;
   return std::move(placed_->places);
 }
 

@@ -50,21 +50,24 @@ void Engine::block(const std::function<bool()>& condition) {
   thread_gate_.wake_sleeper();  // This thread may have satisfied the sleeper's condition.
   const bool oversubscribed = allows_threads_ || agent_client_->board().oversubscribed();
   std::optional<Instant> idle_since;
+  std::optional<Instant> stalled_since;  // Unlike `idle_since`, a checkpoint does not reset it.
   std::optional<Instant> began;
-  bool noted = false;
+  bool has_slept = false;
   std::uint64_t calls_seen = calls_ended_;
   Instant others_ended;
   for (bool moved = progress(); !condition();) {
-    moved |= thread_gate_.give_way();
+    if (thread_gate_.give_way()) moved = was_nudged_ = true;
     if (moved) {
       thread_gate_.wake_sleeper();
       idle_since.reset();
+      if (!was_nudged_) stalled_since.reset();
       moved = progress();
       continue;
     }
     const Instant now = Clock::now();
     if (!idle_since) {
       idle_since = now;
+      if (!stalled_since) stalled_since = now;
       if (!began) began = now;
       board::wakeups::acknowledge(agent_client_->board(), agent_client_->slot());
       if (!wait_policy_.follows_failure(now)) board::wakeups::restore_slice();
@@ -84,16 +87,15 @@ void Engine::block(const std::function<bool()>& condition) {
         note_call(coarse_now(), now - *began);
         // The record stands for the whole rank, and another thread's calls may move no message.
         if (std::exchange(calls_seen, calls_ended_) != calls_ended_) others_ended = now;
-        if (const Duration idle = now - std::max(*idle_since, others_ended); idle > long_wait) {
-          note_wait(coarse_now(), idle);
-          noted = true;
-        }
+        note_sleep(now, std::max(*stalled_since, others_ended));
+        was_nudged_ = false;
+        has_slept = true;
         moved =
             sleep_unless(condition, wait_policy_.is_urgent(now, now - *idle_since)) || progress();
         break;
     }
   }
-  if (noted) agent_client_->slot().wait.erase();
+  if (has_slept) note_wait_ended();
   end_call();
 }
 

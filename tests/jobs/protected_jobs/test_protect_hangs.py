@@ -1,0 +1,55 @@
+"""A protected job that hangs says so, and keeps the last checkpoint from before."""
+
+import signal
+
+from harness import program
+from protecting import PROTECT, await_checkpoint, await_fresh_checkpoint, needs_images, tocsin
+
+pytestmark = needs_images
+
+HANGS = program("hangs")
+
+
+def test_a_deadlock_is_saved_neither_on_demand_nor_at_sigterm(new_job):
+    def start(job):
+        flags = ["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved", "--progress-warning", "2s"]
+        return job.start(HANGS, "deadlock", ranks=2, nodes=2, flags=flags)
+
+    first = start(new_job())
+    assert "Checkpoint 1 is on disk" in tocsin(first, "checkpoint").stdout
+    (first.folder / "hang").touch()
+    first.wait_for_output("looks like a deadlock")
+    command = tocsin(first, "checkpoint")
+    assert command.returncode == 1 and "all its ranks wait in MPI" in command.stderr
+    first.launchers[0].send_signal(signal.SIGTERM)
+    assert first.wait() == 1 and "could not be saved: all its ranks wait in MPI" in first.stderr
+
+    (first.folder / "hang").rename(first.folder / "stop")
+    second = new_job()
+    second.folder = first.folder
+    assert start(second).wait() == 0 and "resuming from checkpoint 1 " in second.stderr
+
+
+def test_periodic_checkpoints_stop_at_a_deadlock_and_do_not_hide_it(job):
+    job.start(HANGS, "deadlock", ranks=2, nodes=2, flags=[*PROTECT, "--progress-warning", "3s"])
+    await_checkpoint(job)
+    (job.folder / "hang").touch()
+    job.wait_for_output("looks like a deadlock")
+    job.wait_for_output("any rank to get on")
+    warned = min(event["time_ns"] for event in job.events("wait") if "deadlock" in str(event))
+    assert all(event["parked_ns"] < warned for event in job.events("checkpoint") if event["state"] == "saved")
+
+
+def test_checkpoints_do_not_hide_a_rank_that_stays_outside_mpi(job):
+    (job.folder / "hang").touch()
+    job.start(HANGS, "outside", ranks=2, nodes=2, flags=[*PROTECT, "--progress-warning", "5s"])
+    job.wait_for_output("rank 1 .* outside MPI")
+    await_fresh_checkpoint(job)
+
+
+def test_a_thread_that_computes_beside_one_that_sleeps_in_mpi_is_saved(job):
+    job.start(HANGS, "listens", ranks=2, nodes=2, flags=PROTECT)
+    for _ in range(3):
+        await_fresh_checkpoint(job)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
