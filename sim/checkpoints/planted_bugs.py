@@ -21,7 +21,7 @@ BUGS = {
     "A rollback abandons the committed version too": (
         "watermarks.cpp", "return version > committed.version() &&", "return version >= committed.version() &&"),
     "A version is kept with too few nodes that have room": (
-        "memory_coordinator.cpp", "refusing != nullptr && holders <", "false && holders <"),
+        "memory_coordinator.cpp", "refusing != nullptr && !has_enough", "false && !has_enough"),
     "The root decides before every node has reported": (
         "commit.cpp", "progress.node_count == view_.live().size()", "true"),
     "Reports from an earlier view count": ("commit.cpp", " && found->second.view == view_.number()", ""),

@@ -1,17 +1,29 @@
 #include "agent/checkpoint_server_host.hpp"
 
 #include <algorithm>
+#include <fstream>
 #include <utility>
 
 #include "agent/protect/case_marking.hpp"
 #include "agent/topics.hpp"
 #include "base/checksum.hpp"
+#include "base/copy_bytes.hpp"
 #include "store/server.hpp"
 
 namespace tocsin::agent {
 namespace {
 
 constexpr Duration spill_check_interval = 1s;
+
+checkpoints::Location location_of(const AgentSettings& settings) {
+  SocketAddress address = settings.nodes[index_of(settings.self)].address;
+  address.set_port(0);
+  const std::uint64_t address_hash = checksum(bytes_of(address.storage).first(address.length));
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return {settings.self, boot.empty() ? address_hash : checksum(std::as_bytes(std::span(boot))),
+          address_hash};
+}
 
 }  // namespace
 
@@ -110,8 +122,10 @@ store::ServerInterface& CheckpointServerHost::server() {
               context_.loop.post([this, text] { stop_job_(text); });
             },
         .pool_held_locks = std::bind_front(&CheckpointServerHost::pool_held_locks, this)};
-    server_ = store::start_server(*this, settings.self, settings.nodes.size(), timeouts,
-                                  settings.checkpoint_room, user);
+    store::RoomSettings room = settings.checkpoint_room;
+    room.location = location_of(settings);
+    server_ =
+        store::start_server(*this, settings.self, settings.nodes.size(), timeouts, room, user);
     for (const NodeId node : evicted_) server_->on_eviction(node);
     if (are_commits_frozen_) std::ignore = server_->freeze_commits();
     spill_timer_.start(spill_check_interval);

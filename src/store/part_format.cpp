@@ -11,7 +11,8 @@
 namespace tocsin::store {
 namespace {
 
-constexpr std::array<char, 8> format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '3'};
+constexpr std::array<char, 8> format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '4'};
+constexpr std::array<char, 8> format_3{'T', 'O', 'C', 'S', 'I', 'N', 'P', '3'};
 constexpr std::uint64_t index_size_max = 1 << 30;
 
 static_assert(std::endian::native == std::endian::little);
@@ -27,6 +28,22 @@ struct PartIndex {
   static auto fields(auto& self) { return std::tie(self.flush, self.seat); }
 };
 
+// Release 0.2 wrote this. Its layouts have no `machines`, and so count each node as one.
+struct PartIndex3 : PartIndex {
+  static auto fields(auto& self) {
+    auto& layout = self.seat.layout;
+    return std::tie(self.flush, layout.id, layout.node_count, layout.without_parity,
+                    layout.is_coded, layout.owners, self.seat.node, self.seat.manifests,
+                    self.seat.parity);
+  }
+};
+
+std::optional<PartIndex> decode_index(const PartHeader& header, ByteView encoded) {
+  if (checksum(encoded) != header.index_checksum) return std::nullopt;
+  if (header.format == format_3) return wire::decode<PartIndex3>(encoded);
+  return wire::decode<PartIndex>(encoded);
+}
+
 bool describes(const PartIndex& index, const Flush& flush, NodeId node) {
   const Manifest* own = index.seat.manifest_of(node);
   return index.flush == flush && index.seat.node == node && own != nullptr &&
@@ -41,15 +58,15 @@ std::pair<Seat, std::uint64_t> read_head(const PartReader& reader, const Flush& 
                                          NodeId node) {
   PartHeader header{};
   reader.read_at(0, std::as_writable_bytes(std::span(&header, 1)));
-  if (header.format != format) throw Error("it is damaged, or from another version of Tocsin");
+  if (header.format != format && header.format != format_3)
+    throw Error("it is damaged, or from another version of Tocsin");
   if (header.index_size > index_size_max) throw Error("its index is damaged");
   // The last byte first, so that a damaged size allocates nothing.
   std::array<std::byte, 1> last{};
   reader.read_at(sizeof header + header.index_size - 1, last);
   Bytes encoded(header.index_size);
   reader.read_at(sizeof header, encoded);
-  auto index =
-      checksum(encoded) == header.index_checksum ? wire::decode<PartIndex>(encoded) : std::nullopt;
+  std::optional<PartIndex> index = decode_index(header, encoded);
   if (!index) throw Error("its index is damaged");
   if (!describes(*index, flush, node)) throw Error("it belongs to another checkpoint");
   return {std::move(index->seat), sizeof header + encoded.size()};

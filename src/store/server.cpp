@@ -67,6 +67,7 @@ class CheckpointServer final : public ServerInterface {
 
   AgentInterface& agent_;
   NodeId self_;
+  Location location_;
   EventLoop loop_;
   // Most rounds only pass blocks along chains, and need no step of the protocol.
   bool has_changed_ = false;
@@ -129,6 +130,7 @@ CheckpointServer::CheckpointServer(AgentInterface& agent, NodeId self, std::size
                                    const FolderUser& user)
     : agent_(agent),
       self_(self),
+      location_{self, room.location.kernel, room.location.address},
       view_(node_count),
       commit_(self, view_, timeouts),
       buffers_(room),
@@ -252,7 +254,8 @@ void CheckpointServer::step() {
                .encoded = cast_vote(),
                .failed_adoption = fetcher_.failed_adoption(),
                .flush = flusher_.progress(),
-               .work = reported_work_};
+               .work = reported_work_,
+               .locations = {location_}};
   loader_.report(own);
   if (own.encoded && std::exchange(room_measured_for_, own.encoded) != own.encoded)
     room_ = buffers_.tight_limit();

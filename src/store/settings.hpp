@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/ids.hpp"
+#include "protocol/checkpoints/machines.hpp"
 
 namespace tocsin::store {
 
@@ -16,6 +17,8 @@ struct RoomSettings {
   std::uint64_t memory_max = UINT64_MAX;
   // --checkpoint-spill: the folder for what does not fit. Empty: find one. "": use none.
   std::optional<std::string> spill_folder;
+  // Keeps the redundancy of a node's checkpoints off its own machine.
+  checkpoints::Location location;
 };
 
 // The job on whose behalf a node holds a checkpoint folder.

@@ -8,8 +8,8 @@ namespace {
 // The coefficients of Q repeat after 255 lanes.
 constexpr std::size_t lanes_max = 255;
 
-std::size_t group_count(std::size_t holder_count) {
-  return std::max<std::size_t>(1, holder_count / group_size_min);
+std::size_t group_count(std::size_t holder_count, const Machines& machines) {
+  return std::max(machines.most_nodes_on_one(), holder_count / group_size_min);
 }
 
 }  // namespace
@@ -19,25 +19,28 @@ bool Layout::is_valid() const {
       std::ranges::adjacent_find(without_parity, std::greater_equal()) == without_parity.end() &&
       (without_parity.empty() || index_of(without_parity.back()) < node_count);
   if (!are_nodes_valid || version().shard_count > shard_count_max ||
-      !owners.is_within(version().shard_count, node_count)) {
+      !machines.is_within(node_count) || !owners.is_within(version().shard_count, node_count)) {
     return false;
   }
   if (!is_coded) return true;
   const std::size_t holder_count = node_count - without_parity.size();
   const auto guests = std::ranges::count_if(
       without_parity, [this](NodeId node) { return !owners.shards_of(node).empty(); });
-  return holder_count >= coded_nodes_min &&
-         (holder_count + guests) / group_count(holder_count) < lanes_max;
+  const std::size_t groups = group_count(holder_count, machines);
+  return holder_count / groups >= coded_nodes_min && (holder_count + guests) / groups < lanes_max;
 }
 
 ParitySets::ParitySets(const Layout& layout)
     : node_count_(layout.node_count),
       is_coded_(layout.is_coded),
-      columns_(layout.owners.by_node()) {
+      columns_(layout.owners.by_node()),
+      machines_(layout.machines) {
   for (std::size_t index = 0; index < node_count_; ++index) {
     const NodeId node = node_at(index);
     if (!std::ranges::binary_search(layout.without_parity, node)) holders_.push_back(node);
   }
+  if (machines_.are_shared()) std::ranges::sort(holders_, {}, by_machine());
+  if (is_coded_) groups_ = form_groups();
 }
 
 std::vector<ParitySet> ParitySets::covering(NodeId owner) const {
@@ -82,35 +85,73 @@ bool ParitySets::has_column(NodeId owner, const NodePredicate& remains) const {
          });
 }
 
-// A holder that is missing is replaced by the next node that can serve, so the others stay.
 ParitySet ParitySets::copies_of(NodeId owner) const {
-  ParitySet set{.number = static_cast<std::uint32_t>(owner), .lanes = {{owner}}};
+  std::vector<NodeId> taken{owner};
   const std::size_t others = holders_.size() - (can_hold_parity(owner) ? 1 : 0);
-  for (std::size_t copy = 1; copy <= std::min(parity_count_max, others); ++copy) {
-    const std::size_t wanted = index_of(owner) + copy * node_count_ / (parity_count_max + 1);
-    auto position = std::ranges::lower_bound(holders_, node_at(wanted % node_count_));
-    for (;; ++position) {
-      if (position == holders_.end()) position = holders_.begin();
-      if (*position != owner && std::ranges::count(set.holders, *position) == 0) break;
-    }
-    set.holders.push_back(*position);
-  }
-  return set;
+  for (std::size_t copy = 1; copy <= std::min(parity_count_max, others); ++copy)
+    taken.push_back(choose_holder(first_choice_for_copy(owner, copy), taken));
+  return {static_cast<std::uint32_t>(owner), {{owner}}, {taken.begin() + 1, taken.end()}};
 }
 
-// An owner that cannot hold parity is a guest in a group: it has a lane in every one of its sets.
-std::vector<ParitySet> ParitySets::group_of(NodeId member) const {
-  std::vector<NodeId> everyone = holders_;
+// A position in `holders_`, a third of the way round for each copy. Among nodes that are machines
+// of their own it goes by their indices, so that the loss of one moves only the copies that it
+// held.
+std::size_t ParitySets::first_choice_for_copy(NodeId owner, std::size_t copy) const {
+  const auto position_of = [this](NodeId node) {
+    return std::ranges::lower_bound(holders_, by_machine()(node), {}, by_machine()) -
+           holders_.begin();
+  };
+  const auto stride = [copy](std::size_t count) { return copy * count / (parity_count_max + 1); };
+  return machines_.are_shared()
+             ? position_of(owner) + stride(holders_.size())
+             : position_of(node_at((index_of(owner) + stride(node_count_)) % node_count_));
+}
+
+// The holder at `position` or after it, cyclically, that shares no machine with one of `taken`. If
+// all do, the first that is not one of them.
+NodeId ParitySets::choose_holder(std::size_t position, const std::vector<NodeId>& taken) const {
+  const auto at = [this](std::size_t index) { return holders_[index % holders_.size()]; };
+  const auto machine_of = std::bind_front(&Machines::of, &machines_);
+  const auto is_apart = [&](NodeId node) {
+    return std::ranges::count(taken, machine_of(node), machine_of) == 0;
+  };
+  // To skip a whole machine's worth of nodes spreads the copies over the nodes of the next one.
+  std::size_t start = position;
+  for (std::size_t skips = 0; skips < taken.size() && !is_apart(at(start)); ++skips)
+    start += std::ranges::equal_range(holders_, machine_of(at(start)), {}, machine_of).size();
+  for (std::size_t index = start; index < start + holders_.size(); ++index) {
+    if (is_apart(at(index))) return at(index);
+  }
+  while (std::ranges::count(taken, at(position)) > 0) ++position;
+  return at(position);
+}
+
+// Deals the nodes out like cards. A machine has no more nodes than there are groups, so its holders
+// go to different ones, and each of its guests finds one that is left.
+std::vector<ParitySets::Group> ParitySets::form_groups() const {
+  std::vector<Group> groups(group_count(holders_.size(), machines_));
+  std::size_t dealt = 0;
+  for (const NodeId holder : holders_) groups[dealt++ % groups.size()].ring.push_back(holder);
+  const auto machine_of = std::bind_front(&Machines::of, &machines_);
   for (const auto& [owner, shards] : columns_) {
-    if (!can_hold_parity(owner)) everyone.push_back(owner);
+    if (can_hold_parity(owner)) continue;
+    for (std::size_t index = dealt++;; ++index) {
+      Group& group = groups[index % groups.size()];
+      if (std::ranges::count(group.ring, machine_of(owner), machine_of) > 0 ||
+          std::ranges::count(group.guests, machine_of(owner), machine_of) > 0) {
+        continue;
+      }
+      group.guests.push_back(owner);
+      break;
+    }
   }
-  const std::size_t groups = group_count(holders_.size());
-  std::vector<NodeId> ring;
-  std::vector<NodeId> guests;
-  for (std::size_t position = (std::ranges::find(everyone, member) - everyone.begin()) % groups;
-       position < everyone.size(); position += groups) {
-    (position < holders_.size() ? ring : guests).push_back(everyone[position]);
-  }
+  return groups;
+}
+
+std::vector<ParitySet> ParitySets::group_of(NodeId member) const {
+  const auto& [ring, guests] = *std::ranges::find_if(groups_, [member](const Group& group) {
+    return std::ranges::count(group.ring, member) + std::ranges::count(group.guests, member) > 0;
+  });
 
   const auto size = static_cast<std::uint32_t>(ring.size());
   std::vector<ParitySet> sets;
@@ -131,7 +172,7 @@ std::vector<ParitySet> ParitySets::group_of(NodeId member) const {
 }
 
 bool ParitySets::can_hold_parity(NodeId node) const {
-  return std::ranges::binary_search(holders_, node);
+  return std::ranges::binary_search(holders_, by_machine()(node), {}, by_machine());
 }
 
 }  // namespace tocsin::checkpoints

@@ -14,6 +14,10 @@
 //
 // A group takes every n-th node, and copies lie a third of the job apart, so that the nodes of one
 // rack share as few sets as they can.
+//
+// No set has two nodes of one machine, so any two machines may be lost too. With four nodes on each
+// of six machines, for example, there are four groups of six. Groups of under four are not formed,
+// and copies serve instead. Two machines can only outlive the loss of one.
 #pragma once
 
 #include <cstdint>
@@ -22,6 +26,7 @@
 #include <vector>
 
 #include "protocol/checkpoints/directory.hpp"
+#include "protocol/checkpoints/machines.hpp"
 #include "protocol/checkpoints/version.hpp"
 
 namespace tocsin::checkpoints {
@@ -39,6 +44,7 @@ struct Layout {
   std::vector<NodeId> without_parity;  // Evicted nodes, and those that lack the memory. Sorted.
   bool is_coded = false;
   Directory owners;
+  Machines machines;
 
   [[nodiscard]] const Version& version() const { return id.version; }
   // For one that came from a file or from another node.
@@ -46,7 +52,8 @@ struct Layout {
 
   friend auto operator<=>(const Layout&, const Layout&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.id, self.node_count, self.without_parity, self.is_coded, self.owners);
+    return std::tie(self.id, self.node_count, self.without_parity, self.is_coded, self.owners,
+                    self.machines);
   }
 };
 
@@ -78,15 +85,29 @@ class ParitySets {
   [[nodiscard]] bool can_restore(const NodePredicate& remains) const;
 
  private:
+  struct Group {
+    std::vector<NodeId> ring;    // The members that hold parity.
+    std::vector<NodeId> guests;  // Those that cannot. Each has a lane in every one of the sets.
+  };
+
   [[nodiscard]] bool has_column(NodeId owner, const NodePredicate& remains) const;
   [[nodiscard]] ParitySet copies_of(NodeId owner) const;
+  [[nodiscard]] std::size_t first_choice_for_copy(NodeId owner, std::size_t copy) const;
+  [[nodiscard]] NodeId choose_holder(std::size_t position, const std::vector<NodeId>& taken) const;
+  [[nodiscard]] std::vector<Group> form_groups() const;
   [[nodiscard]] std::vector<ParitySet> group_of(NodeId member) const;
   [[nodiscard]] bool can_hold_parity(NodeId node) const;
+  // The key by which `holders_` is sorted.
+  [[nodiscard]] auto by_machine() const {
+    return [this](NodeId node) { return std::pair(machines_.of(node), node); };
+  }
 
   std::size_t node_count_;
   bool is_coded_;
   ShardsByNode columns_;
-  std::vector<NodeId> holders_;  // The nodes that can hold parity. Sorted.
+  Machines machines_;
+  std::vector<NodeId> holders_;  // The nodes that can hold parity, machine by machine.
+  std::vector<Group> groups_;    // Empty unless it is coded.
 };
 
 }  // namespace tocsin::checkpoints

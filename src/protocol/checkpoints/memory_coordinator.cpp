@@ -45,6 +45,15 @@ void confirm(RootStep& step) {
   }
 }
 
+// Whether as many nodes, and as many machines, could be lost as if every live node had room.
+bool has_enough_holders(const Layout& layout, const std::vector<NodeId>& live) {
+  std::vector<NodeId> holders;
+  std::ranges::set_difference(live, layout.without_parity, std::back_inserter(holders));
+  return holders.size() >= std::min(parity_count_max + 1, live.size()) &&
+         layout.machines.count_among(holders) >=
+             std::min(parity_count_max + 1, layout.machines.count_among(live));
+}
+
 // Returns false if too few nodes have room for the version's parity.
 bool lay_out(RootStep& step, const Version& version) {
   Watermarks& watermarks = step.watermarks;
@@ -54,7 +63,8 @@ bool lay_out(RootStep& step, const Version& version) {
       .id = watermarks.encoding.id,
       .node_count = static_cast<std::uint16_t>(step.view.node_count()),
       .without_parity = step.view.evicted(),
-      .owners = choose_owners(step.job, version, previous.owners, heirs_of(watermarks, version))};
+      .owners = choose_owners(step.job, version, previous.owners, heirs_of(watermarks, version)),
+      .machines = Machines(step.job.locations)};
   std::uint64_t bytes_max = 0;
   const Holding* refusing = nullptr;
   for (const Holding& holding : step.job.held) {
@@ -70,8 +80,7 @@ bool lay_out(RootStep& step, const Version& version) {
     if (layout == watermarks.encoding) return true;
   }
 
-  const std::size_t holders = layout.node_count - layout.without_parity.size();
-  if (refusing != nullptr && holders < std::min(parity_count_max + 1, step.view.live().size())) {
+  if (refusing != nullptr && !has_enough_holders(layout, step.view.live())) {
     if (watermarks.memory_failure.flush.version < version) {
       watermarks.memory_failure = {{version}, refusing->refusal};
       step.log(version, "failed", refusing->refusal);

@@ -60,6 +60,7 @@ void Progress::add(const Progress& other) {
   loaded_layout = std::max(loaded_layout, other.loaded_layout);
   work += other.work;
   concatenate(rooms, other.rooms);
+  concatenate(locations, other.locations);
 }
 
 ShardRanges Progress::shards_held(const Version& version) const {

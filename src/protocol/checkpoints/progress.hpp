@@ -138,6 +138,7 @@ struct Progress {
   FoundLayout loaded_layout;      // The maximum.
   Work work;
   std::vector<Room> rooms;  // Only of nodes that have little to spare, in memory and on disk.
+  std::vector<Location> locations;
 
   void add(const Progress& other);
   [[nodiscard]] ShardRanges shards_held(const Version& version) const;
@@ -146,7 +147,7 @@ struct Progress {
   static auto fields(auto& self) {
     return std::tie(self.node_count, self.held, self.encoded, self.committed, self.rollback,
                     self.written, self.failed_adoption, self.flush, self.disks, self.loaded_layout,
-                    self.work, self.rooms);
+                    self.work, self.rooms, self.locations);
   }
 };
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from harness import processes
 from protecting import (ORDINARY, PROTECT, await_checkpoint, await_fresh_checkpoint, await_rollback, check_files,
-                        finish, generation, kill_after_checkpoints, kill_nodes, kill_rank, needs_images, pid_of)
+                        finish, generation, kill_after_checkpoints, kill_nodes, kill_rank, needs_images, pid_of, tocsin)
 
 pytestmark = needs_images
 
@@ -115,3 +115,18 @@ def test_a_node_that_freezes_as_it_undoes_is_not_taken_for_another_program(job):
     job.thaw_nodes(node)
     (job.folder / "stop").touch()
     assert job.wait() == 0 and data.read_bytes() == bytes(16 << 20)
+
+
+def test_the_nodes_of_one_host_count_as_one(job):
+    hosts, each, lost = 5, 2, [1, 3]
+    job.plan(ORDINARY, "holds_much", ranks=hosts * each, nodes=hosts, flags=["--protect", "--checkpoint-every", "1h", "--local-nodes", each])
+    for host in range(hosts):
+        job.start_node(host)
+    job.wait_for_output("^step")
+    assert tocsin(job, "checkpoint").returncode == 0
+    agents = [event["pid"] for event in job.events("agent_start") if event["node"] // each in lost]
+    processes.send(agents, signal.SIGSTOP)
+    processes.send(agents, signal.SIGKILL)
+    job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the rollback")
+    (job.folder / "stop").touch()
+    assert job.wait_for_exit(job.launchers[0]) == 0 and job.records("passed")

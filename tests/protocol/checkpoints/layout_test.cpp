@@ -42,6 +42,59 @@ TEST(Layout, AnyTwoNodesMayBeLostWhicheverHaveNoRoomForParity) {
   }
 }
 
+// `kernel_of` gives the machine of each node.
+Machines machines_of(const std::vector<std::uint64_t>& kernel_of) {
+  std::vector<Location> locations;
+  for (const std::uint64_t kernel : kernel_of)
+    locations.push_back({node_at(locations.size()), kernel, locations.size()});
+  return Machines(locations);
+}
+
+TEST(Layout, AnyTwoMachinesMayBeLostHoweverTheNodesAreSpreadOverThem) {
+  std::mt19937 random(1);
+  int coded_count = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    const std::uint64_t machine_count = 2 + random() % 9;
+    std::vector<std::uint64_t> kernel_of;
+    for (std::uint64_t machine = 0; machine < machine_count; ++machine)
+      kernel_of.insert(kernel_of.end(), 2 + random() % 3, machine);
+    std::ranges::shuffle(kernel_of, random);
+    Layout layout = layout_of(kernel_of.size(), kernel_of.size() - random() % 2, true);
+    layout.machines = machines_of(kernel_of);
+    layout.without_parity = {node_at(random() % kernel_of.size())};
+    layout.is_coded = layout.is_valid();
+    coded_count += layout.is_coded ? 1 : 0;
+
+    const ParitySets sets(layout);
+    for (std::uint64_t first = 0; first < machine_count; ++first) {
+      for (std::uint64_t second = machine_count == 2 ? first : 0; second <= first; ++second) {
+        ASSERT_TRUE(sets.can_restore([&](NodeId node) {
+          return kernel_of[index_of(node)] != first && kernel_of[index_of(node)] != second;
+        })) << trial;
+      }
+    }
+  }
+  EXPECT_GT(coded_count, 50);
+}
+
+TEST(Layout, TheNodesOfEqualMachinesHoldEqualSharesOfTheCopies) {
+  for (const std::size_t machine_count : {2, 3, 4, 5}) {
+    std::vector<std::uint64_t> kernel_of;
+    for (std::size_t node = 0; node < 6 * machine_count; ++node) kernel_of.push_back(node / 6);
+    Layout layout = layout_of(kernel_of.size(), kernel_of.size(), false);
+    layout.machines = machines_of(kernel_of);
+    for (std::size_t node = 0; node < kernel_of.size(); ++node)
+      EXPECT_EQ(ParitySets(layout).held_by(node_at(node)).size(), 2) << machine_count;
+  }
+}
+
+TEST(Machines, OnOneKernelAddressesCountAndWithOneAddressNodesDo) {
+  const Machines two_addresses({{node_at(0), 7, 1}, {node_at(1), 7, 1}, {node_at(2), 7, 2}});
+  EXPECT_EQ(two_addresses.of(node_at(0)), two_addresses.of(node_at(1)));
+  EXPECT_NE(two_addresses.of(node_at(0)), two_addresses.of(node_at(2)));
+  EXPECT_EQ(Machines({{node_at(0), 7, 1}, {node_at(1), 7, 1}}), Machines());
+}
+
 TEST(Layout, OwnersAndHoldersComputeTheSameSets) {
   for (const bool is_coded : {false, true}) {
     Layout layout = layout_of(33, 30, is_coded);
