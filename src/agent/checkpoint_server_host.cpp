@@ -123,6 +123,7 @@ store::ServerInterface& CheckpointServerHost::server() {
             },
         .pool_held_locks = std::bind_front(&CheckpointServerHost::pool_held_locks, this)};
     store::RoomSettings room = settings.checkpoint_room;
+    room.nodes_on_machine = settings.nodes_on_machine;
     room.location = location_of(settings);
     server_ =
         store::start_server(*this, settings.self, settings.nodes.size(), timeouts, room, user);

@@ -152,7 +152,7 @@ std::vector<Flag> flags_for(Given& given) {
      duration_into(job.outage_timeout)},
     {{"--progress-warning"}, {"TIME"}, "After this long without progress, print what the ranks wait for; or `never` (5m)",
      [&](Words values) { job.progress_warning = parse_progress_warning(values[0]); }},
-    {{"--checkpoint-memory"}, {"SIZE"}, "What a node may spend on checkpoints, such as 8G; `auto` takes what is free (auto)",
+    {{"--checkpoint-memory"}, {"SIZE"}, "What a node may spend on checkpoints, such as 8G; `auto` leaves the ranks room to grow (auto)",
      [&](Words values) { job.checkpoint_room.memory_max = values[0] == "auto" ? UINT64_MAX : parse_size(values[0]); }},
     {{"--checkpoint-spill"}, {"FOLDER"}, "On each node's own disk, for what does not fit; or `none` ($TMPDIR or /var/tmp)",
      [&](Words values) { job.checkpoint_room.spill_folder = values[0] == "none" ? "" : values[0]; }},

@@ -26,6 +26,8 @@ constexpr std::uint64_t page_size = 4096;
 // Memory is allocated in steps of this size, and what is spare is read again before each, since
 // ranks and other agents allocate at the same time. A pool of this size is always allowed.
 constexpr std::uint64_t allocation_step = 16 << 20;
+// With --checkpoint-memory auto and a disk, the pool takes one part in this many of spare memory.
+constexpr std::int64_t spare_parts = 8;
 constexpr int age_max = 2;
 // For each piece of a trial of the disk. The store does nothing else meanwhile.
 constexpr Duration trial_patience = 3s;
@@ -73,12 +75,18 @@ struct BufferPool::State {
   std::unique_ptr<Buffer> reuse(std::uint64_t size);
   std::unique_ptr<Buffer> make(std::uint64_t capacity, std::uint64_t headroom);
   std::unique_ptr<Buffer> make_in_memory(std::uint64_t capacity, std::uint64_t headroom);
+  std::unique_ptr<Buffer> make_on_disk(std::uint64_t capacity);
   [[nodiscard]] std::string choose_spill_folder() const {
     return settings.spill_folder ? *settings.spill_folder : find_spill_folder().value_or("");
   }
   [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity);
   [[nodiscard]] std::optional<std::uint64_t> free_on_disk();
   void try_disk(std::uint64_t wanted, Trial& trial);
+  [[nodiscard]] std::int64_t spare() const {
+    return spare_memory(settings.root) - static_cast<std::int64_t>(set_aside);
+  }
+  [[nodiscard]] bool exceeds_share(std::uint64_t more) const;
+  [[nodiscard]] bool has_ample_disk(std::uint64_t more);
   [[nodiscard]] std::uint64_t memory_limit() const;
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
@@ -88,6 +96,7 @@ struct BufferPool::State {
   std::multimap<std::uint64_t, Free> free;  // By capacity.
   std::atomic<std::uint64_t> memory_used = 0;
   std::atomic<std::uint64_t> disk_used = 0;
+  std::atomic<std::uint64_t> set_aside = 0;  // For ranks that are about to be restored.
   std::string spill_folder;
   std::optional<std::uint64_t> disk_max;  // Set if the disk gave less than was tried.
   std::atomic<bool> is_trying_disk = false;
@@ -98,7 +107,8 @@ BufferPool::BufferPool(RoomSettings settings) : state_(new State{std::move(setti
 BufferPointer BufferPool::take(std::uint64_t size, std::uint64_t headroom) const {
   if (size > size_max) throw NoRoom("has no room for " + describe_size(size));
   std::unique_ptr<Buffer> buffer = state_->reuse(size);
-  if (!buffer) buffer = state_->make(capacity_for(size), headroom);
+  if (!buffer)
+    buffer = state_->make(capacity_for(size), std::max(headroom, state_->set_aside.load()));
   return {buffer.release(),
           [state = state_](Buffer* used) { state->give_back(std::unique_ptr<Buffer>(used)); }};
 }
@@ -160,6 +170,20 @@ void BufferPool::try_room(std::uint64_t total) const {
   state_->disk_max = disk_max;
 }
 
+void BufferPool::set_aside_for_ranks(std::uint64_t bytes) const {
+  state_->set_aside = std::min(bytes, size_max);
+}
+
+bool BufferPool::would_crowd_out_ranks(std::uint64_t size) const {
+  return state_->set_aside > 0 && state_->memory_used + size > allocation_step &&
+         state_->spare() < static_cast<std::int64_t>(size) && !state_->has_ample_disk(size);
+}
+
+bool BufferPool::holds_too_much() const {
+  return is_large() && (state_->spare() < 0 ||
+                        (state_->exceeds_share(0) && state_->has_ample_disk(allocation_step)));
+}
+
 bool BufferPool::is_large() const { return state_->memory_used > allocation_step; }
 
 bool BufferPool::give_memory_back(std::span<const BufferPointer> finished) const {
@@ -196,6 +220,13 @@ std::unique_ptr<Buffer> BufferPool::State::make(std::uint64_t capacity, std::uin
       memory_used -= free.extract(std::prev(larger)).key();
     }
   }
+  if (exceeds_share(capacity) && has_ample_disk(capacity)) {
+    try {
+      return make_on_disk(capacity);
+    } catch (const NoRoom&) {
+      // A quota, perhaps. Memory is still better than no checkpoint.
+    }
+  }
   std::string memory_problem;
   do {
     try {
@@ -205,9 +236,7 @@ std::unique_ptr<Buffer> BufferPool::State::make(std::uint64_t capacity, std::uin
     }
   } while (free_older_than(-1));
   try {
-    auto buffer = make_buffer(make_spill_file(capacity), true);
-    disk_used += capacity;
-    return buffer;
+    return make_on_disk(capacity);
   } catch (const NoRoom& disk_problem) {
     if (headroom > 0) return make(capacity, 0);
     throw NoRoom(fmt::format(
@@ -225,9 +254,10 @@ std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity
   Descriptor file = make_memory_file();
   for (std::uint64_t offset = 0; offset < capacity; offset += allocation_step) {
     if (memory_used + capacity > allocation_step) {
-      const auto spare = static_cast<std::uint64_t>(std::max<std::int64_t>(spare_memory(), 0));
-      if (spare < capacity - offset + std::min(headroom, size_max)) {
-        throw NoRoom(fmt::format("only {} can be spared", describe_size(spare + offset)));
+      const auto unused =
+          static_cast<std::uint64_t>(std::max<std::int64_t>(spare_memory(settings.root), 0));
+      if (unused < capacity - offset + std::min(headroom, size_max)) {
+        throw NoRoom(fmt::format("only {} can be spared", describe_size(unused + offset)));
       }
     }
     if (!allocate(file.get(), offset, std::min(allocation_step, capacity - offset))) {
@@ -239,6 +269,25 @@ std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity
   auto buffer = make_buffer(std::move(file), false);
   memory_used += capacity;
   return buffer;
+}
+
+std::unique_ptr<Buffer> BufferPool::State::make_on_disk(std::uint64_t capacity) {
+  auto buffer = make_buffer(make_spill_file(capacity), true);
+  disk_used += capacity;
+  return buffer;
+}
+
+// Whether the pool, with `more` bytes, would hold more than its share of the spare memory.
+bool BufferPool::State::exceeds_share(std::uint64_t more) const {
+  const std::uint64_t wanted = memory_used + more;
+  if (settings.memory_max != UINT64_MAX || wanted <= allocation_step) return false;
+  const std::int64_t left = spare() - static_cast<std::int64_t>(more);
+  return left / (spare_parts - 1) / settings.nodes_on_machine < static_cast<std::int64_t>(wanted);
+}
+
+// The program may need that disk too. So while memory would do, the pool takes at most half of it.
+bool BufferPool::State::has_ample_disk(std::uint64_t more) {
+  return free_on_disk().value_or(size_max) / settings.nodes_on_machine >= disk_used + 2 * more;
 }
 
 Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
@@ -298,7 +347,8 @@ void BufferPool::State::try_disk(std::uint64_t wanted, Trial& trial) {
 std::uint64_t BufferPool::State::memory_limit() const {
   const std::uint64_t used = memory_used;
   if (used <= allocation_step) return settings.memory_max;
-  return std::min(settings.memory_max, used + std::max<std::int64_t>(spare_memory(), 0));
+  return std::min(settings.memory_max,
+                  used + std::max<std::int64_t>(spare(), 0) / settings.nodes_on_machine);
 }
 
 // Returns whether any memory was freed.

@@ -16,8 +16,13 @@ class NoRoom : public Error {
 };
 
 // Hands out buffers, and keeps them for the next version, since fresh pages cost several times as
-// much as copying into used ones. A buffer is in memory if the node can spare that, and otherwise
-// on its disk. A copy of a pool is the same pool, and all calls are thread-safe.
+// much as copying into used ones. A copy of a pool is the same pool, and all calls are thread-safe.
+//
+// The kernel cannot take back a buffer in memory, and ranks can grow faster than the pool could
+// move one. It can take back the cached pages of a buffer on disk at any time. So a node with a
+// disk keeps in memory only an eighth of what its ranks leave spare, unless --checkpoint-memory
+// says otherwise. Of 64 GiB, ranks that use 20 leave 40 beyond the margin: the pool holds 5 in
+// memory, and the ranks can grow to 59 at any speed (journal/memory-limits.md).
 class BufferPool {
  public:
   explicit BufferPool(RoomSettings settings = {});
@@ -30,8 +35,15 @@ class BufferPool {
   // Call it once for each version. Frees the buffers that the last two had no use for.
   void age() const;
 
+  // Ranks that are gone for a rollback will take this much again, though it now looks free.
+  void set_aside_for_ranks(std::uint64_t bytes) const;
+  // Whether a new buffer of this size could only come out of that.
+  [[nodiscard]] bool would_crowd_out_ranks(std::uint64_t size) const;
+
   // Whether the pool holds enough memory to be worth giving back if the node runs short.
   [[nodiscard]] bool is_large() const;
+  // Whether the pool holds more memory than it should, now that the ranks have grown.
+  [[nodiscard]] bool holds_too_much() const;
   // Frees the unused buffers. If there are none, moves one of `finished`, to which nobody writes
   // any more, to disk. Returns false if it can do neither.
   bool give_memory_back(std::span<const BufferPointer> finished) const;

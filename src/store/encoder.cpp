@@ -87,6 +87,8 @@ void Encoder::compute(std::list<Pending>::iterator pending) {
   const std::uint64_t size = std::ranges::max(sizes);
   if (!pending->parity.buffer) {
     if (context_.holdings.has_refused(layout_.version)) return;
+    // Once the ranks are back, it will be known whether there is room.
+    if (context_.buffers.would_crowd_out_ranks(size)) return;
     try {
       pending->parity = {.set = set.number, .size = size, .buffer = context_.buffers.take(size)};
     } catch (const NoRoom& problem) {

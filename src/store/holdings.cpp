@@ -192,6 +192,21 @@ std::uint64_t Holdings::bytes_of(const Version& version) const {
   return bytes;
 }
 
+std::uint64_t Holdings::estimate_memory_of(const Version& version, std::size_t rank_count) const {
+  double bytes = 0;
+  double squares = 0;
+  for (const auto& [key, shard] : shards_) {
+    if (key.version != version) continue;
+    const auto size =
+        static_cast<double>(shard.info.original ? shard.info.original->size : shard.info.size);
+    bytes += size;
+    squares += size * size;
+  }
+  // The mean is weighted by size, so that small shards which are no images do not lower it.
+  const double typical = bytes > 0 ? squares / bytes : 0;
+  return static_cast<std::uint64_t>(std::max(bytes, typical * static_cast<double>(rank_count)));
+}
+
 std::vector<BufferPointer> Holdings::buffers() const {
   std::vector<BufferPointer> all;
   all.reserve(shards_.size());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -95,6 +96,9 @@ class ServerInterface {
   // Has later answers to that rest on a trial of whether this node could hold `total` bytes. The
   // trial may fill a disk for a moment. `done` is called on the server's thread.
   virtual void try_room(std::uint64_t total, std::function<void()> done) = 0;
+  // This node's ranks are gone, and so many are about to be restored here. The server leaves them
+  // their memory until it is called with nothing, once they are back.
+  virtual void expect_ranks(std::optional<std::size_t> count) = 0;
   // Empty until the server has used one. Its thread then stops whenever that disk does.
   [[nodiscard]] virtual std::string spill_folder() const = 0;
   // Whether the program has ever looked for a checkpoint to restore.

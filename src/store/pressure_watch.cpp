@@ -1,7 +1,5 @@
 #include "store/pressure_watch.hpp"
 
-#include "store/spare_memory.hpp"
-
 namespace tocsin::store {
 namespace {
 
@@ -15,7 +13,7 @@ void PressureWatch::advance() {
 
 // One buffer at a time, so that the server's other work goes on in between.
 void PressureWatch::check() {
-  if (context_.buffers.is_large() && spare_memory() < 0 &&
+  if (context_.buffers.holds_too_much() &&
       context_.buffers.give_memory_back(context_.holdings.buffers())) {
     timer_.start(Duration{});
   }

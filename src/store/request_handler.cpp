@@ -303,6 +303,12 @@ std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
     if (fetcher_.is_fetching(request.key)) return std::nullopt;
     return Reply{{.failure_text = fetcher_.failure_of(request.key)}};
   }
+  // The reader is about to take its memory, and a buffer that it has open can no longer be freed.
+  if (context_.buffers.holds_too_much() &&
+      context_.buffers.give_memory_back(context_.holdings.buffers())) {
+    context_.note_change();
+    return std::nullopt;
+  }
   const ShardInfo& info = shard->info;
   if (!info.original) {
     return Reply{{.size = info.size, .checksum = info.checksum}, shard->buffer->lend_for_reading()};

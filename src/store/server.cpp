@@ -52,6 +52,7 @@ class CheckpointServer final : public ServerInterface {
   [[nodiscard]] bool is_fully_redundant() const override;
   [[nodiscard]] bool is_indispensable() const override { return is_indispensable_; }
   void try_room(std::uint64_t total, std::function<void()> done) override;
+  void expect_ranks(std::optional<std::size_t> count) override;
   [[nodiscard]] std::string spill_folder() const override { return buffers_.spill_folder(); }
   [[nodiscard]] bool is_relied_on() const override { return requests_.is_relied_on(); }
 
@@ -99,6 +100,7 @@ class CheckpointServer final : public ServerInterface {
   std::map<ProcessId, ClientSocket> clients_;
 
   PressureWatch pressure_{context_};
+  std::optional<std::size_t> expected_ranks_;
   std::optional<std::uint64_t> room_;
   DecisionId room_measured_for_;
   Work reported_work_;
@@ -162,6 +164,13 @@ void CheckpointServer::try_room(std::uint64_t total, std::function<void()> done)
   loop_.post([this, total, done = std::move(done)] {
     buffers_.try_room(total);
     done();
+  });
+}
+
+void CheckpointServer::expect_ranks(std::optional<std::size_t> count) {
+  loop_.post([this, count] {
+    expected_ranks_ = count;
+    has_changed_ = true;
   });
 }
 
@@ -243,6 +252,10 @@ void CheckpointServer::step() {
   flusher_.advance();
   holdings_.drop_obsolete(watermarks);
   peers_.withdraw_obsolete(watermarks);
+  const Version& to_restore =
+      watermarks.is_searching() ? watermarks.loading.flush.version : watermarks.newest_safe();
+  buffers_.set_aside_for_ranks(
+      expected_ranks_ ? holdings_.estimate_memory_of(to_restore, *expected_ranks_) : 0);
   fetcher_.advance();
   encoder_.advance();
   // Before any other node can learn what this node holds. Requests are answered only now, so that a

@@ -13,10 +13,13 @@ namespace tocsin::store {
 
 // Where a node may keep checkpoints.
 struct RoomSettings {
-  // --checkpoint-memory. Free memory and the cgroup's limit are heeded in any case.
+  // --checkpoint-memory; the default stands for `auto`. Free memory and the cgroup's limit are
+  // heeded in any case.
   std::uint64_t memory_max = UINT64_MAX;
   // --checkpoint-spill: the folder for what does not fit. Empty: find one. "": use none.
   std::optional<std::string> spill_folder;
+  std::string root = "/";              // Of /proc and /sys. It is for tests.
+  std::uint32_t nodes_on_machine = 1;  // They draw on the same memory.
   // Keeps the redundancy of a node's checkpoints off its own machine.
   checkpoints::Location location;
 };

@@ -66,6 +66,56 @@ TEST(BufferPool, MemoryIsGivenBackFromFreeBuffersFirstAndThenByMovingToDisk) {
   EXPECT_FALSE(pool.take(4 * mebibyte)->is_on_disk());
 }
 
+// A machine of 1 GiB, with a margin of 128 MiB.
+class BufferPoolOnASmallMachine : public testing::Test {
+ protected:
+  BufferPoolOnASmallMachine() { fs::create_directory(root_ / "proc"); }
+  ~BufferPoolOnASmallMachine() override { fs::remove_all(root_); }
+
+  void set_available(std::int64_t mebibytes) const {
+    std::ofstream(root_ / "proc/meminfo")
+        << "MemTotal: 1048576 kB\nMemAvailable: " << mebibytes * 1024 << " kB\n";
+  }
+
+  fs::path root_ = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
+};
+
+TEST_F(BufferPoolOnASmallMachine, WithADiskItLeavesTheRanksRoomToGrowAndGivesWayAsTheyDo) {
+  const BufferPool pool({.spill_folder = testing::TempDir(), .root = root_});
+  set_available(400);
+  const std::array buffers{pool.take(20 * mebibyte), pool.take(20 * mebibyte)};
+  EXPECT_FALSE(buffers[0]->is_on_disk());
+  EXPECT_TRUE(buffers[1]->is_on_disk());
+  EXPECT_FALSE(pool.holds_too_much());
+  set_available(250);
+  EXPECT_TRUE(pool.holds_too_much());
+}
+
+TEST_F(BufferPoolOnASmallMachine, ItTakesAllThatIsSpareWithoutADiskOrOnTheUsersWord) {
+  set_available(200);
+  for (const RoomSettings& settings :
+       {RoomSettings{.spill_folder = "", .root = root_},
+        RoomSettings{.memory_max = 1 << 30, .spill_folder = testing::TempDir(), .root = root_}}) {
+    const BufferPool pool(settings);
+    const BufferPointer buffer = pool.take(40 * mebibyte);
+    EXPECT_FALSE(buffer->is_on_disk());
+    EXPECT_FALSE(pool.holds_too_much());
+  }
+}
+
+TEST_F(BufferPoolOnASmallMachine, TheMemoryOfRanksThatAreAboutToBeRestoredIsNotSpare) {
+  const BufferPool pool({.memory_max = 1 << 30, .spill_folder = testing::TempDir(), .root = root_});
+  const BufferPool diskless({.spill_folder = "", .root = root_});
+  set_available(900);
+  const BufferPointer before = pool.take(20 * mebibyte);
+  pool.set_aside_for_ranks(800 * mebibyte);
+  diskless.set_aside_for_ranks(800 * mebibyte);
+  EXPECT_TRUE(pool.holds_too_much());
+  EXPECT_TRUE(pool.take(20 * mebibyte)->is_on_disk());
+  EXPECT_FALSE(pool.would_crowd_out_ranks(20 * mebibyte));
+  EXPECT_TRUE(diskless.would_crowd_out_ranks(20 * mebibyte));
+}
+
 TEST(SpareMemory, IsTheLeastOfTheMachineAndOfEveryCgroupAbove) {
   const fs::path root = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
   const auto write = [&](const std::string& name, const auto& text) {

@@ -51,6 +51,7 @@ class ImageStore {
   [[nodiscard]] store::Confirmed confirmed() const { return host_.confirmed(); }
   [[nodiscard]] bool is_fully_redundant() const { return host_.server().is_fully_redundant(); }
   [[nodiscard]] bool is_indispensable() const { return host_.server().is_indispensable(); }
+  void expect_ranks(std::optional<std::size_t> count) { host_.server().expect_ranks(count); }
   void try_room(std::uint64_t total, const Lifetime& caller, std::function<void()> done);
   // `recheck` says that an earlier fetch gave a damaged copy.
   void fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,

@@ -47,6 +47,7 @@ Protection::Protection(const AgentContext& context, CheckpointServerHost& checkp
       exits_(context, store_, files_, std::move(exits), [this] { on_demand(); }) {}
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
+  store_.expect_ranks(0);  // How many is known only with the plan.
   if (!run_) return begin_run(done);
   if (current_ && current_->checkpointer && current_->checkpointer->parked_since())
     parked_since_ = current_->checkpointer->parked_since();
@@ -109,6 +110,7 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   current_.reset(
       new Current{attempt, {context_.loop, std::bind_front(&Protection::on_report, this)}});
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
+  store_.expect_ranks(plan.placement.ranks_on(context_.settings.self).size());
   const std::uint64_t stamp = plan.version;
   if (stamp != settled_.stamp) return on_unavailable("the nodes disagree on the newest checkpoint");
   if (plan.generation > 0 || stamp != 0)
@@ -164,6 +166,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
     attempt.local_processes().start_ranks();
   }
   current_->restore.reset();
+  store_.expect_ranks(std::nullopt);
   view_of_last_retry_.reset();
   parked_since_.reset();
   current_->checkpointer.emplace(

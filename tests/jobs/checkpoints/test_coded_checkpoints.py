@@ -107,7 +107,8 @@ def test_buffers_move_to_disk_when_the_cgroup_fills_up(job, tmp_path):
     if subprocess.run([*under, "true"], capture_output=True).returncode != 0:
         pytest.skip("a mount namespace needs root")
     use(0.5)
-    job.start(*checkpoints(last=10, **LARGE), ranks=6, nodes=3, under=under, flags=["--checkpoint-spill", tmp_path])
+    job.start(*checkpoints(last=10, **LARGE), ranks=6, nodes=3, under=under,
+              flags=["--checkpoint-memory", "1G", "--checkpoint-spill", tmp_path])
     job.wait_until(lambda: confirmed(job), "the checkpoint")
     agents = [job.agent_pid(node) for node in range(3)]
     assert sum(map(buffers_of, agents)) >= 3 * STATE
