@@ -206,7 +206,8 @@ void NodeAgent::run_once() {
   if (!is_over()) {
     job_.advance();
     if (const auto notice = job_.attempt().termination().take_notice()) print_message(*notice);
-    if (const auto& result = job_.attempt().termination().job_result()) conclude(*result);
+    const std::optional<JobResult>& result = job_.attempt().termination().job_result();
+    if (result && (!protection_ || protection_->last_flush().may_end(*result))) conclude(*result);
   }
   if (is_over()) job_.attempt().local_processes().remove_exited();
   if (shutdown_) {
@@ -450,6 +451,7 @@ void NodeAgent::leave(JobResult departure) {
 void NodeAgent::on_signal(int signal) {
   const auto status = static_cast<std::uint8_t>(128 + signal);
   was_signalled_ |= signal != SIGCHLD;
+  if (signal == SIGINT && protection_) protection_->last_flush().skip();
   if (signal == SIGCHLD) {
     while (const auto change = next_child_change())
       job_.attempt().local_processes().on_child_change(*change);

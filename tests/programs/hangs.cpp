@@ -21,7 +21,7 @@ void announce(const char* word) {
 
 }  // namespace
 
-// Usage: hangs deadlock|outside|listens
+// Usage: hangs deadlock|outside|aborts|listens
 int main(int argc, char** argv) {
   int rank = 0;
   int provided = 0;
@@ -37,6 +37,7 @@ int main(int argc, char** argv) {
   for (int stops = 0; stops == 0; ::usleep(1000)) {
     if (rank == 1 && exists("hang")) {
       announce("stuck");
+      if (mode == "aborts") MPI_Abort(MPI_COMM_WORLD, 3);
       if (mode == "deadlock") receive_from(0);
       while (exists("hang")) ::usleep(1000);
     }

@@ -50,6 +50,8 @@ class ImageStore {
   [[nodiscard]] store::Version newest_on_disk() const { return host_.confirmed().on_disk.version; }
   [[nodiscard]] store::Confirmed confirmed() const { return host_.confirmed(); }
   [[nodiscard]] bool is_fully_redundant() const { return host_.server().is_fully_redundant(); }
+  // Whether the evicted nodes have taken more of the committed version than can be rebuilt.
+  [[nodiscard]] bool has_lost_version() const { return host_.server().would_lose_version({}); }
   [[nodiscard]] bool is_indispensable() const { return host_.server().is_indispensable(); }
   void expect_ranks(std::optional<std::size_t> count) { host_.server().expect_ranks(count); }
   void try_room(std::uint64_t total, const Lifetime& caller, std::function<void()> done);

@@ -206,15 +206,10 @@ void PlannedExits::on_unsaved(std::uint64_t attempt, const std::string& error) {
   demands_.refuse_to_stop(attempt, text);
 }
 
-// The newest checkpoint that it does have goes to disk first.
+// The newest checkpoint that the job does have goes to disk before it ends (last_flush.hpp).
 void PlannedExits::give_up_saving(const std::string& reason) {
   if (std::exchange(has_given_up_, true)) return;
-  const auto end = [this, reason](const std::string&) {
-    on_unsaved(0,
-               reason + "\nThe same command goes on from the last one on disk, if there is one.");
-  };
-  const store::Version newest = store_.confirmed().in_memory.version;
-  newest ? store_.await(newest, store::StorageLevel::disk, lifetime_, end) : end("");
+  on_unsaved(0, reason + "\nThe same command goes on from the last one on disk, if there is one.");
 }
 
 }  // namespace tocsin::agent

@@ -9,6 +9,7 @@
 #include "agent/protect/disk_resumption.hpp"
 #include "agent/protect/full_disks.hpp"
 #include "agent/protect/host_restore.hpp"
+#include "agent/protect/last_flush.hpp"
 #include "agent/protect/planned_exits.hpp"
 #include "agent/status/reports.hpp"
 
@@ -31,6 +32,7 @@ class Protection final : public Rollback {
   }
 
   [[nodiscard]] FileRollback& files() { return files_; }
+  [[nodiscard]] LastFlush& last_flush() { return last_flush_; }
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
   [[nodiscard]] status::CommandResult obey(const status::Command& command, const JobResult* end);
   [[nodiscard]] bool has_waiting_command() const { return commands_.is_any_waiting(); }
@@ -80,6 +82,7 @@ class Protection final : public Rollback {
   std::optional<Duration> announced_interval_;
   PlannedExits exits_;
   Commands commands_{context_, store_, exits_.demands()};
+  LastFlush last_flush_{context_, store_};
   std::optional<DiskResumption> resumption_;
   std::optional<std::uint64_t> run_;  // Set at the first freeze.
   store::Version settled_;            // What the store gave at the last freeze.

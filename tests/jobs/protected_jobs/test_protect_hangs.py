@@ -2,7 +2,9 @@
 
 import signal
 
+import pytest
 from harness import program
+from harness.disks import LoopDisk
 from protecting import PROTECT, await_checkpoint, await_fresh_checkpoint, needs_images, tocsin
 
 pytestmark = needs_images
@@ -53,3 +55,22 @@ def test_a_thread_that_computes_beside_one_that_sleeps_in_mpi_is_saved(job):
         await_fresh_checkpoint(job)
     (job.folder / "stop").touch()
     assert job.wait() == 0
+
+
+def test_a_job_that_has_to_end_first_writes_its_newest_checkpoint(job):
+    """Twenty times the length of a flush passes before the next, so the disk falls behind."""
+    def newest(state):
+        return max((event["version"] for event in job.events("checkpoint") if event["state"] == state), default=0)
+
+    with LoopDisk(job.folder / "disk") as disk:
+        if not disk.is_mounted:
+            pytest.skip("a loop mount needs root")
+        job.start(HANGS, "aborts", ranks=2, nodes=2, flags=[*PROTECT, "--checkpoint-dir", disk.path / "saved"])
+        job.wait_until(lambda: newest("on_disk"), "a flush")
+        disk.freeze()
+        frozen_at = newest("in_memory")
+        job.wait_until(lambda: newest("in_memory") > frozen_at + 10, "a slow flush")
+        disk.thaw()
+        confirmed = newest("in_memory")
+        (job.folder / "hang").touch()
+        assert job.wait() == 3 and newest("on_disk") >= confirmed
