@@ -17,6 +17,16 @@ Message over_the_wire(const Message& message) {
   return decoded;
 }
 
+FoundFlush examine(const ModelDisk& disk, const Flush& flush) {
+  const auto& folder = disk.folders.at(flush);
+  FoundFlush found{flush, folder.is_committed, {}, folder.parts_written};
+  for (const auto& [seat, layout] : folder.parts) {
+    const auto index = static_cast<std::uint32_t>(seat);
+    append(found.seats, {index, index});
+  }
+  return found;
+}
+
 }  // namespace
 
 ModelStore::ModelStore(StoreWorld& world, NodeId self, std::size_t node_count, ModelDisk& disk)
@@ -172,7 +182,10 @@ void ModelStore::flush() {
         return known.is_left_over(entry.first, entry.second.is_committed, previous);
       });
       disk_.folders[flush].parts[self_] = part;
-      if (flush_.flush == flush) flush_ = {flush, FlushStage::written, {self_}};
+      if (flush_.flush != flush) return;
+      flush_ = {flush, FlushStage::written, {self_}};
+      const Flush older = known.flush_to_supersede();
+      if (disk_.folders.contains(older)) flush_.superseded = examine(disk_, older);
     });
   }
   if (known.written_settled != applied_.written_settled && known.written_settled == flush_.flush) {
@@ -211,14 +224,8 @@ void ModelStore::search() {
       search_.listed = search;
       search_.flushes.clear();
       search_.branches.assign(disk_.branches.begin(), disk_.branches.end());
-      for (const auto& [flush, folder] : disk_.folders) {
-        FoundFlush& found = search_.flushes.emplace_back(
-            FoundFlush{flush, folder.is_committed, {}, folder.parts_written});
-        for (const auto& [seat, layout] : folder.parts) {
-          const auto index = static_cast<std::uint32_t>(seat);
-          append(found.seats, {index, index});
-        }
-      }
+      for (const auto& [flush, folder] : disk_.folders)
+        search_.flushes.push_back(examine(disk_, flush));
     });
   }
   if (known.loading == applied_.loading) return;

@@ -39,6 +39,10 @@ BUGS = {
         "history.cpp", "if (version.stamp > branch.restored) return true;", ""),
     "A flush gets its commit record before every node knows that it is written": (
         "flush_coordinator.cpp", "= step.job.written}", "= step.watermarks.written}"),
+    "A version is resumed from a minority of its disks": (
+        "search_coordinator.cpp", "!found.suffices_to_resume()", "false"),
+    "A version is confirmed on a minority of the last one's disks": (
+        "watermarks.cpp", "Flush Watermarks::flush_to_supersede() const {", "Flush Watermarks::flush_to_supersede() const { return {};"),
     "A search does not use the parity on disk": (
         "search_coordinator.cpp", "order(step, flush, true, std::move(seats));", "return Outcome::failed;"),
 }

@@ -26,6 +26,7 @@ struct Site {
   // The versions that the program's files can still be taken back to.
   std::set<Version> undoable;
   std::map<std::size_t, ModelDisk> disks_away;
+  bool was_vouched_for = false;
   std::vector<std::size_t> disks_changed;  // Since the last flush that was confirmed.
 };
 
@@ -44,6 +45,7 @@ class Job {
  public:
   explicit Job(Site& site);
   void run(bool loses_power);
+  void try_resuming_on_some_disks();
 
  private:
   [[nodiscard]] std::vector<ModelStore*> live() const;
@@ -52,6 +54,8 @@ class Job {
   void inject_faults();
   void lose(ModelStore& victim);
   void undo_files(const Version& version);
+  void vouch_for_disks();
+  const SearchResult& search_disks();
   void resume_from_disk();
   void run_into_a_flush();
   void change_disks();
@@ -137,13 +141,36 @@ void Job::undo_files(const Version& version) {
   site_.undoable.erase(site_.undoable.upper_bound(version), site_.undoable.end());
 }
 
-void Job::resume_from_disk() {
+// As the user does who removes the files `written-*`.
+void Job::vouch_for_disks() {
+  site_.was_vouched_for = true;
+  for (ModelDisk& disk : site_.disks) {
+    for (auto& [flush, folder] : disk.folders) folder.parts_written = 0;
+  }
+}
+
+const SearchResult& Job::search_disks() {
   const Stamp search = next_stamp();
   random_.pick(live())->request(
       {.folder = "checkpoints", .search = {.id = search, .undoes_files = true}});
   run_until([&](const Watermarks& known) { return known.search_result.search == search; },
             "a search");
-  const SearchResult& result = live().front()->watermarks().search_result;
+  return live().front()->watermarks().search_result;
+}
+
+void Job::try_resuming_on_some_disks() {
+  const SearchResult& result = search_disks();
+  checker_.require(!result.version || result.version >= site_.on_disk,
+                   "no set of disks passes an older version off as the newest");
+}
+
+void Job::resume_from_disk() {
+  const SearchResult& result = search_disks();
+  if (result.parts_written > 0) {
+    checker_.require(result.parts_written <= 4, "two changed disks leave a majority of five");
+    vouch_for_disks();
+    search_disks();
+  }
   checker_.require(result.version >= site_.on_disk && result.failure.empty() && !result.lost,
                    "a version that was confirmed on disk outlives the loss of power");
   checker_.check_restorable(result.version);
@@ -204,6 +231,7 @@ void Job::save(bool awaits_disk) {
 }
 
 void Job::run(bool loses_power) {
+  const bool had_changed_disks = !site_.disks_away.empty();
   resume_from_disk();
   inject_faults();
   for (auto rounds = random_.chance(0.2) ? 0 : random_.between(1, 12); rounds > 0; --rounds) {
@@ -215,6 +243,14 @@ void Job::run(bool loses_power) {
     if (std::exchange(is_interrupted_, false)) roll_back();
     // A node that is short of memory can fail one version, but not two in a row.
     for (int versions = 0; versions < 2 || label_ % 3 == 0; ++versions) save(true);
+    if (live().front()->watermarks().flush_failure.flush.version.label == label_) {
+      checker_.require(
+          !site_.is_shared && (2 * live().size() < site_.node_count || had_changed_disks),
+          "a flush fails only if it lacks most of the disks of the one before");
+      vouch_for_disks();
+      do save(true);
+      while (label_ % 3 == 0);
+    }
     const Instant limit = world_.scheduler.now() + hang_limit;
     while (world_.scheduler.step(limit)) checker_.check(random_);
     checker_.require(checker_.confirmed_in_memory().label == label_ &&
@@ -266,6 +302,13 @@ void run_checkpoints(std::uint64_t seed, bool trace) {
   for (int jobs_left = 4; jobs_left > 0; --jobs_left) {
     if (trace) fmt::print("A job of {} nodes begins\n", site.node_count);
     Job(site).run(jobs_left > 1 && site.random.chance(0.7));
+    if (site.is_shared || site.was_vouched_for) continue;
+    // In a copy of the site, the disks that know of the newest version are missing.
+    Site stale = site;
+    for (ModelDisk& disk : stale.disks) {
+      if (newest_recorded({&disk, 1}) >= site.on_disk) disk = {};
+    }
+    Job(stale).try_resuming_on_some_disks();
   }
 }
 

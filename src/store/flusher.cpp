@@ -44,7 +44,7 @@ void Flusher::advance() {
     record_task_ = disk_.run(
         "write a checkpoint to",
         [flush, count](Disk::Access& access) { access.folder.record_commit(flush, count); },
-        complete_stage(FlushStage::recorded));
+        std::bind_front(&Flusher::complete_stage, this, flush, FlushStage::recorded));
   }
 }
 
@@ -70,25 +70,29 @@ void Flusher::begin(const StartedFlush& started) {
   }
   std::uint64_t size = own->column_size();
   for (const Parity& parity : seat->parity) size += parity.size;
-  auto task = [flush = started.flush, previous = previous_, known = context_.watermarks(),
-               seat = *seat, shards = std::move(shards), size](Disk::Access& access) {
+  const auto superseded = std::make_shared<FoundFlush>();
+  auto task = [flush = started.flush, previous = previous_, superseded,
+               known = context_.watermarks(), seat = *seat, shards = std::move(shards),
+               size](Disk::Access& access) {
     access.folder.remove_if([&](const FoundFlush& found) {
       return known.is_left_over(found.flush, found.is_committed, previous);
     });
     access.bytes_left = static_cast<std::int64_t>(size);
     access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
+    if (const Flush older = known.flush_to_supersede()) *superseded = access.folder.examine(older);
   };
-  write_task_ =
-      disk_.run("write a checkpoint to", std::move(task), complete_stage(FlushStage::written));
+  const auto on_written = [this, superseded, flush = started.flush](const std::string& failure) {
+    if (progress_.flush == flush) progress_.superseded = *superseded;
+    complete_stage(flush, FlushStage::written, failure);
+  };
+  write_task_ = disk_.run("write a checkpoint to", std::move(task), on_written);
 }
 
-Disk::Completion Flusher::complete_stage(FlushStage stage) {
-  return [this, stage, flush = progress_.flush](const std::string& failure) {
-    if (progress_.flush != flush || !progress_.failure.empty()) return;
-    if (!failure.empty()) return on_failure(flush, failure);
-    progress_.stage = stage;
-    progress_.written = {context_.self};
-  };
+void Flusher::complete_stage(const Flush& flush, FlushStage stage, const std::string& failure) {
+  if (progress_.flush != flush || !progress_.failure.empty()) return;
+  if (!failure.empty()) return on_failure(flush, failure);
+  progress_.stage = stage;
+  progress_.written = {context_.self};
 }
 
 // A full disk that is shared is no fault of this node's. To go round it would only replace a

@@ -16,7 +16,7 @@ class Flusher {
 
  private:
   void begin(const StartedFlush& started);
-  [[nodiscard]] Disk::Completion complete_stage(FlushStage stage);
+  void complete_stage(const Flush& flush, FlushStage stage, const std::string& failure);
   void on_failure(const Flush& flush, const std::string& failure);
 
   const ServerContext& context_;

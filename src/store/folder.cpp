@@ -377,6 +377,11 @@ Folder::Contents Folder::list() const {
   return contents;
 }
 
+FoundFlush Folder::examine(const Flush& flush) const {
+  const OpenFolder folder = open(FolderUse::read);
+  return examine_flush(flush, fs::path(path_through(folder.handle.get())) / name_of(flush));
+}
+
 void Folder::read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
                      std::span<std::byte> bytes) const {
   files_.run([&] {

@@ -70,6 +70,8 @@ class Folder {
     std::string older_format;  // The path of a checkpoint that this version of Tocsin cannot read.
   };
   [[nodiscard]] Contents list() const;
+  // What is here of one flush. Throws Error.
+  [[nodiscard]] FoundFlush examine(const Flush& flush) const;
   // Fills `bytes` from that seat's part.
   void read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
                std::span<std::byte> bytes) const;

@@ -31,7 +31,7 @@ namespace tocsin::store {
   }
   return fmt::format(
       "checkpoint {0} is lost, or may not be the newest: {1} nodes wrote a part of it, and these "
-      "disks have only {2}. Resume with all but two of those nodes' disks. If they are gone for "
+      "disks have only {2}. Resume with more than half of those disks. If the rest are gone for "
       "good, and held nothing newer, remove version-{0}.*/written-{1} in the folder on every node",
       result.lost.label, result.parts_written,
       found.empty() ? "its commit record" : "part " + found);

@@ -25,6 +25,14 @@ std::string name_disks(const std::vector<SlowDisk>& disks) {
   return fmt::format("the disks of node {} and {} more", first, disks.size() - 1);
 }
 
+std::string describe_minority(const FoundFlush& previous) {
+  return fmt::format(
+      "the disks that are left hold only {0} of the {1} parts of checkpoint {2}, so a job on the "
+      "others could take that for the newest. If those will never be used again, remove "
+      "version-{2}.*/written-{1} in the folder on every node that is left",
+      count_of(previous.seats), previous.parts_written, previous.flush.version.label);
+}
+
 }  // namespace
 
 void FlushCoordinator::step(RootStep& step) {
@@ -47,6 +55,9 @@ void FlushCoordinator::continue_flush(RootStep& step) {
     // Nodes remove the folder only once they see this, so the errors that the removal causes cannot
     // replace the original one.
     watermarks.merge({.flush_failure = {flush, job.failure}});
+  } else if (job.stage != FlushStage::begun && job.slow_disks.empty() &&
+             !job.superseded.suffices_to_supersede()) {
+    watermarks.merge({.flush_failure = {flush, describe_minority(job.superseded)}});
   } else if (!may_advance(step)) {
     give_up_if_stalled(step);
   } else if (job.stage == FlushStage::recorded) {
@@ -89,7 +100,8 @@ bool FlushCoordinator::has_failed(const RootStep& step) const {
 bool FlushCoordinator::may_advance(RootStep& step) {
   const FlushProgress& job = step.job.flush;
   const std::set<NodeId> written(job.written.begin(), job.written.end());
-  const bool is_covered = sets_->can_restore([&](NodeId node) { return written.contains(node); });
+  const bool is_covered = job.superseded.suffices_to_supersede() &&
+                          sets_->can_restore([&](NodeId node) { return written.contains(node); });
   time_to_cover_ =
       is_covered ? std::optional(time_to_cover_.value_or(step.now - *began_)) : std::nullopt;
   if (job.stage == FlushStage::begun || !is_covered) return false;

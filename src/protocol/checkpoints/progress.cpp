@@ -21,6 +21,12 @@ bool is_within(const ShardRanges& ranges, std::uint32_t limit) {
 
 }  // namespace
 
+void FoundFlush::add(const FoundFlush& other) {
+  is_committed |= other.is_committed;
+  if (seats != other.seats) seats = unite(std::move(seats), other.seats);
+  parts_written = std::max(parts_written, other.parts_written);
+}
+
 void FlushProgress::add(const FlushProgress& other) {
   concatenate(slow_disks, other.slow_disks);
   if (flush != other.flush) {
@@ -32,6 +38,8 @@ void FlushProgress::add(const FlushProgress& other) {
   if (failure.empty()) failure = other.failure;
   concatenate(failed, other.failed);
   is_hopeless |= other.is_hopeless;
+  if (superseded.flush < other.superseded.flush) superseded = other.superseded;
+  if (superseded.flush == other.superseded.flush) superseded.add(other.superseded);
 }
 
 void FlushProgress::fail(NodeId node, std::string reason) {
@@ -39,12 +47,14 @@ void FlushProgress::fail(NodeId node, std::string reason) {
   failed = {node};
   stage = FlushStage::recorded;
   written.clear();
+  superseded = {};
 }
 
 void FlushProgress::exempt(const SlowDisk& disk) {
   slow_disks = {disk};
   stage = FlushStage::recorded;
   written.clear();
+  superseded = {};
 }
 
 void Progress::add(const Progress& other) {
@@ -80,7 +90,8 @@ bool Report::is_valid() const {
     return std::ranges::all_of(
         disk.flushes, [](const FoundFlush& found) { return is_within(found.seats, UINT16_MAX); });
   };
-  return watermarks.is_valid() && progress.loaded_layout.layout.is_valid() &&
+  return watermarks.is_valid() && is_within(progress.flush.superseded.seats, UINT16_MAX) &&
+         progress.loaded_layout.layout.is_valid() &&
          std::ranges::all_of(progress.held, is_valid_holding) &&
          std::ranges::all_of(progress.disks, is_valid_disk);
 }

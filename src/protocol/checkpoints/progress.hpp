@@ -34,6 +34,30 @@ struct SlowDisk {
   static auto fields(auto& self) { return std::tie(self.node, self.is_stalled); }
 };
 
+struct FoundFlush {
+  Flush flush;
+  bool is_committed = false;
+  ShardRanges seats;                // The indices of the nodes whose files are there.
+  std::uint32_t parts_written = 0;  // On all disks, by the commit record. 0 if it does not say.
+
+  // Adds what another disk holds of the same flush.
+  void add(const FoundFlush& other);
+
+  // A flush is resumed only from more than half of its parts, and the next is confirmed only on
+  // disks that hold at least half. So a job that could resume a flush has a disk that knows of the
+  // next. Of four disks, for example, any three include one of any two
+  // (journal/disk-majorities.md).
+  [[nodiscard]] bool suffices_to_resume() const {
+    return parts_written == 0 || 2 * count_of(seats) > parts_written;
+  }
+  [[nodiscard]] bool suffices_to_supersede() const { return 2 * count_of(seats) >= parts_written; }
+
+  friend bool operator==(const FoundFlush&, const FoundFlush&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.flush, self.is_committed, self.seats, self.parts_written);
+  }
+};
+
 struct FlushProgress {
   Flush flush;
   FlushStage stage = FlushStage::begun;  // The minimum over the nodes.
@@ -43,6 +67,8 @@ struct FlushProgress {
   std::vector<SlowDisk> slow_disks;
   std::vector<NodeId> failed;
   bool is_hopeless = false;  // A disk that most nodes share is full.
+  // What the disks of the `written` nodes hold of `Watermarks::flush_to_supersede`.
+  FoundFlush superseded;
 
   void add(const FlushProgress& other);
   // Marks one node's own progress as that of a slow disk, which the flush need not wait for.
@@ -53,19 +79,7 @@ struct FlushProgress {
   friend bool operator==(const FlushProgress&, const FlushProgress&) = default;
   static auto fields(auto& self) {
     return std::tie(self.flush, self.stage, self.written, self.failure, self.slow_disks,
-                    self.failed, self.is_hopeless);
-  }
-};
-
-struct FoundFlush {
-  Flush flush;
-  bool is_committed = false;
-  ShardRanges seats;                // The indices of the nodes whose files are there.
-  std::uint32_t parts_written = 0;  // On all disks, by the commit record. 0 if it does not say.
-
-  friend bool operator==(const FoundFlush&, const FoundFlush&) = default;
-  static auto fields(auto& self) {
-    return std::tie(self.flush, self.is_committed, self.seats, self.parts_written);
+                    self.failed, self.is_hopeless, self.superseded);
   }
 };
 

@@ -71,19 +71,10 @@ std::optional<Listing> gather_listings(const RootStep& step, bool needs_all) {
       all.is_complete = false;
     }
     for (const FoundFlush& found : disk.flushes) {
-      FoundFlush& sum = all.flushes.try_emplace(found.flush, found).first->second;
-      sum.is_committed |= found.is_committed;
-      if (sum.seats != found.seats) sum.seats = unite(std::move(sum.seats), found.seats);
-      sum.parts_written = std::max(sum.parts_written, found.parts_written);
+      all.flushes.try_emplace(found.flush, found).first->second.add(found);
     }
   }
   return all;
-}
-
-// The disks that are missing may have gone on to a newer version without the others. If they are
-// no more than a version has to outlive, the job must take that risk.
-bool lacks_too_many_disks(const FoundFlush& found) {
-  return count_of(found.seats) + parity_count_max < found.parts_written;
 }
 
 // Only the job's first branch continues what earlier jobs have left on the disks.
@@ -225,7 +216,8 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     const bool is_vouched_for =
         found.is_committed || flush.version == safe || flush == watermarks.flushing.flush;
     if (!is_vouched_for || (flush.version < newest && !accepts_older)) continue;
-    if (!knows_newest && lacks_too_many_disks(found)) {
+    // The disks that are missing may have gone on to a newer version without these.
+    if (!knows_newest && !found.suffices_to_resume()) {
       if (doubted == nullptr) doubted = &found;
       continue;
     }
@@ -233,7 +225,8 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     if (outcome == Outcome::pending) return false;
     if (outcome == Outcome::failed) continue;
     result.version = flush.version;
-    result.lacks_disks = count_of(found.seats) < found.parts_written;
+    // A user who has removed the count has done so because disks are missing.
+    result.lacks_disks = found.parts_written == 0 || count_of(found.seats) < found.parts_written;
     if (found.is_committed) source = found;
     return true;
   }

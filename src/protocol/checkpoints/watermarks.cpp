@@ -25,6 +25,11 @@ bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
           (is_settled && flush.begun < history.newest().next && flush != flushing.flush));
 }
 
+Flush Watermarks::flush_to_supersede() const {
+  if (on_disk && !history.voids(on_disk.version)) return on_disk;
+  return search.accepts_older ? Flush{} : history.source;
+}
+
 VersionState Watermarks::state_of(const Version& version, StorageLevel level) const {
   if ((level == StorageLevel::memory ? in_memory.version : on_disk.version) == version) {
     return VersionState::confirmed;

@@ -236,6 +236,9 @@ struct Watermarks {
   [[nodiscard]] std::uint32_t parts_written_of(const Flush& flush) const {
     return parts_written.flush == flush ? parts_written.count : 0;
   }
+  // The flush that a later job must not take for the newest, once the next is confirmed. Empty if
+  // there is none, or if the job has asked for whatever the disks at hand could give.
+  [[nodiscard]] Flush flush_to_supersede() const;
   [[nodiscard]] bool is_searching() const { return search_result.search < search.id; }
   [[nodiscard]] bool is_recording() const { return history_recorded.revision < history.revision; }
   // Whether a node may drop its parity in this layout, which nobody will ask for any more.

@@ -45,6 +45,12 @@ def damage_all_but_the_index(file):
     file.write_bytes(content[:head] + bytes(byte ^ 4 for byte in content[head:]))
 
 
+def vouch_for(folder):
+    """Says that no missing disk has a newer version, in the way that the refusal advises."""
+    (record,) = folder.glob("version-*/written-*")
+    record.unlink()
+
+
 def flip_a_bit(file):
     content = bytearray(file.read_bytes())
     content[len(content) // 2] ^= 4
@@ -101,6 +107,9 @@ def test_nodes_come_back_with_an_old_disk_and_an_empty_one(save, resume, tmp_pat
     for node in ("disk0", "disk1"):
         shutil.rmtree(tmp_path / node)
     (tmp_path / "old").rename(tmp_path / "disk0")
+    code, text = resume(tmp_path / "disk%", ranks=6, nodes=3)
+    assert code == ERR_LOST and "checkpoint 20 is lost, or may not be the newest" in text
+    vouch_for(tmp_path / "disk2")
     assert resume(tmp_path / "disk%", ranks=6, nodes=3) == 20
 
 
@@ -120,6 +129,14 @@ def test_disks_that_were_left_behind_do_not_pass_their_version_off_as_the_newest
     assert resume(tmp_path / "all-that-is-left%", ranks=5, nodes=3) == 10
 
 
+def test_the_one_disk_of_three_that_stayed_behind_does_not_either(save, resume, tmp_path):
+    save(10, tmp_path / "disk%", ranks=6, nodes=3)
+    save(20, tmp_path / "disk%", ranks=6, nodes=2)
+    (tmp_path / "disk2").rename(tmp_path / "left0")
+    code, text = resume(tmp_path / "left%", ranks=6, nodes=3)
+    assert code == ERR_LOST and "3 nodes wrote a part of it, and these disks have only part 2" in text
+
+
 def test_a_spare_finds_a_relative_folder_in_its_own_directory(new_job, tmp_path):
     def run_in_directories(steps, spares):
         job = new_job().plan(*checkpoints(folder="saved", steps=steps, wait=2), ranks=3, nodes=3)
@@ -133,6 +150,7 @@ def test_a_spare_finds_a_relative_folder_in_its_own_directory(new_job, tmp_path)
     run_in_directories(steps=10, spares=0)
     for node in (0, 1):
         shutil.rmtree(tmp_path / f"disk{node}" / "saved")
+    vouch_for(tmp_path / "disk2" / "saved")
     assert run_in_directories(steps=0, spares=1) == {10}
 
 

@@ -195,6 +195,7 @@ def test_a_running_job_restores_from_disk_without_one_that_cannot_be_listed(job,
 def test_a_new_job_does_not_guess_what_a_stalled_disk_holds(new_job, run, stall_listing, tmp_path):
     folder = tmp_path / "disk%"
     run(*checkpoints(folder=folder, steps=10), ranks=3, nodes=3)
+    next(tmp_path.glob("disk0/version-10.*/written-3")).unlink()  # One disk of three is otherwise refused.
     run(*checkpoints(folder=folder, steps=20), ranks=1, nodes=1)  # Only disk 0 knows of version 20.
     stall_listing(tmp_path / "disk0")
 

@@ -229,6 +229,21 @@ def test_a_flush_goes_round_one_full_disk_and_says_so(job, full_disk):
     assert job.wait() == SAVED
 
 
+def test_one_disk_of_three_confirms_nothing_until_the_user_gives_up_the_others(job):
+    job.plan(ORDINARY, "counts_aloud", ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, flags=["--checkpoint-dir", f"saved{node}"])
+    await_steps(job)
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+    agents = [job.agent_pid(1), job.agent_pid(2)]
+    processes.send(agents, signal.SIGSTOP)
+    processes.send(agents, signal.SIGKILL)
+    job.wait_until(lambda: job.events("rollback"), "the rollback")
+    assert "hold only 1 of the 3 parts of checkpoint 1" in tocsin(job, "checkpoint").stderr
+    next(job.folder.glob("saved0/version-1.*/written-3")).unlink()
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+
+
 def test_a_stop_that_loses_contact_does_not_claim_success(job):
     start(job, *PATIENT, "--checkpoint-dir", "saved", ranks=2, nodes=2)
     stop_rank(job, 1)

@@ -29,6 +29,8 @@ def resume_on_the_lost_disk(next_run, disk, first="true", later_versions=0, own_
     kill_all(job)
     for folder in [*job.folder.glob("saved.[01]"), *job.folder.glob("work.[01]")]:
         shutil.rmtree(folder)
+    for record in job.folder.glob("saved.2/version-*/written-3"):  # One disk of three is otherwise refused.
+        record.unlink()
     (job.folder / "b").touch()
     return start()
 
