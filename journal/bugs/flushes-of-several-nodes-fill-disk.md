@@ -16,7 +16,7 @@ the job rolls back: up to ten times for a version that is not on disk, since a f
 **Cost.** On a disk with room for fewer than four versions: one more file for each node in a flush, a few listings, and more calls of `statvfs`. A protected
 job with `--checkpoint-dir` whose disk is full for good waits 10 s for its first error.
 
-**Left.** Nothing watches the writes of a program that uses `recovery.h` (`tests/known_bugs/store/flush-reaches-hidden-quota`). Its write gets a true error, and no checkpoint is harmed.
+**Left.** Nothing watches the writes of a program that uses `recovery.h` ([the safe outcome](flush-reaches-hidden-quota.md)). Its write gets a true error, and no checkpoint is harmed.
 
 No way of writing a flush avoids that. Take a limit that shows only by a refusal, and a flush that fits if the limit is high. It takes the room in some order, and does the same
 under a lower limit until it is refused. Let that limit be just what it has taken after one of its steps: the disk is then full until the flush has heard of it, and a write of the

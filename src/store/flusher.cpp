@@ -4,6 +4,8 @@
 
 #include <system_error>
 
+#include "store/room_check.hpp"
+
 namespace tocsin::store {
 namespace {
 
@@ -70,19 +72,30 @@ void Flusher::begin(const StartedFlush& started) {
   }
   std::uint64_t size = own->column_size();
   for (const Parity& parity : seat->parity) size += parity.size;
-  const auto superseded = std::make_shared<FoundFlush>();
-  auto task = [flush = started.flush, previous = previous_, superseded,
-               known = context_.watermarks(), seat = *seat, shards = std::move(shards),
-               size](Disk::Access& access) {
+  struct Outcome {
+    FoundFlush superseded;
+    bool was_held_back = false;  // By the RoomCheck, before the disk was full.
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  auto task = [flush = started.flush, previous = previous_, outcome, known = context_.watermarks(),
+               seat = *seat, shards = std::move(shards), size](Disk::Access& access) {
     access.folder.remove_if([&](const FoundFlush& found) {
       return known.is_left_over(found.flush, found.is_committed, previous);
     });
     access.bytes_left = static_cast<std::int64_t>(size);
-    access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
-    if (const Flush older = known.flush_to_supersede()) *superseded = access.folder.examine(older);
+    try {
+      access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
+    } catch (const WouldNotFit&) {
+      outcome->was_held_back = true;
+      throw;
+    }
+    if (const Flush older = known.flush_to_supersede())
+      outcome->superseded = access.folder.examine(older);
   };
-  const auto on_written = [this, superseded, flush = started.flush](const std::string& failure) {
-    if (progress_.flush == flush) progress_.superseded = *superseded;
+  const auto on_written = [this, outcome, flush = started.flush](const std::string& failure) {
+    if (progress_.flush == flush) progress_.superseded = outcome->superseded;
+    if (is_lack_of_room(failure) && !outcome->was_held_back)
+      context_.commit.merge({.filled_disk = {flush, failure}});
     complete_stage(flush, FlushStage::written, failure);
   };
   write_task_ = disk_.run("write a checkpoint to", std::move(task), on_written);

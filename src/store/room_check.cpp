@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstring>
 #include <optional>
 
 #include "base/error.hpp"
@@ -59,8 +60,7 @@ std::uint64_t RoomCheck::allowance(std::uint64_t written) {
   const bool looks = written >= next_listing_;
   if (looks) next_listing_ = 2 * written + step;
   if (room >= left + margin && (!looks || all_claims_fit(margin))) return step;
-  errno = ENOSPC;
-  throw_system_error(action_);
+  throw WouldNotFit(fmt::format("cannot {}: {}", action_, std::strerror(ENOSPC)));
 }
 
 // The most room that any node has seen was there before any of the claimed bytes.

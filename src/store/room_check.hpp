@@ -15,9 +15,16 @@
 #include <string_view>
 #include <utility>
 
+#include "base/error.hpp"
 #include "base/ids.hpp"
 
 namespace tocsin::store {
+
+// The disk has refused nothing yet, and the margin is still free.
+class WouldNotFit : public Error {
+ public:
+  using Error::Error;
+};
 
 class RoomCheck {
  public:
@@ -31,7 +38,7 @@ class RoomCheck {
         node_count_(std::max<std::size_t>(node_count, 1)),
         action_(std::move(action)) {}
 
-  // Returns how many more bytes may be written. Throws Error, as for a full disk, if none may.
+  // Returns how many more bytes may be written. Throws WouldNotFit if none may, or another Error.
   [[nodiscard]] std::uint64_t allowance(std::uint64_t written);
 
   [[nodiscard]] static bool is_claim(std::string_view name);

@@ -262,3 +262,24 @@ def fill(file, size):
         return file.write_bytes(bytes(size))
     except OSError:
         return False
+
+
+HIDES_THE_LIMIT = """#include <sys/statvfs.h>
+int fstatvfs(int file, struct statvfs* disk) {
+  *disk = (struct statvfs){.f_frsize = 4096, .f_blocks = 1 << 30, .f_bfree = 1 << 30, .f_bavail = 1 << 30};
+  return 0;
+}"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+@pytest.mark.parametrize("is_hidden", [True, False])
+def test_a_flush_that_has_run_into_a_hidden_quota_says_that_output_may_be_short(job, is_hidden):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", job.folder / "quota.so"],
+                   input=HIDES_THE_LIMIT if is_hidden else "", text=True, check=True)
+    mounted = ('mkdir disk && mount -t tmpfs -o size=1m none disk && '
+               'ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD="$PWD/quota.so $LD_PRELOAD" exec "$@"')
+    job.start(*checkpoints(folder="disk/saved", blocks=2, words=200_000, every=1, steps=2),
+              under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
+    job.wait()
+    assert "did not reach the disk" in job.stderr
+    assert ("output may be short" in job.stderr) == is_hidden

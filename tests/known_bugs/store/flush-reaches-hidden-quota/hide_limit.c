@@ -1,9 +1,0 @@
-// Makes every disk look large and empty, as one does on which a file server enforces a quota.
-#include <sys/statvfs.h>
-
-int fstatvfs(int file, struct statvfs* disk) {
-  (void)file;
-  *disk = (struct statvfs){
-      .f_frsize = 4096, .f_blocks = 1 << 30, .f_bfree = 1 << 30, .f_bavail = 1 << 30};
-  return 0;
-}
