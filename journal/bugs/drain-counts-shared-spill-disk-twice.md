@@ -6,4 +6,7 @@
 
 **Cause**, by reading. Only the heir's room is checked (`protocol/checkpoints/crowding.cpp`). The others need more too, for parity, and take it from the same disk. [Their trials](drain-onto-spill-quota-ends-job.md) show that only if they overlap.
 
-**Open** ([test](../../tests/known_bugs/store/drain-counts-shared-spill-disk-twice)). No fix was tried. One would have to hold every node's trial until all have voted, and check the need of each.
+**Fix.** Each node works out its own need from where the ranks will go, takes the disk for it, and keeps that until all have voted. One that does not get it objects in its vote.
+Nodes that share a machine also divide its spare memory among them.
+
+**Test.** `test_nodes_that_share_a_spill_disk_do_not_all_count_on_it`.

@@ -62,6 +62,7 @@ struct Trial {
   std::atomic<std::uint64_t> obtained = 0;
   std::atomic<bool> is_enough = false;
   std::atomic<bool> is_abandoned = false;
+  std::vector<Descriptor> files;
 };
 
 }  // namespace
@@ -98,7 +99,7 @@ struct BufferPool::State {
   std::atomic<std::uint64_t> disk_used = 0;
   std::atomic<std::uint64_t> set_aside = 0;  // For ranks that are about to be restored.
   std::string spill_folder;
-  std::optional<std::uint64_t> disk_max;  // Set if the disk gave less than was tried.
+  std::shared_ptr<Trial> held_trial;
   std::atomic<bool> is_trying_disk = false;
 };
 
@@ -135,7 +136,6 @@ std::optional<std::uint64_t> BufferPool::tight_limit() const {
   constexpr std::uint64_t ample = 32;
   const std::uint64_t used = state_->memory_used;
   const std::uint64_t limit = state_->memory_limit();
-  if (const std::lock_guard lock(state_->mutex); state_->disk_max) return limit + *state_->disk_max;
   if (limit / ample > used) return std::nullopt;
   const std::optional<std::uint64_t> free = state_->free_on_disk();
   const std::uint64_t spilled = state_->disk_used;
@@ -143,31 +143,33 @@ std::optional<std::uint64_t> BufferPool::tight_limit() const {
   return limit + spilled + *free;
 }
 
-void BufferPool::try_room(std::uint64_t total) const {
+bool BufferPool::try_room(std::uint64_t total) const {
+  std::unique_lock lock(state_->mutex);
+  std::shared_ptr<Trial> trial = std::move(state_->held_trial);
+  lock.unlock();
+  trial = std::make_shared<Trial>();
   const std::uint64_t spilled = state_->disk_used;
   const std::uint64_t beyond_memory = total - std::min(total, state_->memory_limit());
-  std::optional<std::uint64_t> disk_max;
-  if (beyond_memory > spilled) {
-    // The job may well do without this disk, so one that has stalled only counts as full.
-    const auto trial = std::make_shared<Trial>();
-    const auto work = [state = state_, trial, wanted = beyond_memory - spilled] {
-      state->try_disk(wanted, *trial);
-      state->is_trying_disk = false;
-    };
-    std::uint64_t seen = 0;
-    const auto has_advanced = [&] {
-      const std::uint64_t before = std::exchange(seen, trial->obtained.load());
-      return seen > before;
-    };
-    if (state_->is_trying_disk.exchange(true) || !run_briefly(trial_patience, work, has_advanced)) {
-      trial->is_abandoned = true;
-      disk_max = spilled;
-    } else if (!trial->is_enough) {
-      disk_max = spilled + trial->obtained;
-    }
+  if (beyond_memory <= spilled) return true;
+
+  // The job may well do without this disk, so one that has stalled only counts as full.
+  const auto work = [state = state_, trial, wanted = beyond_memory - spilled] {
+    state->try_disk(wanted, *trial);
+    state->is_trying_disk = false;
+  };
+  std::uint64_t seen = 0;
+  const auto has_advanced = [&] {
+    const std::uint64_t before = std::exchange(seen, trial->obtained.load());
+    return seen > before;
+  };
+  if (state_->is_trying_disk.exchange(true) || !run_briefly(trial_patience, work, has_advanced)) {
+    trial->is_abandoned = true;
+    return false;
   }
-  const std::lock_guard lock(state_->mutex);
-  state_->disk_max = disk_max;
+  if (!trial->is_enough) return false;
+  lock.lock();
+  state_->held_trial = std::move(trial);
+  return true;
 }
 
 void BufferPool::set_aside_for_ranks(std::uint64_t bytes) const {
@@ -324,21 +326,20 @@ std::optional<std::uint64_t> BufferPool::State::free_on_disk() {
   return disk.f_frsize * disk.f_bavail;
 }
 
-// In pieces, to learn how much does fit, and since `ulimit -f` is for each file.
+// In pieces, to show progress, and since `ulimit -f` is for each file.
 void BufferPool::State::try_disk(std::uint64_t wanted, Trial& trial) {
   constexpr std::uint64_t piece_count = 32;
-  wanted = std::min(wanted, free_on_disk().value_or(size_max));
+  if (free_on_disk().value_or(size_max) < wanted) return;
   const std::uint64_t piece = capacity_for(wanted / piece_count);
   std::unique_lock lock(mutex);
   std::string in_use = spill_folder;
   lock.unlock();
   try {
-    for (std::vector<Descriptor> files; trial.obtained < wanted && !trial.is_abandoned;
-         trial.obtained += piece)
-      files.push_back(make_spill_file(std::min(piece, wanted - trial.obtained)));
+    for (; trial.obtained < wanted && !trial.is_abandoned; trial.obtained += piece)
+      trial.files.push_back(make_spill_file(std::min(piece, wanted - trial.obtained)));
     trial.is_enough = true;
   } catch (const NoRoom&) {
-    // `obtained` says how far it has come.
+    trial.files.clear();
   }
   lock.lock();
   if (disk_used == 0) spill_folder = std::move(in_use);

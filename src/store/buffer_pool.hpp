@@ -50,9 +50,10 @@ class BufferPool {
   // The most that the pool could hold, its spill folder included. Empty if that is far more than it
   // uses.
   [[nodiscard]] std::optional<std::uint64_t> tight_limit() const;
-  // Finds out whether the pool could hold `total` bytes, by taking for a moment the disk that this
-  // would need. Only that shows a quota. `tight_limit` goes by the result until the next call.
-  void try_room(std::uint64_t total) const;
+  // Finds out whether the pool could hold `total` bytes, by taking the disk that this would need.
+  // Only that shows a quota. It keeps that room until the next call, so that nodes which share a
+  // disk cannot both count on it. A call with 0 gives it back.
+  [[nodiscard]] bool try_room(std::uint64_t total) const;
   // Empty until a buffer has had to go to disk.
   [[nodiscard]] std::string spill_folder() const;
 

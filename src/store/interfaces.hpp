@@ -13,6 +13,7 @@
 #include "base/log_event.hpp"
 #include "base/time.hpp"
 #include "base/wait_registry.hpp"
+#include "protocol/checkpoints/crowding.hpp"
 #include "protocol/checkpoints/inventory.hpp"
 #include "store/pace.hpp"
 #include "store/requests.hpp"
@@ -93,9 +94,10 @@ class ServerInterface {
   [[nodiscard]] virtual bool is_fully_redundant() const = 0;
   // Whether the other nodes would have no room for checkpoints without this one.
   [[nodiscard]] virtual bool is_indispensable() const = 0;
-  // Has later answers to that rest on a trial of whether this node could hold `total` bytes. The
-  // trial may fill a disk for a moment. `done` is called on the server's thread.
-  virtual void try_room(std::uint64_t total, std::function<void()> done) = 0;
+  // Tries whether this node has room for that load in a job of one node fewer, and keeps the disk
+  // that it needs until `end_room_trial`. `done` is called on the server's thread.
+  virtual void try_room(const checkpoints::Load& load, std::function<void(bool fits)> done) = 0;
+  virtual void end_room_trial() = 0;
   // This node's ranks are gone, and so many are about to be restored here. The server leaves them
   // their memory until it is called with nothing, once they are back.
   virtual void expect_ranks(std::optional<std::size_t> count) = 0;

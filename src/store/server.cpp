@@ -51,7 +51,8 @@ class CheckpointServer final : public ServerInterface {
   [[nodiscard]] bool would_lose_version(std::span<const NodeId> lost) const override;
   [[nodiscard]] bool is_fully_redundant() const override;
   [[nodiscard]] bool is_indispensable() const override { return is_indispensable_; }
-  void try_room(std::uint64_t total, std::function<void()> done) override;
+  void try_room(const Load& load, std::function<void(bool)> done) override;
+  void end_room_trial() override;
   void expect_ranks(std::optional<std::size_t> count) override;
   [[nodiscard]] std::string spill_folder() const override { return buffers_.spill_folder(); }
   [[nodiscard]] bool is_relied_on() const override { return requests_.is_relied_on(); }
@@ -160,11 +161,15 @@ void CheckpointServer::use_folder(const std::string& name) {
   submit(UseFolder{resolve_folder(name), name}, [](const Reply&) {});
 }
 
-void CheckpointServer::try_room(std::uint64_t total, std::function<void()> done) {
-  loop_.post([this, total, done = std::move(done)] {
-    buffers_.try_room(total);
-    done();
+void CheckpointServer::try_room(const Load& load, std::function<void(bool)> done) {
+  loop_.post([this, load, done = std::move(done)] {
+    const std::size_t node_count = std::max<std::size_t>(view_.live().size() - 1, 1);
+    done(buffers_.try_room(room_needed(load, node_count, commit_.watermarks().committed.machines)));
   });
+}
+
+void CheckpointServer::end_room_trial() {
+  loop_.post([this] { std::ignore = buffers_.try_room(0); });
 }
 
 void CheckpointServer::expect_ranks(std::optional<std::size_t> count) {

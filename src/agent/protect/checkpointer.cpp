@@ -39,11 +39,10 @@ struct Population {
   std::vector<ProcessId> departed;
   std::vector<ProcessId> last_spawned;
   std::uint64_t image_bytes = 0;  // As predicted.
-  std::uint64_t image_count = 0;
+  NodeId host{};
 
   static auto fields(auto& self) {
-    return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes,
-                    self.image_count);
+    return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes, self.host);
   }
 };
 
@@ -55,29 +54,47 @@ struct Remark {
   static auto fields(auto& self) { return std::tie(self.leaver, self.shared); }
 };
 
-std::size_t live_count(const AgentContext& context) {
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index)
-    count += context.node.is_evicted(node_at(index)) ? 0 : 1;
-  return count;
+// Where the ranks will be once the host whose turn it is has left.
+protocol::Placement placement_after_departure(const ProtectServices& services) {
+  const AgentContext& context = services.context;
+  std::set<NodeId> unavailable;
+  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index) {
+    const NodeId node = node_at(index);
+    if (node != context.settings.self &&
+        (context.node.is_evicted(node) || services.demands.has_turn(node)))
+      unavailable.insert(node);
+  }
+  return services.attempt.placement().without(unavailable);
 }
 
 // The estimate is generous, so it is not held against as many ranks as some host runs already.
 bool lacks_descriptors_as_heir(const ProtectServices& services) {
   const AgentContext& context = services.context;
-  const protocol::Placement& placement = services.attempt.placement();
-  std::set<NodeId> unavailable;
   std::size_t most_now = 0;
-  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index) {
-    const NodeId node = node_at(index);
-    most_now = std::max(most_now, placement.ranks_on(node).size());
-    if (node != context.settings.self &&
-        (context.node.is_evicted(node) || services.demands.has_turn(node)))
-      unavailable.insert(node);
-  }
-  const std::size_t ranks = placement.without(unavailable).ranks_on(context.settings.self).size();
+  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index)
+    most_now = std::max(most_now, services.attempt.placement().ranks_on(node_at(index)).size());
+  const std::size_t ranks =
+      placement_after_departure(services).ranks_on(context.settings.self).size();
   return ranks > most_now &&
          descriptor_limit() < descriptors_needed(ranks) + descriptors_for_checkpoints(ranks);
+}
+
+// `bytes_of_host` is what each host saves now. A host's ranks are taken to be of one size.
+checkpoints::Load load_after_departure(const ProtectServices& services,
+                                       const std::map<NodeId, std::uint64_t>& bytes_of_host) {
+  const protocol::Placement after = placement_after_departure(services);
+  const NodeId self = services.context.settings.self;
+  std::map<NodeId, std::uint64_t> bytes_after;
+  for (const auto& [host, bytes] : bytes_of_host) {
+    const auto ranks = services.attempt.placement().ranks_on(host);
+    for (const std::uint32_t rank : ranks)
+      bytes_after[after.block_of_rank(rank)->host] += bytes / ranks.size();
+  }
+  checkpoints::Load load{bytes_after[self], after.ranks_on(self).size()};
+  for (const auto& [host, bytes] : bytes_after) {
+    if (host != self) load.others_bytes_max = std::max(load.others_bytes_max, bytes);
+  }
+  return load;
 }
 
 }  // namespace
@@ -191,7 +208,7 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   Attempt& attempt = services_.attempt;
   const Population population{snapshot_->spawned(), attempt.early_exits().take_recent(),
                               attempt.local_processes().last_spawned(),
-                              snapshot_->predicted_bytes(), snapshot_->image_count()};
+                              snapshot_->predicted_bytes(), context_.settings.self};
   vote({.flags = deadlock_check_.is_blocked(attempt.local_processes()) ? is_blocked : 0,
         .notes = {wire::encode(population)}});
 }
@@ -227,13 +244,11 @@ void Checkpointer::on_all_ready(const Decision& decision) {
              .nodes_per_mpiexec = services_.first_nodes_per_mpiexec};
   for (const auto& block : services_.attempt.placement().blocks())
     roster_.nodes.push_back(block.node);
-  heirs_room_ = 0;
-  const std::size_t host_count = live_count(context_);
+  bytes_of_host_.clear();
   for (const Bytes& note : decision.notes) {
     const auto host = wire::decode<Population>(note);
     if (!host) continue;
-    heirs_room_ = std::max(heirs_room_, checkpoints::room_needed_max(
-                                            host->image_bytes, host->image_count + 1, host_count));
+    bytes_of_host_[host->host] = host->image_bytes;
     roster_.spawned.insert(roster_.spawned.end(), host->spawned.begin(), host->spawned.end());
     std::ranges::copy(host->last_spawned, std::back_inserter(roster_.last_spawned));
     for (const ProcessId process : host->departed) services_.attempt.early_exits().post(process);
@@ -334,7 +349,10 @@ void Checkpointer::check_departure() {
   question_ = Question::movable;
   const snapshot::files::CheckDeparture check{.is_leaving = is_leaving()};
   // Only now can a full disk do no harm: all ranks are parked, and no parity is being made.
-  services_.store.try_room(check.is_leaving ? 0 : heirs_room_, lifetime_, [this, check] {
+  const auto load =
+      check.is_leaving ? checkpoints::Load{} : load_after_departure(services_, bytes_of_host_);
+  room_trial_ = services_.store.try_room(load, lifetime_, [this, check](bool fits) {
+    if (!fits) return vote_on_moving(no_room_excuse);
     services_.files.check_departure(check, lifetime_, [this, check](const std::string& error) {
       error.empty() && !check.is_leaving ? check_start() : vote_on_moving(error);
     });
@@ -361,6 +379,7 @@ void Checkpointer::vote_on_moving(const std::string& objection) {
 }
 
 void Checkpointer::on_moving_decided(const Decision& decision) {
+  room_trial_.reset();
   for (const Bytes& note : decision.notes) stranded_ = wire::decode<std::string>(note).value_or("");
 }
 

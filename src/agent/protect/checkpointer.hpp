@@ -17,6 +17,11 @@ inline constexpr const char* deadlock_excuse =
     "all its ranks wait in MPI with no data moving, and a checkpoint of that would replace the "
     "last good one";
 
+// Why a host may not leave, if a trial of the room or the store's own estimate says so.
+inline constexpr const char* no_room_excuse =
+    "the others would have no room for checkpoints (see --checkpoint-memory and "
+    "--checkpoint-spill)";
+
 // Takes one generation's checkpoints, together with every other host. It is a blocking coordinated
 // checkpoint, as in MPICH-Pcl, but no channel is drained (messaging/engine/safe_point.hpp).
 //
@@ -109,7 +114,8 @@ class Checkpointer {
   bool halts_ = false;
   std::optional<NodeId> leaver_;  // The host that is to leave once this checkpoint is confirmed.
   std::string stranded_;
-  std::uint64_t heirs_room_ = 0;  // The most that a host could need, if one left now.
+  std::map<NodeId, std::uint64_t> bytes_of_host_;  // Of its images, as predicted.
+  ImageStore::RoomTrial room_trial_;               // Held until every host has made its own.
   std::uint64_t refusals_at_halt_ = 0;
   std::optional<store::Version> halted_at_;
   std::optional<store::Stamp> parked_since_;

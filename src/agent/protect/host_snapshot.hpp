@@ -46,7 +46,6 @@ class HostSnapshot {
   [[nodiscard]] std::uint64_t bytes() const;
   // What `bytes` is expected to be, before the images are written.
   [[nodiscard]] std::uint64_t predicted_bytes() const;
-  [[nodiscard]] std::size_t image_count() const { return parts_.size(); }
   // Once it has saved: an unlinked file that keeps the checkpoint from being of use, if any.
   [[nodiscard]] const std::optional<snapshot::files::SharedNamelessFile>& shared_nameless_file()
       const {

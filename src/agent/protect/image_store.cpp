@@ -49,9 +49,12 @@ void ImageStore::record_history(const Lifetime& caller, Handler done) {
   });
 }
 
-void ImageStore::try_room(std::uint64_t total, const Lifetime& caller, std::function<void()> done) {
-  host_.server().try_room(
-      total, [&loop = loop_, done = caller.guard(std::move(done))] { loop.post(done); });
+ImageStore::RoomTrial ImageStore::try_room(const checkpoints::Load& load, const Lifetime& caller,
+                                           std::function<void(bool)> done) {
+  host_.server().try_room(load, [&loop = loop_, done = caller.guard(std::move(done))](bool fits) {
+    loop.post([done, fits] { done(fits); });
+  });
+  return RoomTrial(this);
 }
 
 void ImageStore::fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,

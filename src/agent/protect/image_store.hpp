@@ -22,6 +22,11 @@ class ImageStore {
     Descriptor file;
     std::unique_ptr<ImageStore, Releaser> reservation;
   };
+  struct TrialEnder {
+    void operator()(ImageStore* store) const { store->host_.server().end_room_trial(); }
+  };
+  // Keeps the disk that `try_room` has taken, until it is destroyed.
+  using RoomTrial = std::unique_ptr<ImageStore, TrialEnder>;
   struct Shard {
     Descriptor file;
     std::uint64_t size = 0;
@@ -54,7 +59,8 @@ class ImageStore {
   [[nodiscard]] bool has_lost_version() const { return host_.server().would_lose_version({}); }
   [[nodiscard]] bool is_indispensable() const { return host_.server().is_indispensable(); }
   void expect_ranks(std::optional<std::size_t> count) { host_.server().expect_ranks(count); }
-  void try_room(std::uint64_t total, const Lifetime& caller, std::function<void()> done);
+  [[nodiscard]] RoomTrial try_room(const checkpoints::Load& load, const Lifetime& caller,
+                                   std::function<void(bool fits)> done);
   // `recheck` says that an earlier fetch gave a damaged copy.
   void fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,
              std::function<void(Shard, const std::string& error)> done);

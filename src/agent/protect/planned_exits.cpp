@@ -94,11 +94,7 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
     if (!stranded) return;
     if (!stranded->empty()) return refuse_to_leave(*stranded);
   }
-  if (store_.is_indispensable()) {
-    return refuse_to_leave(
-        "the others would have no room for checkpoints (see --checkpoint-memory and "
-        "--checkpoint-spill)");
-  }
+  if (store_.is_indispensable()) return refuse_to_leave(no_room_excuse);
   // What the last host took with it must have been rebuilt, or a few in a row would lose it all.
   if (store_.is_fully_redundant()) {
     poll_.stop();

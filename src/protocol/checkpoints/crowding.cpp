@@ -18,19 +18,20 @@ std::uint64_t redundancy(std::uint64_t column, bool is_small, std::size_t node_c
   return column * parity_count_max / (std::min(node_count, group_size_min) - parity_count_max);
 }
 
-// For two versions, on a node whose column is `own`, when no other's is larger than `other`, and
-// `node_count` remain. The version that is restored may also keep its redundancy from before.
-std::uint64_t room_needed(std::uint64_t own, std::uint64_t own_shards, std::uint64_t other,
-                          std::size_t node_count) {
-  const std::uint64_t after =
-      redundancy(other, std::max(own, other) <= copied_bytes_max, node_count);
+}  // namespace
+
+// The version that is restored may also keep its redundancy from before.
+std::uint64_t room_needed(const Load& load, std::size_t node_count, const Machines& machines) {
+  const auto [own, own_shards, other] = load;
+  // A group has only one node of each machine, but there are as many copies as ever.
+  const std::size_t width = std::max(node_count / machines.most_nodes_on_one(),
+                                     std::min(node_count, parity_count_max + 1));
+  const std::uint64_t after = redundancy(other, std::max(own, other) <= copied_bytes_max, width);
   const std::uint64_t for_others =
-      2 * after + redundancy(other, other <= copied_bytes_max, node_count + 1);
+      2 * after + redundancy(other, other <= copied_bytes_max, width + 1);
   // A buffer that is used again may be larger than what it holds.
   return 2 * (own + own / 128 + own_shards * slack_per_shard) + for_others + for_others / 8;
 }
-
-}  // namespace
 
 std::vector<NodeId> find_indispensable(const RootStep& step, const Version& version) {
   if (step.job.rooms.empty() || step.view.live().size() < 2) return {};
@@ -50,16 +51,13 @@ std::vector<NodeId> find_indispensable(const RootStep& step, const Version& vers
     const auto& [heirs_load, heir] = loads[node == loads[0].second ? 1 : 0];
     const auto room = std::ranges::find(step.job.rooms, heir, &Room::node);
     if (room != step.job.rooms.end() &&
-        room->bytes < room_needed(load + heirs_load, shards[node] + shards[heir],
-                                  loads.back().first, loads.size() - 1)) {
+        room->bytes <
+            room_needed({load + heirs_load, shards[node] + shards[heir], loads.back().first},
+                        loads.size() - 1, step.watermarks.encoding.machines)) {
       indispensable.push_back(node);
     }
   }
   return indispensable;
-}
-
-std::uint64_t room_needed_max(std::uint64_t bytes, std::uint64_t shards, std::size_t node_count) {
-  return node_count < 2 ? 0 : room_needed(2 * bytes, 2 * shards, bytes, node_count - 1);
 }
 
 }  // namespace tocsin::checkpoints

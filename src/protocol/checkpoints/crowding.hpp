@@ -8,9 +8,15 @@ namespace tocsin::checkpoints {
 // is the least loaded, could not hold two versions of the size of this one.
 [[nodiscard]] std::vector<NodeId> find_indispensable(const RootStep& step, const Version& version);
 
-// The most that any of `node_count` nodes could need once one of them has left, if none now has
-// more than `bytes` of a version, in `shards`.
-[[nodiscard]] std::uint64_t room_needed_max(std::uint64_t bytes, std::uint64_t shards,
-                                            std::size_t node_count);
+// What one node would save of each version, once a node has left and its ranks have moved.
+struct Load {
+  std::uint64_t bytes = 0;
+  std::uint64_t shards = 0;
+  std::uint64_t others_bytes_max = 0;  // The most that any other node would.
+};
+
+// The room that the node then needs for two versions, with `node_count` nodes left on `machines`.
+[[nodiscard]] std::uint64_t room_needed(const Load& load, std::size_t node_count,
+                                        const Machines& machines);
 
 }  // namespace tocsin::checkpoints

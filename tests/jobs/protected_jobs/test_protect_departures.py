@@ -290,6 +290,20 @@ def test_a_spill_folder_counts_for_the_room_that_it_has(job, size, status):
     finish_with_no_step_twice(job, 4)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_nodes_that_share_a_spill_disk_do_not_all_count_on_it(job):
+    """The disk has room for what the heir would add, but not for the larger parity on the others as well."""
+    mounted = 'mkdir spill && mount -t tmpfs -o size=110m none spill && exec "$@"'
+    job.start(ORDINARY, "holds_much", ranks=5, nodes=5, under=["unshare", "--mount", "sh", "-c", mounted, "sh"],
+              flags=[*ON_DEMAND, "--checkpoint-memory", "63M", "--checkpoint-spill", job.folder / "spill"])
+    await_steps(job)
+    for _ in range(3):
+        drain = tocsin(job, "drain", 4)
+        assert drain.returncode == 1 and "no room" in drain.stderr
+    assert tocsin(job, "checkpoint").returncode == 0
+    finish_with_no_step_twice(job, 5)
+
+
 @pytest.mark.parametrize("spares, status", [(0, 1), (1, 0)])
 def test_a_node_leaves_only_if_its_heir_has_the_descriptors(job, spares, status):
     """The limit will do for 12 ranks with their checkpoints, but not for 24."""
