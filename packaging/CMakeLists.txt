@@ -7,7 +7,7 @@ add_custom_command(
   DEPENDS tocsin from_help.py completion.bash.in
   COMMENT "Making manual pages and completion from --help")
 add_custom_target(manual ALL DEPENDS ${share}/man/man1/tocsin.1)
-foreach(name IN ITEMS mpicc mpicxx mpifort)
+foreach(name IN ITEMS mpicc mpicxx mpifort mpicc_abi mpicxx_abi)
   configure_file(mpicc.1 ${share}/man/man1/${name}.1 COPYONLY)
 endforeach()
 configure_file(modulefile.in ${share}/modulefiles/tocsin/${PROJECT_VERSION} @ONLY)

@@ -45,6 +45,8 @@ function(tocsin_relink target)
   if(target STREQUAL open_mpi)
     set_target_properties(${twin} PROPERTIES PREFIX "" SUFFIX .so.40)
     set(target libmpi)
+  elseif(target STREQUAL standard_abi)
+    set(target mpi_abi)
   endif()
   set_target_properties(${twin} PROPERTIES
                         OUTPUT_NAME ${target} LINKER_LANGUAGE CXX
@@ -58,6 +60,6 @@ function(tocsin_relink target)
   endif()
 endfunction()
 
-foreach(target IN ITEMS mpi mpifort open_mpi tocsin tocsin-audit tocsin-family tocsin-preload flood)
+foreach(target IN ITEMS mpi mpifort open_mpi standard_abi tocsin tocsin-audit tocsin-family tocsin-preload flood)
   tocsin_relink(${target})
 endforeach()

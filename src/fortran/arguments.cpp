@@ -10,6 +10,7 @@ alignas(64) SentinelsTwo mpipriv2_;
 alignas(64) CharacterSentinels mpiprivc_;
 alignas(64) int mpifcmb5_;
 alignas(64) int mpifcmb9_;
+alignas(64) int mpifcmba_;
 
 int mpich_bottom;
 int mpich_in_place;
@@ -19,6 +20,8 @@ int mpich_errcodes_ignore;
 int mpich_unweighted;
 int mpich_weights_empty;
 char mpich_argv_null;
+char mpich_argvs_null;
+int mpich_buffer_automatic;
 
 namespace tocsin::fortran {
 namespace {
@@ -33,9 +36,9 @@ namespace {
 
 }  // namespace
 
-Arguments::Arguments(const char* strings, std::size_t length) {
+Arguments::Arguments(const char* strings, std::size_t length, std::size_t stride) {
   for (strings = in_shared_block(strings);
-       strings != &mpiprivc_.argv_null && strings != &mpich_argv_null; strings += length) {
+       strings != &mpiprivc_.argv_null && strings != &mpich_argv_null; strings += length * stride) {
     std::string argument = trimmed(strings, length);
     if (argument.empty()) break;
     strings_.push_back(std::move(argument));

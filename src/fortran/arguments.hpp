@@ -35,6 +35,7 @@ extern struct CharacterSentinels {
 } mpiprivc_;
 extern int mpifcmb5_;  // MPI_UNWEIGHTED.
 extern int mpifcmb9_;  // MPI_WEIGHTS_EMPTY.
+extern int mpifcmba_;  // MPI_BUFFER_AUTOMATIC.
 
 // The same sentinels, in a program that was built with MPICH's mpi_f08.
 extern int mpich_bottom asm("MPIR_F08_MPI_BOTTOM");
@@ -45,6 +46,8 @@ extern int mpich_errcodes_ignore asm("__mpi_f08_link_constants_MOD_mpi_errcodes_
 extern int mpich_unweighted asm("__mpi_f08_link_constants_MOD_mpi_unweighted");
 extern int mpich_weights_empty asm("__mpi_f08_link_constants_MOD_mpi_weights_empty");
 extern char mpich_argv_null asm("__mpi_f08_link_constants_MOD_mpi_argv_null");
+extern char mpich_argvs_null asm("__mpi_f08_link_constants_MOD_mpi_argvs_null");
+extern int mpich_buffer_automatic asm("__mpi_f08_link_constants_MOD_mpi_buffer_automatic");
 }
 
 namespace tocsin::fortran {
@@ -66,6 +69,7 @@ int call_back(auto* callback, auto*... arguments) {
 inline void* to_buffer(void* buffer) {
   buffer = in_shared_block(buffer);
   if (buffer == &mpipriv1_.in_place || buffer == &mpich_in_place) return MPI_IN_PLACE;
+  if (buffer == &mpifcmba_ || buffer == &mpich_buffer_automatic) return MPI_BUFFER_AUTOMATIC;
   return buffer == &mpipriv1_.bottom || buffer == &mpich_bottom ? MPI_BOTTOM : buffer;
 }
 

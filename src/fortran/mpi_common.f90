@@ -9,11 +9,12 @@ module mpi_common
 
   ! Sentinels, which the library recognizes by address. Each module adds the common blocks that hold
   ! a status.
-  integer :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1)
+  integer :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1), MPI_BUFFER_AUTOMATIC(1)
   character :: MPI_ARGVS_NULL(1, 1), MPI_ARGV_NULL(1)
   common /mpiprivc/ MPI_ARGVS_NULL, MPI_ARGV_NULL
   common /mpifcmb5/ MPI_UNWEIGHTED
   common /mpifcmb9/ MPI_WEIGHTS_EMPTY
+  common /mpifcmba/ MPI_BUFFER_AUTOMATIC
 
   external :: MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, MPI_COMM_DUP_FN
   external :: MPI_TYPE_NULL_COPY_FN, MPI_TYPE_NULL_DELETE_FN, MPI_TYPE_DUP_FN

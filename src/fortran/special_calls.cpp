@@ -1,7 +1,9 @@
 // The few calls, besides those for attributes, whose Fortran form the table cannot describe.
+#include <deque>
 #include <memory>
 
 #include "fortran/arguments.hpp"
+#include "fortran/strings.hpp"
 
 namespace tocsin::fortran {
 namespace {
@@ -31,6 +33,16 @@ struct FortranRequestCallbacks {
   }
 };
 
+// For a call that takes the room in a string, and returns the length that it needs. Both count the
+// terminator in C, and not in Fortran. A room of 0 only asks for the length.
+int get_text(auto get, int& length, char* text, std::size_t text_length) {
+  const int room = length > 0 ? length + 1 : length;
+  int needed = room;
+  const int error = get(&needed, OutputString(text, text_length, room).data());
+  if (needed != room) length = needed - 1;
+  return error;
+}
+
 }  // namespace
 
 extern "C" {
@@ -48,16 +60,53 @@ void pmpi_grequest_start_(FortranRequestCallbacks::Query* query,
 }
 TOCSIN_FORTRAN_NAMES(grequest_start);
 
-// Only mpi_f08 has a pointer to put the address in.
-void pmpi_buffer_detach_f08_(void* address, int* size, int* ierror) {
-  report(PMPI_Buffer_detach(address, size), ierror);
+// Only the root's arguments mean anything. Row i of the matrix `argv` belongs to command i.
+void pmpi_comm_spawn_multiple_(const int* count, const char* commands, const char* argv,
+                               const int* maxprocs, const MPI_Info* infos, const int* root,
+                               const MPI_Comm* comm, MPI_Comm* intercomm, int* errcodes,
+                               int* ierror, std::size_t command_length,
+                               std::size_t argument_length) {
+  update_sentinel_copies();
+  int rank = MPI_UNDEFINED;
+  if (const int error = PMPI_Comm_rank(*comm, &rank); error != MPI_SUCCESS)
+    return report(error, ierror);
+  const char* shared = in_shared_block(argv);
+  const bool has_arguments = shared != &mpiprivc_.argvs_null && shared != &mpich_argvs_null;
+  std::deque<std::string> names;
+  std::deque<Arguments> arguments;
+  std::vector<char*> c_commands;
+  std::vector<char**> c_argv;
+  for (int index = 0; rank == *root && index < *count; ++index) {
+    names.push_back(trimmed(commands + index * command_length, command_length));
+    c_commands.push_back(names.back().data());
+    if (has_arguments)
+      arguments.emplace_back(argv + index * argument_length, argument_length, *count);
+    c_argv.push_back(has_arguments ? arguments.back().data() : MPI_ARGV_NULL);
+  }
+  report(PMPI_Comm_spawn_multiple(*count, c_commands.data(), c_argv.data(), maxprocs, infos, *root,
+                                  *comm, intercomm, to_array(errcodes)),
+         ierror);
 }
-void pmpi_buffer_detach_(void* /*buffer*/, int* size, int* ierror) {
-  void* address = nullptr;
-  pmpi_buffer_detach_f08_(&address, size, ierror);
+TOCSIN_FORTRAN_NAMES(comm_spawn_multiple);
+
+void pmpi_info_get_string_(const MPI_Info* info, const char* key, int* buflen, char* value,
+                           int* flag, int* ierror, std::size_t key_length,
+                           std::size_t value_length) {
+  const auto get = [&](int* length, char* text) {
+    return PMPI_Info_get_string(*info, trimmed(key, key_length).c_str(), length, text, flag);
+  };
+  report(get_text(get, *buflen, value, value_length), ierror);
 }
-TOCSIN_FORTRAN_ALIAS(mpi_buffer_detach_f08_, pmpi_buffer_detach_f08_);
-TOCSIN_FORTRAN_ALIAS(mpi_buffer_detach_, pmpi_buffer_detach_);
+TOCSIN_FORTRAN_NAMES(info_get_string);
+
+void pmpi_session_get_nth_pset_(const MPI_Session* session, const MPI_Info* info, const int* n,
+                                int* pset_len, char* name, int* ierror, std::size_t name_length) {
+  const auto get = [&](int* length, char* text) {
+    return PMPI_Session_get_nth_pset(*session, *info, *n, length, text);
+  };
+  report(get_text(get, *pset_len, name, name_length), ierror);
+}
+TOCSIN_FORTRAN_NAMES(session_get_nth_pset);
 
 // An opaque call is enough to make the compiler assume that the buffer has changed.
 void mpi_f_sync_reg_(void* /*buffer*/) {}

@@ -27,7 +27,8 @@ class OutputString {
 // Converts an array of strings, terminated by a blank one, to C's argv.
 class Arguments {
  public:
-  Arguments(const char* strings, std::size_t length);
+  // `stride` is the distance between them, in strings: a row of a matrix has gaps.
+  Arguments(const char* strings, std::size_t length, std::size_t stride = 1);
   char** data() { return pointers_.data(); }
 
  private:

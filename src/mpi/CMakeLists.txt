@@ -9,6 +9,7 @@ execute_process(
 foreach(header mpi-ext.h mpif-ext.h)
   configure_file(${PROJECT_SOURCE_DIR}/include/${header} ${PROJECT_BINARY_DIR}/include COPYONLY)
 endforeach()
+configure_file(${PROJECT_SOURCE_DIR}/include/mpi-ext.h ${PROJECT_BINARY_DIR}/include/mpi_abi/ COPYONLY)
 set(generated ${PROJECT_BINARY_DIR}/generated)
 
 tocsin_layer(mpi tocsin_messaging tocsin_family)
@@ -22,6 +23,7 @@ target_include_directories(mpi PUBLIC ${PROJECT_BINARY_DIR}/include)
 target_link_libraries(mpi PRIVATE tocsin_mpi)
 # It is never unloaded, because other objects' calls of dlclose lead into it.
 target_link_options(mpi PRIVATE LINKER:--version-script=${generated}/mpi/exports.map
+                                LINKER:--undefined=MPII_Errhandler_set_cxx
                                 LINKER:--no-undefined LINKER:-z,now LINKER:-z,nodelete)
 set_target_properties(mpi PROPERTIES SOVERSION 12 LINK_DEPENDS ${generated}/mpi/exports.map)
 

@@ -3,9 +3,9 @@
 // MPI::COMM_WORLD, and so does not start.
 #include <cstdio>
 
-#include "open_mpi/arguments.hpp"
+#include "front_end/arguments.hpp"
 
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 
 struct Wrapper {
   void* virtual_table;
@@ -33,4 +33,4 @@ extern "C" void ompi_op_set_cxx_callback() {
 }
 extern "C" [[gnu::alias("ompi_op_set_cxx_callback")]] void ompi_mpi_cxx_op_intercept();
 
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

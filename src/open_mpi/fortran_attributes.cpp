@@ -1,7 +1,7 @@
 // Attributes in Fortran. `Integer` holds a value: an address, or a default integer in MPI-1.
-#include "open_mpi/hand_written.hpp"
+#include "front_end/hand_written.hpp"
 
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 namespace {
 
 template <typename Integer>
@@ -50,8 +50,9 @@ template <typename Integer>
 void get_fortran_attribute(decltype(core::Comm_get_attr) get, int owner, int keyval, Integer* value,
                            int* flag, int* ierror) {
   int* found = nullptr;
-  *ierror = get_attribute(get, owner, mpi::with_fortran_mark(keyval), &found, flag);
-  if (*ierror != MPI_SUCCESS || *flag == 0) return;
+  const int error = get_attribute(get, owner, mpi::with_fortran_mark(keyval), &found, flag);
+  if (ierror != nullptr) *ierror = error;
+  if (error != MPI_SUCCESS || *flag == 0) return;
   const int ours = Keyval::to_core(keyval);
   if (ours == keyval || ours == MPI_WIN_BASE) {
     *value = number_in<Integer>(found);
@@ -65,12 +66,13 @@ void get_fortran_attribute(decltype(core::Comm_get_attr) get, int owner, int key
 
 extern "C" {
 
-#define TOCSIN_CREATE_KEYVAL(name, Call, Owner, Integer)                              \
-  void mpi_##name##_(Copy<Integer>* on_copy, Delete<Integer>* on_delete, int* keyval, \
-                     const Integer* state, int* ierror) {                             \
-    using Adapter = Key<Owner, Integer>;                                              \
-    *ierror = conclude(core::Call(Adapter::copy, Adapter::erase, keyval,              \
-                                  keep(Adapter{on_copy, on_delete, *state})));        \
+#define TOCSIN_CREATE_KEYVAL(name, Call, Owner, Integer)                               \
+  void mpi_##name##_(Copy<Integer>* on_copy, Delete<Integer>* on_delete, int* keyval,  \
+                     const Integer* state, int* ierror) {                              \
+    using Adapter = Key<Owner, Integer>;                                               \
+    const int error = conclude(core::Call(Adapter::copy, Adapter::erase, keyval,       \
+                                          keep(Adapter{on_copy, on_delete, *state}))); \
+    if (ierror != nullptr) *ierror = error;                                            \
   }
 TOCSIN_CREATE_KEYVAL(comm_create_keyval, Comm_create_keyval, Comm, MPI_Aint)
 TOCSIN_CREATE_KEYVAL(type_create_keyval, Type_create_keyval, Datatype, MPI_Aint)
@@ -92,6 +94,16 @@ void mpi_type_get_attr_(const int* type, const int* keyval, MPI_Aint* value, int
   get_fortran_attribute(core::Type_get_attr, Datatype::to_core(*type), *keyval, value, flag,
                         ierror);
 }
+
+// In mpi_f08 they differ only in that `ierror` is optional.
+#define TOCSIN_F08_NAME(call) \
+  [[gnu::alias("mpi_" #call "_")]] decltype(mpi_##call##_) mpi_##call##_f08_
+TOCSIN_F08_NAME(comm_create_keyval);
+TOCSIN_F08_NAME(comm_get_attr);
+TOCSIN_F08_NAME(type_create_keyval);
+TOCSIN_F08_NAME(type_get_attr);
+TOCSIN_F08_NAME(win_create_keyval);
+TOCSIN_F08_NAME(win_get_attr);
 }
 
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

@@ -13,7 +13,7 @@ set_target_properties(tocsin-preload PROPERTIES BUILD_RPATH $ORIGIN)
 set(folder ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/tocsin/names)
 file(MAKE_DIRECTORY ${folder})
 foreach(name IN ITEMS libmpich.so.12 libmpichfort.so.12 libmpi_cxx.so.40 libmpi_mpifh.so.40
-                      libmpi_usempi_ignore_tkr.so.40)
+                      libmpi_usempi_ignore_tkr.so.40 libmpi_usempif08.so.40)
   add_custom_command(OUTPUT ${folder}/${name} COMMAND ${CMAKE_C_COMPILER} -shared -nostdlib
                      -Wl,-soname,${name} -o ${folder}/${name} -x c /dev/null)
   list(APPEND stand_ins ${folder}/${name})

@@ -3,7 +3,7 @@
 // as Python opens its modules, share one copy only if it is already in the global scope. Ours would
 // otherwise take their sentinel for a buffer of zeros.
 //
-// The sizes are those of fortran/arguments.hpp and open_mpi/arguments.hpp.
+// The sizes are those of fortran/arguments.hpp and open_mpi/interface.hpp.
 #pragma GCC visibility push(default)
 extern "C" {
 

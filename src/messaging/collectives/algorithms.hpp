@@ -36,7 +36,7 @@ void reduce(Schedule& schedule, const Layout& layout, ConstBuffer input, void* r
 void allreduce(Schedule& schedule, const Layout& layout, const void* input, Buffer result);
 // Rank r gets the next `counts[r]` items.
 void reduce_scatter(Schedule& schedule, const Layout& layout, const void* input,
-                    std::span<const int> counts, Buffer result);
+                    std::span<const std::int64_t> counts, Buffer result);
 
 enum class Prefix { inclusive, exclusive };
 void scan(Schedule& schedule, const Layout& layout, const void* input, Buffer result,

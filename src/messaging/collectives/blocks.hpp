@@ -3,6 +3,7 @@
 #include <span>
 
 #include "messaging/datatypes/buffer.hpp"
+#include "messaging/datatypes/integer_array.hpp"
 
 namespace tocsin::messaging::collectives {
 
@@ -18,15 +19,15 @@ class BlocksOf {
   BlocksOf() = default;
   // Equal blocks, one after another.
   explicit BlocksOf(Block first) : first_(first) {}
-  BlocksOf(Memory* base, const int* counts, const int* displacements, const Datatype& type)
+  BlocksOf(Memory* base, IntegerArray counts, IntegerArray displacements, const Datatype& type)
       : first_{base, 0, &type}, counts_(counts), displacements_(displacements) {}
   explicit BlocksOf(std::span<const Block> listed) : listed_(listed.data()) {}
 
-  [[nodiscard]] bool equal() const { return counts_ == nullptr && listed_ == nullptr; }
+  [[nodiscard]] bool equal() const { return counts_.is_null() && listed_ == nullptr; }
 
   [[nodiscard]] Block operator[](int rank) const {
     if (listed_ != nullptr) return listed_[rank];
-    if (counts_ != nullptr) return first_.slice(displacements_[rank], counts_[rank]);
+    if (!counts_.is_null()) return first_.slice(displacements_[rank], counts_[rank]);
     return run(rank, 1);
   }
   // Consecutive equal blocks as a single buffer.
@@ -37,8 +38,8 @@ class BlocksOf {
 
  private:
   Block first_;
-  const int* counts_ = nullptr;
-  const int* displacements_ = nullptr;
+  IntegerArray counts_;
+  IntegerArray displacements_;
   const Block* listed_ = nullptr;
 };
 

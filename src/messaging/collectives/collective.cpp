@@ -84,8 +84,8 @@ class Collective::WorkspaceCache {
   }
 };
 
-Collective::Collective(CollectiveState& state)
-    : state_(state), workspace_(WorkspaceCache::take()) {}
+Collective::Collective(CollectiveState& state, bool is_persistent)
+    : state_(state), workspace_(WorkspaceCache::take()), is_persistent_(is_persistent) {}
 
 Collective::~Collective() = default;
 
@@ -94,6 +94,7 @@ Schedule& Collective::schedule() { return workspace_->schedule; }
 void Collective::start() {
   Engine& engine = state_.context().engine();
   engine.check_for_faults();
+  reopen();
   number_ = state_.open();
   if (const auto blocking_failure = state_.blocking_failure(number_))
     return finish(*blocking_failure);
@@ -188,7 +189,14 @@ bool Collective::transfers_settled() {
 
 void Collective::finish(const Status& status) {
   ListHook<Observer>::unlink();
-  WorkspaceCache::give_back(std::move(workspace_));
+  if (is_persistent_) {
+    workspace_->sends.abandon();
+    workspace_->receives.abandon();
+    next_step_ = 0;
+    outcome_ = {};
+  } else {
+    WorkspaceCache::give_back(std::move(workspace_));
+  }
   state_.close(number_, status);
   complete(status);
 }

@@ -14,10 +14,11 @@
 
 namespace tocsin::messaging::collectives {
 
-// Single use. The CollectiveState must outlive it, and once started it must run to completion.
+// The CollectiveState must outlive it, and once started it must run to completion.
 class Collective : public Request, private Observer {
  public:
-  explicit Collective(CollectiveState& state);
+  // A persistent collective keeps its schedule, and may be started again once it is done.
+  explicit Collective(CollectiveState& state, bool is_persistent = false);
   ~Collective() override;
 
   // Fill this before calling `start` or `run`.
@@ -46,6 +47,7 @@ class Collective : public Request, private Observer {
   CollectiveState::SequenceNumber number_ = 0;
   std::size_t next_step_ = 0;
   Status outcome_;
+  bool is_persistent_;
 };
 
 }  // namespace tocsin::messaging::collectives

@@ -69,7 +69,7 @@ void IntercommCollectives::allreduce(const void* input, Buffer result) {
   broadcast_from(0, result);
 }
 
-void IntercommCollectives::reduce_scatter(const void* input, std::span<const int> counts,
+void IntercommCollectives::reduce_scatter(const void* input, std::span<const std::int64_t> counts,
                                           Buffer result) {
   const Buffer total = schedule_.scratch_like(
       {input, std::accumulate(counts.begin(), counts.end(), std::size_t{0}), result.type});

@@ -27,7 +27,7 @@ class IntercommCollectives {
   void allgather(ConstBuffer mine, const Blocks& all);
   void alltoall(const ConstBlocks& to_each, const Blocks& from_each);
   void allreduce(const void* input, Buffer result);
-  void reduce_scatter(const void* input, std::span<const int> counts, Buffer result);
+  void reduce_scatter(const void* input, std::span<const std::int64_t> counts, Buffer result);
 
  private:
   [[nodiscard]] bool leads() const { return local_.self() == 0; }

@@ -28,6 +28,7 @@ Buffer Schedule::scratch_like(ConstBuffer model) {
 
 bool Schedule::extend() {
   if (!continuation_) return false;
+  wait();  // For a later run of a persistent collective, which finds all the steps in place.
   std::exchange(continuation_, nullptr)(*this);
   return true;
 }

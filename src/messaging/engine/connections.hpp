@@ -14,15 +14,17 @@ namespace tocsin::messaging {
 // receive what it sent. Any other process keeps no record, since it stays until the job ends.
 class Connections {
  public:
-  // `world` is sorted.
-  void begin(ProcessList world) { world_ = std::move(world); }
-  [[nodiscard]] bool are_tracked() const { return world_ != nullptr; }
+  void begin(std::vector<ProcessId> world) {
+    std::ranges::sort(world);
+    world_ = std::move(world);
+  }
+  [[nodiscard]] bool are_tracked() const { return !world_.empty(); }
 
   [[nodiscard]] std::set<ProcessId> with(const Context& context) const {
     std::set<ProcessId> outsiders;
     if (!are_tracked() || context.revoked()) return outsiders;
     for (const ProcessId member : context.members()) {
-      if (!std::ranges::binary_search(*world_, member)) outsiders.insert(member);
+      if (!std::ranges::binary_search(world_, member)) outsiders.insert(member);
     }
     return outsiders;
   }
@@ -35,7 +37,7 @@ class Connections {
   [[nodiscard]] const std::set<ProcessId>& lasting() const { return lasting_; }
 
  private:
-  ProcessList world_;
+  std::vector<ProcessId> world_;  // Sorted.
   std::set<ProcessId> lasting_;
 };
 

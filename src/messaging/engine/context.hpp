@@ -20,6 +20,10 @@ class Engine;
 // Processes in rank order. Shared, because most groups are copies of another.
 using ProcessList = std::shared_ptr<const std::vector<ProcessId>>;
 
+// The context of rendezvous/mailbox.hpp. Its id is a reserved one (base/ids.hpp) that agents never
+// see.
+inline constexpr ContextId mailbox_group{5, 1};
+
 // A communicator as the engine sees it: its matching queues, whether it is revoked, and which
 // members have failed. It must outlive its transfers. Revokes and failures that precede its
 // construction apply at once.
@@ -85,6 +89,8 @@ class Context {
   // Called after the affected transfers have failed. Not called for events before construction.
   virtual void on_revoked() {}
   virtual void on_member_failed(ProcessId /*process*/) {}
+  // Called only for the context `mailbox_group`, after a message has been queued.
+  virtual void on_unexpected_message() {}
 
  private:
   friend class Engine;

@@ -9,11 +9,13 @@ namespace tocsin::messaging {
 
 // Messages match, and keep their order, only within one match class of one context.
 enum class MatchClass : std::uint8_t {
-  point_to_point,  // Ranks index `Context::peers`.
-  collective,      // Here and below, ranks index `Context::members`.
-  creation,        // For the messages that create a communicator.
+  point_to_point,     // Ranks index `Context::peers`.
+  collective,         // Here and below, ranks index `Context::members`.
+  creation,           // For the messages that create a communicator.
+  partitioned_setup,  // Pairs MPI_Psend_init with MPI_Precv_init, by the program's tag.
+  partitioned_data,   // Each such pair has a tag of its own.
 };
-inline constexpr std::size_t match_class_count = 3;
+inline constexpr std::size_t match_class_count = 5;
 
 // The other end of a transfer. A receive may use `any_source` and `any_tag`; a tag is not negative.
 struct MatchKey {

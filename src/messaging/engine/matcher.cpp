@@ -87,6 +87,7 @@ Receive* Matcher::match_or_enqueue(ProcessId sender, const Frame& envelope, Byte
     return &receive;
   }
   if (!queues.closed) queues.unexpected.add(enqueue_unexpected(sender, envelope, payload));
+  if (envelope.group == mailbox_group) recent_->on_unexpected_message();
   return nullptr;
 }
 

@@ -16,6 +16,7 @@ enum class FailureKind : std::uint8_t {
   revoked,
   truncated,           // The message was longer than the buffer, which holds its beginning.
   out_of_context_ids,  // No context id was left for a new communicator.
+  no_such_port,        // MPI_Comm_accept or MPI_Comm_connect named a port that is not open.
 };
 
 // How an operation ended.

@@ -11,11 +11,15 @@ Send::~Send() {
 }
 
 void Send::start(Context& context, const MatchKey& to, ByteView data, SendMode mode) {
+  start(context, context.process_at(to), to, data, mode);
+}
+
+void Send::start(Context& context, ProcessId receiver, const MatchKey& to, ByteView data,
+                 SendMode mode) {
   Engine& engine = context.engine();
   const bool point_to_point = to.match_class == MatchClass::point_to_point;
   if (point_to_point) engine.check_for_faults();
   if (context.revoked()) return complete(Status::revocation());
-  const ProcessId receiver = context.process_at(to);
   Peer* peer = engine.peer(receiver);
   if (peer == nullptr) return complete(Status::death_of(receiver));
 

@@ -33,6 +33,9 @@ class Send : public Request, public ListHook<Send> {
   // The send may be done on return. It can be started again once it is done.
   void start(Context& context, const MatchKey& to, ByteView data,
              SendMode mode = SendMode::standard);
+  // The same, to a process that need not be a member. `to.rank` is ignored.
+  void start(Context& context, ProcessId receiver, const MatchKey& to, ByteView data,
+             SendMode mode = SendMode::standard);
   void cancel() override;
   // Whether the send is waiting for the agents to open the link to the receiver.
   [[nodiscard]] bool awaits_first_contact() const;

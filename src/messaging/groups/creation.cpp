@@ -15,7 +15,7 @@ bool lacks_context_id(const Assignment& entry) {
 
 Creation::Creation(Communicator& parent, CreationSpec spec, CommunicatorCallback deliver)
     : parent_(parent.share()),
-      root_(parent.root_for_derived()),
+      root_(spec.is_revoked_with_parent ? parent.share() : parent.root_for_derived()),
       spec_(std::move(spec)),
       deliver_(std::move(deliver)),
       request_id_(parent.engine().begin_creation()),

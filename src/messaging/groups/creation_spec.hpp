@@ -39,6 +39,7 @@ struct CreationSpec {
   GroupRef remote_group;
   std::optional<SplitChoice> choice;
   bool keeps_sides = false;
+  bool is_revoked_with_parent = false;  // Whatever the parent's policy.
 };
 
 // One participant's choice, and the context id of the resulting communicator.

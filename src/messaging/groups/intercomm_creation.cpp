@@ -48,6 +48,7 @@ LeaderMessage exchange(const LeaderChannel& channel, const LeaderMessage& ours) 
 
 // Run by the two leaders. Returns the remote group and the context id, or a failure.
 LeaderMessage negotiate(Communicator& local, const LeaderChannel& channel, const Status& entered) {
+  if (channel.comm == nullptr) return LeaderMessage::from(channel.failure);
   LeaderMessage ours = LeaderMessage::from(entered);
   ours.members = local.members();
   ours.homes = local.engine().homes().of(ours.members);
@@ -108,6 +109,10 @@ Status create_intercomm(Communicator& local, int leader, const LeaderChannel& ch
     joined->revoke();
   }
   return status;
+}
+
+void report_failure(const LeaderChannel& channel, const Status& failure) {
+  exchange(channel, LeaderMessage::from(failure));
 }
 
 }  // namespace tocsin::messaging

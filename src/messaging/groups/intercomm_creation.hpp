@@ -14,10 +14,14 @@ struct LeaderChannel {
   Communicator* comm = nullptr;
   int other_leader = 0;  // A rank in `comm`.
   int tag = 0;           // The program's.
+  Status failure;        // If `comm` is null: why the other leader cannot be reached.
 };
 
 // Collective over both groups. Each member passes its own group's communicator as `local`.
 [[nodiscard]] Status create_intercomm(Communicator& local, int leader, const LeaderChannel& channel,
                                       CommunicatorRef& result);
+
+// Takes the place of `create_intercomm` at a leader, and fails that call in the other group.
+void report_failure(const LeaderChannel& channel, const Status& failure);
 
 }  // namespace tocsin::messaging

@@ -40,8 +40,8 @@ Bytes receive_from_parent(Engine& engine) {
 // `exec interpreter manager.script "$@"`, a spawn of worker.script would run manager.script. That
 // cannot happen if the spawn gives no arguments, or begins with the wrapper's own, as argv + 1
 // does.
-void check_arguments(const JoinMessage& join_message) {
-  const std::vector<std::string>& given = join_message.arguments;
+void check_arguments(const SpawnCommand& command) {
+  const std::vector<std::string>& given = command.arguments;
   const std::vector<std::string>& own = board::process_arguments();
   if (own.size() < given.size() || !std::equal(given.rbegin(), given.rend(), own.rbegin())) {
     throw Error(
@@ -49,7 +49,7 @@ void check_arguments(const JoinMessage& join_message) {
         "  A script must end the program's command line with \"$@\".");
   }
   const auto added = std::span(own).first(own.size() - given.size());
-  if (join_message.allows_wrapper_arguments || given.empty() ||
+  if (command.allows_wrapper_arguments || given.empty() ||
       std::ranges::mismatch(added, given).in1 == added.end()) {
     return;
   }
@@ -116,10 +116,14 @@ JoinResult await_join(Engine& engine) {
   TOCSIN_ASSERT(join_message);
   engine.homes().record(join_message->members, join_message->homes);
   engine.homes().record(join_message->parents, join_message->parents_homes);
-  check_arguments(*join_message);
   const GroupRef members = make_group(std::move(join_message->members));
   JoinResult join_result{.note = std::move(join_message->note)};
   if (join_message->world_context_id) {
+    const std::vector<SpawnCommand>& commands = join_message->commands;
+    int& index = join_result.command_index;
+    for (int rank = members->rank_of(engine.self()).value(); rank >= commands.at(index).size;)
+      rank -= commands[index++].size;
+    check_arguments(commands[index]);
     join_result.world =
         std::make_shared<Communicator>(engine, *join_message->world_context_id, members);
     // Report this context id while creation 0 is still open, which keeps the id from being reused.

@@ -14,6 +14,18 @@
 
 namespace tocsin::messaging {
 
+// One command of a spawn. Its children have consecutive ranks.
+struct SpawnCommand {
+  int size = 0;
+  std::vector<std::string> arguments;
+  // The job's wrapper may put arguments of its own before those. Otherwise such a child fails.
+  bool allows_wrapper_arguments = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.size, self.arguments, self.allows_wrapper_arguments);
+  }
+};
+
 // Describes the communicator that a child is to join.
 struct JoinMessage {
   ContextId context_id;
@@ -24,13 +36,11 @@ struct JoinMessage {
   std::vector<ProcessId> parents;
   std::vector<NodeId> parents_homes;
   std::optional<ContextId> world_context_id;
-  std::vector<std::string> arguments;     // As given to MPI_Comm_spawn.
-  bool allows_wrapper_arguments = false;  // See SpawnCommand.
+  std::vector<SpawnCommand> commands;
 
   static auto fields(auto& self) {
     return std::tie(self.context_id, self.members, self.homes, self.note, self.parents,
-                    self.parents_homes, self.world_context_id, self.arguments,
-                    self.allows_wrapper_arguments);
+                    self.parents_homes, self.world_context_id, self.commands);
   }
 };
 
@@ -61,6 +71,7 @@ struct JoinResult {
   CommunicatorRef joined;
   CommunicatorRef world;  // For MPI_Comm_spawn only.
   Bytes note;
+  int command_index = 0;  // Which of the spawn's commands started this process.
 };
 
 // The child's side, and its first use of the engine. Exits unless a join message arrives.

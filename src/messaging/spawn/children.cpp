@@ -14,7 +14,6 @@
 #include "board/process_arguments.hpp"
 #include "messaging/groups/context_id_allocation.hpp"
 #include "messaging/groups/plain_collectives.hpp"
-#include "messaging/spawn/child_launcher.hpp"
 
 namespace tocsin::messaging {
 namespace {
@@ -86,12 +85,17 @@ bool is_script_of(const std::string& command, const std::string& argument) {
 }
 
 // Each child goes to the least loaded node, so a replacement tends to land where a process died.
+// `earlier` are the children of the spawn's earlier commands.
 void start(const Communicator& parents, const SpawnCommand& spawn_command, bool is_last_resort,
-           ChildLauncher& launcher, std::vector<ProcessId>& children) {
+           ChildLauncher& launcher, std::span<const ProcessId> earlier,
+           std::vector<ProcessId>& children) {
   const board::SpawnArguments arguments =
       replace_own_arguments(parents.engine(), spawn_command.arguments);
-  for (auto usable = loads(parents);
-       std::ssize(children) < spawn_command.size && !usable.empty();) {
+  auto usable = loads(parents);
+  for (const ProcessId child : earlier) {
+    if (usable.contains(child.node)) ++usable[child.node];
+  }
+  while (std::ssize(children) < spawn_command.size && !usable.empty()) {
     std::vector<board::Spawn> orders(spawn_command.size - children.size(),
                                      {.arguments = arguments, .is_last_resort = is_last_resort});
     for (board::Spawn& order : orders) {
@@ -111,14 +115,19 @@ void start(const Communicator& parents, const SpawnCommand& spawn_command, bool 
   }
 }
 
-std::optional<JoinMessage> prepare(Communicator& parents, const SpawnCommand& spawn_command,
+std::optional<JoinMessage> prepare(Communicator& parents, const std::vector<SpawnCommand>& commands,
                                    ChildLauncher& launcher) {
   std::vector<ProcessId> children;
-  for (const bool is_last_resort : {false, true}) {
-    start(parents, spawn_command, is_last_resort, launcher, children);
+  for (const SpawnCommand& command : commands) {
+    std::vector<ProcessId> started;
+    for (const bool is_last_resort : {false, true}) {
+      start(parents, command, is_last_resort, launcher, children, started);
+    }
+    if (std::ssize(started) < command.size) return std::nullopt;
+    std::ranges::sort(started);
+    children.insert(children.end(), started.begin(), started.end());
   }
-  if (std::ssize(children) < spawn_command.size) return std::nullopt;
-  std::ranges::sort(children);
+  const int count = static_cast<int>(children.size());
 
   std::vector<ProcessId> everyone = parents.members();
   everyone.insert(everyone.end(), children.begin(), children.end());
@@ -127,12 +136,11 @@ std::optional<JoinMessage> prepare(Communicator& parents, const SpawnCommand& sp
   if (!context_id || !world_context_id) return std::nullopt;
   return JoinMessage{.context_id = *context_id,
                      .members = std::move(children),
-                     .homes = choose_homes(parents, spawn_command.size),
+                     .homes = choose_homes(parents, count),
                      .parents = parents.members(),
                      .parents_homes = parents.engine().homes().of(parents.members()),
                      .world_context_id = world_context_id,
-                     .arguments = spawn_command.arguments,
-                     .allows_wrapper_arguments = spawn_command.allows_wrapper_arguments};
+                     .commands = commands};
 }
 
 // Any other program may take a script as mere input, which its children need too.
@@ -163,8 +171,8 @@ std::optional<std::string> inescapable_script(Engine& engine) {
   return std::nullopt;
 }
 
-Status spawn_children(Communicator& parents, int root,
-                      const std::optional<SpawnCommand>& spawn_command, CommunicatorRef& result) {
+Status spawn_children(Communicator& parents, int root, const std::vector<SpawnCommand>& commands,
+                      CommunicatorRef& result) {
   Engine& engine = parents.engine();
   const std::uint64_t request_id = engine.begin_creation();
   Status status = synchronize(parents);
@@ -172,8 +180,8 @@ Status spawn_children(Communicator& parents, int root,
   ChildLauncher launcher(engine);
   std::optional<JoinMessage> join_message;
   if (status.ok()) {
-    if (parents.rank() == root && spawn_command)
-      join_message = prepare(parents, *spawn_command, launcher);
+    if (parents.rank() == root && !commands.empty())
+      join_message = prepare(parents, commands, launcher);
     status = broadcast_value(parents, root, join_message);
   }
 

@@ -8,25 +8,19 @@
 #include <vector>
 
 #include "messaging/groups/communicator.hpp"
+#include "messaging/spawn/child_launcher.hpp"
 
 namespace tocsin::messaging {
-
-struct SpawnCommand {
-  int size = 0;
-  std::vector<std::string> arguments;
-  // The job's wrapper may put arguments of its own before those. Otherwise such a child fails.
-  bool allows_wrapper_arguments = false;
-};
 
 // The script that this process interprets, if every child would be given it too, whatever its
 // arguments: the job's command is that script, or a wrapper that names it.
 [[nodiscard]] std::optional<std::string> inescapable_script(Engine& engine);
 
-// Collective over the parents. `spawn_command` matters only at the root, which passes none to
+// Collective over the parents. `commands` matter only at the root, which passes none to
 // refuse the spawn. If not all children could be started, the status is ok but `result` is null, at
 // every parent alike.
 [[nodiscard]] Status spawn_children(Communicator& parents, int root,
-                                    const std::optional<SpawnCommand>& spawn_command,
+                                    const std::vector<SpawnCommand>& commands,
                                     CommunicatorRef& result);
 
 }  // namespace tocsin::messaging

@@ -1,6 +1,6 @@
-#include "messaging/engine/engine.hpp"
 #include "mpi/calls/attributes.hpp"
 #include "mpi/entry/arguments.hpp"
+#include "mpi/environment/process.hpp"
 #include "mpi/errors/codes.hpp"
 
 namespace tocsin::mpi {
@@ -14,8 +14,6 @@ int* predefined_attribute(int keyval) {
   static int host = MPI_PROC_NULL;
   static int io = MPI_ANY_SOURCE;
   static int universe_size = to_comm(MPI_COMM_WORLD, "comm").size();
-  static int appnum = static_cast<int>(
-      to_comm(MPI_COMM_WORLD, "comm").engine().agent_client().startup_info().appnum);
   static int zero = 0;
   static int one = 1;
   switch (keyval) {
@@ -32,7 +30,7 @@ int* predefined_attribute(int keyval) {
     case MPI_WTIME_IS_GLOBAL:
       return &zero;
     case MPI_APPNUM:
-      return &appnum;
+      return &application_number;
     case MPI_FT:
       return &one;
     default:

@@ -14,6 +14,8 @@
 
 namespace tocsin::mpi {
 
+using messaging::IntegerArray;
+
 // The standard's names for the arguments, for error messages.
 struct BufferNames {
   const char* buffer;
@@ -26,7 +28,7 @@ inline constexpr BufferNames usual_names =
                             : BufferNames{"recvbuf", "recvcount", "recvtype"};
 
 template <typename Memory>
-messaging::TypedMemory<Memory> to_buffer(Memory* base, int count, MPI_Datatype type,
+messaging::TypedMemory<Memory> to_buffer(Memory* base, MPI_Count count, MPI_Datatype type,
                                          const BufferNames& names = usual_names<Memory>) {
   checked_count(count, names.count);
   if (count == 0 && type == MPI_DATATYPE_NULL) type = MPI_BYTE;
@@ -39,23 +41,24 @@ messaging::TypedMemory<Memory> to_buffer(Memory* base, int count, MPI_Datatype t
 }
 
 template <typename Memory>
-messaging::collectives::BlocksOf<Memory> to_blocks(Memory* base, int count, MPI_Datatype type) {
+messaging::collectives::BlocksOf<Memory> to_blocks(Memory* base, MPI_Count count,
+                                                   MPI_Datatype type) {
   return messaging::collectives::BlocksOf<Memory>(to_buffer(base, count, type));
 }
 
 template <typename Memory>
-void check_arrays(const int* counts, const void* displacements, int ranks) {
+void check_arrays(IntegerArray counts, IntegerArray displacements, int ranks) {
   if (ranks == 0) return;
-  not_null(counts, std::is_const_v<Memory> ? "sendcounts" : "recvcounts");
-  not_null(displacements, "the array of displacements");
+  if (counts.is_null()) reject(MPI_ERR_ARG, "{}s is a null pointer", usual_names<Memory>.count);
+  if (displacements.is_null()) reject(MPI_ERR_ARG, "the array of displacements is a null pointer");
 }
 
 template <typename Memory>
-messaging::collectives::BlocksOf<Memory> to_blocks(Memory* base, const int* counts,
-                                                   const int* displacements, MPI_Datatype type,
+messaging::collectives::BlocksOf<Memory> to_blocks(Memory* base, IntegerArray counts,
+                                                   IntegerArray displacements, MPI_Datatype type,
                                                    int ranks) {
   check_arrays<Memory>(counts, displacements, ranks);
-  int largest = 0;
+  MPI_Count largest = 0;
   for (int rank = 0; rank < ranks; ++rank) {
     largest = std::max(largest, checked_count(counts[rank], usual_names<Memory>.count));
   }
@@ -63,9 +66,9 @@ messaging::collectives::BlocksOf<Memory> to_blocks(Memory* base, const int* coun
 }
 
 // With a type for each rank, displacements are in bytes.
-template <typename Memory, typename Displacement>
-std::vector<messaging::TypedMemory<Memory>> to_block_list(Memory* base, const int* counts,
-                                                          const Displacement* displacements,
+template <typename Memory>
+std::vector<messaging::TypedMemory<Memory>> to_block_list(Memory* base, IntegerArray counts,
+                                                          IntegerArray displacements,
                                                           const MPI_Datatype* types, int ranks) {
   check_arrays<Memory>(counts, displacements, ranks);
   std::vector<messaging::TypedMemory<Memory>> blocks;

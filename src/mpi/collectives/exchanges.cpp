@@ -9,8 +9,8 @@ using collectives::Blocks;
 using collectives::ConstBlocks;
 using messaging::Communicator;
 
-void allgather_into(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-                    const Blocks& all, Communicator& comm) {
+void allgather_into(Schedule& schedule, const void* sendbuf, MPI_Count sendcount,
+                    MPI_Datatype sendtype, const Blocks& all, Communicator& comm) {
   const messaging::ConstBuffer mine =
       in_place(sendbuf, comm) ? all[comm.rank()] : to_buffer(sendbuf, sendcount, sendtype);
   if (comm.is_inter()) return intercomm_collectives(schedule, comm).allgather(mine, all);
@@ -35,37 +35,38 @@ void barrier(Schedule& schedule, Communicator& comm) {
   collectives::barrier(schedule, comm.collectives().everyone());
 }
 
-void allgather(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-               void* recvbuf, int recvcount, MPI_Datatype recvtype, Communicator& comm) {
+void allgather(Schedule& schedule, const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+               void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, Communicator& comm) {
   allgather_into(schedule, sendbuf, sendcount, sendtype, to_blocks(recvbuf, recvcount, recvtype),
                  comm);
 }
 
-void allgatherv(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-                void* recvbuf, const int* counts, const int* displs, MPI_Datatype recvtype,
+void allgatherv(Schedule& schedule, const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+                void* recvbuf, IntegerArray counts, IntegerArray displs, MPI_Datatype recvtype,
                 Communicator& comm) {
   allgather_into(schedule, sendbuf, sendcount, sendtype,
                  to_blocks(recvbuf, counts, displs, recvtype, comm.peer_count()), comm);
 }
 
-void alltoall(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-              void* recvbuf, int recvcount, MPI_Datatype recvtype, Communicator& comm) {
+void alltoall(Schedule& schedule, const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+              void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, Communicator& comm) {
   const auto sent = [&] { return to_blocks(sendbuf, sendcount, sendtype); };
   alltoall_into(schedule, sendbuf, sent, to_blocks(recvbuf, recvcount, recvtype), comm);
 }
 
-void alltoallv(Schedule& schedule, const void* sendbuf, const int* sendcounts, const int* sdispls,
-               MPI_Datatype sendtype, void* recvbuf, const int* recvcounts, const int* rdispls,
-               MPI_Datatype recvtype, Communicator& comm) {
+void alltoallv(Schedule& schedule, const void* sendbuf, IntegerArray sendcounts,
+               IntegerArray sdispls, MPI_Datatype sendtype, void* recvbuf, IntegerArray recvcounts,
+               IntegerArray rdispls, MPI_Datatype recvtype, Communicator& comm) {
   const int ranks = comm.peer_count();
   const auto sent = [&] { return to_blocks(sendbuf, sendcounts, sdispls, sendtype, ranks); };
   alltoall_into(schedule, sendbuf, sent, to_blocks(recvbuf, recvcounts, rdispls, recvtype, ranks),
                 comm);
 }
 
-void alltoallw(Schedule& schedule, const void* sendbuf, const int* sendcounts, const int* sdispls,
-               const MPI_Datatype* sendtypes, void* recvbuf, const int* recvcounts,
-               const int* rdispls, const MPI_Datatype* recvtypes, Communicator& comm) {
+void alltoallw(Schedule& schedule, const void* sendbuf, IntegerArray sendcounts,
+               IntegerArray sdispls, const MPI_Datatype* sendtypes, void* recvbuf,
+               IntegerArray recvcounts, IntegerArray rdispls, const MPI_Datatype* recvtypes,
+               Communicator& comm) {
   const int ranks = comm.peer_count();
   const auto sent = [&] { return to_block_list(sendbuf, sendcounts, sdispls, sendtypes, ranks); };
   const auto received = to_block_list(recvbuf, recvcounts, rdispls, recvtypes, ranks);

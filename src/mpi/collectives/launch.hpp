@@ -1,9 +1,10 @@
-// Blocking and nonblocking execution of a collective. `write` checks the arguments and fills the
-// schedule.
+// Blocking, nonblocking and persistent execution of a collective. `write` checks the arguments and
+// fills the schedule.
 #pragma once
 
 #include <mpi.h>
 
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -32,5 +33,9 @@ void start_collective(messaging::Communicator& comm, MPI_Request& request, Write
   collective->start();
   request = add_request(std::move(collective), comm);
 }
+
+// Collective.
+Result init_collective(messaging::Communicator& comm, MPI_Request& request,
+                       const std::function<void(Schedule&)>& write);
 
 }  // namespace tocsin::mpi

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 #include <memory>
+#include <variant>
 
 #include "mpi/calls/collectives.hpp"
 #include "mpi/datatypes/handles.hpp"
@@ -44,7 +45,7 @@ const NamedOperation* find_named(MPI_Op op) {
 bool is_one_sided(MPI_Op op) { return op == MPI_REPLACE || op == MPI_NO_OP; }
 
 struct UserOperation {
-  MPI_User_function* function;
+  std::variant<MPI_User_function*, MPI_User_function_c*> function;
   bool commutative;
 };
 
@@ -56,12 +57,18 @@ Reduction bind(const UserOperation& operation, MPI_Datatype datatype) {
   const auto call = [function = operation.function, datatype, hold = type.hold,
                      extent = type.layout().extent()](const void* left, void* right,
                                                       std::size_t count) {
-    // Only the sum of a reduce-scatter's counts can be too large for one call.
+    MPI_Datatype type_argument = datatype;
+    if (const auto* large = std::get_if<MPI_User_function_c*>(&function)) {
+      auto items = static_cast<MPI_Count>(count);
+      if (items > 0) (*large)(const_cast<void*>(left), right, &items, &type_argument);
+      return;
+    }
     while (count > 0) {
       const int items = static_cast<int>(std::min<std::size_t>(count, INT_MAX));
       int count_argument = items;
-      MPI_Datatype type_argument = datatype;
-      function(const_cast<void*>(left), right, &count_argument, &type_argument);
+      type_argument = datatype;
+      std::get<MPI_User_function*>(function)(const_cast<void*>(left), right, &count_argument,
+                                             &type_argument);
       left = messaging::displaced(left, items * extent);
       right = messaging::displaced(right, items * extent);
       count -= items;
@@ -89,6 +96,11 @@ std::optional<Operator> find_operator(MPI_Op op) {
 }
 
 void op_create(MPI_User_function* function, int commute, MPI_Op& op) {
+  op = user_operations.add(
+      std::make_unique<UserOperation>(UserOperation{not_null(function, "user_fn"), commute != 0}));
+}
+
+void op_create_c(MPI_User_function_c* function, int commute, MPI_Op& op) {
   op = user_operations.add(
       std::make_unique<UserOperation>(UserOperation{not_null(function, "user_fn"), commute != 0}));
 }

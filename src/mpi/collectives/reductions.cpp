@@ -12,23 +12,23 @@ using messaging::Buffer;
 using messaging::Communicator;
 using messaging::ConstBuffer;
 
-ConstBuffer to_input(const void* sendbuf, int count, MPI_Datatype datatype) {
+ConstBuffer to_input(const void* sendbuf, MPI_Count count, MPI_Datatype datatype) {
   return to_buffer(sendbuf, count, datatype, {"sendbuf", "count", "datatype"});
 }
 
-Buffer to_result(void* recvbuf, int count, MPI_Datatype datatype) {
+Buffer to_result(void* recvbuf, MPI_Count count, MPI_Datatype datatype) {
   return to_buffer(recvbuf, count, datatype, {"recvbuf", "count", "datatype"});
 }
 
 // The input of a rank that also gets a result. Passing the same buffer for both acts like
 // MPI_IN_PLACE: MPI forbids that, but Open MPI mostly allows it.
-ConstBuffer to_input(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype,
+ConstBuffer to_input(const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
                      const Communicator& comm) {
   if (in_place(sendbuf, comm)) return to_result(recvbuf, count, datatype);
   return to_input(sendbuf, count, datatype);
 }
 
-void prefix(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+void prefix(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,
             MPI_Datatype datatype, MPI_Op op, Communicator& comm, collectives::Prefix kind) {
   if (comm.is_inter()) reject(MPI_ERR_COMM, "comm is an intercommunicator, which has no scans");
   schedule.reduce_with(to_reduction(op, datatype));
@@ -41,7 +41,7 @@ void prefix(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
 
 }  // namespace
 
-void reduce(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+void reduce(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,
             MPI_Datatype datatype, MPI_Op op, int root, Communicator& comm) {
   if (root == MPI_PROC_NULL) return;
   if (root == MPI_ROOT) {
@@ -62,7 +62,7 @@ void reduce(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
                       to_input(sendbuf, recvbuf, count, datatype, comm), result.base, root);
 }
 
-void allreduce(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+void allreduce(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,
                MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
   schedule.reduce_with(to_reduction(op, datatype));
   const Buffer result = to_result(recvbuf, count, datatype);
@@ -72,7 +72,7 @@ void allreduce(Schedule& schedule, const void* sendbuf, void* recvbuf, int count
 }
 
 void reduce_scatter(Schedule& schedule, const void* sendbuf, void* recvbuf,
-                    std::span<const int> counts, MPI_Datatype datatype, MPI_Op op,
+                    std::span<const MPI_Count> counts, MPI_Datatype datatype, MPI_Op op,
                     Communicator& comm) {
   schedule.reduce_with(to_reduction(op, datatype));
   const Buffer result = to_result(recvbuf, counts[comm.rank()], datatype);
@@ -82,22 +82,23 @@ void reduce_scatter(Schedule& schedule, const void* sendbuf, void* recvbuf,
   collectives::reduce_scatter(schedule, reduction_layout_of(comm), input, counts, result);
 }
 
-void reduce_scatter_block(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+void reduce_scatter_block(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,
                           MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
   reduce_scatter(schedule, sendbuf, recvbuf, std::vector(comm.size(), count), datatype, op, comm);
 }
 
-void scan(Schedule& schedule, const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype,
-          MPI_Op op, Communicator& comm) {
+void scan(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,
+          MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
   prefix(schedule, sendbuf, recvbuf, count, datatype, op, comm, collectives::Prefix::inclusive);
 }
 
-void exscan(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+void exscan(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,
             MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
   prefix(schedule, sendbuf, recvbuf, count, datatype, op, comm, collectives::Prefix::exclusive);
 }
 
-void reduce_local(const void* inbuf, void* inoutbuf, int count, MPI_Datatype datatype, MPI_Op op) {
+void reduce_local(const void* inbuf, void* inoutbuf, MPI_Count count, MPI_Datatype datatype,
+                  MPI_Op op) {
   const messaging::Reduction reduction = to_reduction(op, datatype);
   const ConstBuffer input = to_buffer(inbuf, count, datatype, {"inbuf", "count", "datatype"});
   const Buffer result = to_buffer(inoutbuf, count, datatype, {"inoutbuf", "count", "datatype"});

@@ -42,7 +42,7 @@ void scatter_with(Schedule& schedule, const void* recvbuf, auto mine, auto all, 
 
 }  // namespace
 
-void bcast(Schedule& schedule, void* base, int count, MPI_Datatype type, int root,
+void bcast(Schedule& schedule, void* base, MPI_Count count, MPI_Datatype type, int root,
            Communicator& comm) {
   if (root == MPI_PROC_NULL) return;
   const auto buffer = to_buffer(base, count, type, {"buffer", "count", "datatype"});
@@ -51,31 +51,33 @@ void bcast(Schedule& schedule, void* base, int count, MPI_Datatype type, int roo
   intercomm_collectives(schedule, comm).broadcast_from(root, buffer);
 }
 
-void gather(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-            void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, Communicator& comm) {
+void gather(Schedule& schedule, const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+            void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int root,
+            Communicator& comm) {
   const auto mine = [&] { return to_buffer(sendbuf, sendcount, sendtype); };
   const auto all = [&] { return to_blocks(recvbuf, recvcount, recvtype); };
   gather_with(schedule, sendbuf, mine, all, root, Sizes::equal, comm);
 }
 
-void gatherv(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-             void* recvbuf, const int* counts, const int* displs, MPI_Datatype recvtype, int root,
-             Communicator& comm) {
+void gatherv(Schedule& schedule, const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+             void* recvbuf, IntegerArray counts, IntegerArray displs, MPI_Datatype recvtype,
+             int root, Communicator& comm) {
   const auto mine = [&] { return to_buffer(sendbuf, sendcount, sendtype); };
   const auto all = [&] { return to_blocks(recvbuf, counts, displs, recvtype, comm.peer_count()); };
   gather_with(schedule, sendbuf, mine, all, root, Sizes::varying, comm);
 }
 
-void scatter(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
-             void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, Communicator& comm) {
+void scatter(Schedule& schedule, const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype,
+             void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int root,
+             Communicator& comm) {
   const auto mine = [&] { return to_buffer(recvbuf, recvcount, recvtype); };
   const auto all = [&] { return to_blocks(sendbuf, sendcount, sendtype); };
   scatter_with(schedule, recvbuf, mine, all, root, Sizes::equal, comm);
 }
 
-void scatterv(Schedule& schedule, const void* sendbuf, const int* counts, const int* displs,
-              MPI_Datatype sendtype, void* recvbuf, int recvcount, MPI_Datatype recvtype, int root,
-              Communicator& comm) {
+void scatterv(Schedule& schedule, const void* sendbuf, IntegerArray counts, IntegerArray displs,
+              MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype,
+              int root, Communicator& comm) {
   const auto mine = [&] { return to_buffer(recvbuf, recvcount, recvtype); };
   const auto all = [&] { return to_blocks(sendbuf, counts, displs, sendtype, comm.peer_count()); };
   scatter_with(schedule, recvbuf, mine, all, root, Sizes::varying, comm);

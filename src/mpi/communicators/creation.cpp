@@ -50,6 +50,51 @@ void require_subset(const Communicator& comm, const messaging::Group& group) {
     reject(MPI_ERR_GROUP, "group has members that are not in comm");
 }
 
+Result start_duplicate(Communicator& comm, const FaultPolicy& policy, MPI_Comm& newcomm,
+                       MPI_Request& request) {
+  // Attributes, hints and topology are copied as of this call, not at its completion.
+  const MPI_Comm handle = reserve_comm(comm);
+  Result copied = metadata(comm).attributes.copy_to(metadata(comm).handle,
+                                                    to_metadata(handle, "newcomm").attributes);
+  if (copied.failed()) {
+    bind_comm(handle, nullptr);
+    return copied;
+  }
+
+  newcomm = handle;
+  const auto deliver = [&newcomm, handle, policy,
+                        topology = comm.topology](const CommunicatorRef& copy) {
+    bind_comm(handle, copy);
+    if (!copy) {
+      newcomm = MPI_COMM_NULL;
+      return;
+    }
+    copy->topology = topology;
+    copy->set_policy(policy);
+  };
+  request = add_request(
+      std::make_unique<messaging::Creation>(comm, CreationSpec::duplicate(comm), deliver), comm);
+  return {};
+}
+
+// Processes are not known to share any part of a node,
+// so a split by one gives MPI_COMM_NULL.
+int color_by_type(const Communicator& comm, int split_type, const Info& info) {
+  const bool is_guided =
+      split_type == MPI_COMM_TYPE_HW_GUIDED || split_type == MPI_COMM_TYPE_RESOURCE_GUIDED;
+  if (split_type == MPI_COMM_TYPE_SHARED ||
+      (is_guided && info.get("mpi_hw_resource_type") == "mpi_shared_memory")) {
+    return static_cast<int>(index_of(comm.engine().self().node));
+  }
+  if (split_type != MPI_COMM_TYPE_RESOURCE_GUIDED) return MPI_UNDEFINED;
+  const auto process_set = info.get("mpi_pset_name");
+  if (process_set == "mpi://SELF") return comm.rank();
+  if (process_set != "mpi://WORLD") return MPI_UNDEFINED;
+  const messaging::Group& world = *to_comm(MPI_COMM_WORLD, "comm").group();
+  return *comm.group()->rank_of(
+      members_if(*comm.group(), [&](ProcessId each) { return world.contains(each); }).front());
+}
+
 }  // namespace
 
 Result comm_split(Communicator& parent, int color, int key, MPI_Comm& newcomm) {
@@ -69,38 +114,18 @@ Result comm_dup_with_info(Communicator& comm, const Info& info, MPI_Comm& newcom
 }
 
 Result comm_idup(Communicator& comm, MPI_Comm& newcomm, MPI_Request& request) {
-  // Attributes, hints and topology are copied as of this call, not at its completion.
-  const MPI_Comm handle = reserve_comm(comm);
-  Result copied = metadata(comm).attributes.copy_to(metadata(comm).handle,
-                                                    to_metadata(handle, "newcomm").attributes);
-  if (copied.failed()) {
-    bind_comm(handle, nullptr);
-    return copied;
-  }
+  return start_duplicate(comm, comm.policy(), newcomm, request);
+}
 
-  newcomm = handle;
-  const auto deliver = [&newcomm, handle, policy = comm.policy(),
-                        topology = comm.topology](const CommunicatorRef& copy) {
-    bind_comm(handle, copy);
-    if (!copy) {
-      newcomm = MPI_COMM_NULL;
-      return;
-    }
-    copy->topology = topology;
-    copy->set_policy(policy);
-  };
-  request = add_request(
-      std::make_unique<messaging::Creation>(comm, CreationSpec::duplicate(comm), deliver), comm);
-  return {};
+Result comm_idup_with_info(Communicator& comm, const Info& info, MPI_Comm& newcomm,
+                           MPI_Request& request) {
+  return start_duplicate(comm, with_hints({}, info), newcomm, request);
 }
 
 Result comm_split_type(Communicator& comm, int split_type, int key, const Info& info,
                        MPI_Comm& newcomm) {
   const FaultPolicy policy = with_hints({}, info);
-  // Only MPI_COMM_TYPE_SHARED is supported; any other type gives MPI_COMM_NULL.
-  const int node = static_cast<int>(index_of(comm.engine().self().node));
-  Result result =
-      comm_split(comm, split_type == MPI_COMM_TYPE_SHARED ? node : MPI_UNDEFINED, key, newcomm);
+  Result result = comm_split(comm, color_by_type(comm, split_type, info), key, newcomm);
   if (Communicator* made = find_comm(newcomm)) made->set_policy(policy);
   return result;
 }

@@ -11,12 +11,16 @@
 
 namespace tocsin::mpi {
 
+class AttachedBuffer;
+
 // The state that the MPI binding attaches to a communicator, opaque to the layers below.
 struct CommMetadata : messaging::BindingState {
   MPI_Comm handle = MPI_COMM_NULL;  // Reset when freed, though requests may still refer to it.
   std::string name;
   Errhandler errhandler;
   Attributes attributes{AttributeOwner::comm};
+  std::shared_ptr<AttachedBuffer> buffer;
+  bool is_of_session = false;  // It descends from one that was made from a group.
 };
 
 [[nodiscard]] inline CommMetadata& metadata(const messaging::Communicator& comm) {

@@ -45,8 +45,8 @@ void permanent(int combiner, std::vector<int> request, Predefined type, MPI_Data
   static auto& made = *new std::map<std::pair<int, std::vector<int>>, MPI_Datatype>;
   const auto [entry, is_new] = made.try_emplace({combiner, request});
   if (is_new) {
-    const auto contents = std::make_shared<TypeContents>(
-        TypeContents{messaging::predefined(type).share(), combiner, std::move(request)});
+    const auto contents = std::make_shared<TypeContents>(TypeContents{
+        messaging::predefined(type).share(), combiner, {request.begin(), request.end()}});
     contents->permanent_handle = entry->second = add_datatype(contents, true);
   }
   newtype = entry->second;

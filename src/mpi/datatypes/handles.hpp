@@ -15,10 +15,12 @@ namespace tocsin::mpi {
 struct TypeContents {
   messaging::DatatypeRef layout;
   int combiner = MPI_COMBINER_NAMED;
-  std::vector<int> integers;
+  std::vector<MPI_Count> integers;
   std::vector<MPI_Aint> addresses;
   std::vector<std::shared_ptr<const TypeContents>> components;
   MPI_Datatype permanent_handle = MPI_DATATYPE_NULL;  // Set if the type cannot be freed.
+  // Made by a call such as MPI_Type_vector_c, so only the large-count calls can decode it.
+  bool has_large_counts = false;
 };
 
 // The object behind an MPI_Datatype handle.
@@ -46,6 +48,9 @@ struct TypeObject {
   const MPI_Datatype permanent = contents->permanent_handle;
   return permanent != MPI_DATATYPE_NULL ? permanent : add_datatype(std::move(contents), true);
 }
+// For the result of a large-count constructor.
+void note_large_constructor(MPI_Datatype handle);
+
 // Deletes its attributes, and sets the handle to null.
 Result remove_datatype(MPI_Datatype& handle);
 

@@ -1,5 +1,4 @@
-#include <algorithm>
-#include <climits>
+#include <array>
 #include <cstdint>
 
 #include "mpi/calls/datatypes.hpp"
@@ -16,20 +15,9 @@ void report(messaging::Bounds bounds, MPI_Aint& lower, MPI_Aint& extent) {
   extent = bounds.extent();
 }
 
-void check_room(std::size_t room, std::size_t needed, const char* argument) {
-  if (room < needed) {
-    reject(MPI_ERR_ARG, "{} is {}, but MPI_Type_get_envelope asks for {}", argument, room, needed);
-  }
-}
-
 }  // namespace
 
-void type_size(MPI_Datatype datatype, int& size) {
-  const std::size_t bytes = object_of(datatype).layout().size();
-  size = bytes <= INT_MAX ? static_cast<int>(bytes) : MPI_UNDEFINED;
-}
-
-void type_size_x(MPI_Datatype datatype, MPI_Count& size) {
+void type_size(MPI_Datatype datatype, MPI_Count& size) {
   size = static_cast<MPI_Count>(object_of(datatype).layout().size());
 }
 
@@ -53,27 +41,25 @@ void type_ub(MPI_Datatype datatype, MPI_Aint& displacement) {
   displacement = object_of(datatype).layout().bounds().upper;
 }
 
-void type_get_envelope(MPI_Datatype datatype, int& integers, int& addresses, int& datatypes,
-                       int& combiner) {
-  const TypeContents& contents = *object_of(datatype).contents;
-  integers = static_cast<int>(contents.integers.size());
-  addresses = static_cast<int>(contents.addresses.size());
-  datatypes = static_cast<int>(contents.components.size());
-  combiner = contents.combiner;
-}
-
-void type_get_contents(MPI_Datatype datatype, std::span<int> integers,
-                       std::span<MPI_Aint> addresses, std::span<MPI_Datatype> datatypes) {
-  const TypeContents& contents = *object_of(datatype).contents;
-  if (contents.combiner == MPI_COMBINER_NAMED) {
-    reject(MPI_ERR_TYPE, "datatype is predefined, and has no contents");
+void type_get_value_index(MPI_Datatype value_type, MPI_Datatype index_type,
+                          MPI_Datatype& pair_type) {
+  constexpr auto pairs = std::to_array<std::array<MPI_Datatype, 3>>({
+      {MPI_FLOAT, MPI_INT, MPI_FLOAT_INT},
+      {MPI_DOUBLE, MPI_INT, MPI_DOUBLE_INT},
+      {MPI_LONG, MPI_INT, MPI_LONG_INT},
+      {MPI_INT, MPI_INT, MPI_2INT},
+      {MPI_SHORT, MPI_INT, MPI_SHORT_INT},
+      {MPI_LONG_DOUBLE, MPI_INT, MPI_LONG_DOUBLE_INT},
+      {MPI_REAL, MPI_REAL, MPI_2REAL},
+      {MPI_DOUBLE_PRECISION, MPI_DOUBLE_PRECISION, MPI_2DOUBLE_PRECISION},
+      {MPI_INTEGER, MPI_INTEGER, MPI_2INTEGER},
+  });
+  static_cast<void>(to_type_object(value_type, "value_type"));
+  static_cast<void>(to_type_object(index_type, "index_type"));
+  pair_type = MPI_DATATYPE_NULL;  // MPI_MINLOC and MPI_MAXLOC take no other pair.
+  for (const auto& [value, index, pair] : pairs) {
+    if (value == value_type && index == index_type) pair_type = pair;
   }
-  check_room(integers.size(), contents.integers.size(), "max_integers");
-  check_room(addresses.size(), contents.addresses.size(), "max_addresses");
-  check_room(datatypes.size(), contents.components.size(), "max_datatypes");
-  std::ranges::copy(contents.integers, integers.begin());
-  std::ranges::copy(contents.addresses, addresses.begin());
-  std::ranges::transform(contents.components, datatypes.begin(), new_reference);
 }
 
 void type_set_name(MPI_Datatype datatype, std::string_view name) {

@@ -13,9 +13,9 @@ using messaging::Datatype;
 using messaging::DatatypeRef;
 using messaging::TypeRun;
 
-using Integers = std::span<const int>;
+using Integers = std::span<const MPI_Count>;
 
-std::size_t natural(int number) { return static_cast<std::size_t>(number); }
+std::size_t natural(MPI_Count number) { return static_cast<std::size_t>(number); }
 
 Integers take(Integers& rest, std::size_t count) {
   return std::exchange(rest, rest.subspan(count)).first(count);
@@ -30,7 +30,7 @@ DatatypeRef joined(std::vector<TypeRun> runs, Datatype::Padding padding = usual_
 }
 
 DatatypeRef strided(const TypeContents& type, const DatatypeRef& item) {
-  const std::vector<int>& integers = type.integers;
+  const std::vector<MPI_Count>& integers = type.integers;
   const std::ptrdiff_t stride =
       type.combiner == MPI_COMBINER_VECTOR ? integers[2] * item->extent() : type.addresses[0];
   return joined({TypeRun{item, 0, natural(integers[1]), natural(integers[0]), stride}});
@@ -54,7 +54,7 @@ DatatypeRef listed(const TypeContents& type, std::span<const DatatypeRef> items)
 }
 
 // The dimensions of an array, the one that varies fastest in memory first.
-std::vector<std::size_t> fastest_first(std::size_t dimensions, int order) {
+std::vector<std::size_t> fastest_first(std::size_t dimensions, MPI_Count order) {
   if (dimensions == 0) reject(MPI_ERR_ARG, "ndims is 0, but must be positive");
   if (order != MPI_ORDER_C && order != MPI_ORDER_FORTRAN) {
     reject(MPI_ERR_ARG, "order is {}, but must be MPI_ORDER_C or MPI_ORDER_FORTRAN", order);
@@ -67,23 +67,23 @@ std::vector<std::size_t> fastest_first(std::size_t dimensions, int order) {
 }
 
 // All three distributions are block-cyclic, and differ only in the block length.
-std::size_t block_length(std::size_t dimension, int size, int distribution, int argument,
-                         int owners) {
+std::size_t block_length(std::size_t dimension, MPI_Count size, MPI_Count distribution,
+                         MPI_Count argument, MPI_Count owners) {
   if (distribution == MPI_DISTRIBUTE_NONE) {
     if (owners != 1) {
       reject(MPI_ERR_ARG, "array_of_psizes[{}] must be 1 with MPI_DISTRIBUTE_NONE", dimension);
     }
-    return natural(std::max(size, 1));
+    return natural(std::max(size, 1L));
   }
   if (distribution != MPI_DISTRIBUTE_BLOCK && distribution != MPI_DISTRIBUTE_CYCLIC) {
     reject(MPI_ERR_ARG, "array_of_distribs[{}] is {}, which is not a distribution", dimension,
            distribution);
   }
-  const int least = distribution == MPI_DISTRIBUTE_BLOCK ? (size - 1) / owners + 1 : 1;
-  if (argument == MPI_DISTRIBUTE_DFLT_DARG) return natural(std::max(least, 1));
-  if (argument < std::max(least, 1)) {
+  const MPI_Count least = distribution == MPI_DISTRIBUTE_BLOCK ? (size - 1) / owners + 1 : 1;
+  if (argument == MPI_DISTRIBUTE_DFLT_DARG) return natural(std::max(least, 1L));
+  if (argument < std::max(least, 1L)) {
     reject(MPI_ERR_ARG, "array_of_dargs[{}] is {}, but must be at least {}", dimension, argument,
-           std::max(least, 1));
+           std::max(least, 1L));
   }
   return natural(argument);
 }
@@ -105,20 +105,20 @@ DatatypeRef subarray(Integers rest, DatatypeRef rows) {
 }
 
 // The grid of processes is in row-major order, whatever the order of the array.
-std::vector<std::size_t> coordinates_in(Integers grid, int size, int rank) {
+std::vector<std::size_t> coordinates_in(Integers grid, MPI_Count size, MPI_Count rank) {
   if (rank >= size) reject(MPI_ERR_RANK, "rank is {}, but size is {}", rank, size);
   std::vector<std::size_t> coordinates(grid.size());
   long stride = 1;
   for (std::size_t d = grid.size(); d-- > 0 && stride > 0 && stride <= size; stride *= grid[d]) {
-    coordinates[d] = natural(static_cast<int>(rank / stride % std::max(grid[d], 1)));
+    coordinates[d] = natural(rank / stride % std::max(grid[d], 1L));
   }
   if (stride != size) reject(MPI_ERR_ARG, "the product of array_of_psizes is not size, {}", size);
   return coordinates;
 }
 
 DatatypeRef distributed_array(Integers rest, DatatypeRef rows) {
-  const int size = take(rest, 1).front();
-  const int rank = take(rest, 1).front();
+  const MPI_Count size = take(rest, 1).front();
+  const MPI_Count rank = take(rest, 1).front();
   const std::size_t dimensions = natural(take(rest, 1).front());
   const Integers sizes = take(rest, dimensions);
   const Integers distributions = take(rest, dimensions);

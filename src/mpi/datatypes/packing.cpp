@@ -1,5 +1,3 @@
-#include <climits>
-
 #include "messaging/datatypes/external32.hpp"
 #include "mpi/calls/datatypes.hpp"
 #include "mpi/datatypes/handles.hpp"
@@ -27,7 +25,7 @@ std::span<Byte> advance(Byte* packed, Position capacity, Position& position, std
   return {packed + position - size, size};
 }
 
-std::size_t external_size(std::string_view representation, int count, const Datatype& type) {
+std::size_t external_size(std::string_view representation, MPI_Count count, const Datatype& type) {
   if (representation != "external32") {
     reject(MPI_ERR_UNSUPPORTED_DATAREP, "datarep is \"{}\", but only \"external32\" is known",
            representation);
@@ -37,26 +35,25 @@ std::size_t external_size(std::string_view representation, int count, const Data
 
 }  // namespace
 
-void pack(const void* inbuf, int count, const Datatype& type, void* outbuf, int outsize,
-          int& position, Communicator&) {
+void pack(const void* inbuf, MPI_Count count, const Datatype& type, void* outbuf, MPI_Count outsize,
+          MPI_Count& position, Communicator&) {
   const ConstBuffer from{inbuf, static_cast<std::size_t>(count), &type};
   messaging::pack(
       from, advance(static_cast<std::byte*>(outbuf), outsize, position, from.size(), "outbuf"));
 }
 
-void unpack(const void* inbuf, int insize, int& position, void* outbuf, int count,
+void unpack(const void* inbuf, MPI_Count insize, MPI_Count& position, void* outbuf, MPI_Count count,
             const Datatype& type, Communicator&) {
   const Buffer to{outbuf, static_cast<std::size_t>(count), &type};
   messaging::unpack(
       advance(static_cast<const std::byte*>(inbuf), insize, position, to.size(), "inbuf"), to);
 }
 
-void pack_size(int count, MPI_Datatype datatype, Communicator&, int& size) {
-  const std::size_t bytes = count * to_type_object(datatype, "datatype").layout().size();
-  size = bytes <= INT_MAX ? static_cast<int>(bytes) : MPI_UNDEFINED;
+void pack_size(MPI_Count count, MPI_Datatype datatype, Communicator&, MPI_Count& size) {
+  size = static_cast<MPI_Count>(count * to_type_object(datatype, "datatype").layout().size());
 }
 
-void pack_external(std::string_view representation, const void* inbuf, int count,
+void pack_external(std::string_view representation, const void* inbuf, MPI_Count count,
                    const Datatype& type, void* outbuf, MPI_Aint outsize, MPI_Aint& position) {
   const auto to = advance(static_cast<std::byte*>(outbuf), outsize, position,
                           external_size(representation, count, type), "outbuf");
@@ -64,13 +61,13 @@ void pack_external(std::string_view representation, const void* inbuf, int count
 }
 
 void unpack_external(std::string_view representation, const void* inbuf, MPI_Aint insize,
-                     MPI_Aint& position, void* outbuf, int count, const Datatype& type) {
+                     MPI_Aint& position, void* outbuf, MPI_Count count, const Datatype& type) {
   const auto from = advance(static_cast<const std::byte*>(inbuf), insize, position,
                             external_size(representation, count, type), "inbuf");
   messaging::unpack_external32(from.data(), {outbuf, static_cast<std::size_t>(count), &type});
 }
 
-void pack_external_size(std::string_view representation, int count, MPI_Datatype datatype,
+void pack_external_size(std::string_view representation, MPI_Count count, MPI_Datatype datatype,
                         MPI_Aint& size) {
   const Datatype& type = to_type_object(datatype, "datatype").layout();
   size = static_cast<MPI_Aint>(external_size(representation, count, type));

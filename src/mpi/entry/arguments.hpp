@@ -5,6 +5,8 @@
 
 #include <limits>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "messaging/groups/communicator.hpp"
 #include "mpi/entry/result.hpp"
@@ -19,12 +21,14 @@ T* not_null(T* pointer, const char* name) {
   return pointer;
 }
 
-inline int checked_count(int count, const char* name) {
+template <typename Integer>
+Integer checked_count(Integer count, const char* name) {
   if (count < 0) reject(MPI_ERR_COUNT, "{} is {}, but must not be negative", name, count);
   return count;
 }
 
-inline int checked_natural(int number, const char* name) {
+template <typename Integer>
+Integer checked_natural(Integer number, const char* name) {
   if (number < 0) reject(MPI_ERR_ARG, "{} is {}, but must not be negative", name, number);
   return number;
 }
@@ -61,7 +65,7 @@ inline int checked_root(int rank, const messaging::Communicator& comm, const cha
 
 // With a derived datatype a null buffer is MPI_BOTTOM, and the datatype holds the addresses.
 template <typename Void>
-Void* checked_buffer(Void* buffer, int count, MPI_Datatype datatype, const char* name) {
+Void* checked_buffer(Void* buffer, MPI_Count count, MPI_Datatype datatype, const char* name) {
   if (buffer == nullptr && count > 0 && static_cast<unsigned>(datatype) >> 30 != 3) {
     reject(MPI_ERR_BUFFER, "{} is a null pointer, but the count is {}", name, count);
   }
@@ -69,7 +73,7 @@ Void* checked_buffer(Void* buffer, int count, MPI_Datatype datatype, const char*
 }
 
 template <typename T>
-std::span<T> to_span(T* items, int length, const char* name) {
+std::span<T> to_span(T* items, MPI_Count length, const char* name) {
   if (length <= 0) return {};
   return {not_null(items, name), static_cast<std::size_t>(length)};
 }
@@ -79,6 +83,24 @@ std::span<T> each_checked(std::span<T> items, Check check) {
   for (const T& item : items) check(item);
   return items;
 }
+
+inline std::vector<MPI_Count> widened(std::span<const int> items) {
+  return {items.begin(), items.end()};
+}
+
+// Stands in for an int that a call returns a large count in. The destructor stores the count, or
+// MPI_UNDEFINED if it does not fit.
+class Narrowed {
+ public:
+  explicit Narrowed(int& target) : target_(target), wide_(target) {}
+  Narrowed(const Narrowed&) = delete;
+  ~Narrowed() { target_ = std::in_range<int>(wide_) ? static_cast<int>(wide_) : MPI_UNDEFINED; }
+  operator MPI_Count&() { return wide_; }
+
+ private:
+  int& target_;
+  MPI_Count wide_;
+};
 
 // Null if the application ignores the statuses. A null pointer means the same, since that is Open
 // MPI's MPI_STATUS_IGNORE.

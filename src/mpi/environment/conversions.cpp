@@ -33,6 +33,10 @@ void status_f2c(std::span<const MPI_Fint> f_status, MPI_Status& c_status) {
 
 void status_c2f08(const MPI_Status& c_status, MPI_F08_status& f08_status) { f08_status = c_status; }
 
+void status_f082f(std::span<const MPI_F08_status> f08_status, std::span<MPI_Fint> f_status) {
+  status_c2f(f08_status.front(), f_status);
+}
+
 void status_f082c(std::span<const MPI_F08_status> f08_status, MPI_Status& c_status) {
   c_status = f08_status.front();
 }

@@ -25,6 +25,9 @@ void get_processor_name(char* name, int& resultlen) {
       copy_text(engine().agent_client().startup_info().node_name, name, MPI_MAX_PROCESSOR_NAME);
 }
 
+// A process is not known to be bound to any part of its node, so there are no keys.
+void get_hw_resource_info(MPI_Info& hw_info) { hw_info = add_info({}); }
+
 double wtime() { return std::chrono::duration<double>(Clock::now().time_since_epoch()).count(); }
 
 double wtick() {

@@ -1,9 +1,14 @@
-// MPI_Init and MPI_Finalize.
+// Starting and ending the library, for MPI_Init, MPI_Finalize and sessions.
+#include "mpi/environment/lifetime.hpp"
+
+#include <pthread.h>
+
 #include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -15,6 +20,7 @@
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/join_result.hpp"
 #include "mpi/environment/process.hpp"
+#include "mpi/processes/rendezvous.hpp"
 #include "mpi/protect/checkpoint_thread.hpp"
 
 namespace tocsin::mpi {
@@ -22,6 +28,9 @@ namespace {
 
 int thread_level = MPI_THREAD_SINGLE;
 std::thread::id main_thread;
+// As MPI_Initialized and MPI_Finalized report it. With a session, the library runs for longer.
+constinit std::atomic<Phase> world_phase = Phase::before_init;
+int open_sessions = 0;
 
 [[gnu::constructor]] void on_library_loaded() { keep_main_thread(); }
 
@@ -34,6 +43,7 @@ messaging::CommunicatorRef singleton_comm(ContextId key) {
 // replacement process alone.
 messaging::CommunicatorRef find_world() {
   const board::AgentClient& agent_client = engine().agent_client();
+  application_number = static_cast<int>(agent_client.startup_info().appnum);
   if (!agent_client.startup_info().parent) {
     return std::make_shared<messaging::Communicator>(
         engine(), world_group(engine().self().attempt),
@@ -42,7 +52,8 @@ messaging::CommunicatorRef find_world() {
   messaging::JoinResult join = messaging::await_join(engine());
   if (join.world) {
     open_parent(std::move(join.joined));
-    engine().connections().begin(join.world->local());
+    engine().connections().begin(*join.world->local());
+    application_number = join.command_index;
     return join.world;
   }
   join_result() = std::move(join);
@@ -50,13 +61,12 @@ messaging::CommunicatorRef find_world() {
 }
 
 void describe_environment(int world_size) {
-  constexpr std::array levels{"MPI_THREAD_SINGLE", "MPI_THREAD_FUNNELED", "MPI_THREAD_SERIALIZED",
-                              "MPI_THREAD_MULTIPLE"};
   Info& info = to_info(MPI_INFO_ENV, "MPI_INFO_ENV");
   info.set("command", program_invocation_name);
   info.set("maxprocs", std::to_string(world_size));
   info.set("host", engine().agent_client().startup_info().node_name);
-  info.set("thread_level", levels.at(thread_level));
+  info.set("thread_level", thread_level_name());
+  info.set("mpi_memory_alloc_kinds", "mpi,system");
 }
 
 // As `mpiexec --initial-errhandler` asks.
@@ -72,17 +82,13 @@ void set_initial_errhandler() {
   }
 }
 
-}  // namespace
-
-void init(int* argc, char*** argv) {
-  int provided = 0;
-  init_thread(argc, argv, MPI_THREAD_SINGLE, provided);
-}
-
-// There is no barrier: no rank waits for one that is slow to start, or that dies before MPI_Init.
-void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
-  if (phase != Phase::before_init) reject(MPI_ERR_OTHER, "MPI has already been initialized");
-  provided = thread_level = std::clamp(required, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE);
+// Does nothing if the library is running. There is no barrier: no rank waits for one that is slow
+// to start, or that dies before MPI_Init.
+void start_library(int level) {
+  static std::mutex starting;
+  const std::scoped_lock lock(starting);
+  if (phase == Phase::running) return;
+  thread_level = level;
   main_thread = std::this_thread::get_id();
   // Standard output is a pipe, which is fully buffered: a killed rank would lose its last lines.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
@@ -90,6 +96,7 @@ void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
   board::AgentClient& agent_client = board::AgentClient::attach();
   attached_agent_client = &agent_client;
   started_engine = new messaging::Engine(agent_client, transport::make_link_manager(agent_client));
+  rendezvous = new Rendezvous(engine());
   open_predefined(MPI_COMM_SELF, "MPI_COMM_SELF", singleton_comm(self_group));
   open_predefined(MPI_COMM_WORLD, "MPI_COMM_WORLD", find_world());
   describe_environment(to_comm(MPI_COMM_WORLD, "comm").size());
@@ -105,20 +112,72 @@ void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
   if (is_protected) start_checkpoint_thread(engine());
 }
 
+void end_library() {
+  engine().finalize(agree_to_depart(to_comm(MPI_COMM_WORLD, "comm")));
+  phase = Phase::finalized;
+}
+
+// A program may begin a new session after its last has ended, so the library runs until it exits.
+void end_library_at_exit() {
+  static bool is_forked_child = false;
+  ::pthread_atfork(nullptr, nullptr, [] { is_forked_child = true; });
+  std::atexit([] {
+    if (is_forked_child || phase != Phase::running) return;
+    const std::unique_lock lock(engine());
+    if (open_sessions == 0 && world_phase != Phase::running) end_library();
+  });
+}
+
+}  // namespace
+
+const char* thread_level_name() {
+  constexpr std::array levels{"MPI_THREAD_SINGLE", "MPI_THREAD_FUNNELED", "MPI_THREAD_SERIALIZED",
+                              "MPI_THREAD_MULTIPLE"};
+  return levels.at(thread_level);
+}
+
+std::unique_lock<messaging::Engine> begin_session() {
+  if (phase == Phase::finalized)
+    reject(MPI_ERR_OTHER, "MPI_Finalize has ended the library; begin the session before that call");
+  // The level cannot be raised later, for another session or for MPI_Init_thread.
+  start_library(MPI_THREAD_MULTIPLE);
+  std::unique_lock lock(engine());
+  static bool ends_at_exit = false;
+  if (!std::exchange(ends_at_exit, true)) end_library_at_exit();
+  ++open_sessions;
+  return lock;
+}
+
+void end_session() { --open_sessions; }
+
+void init(int* argc, char*** argv) {
+  int provided = 0;
+  init_thread(argc, argv, MPI_THREAD_SINGLE, provided);
+}
+
+void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
+  if (world_phase != Phase::before_init) reject(MPI_ERR_OTHER, "MPI has already been initialized");
+  start_library(std::clamp(required, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE));
+  main_thread = std::this_thread::get_id();
+  provided = thread_level;
+  world_phase = Phase::running;
+}
+
 Result finalize() {
+  if (world_phase != Phase::running) reject(MPI_ERR_OTHER, "no MPI_Init is in effect");
   // Libraries run their cleanup from these attributes' delete callbacks, which may communicate.
   for (const MPI_Comm handle : {MPI_COMM_SELF, MPI_COMM_WORLD}) {
     Result result = metadata(to_comm(handle, "comm")).attributes.clear(handle);
     if (result.failed()) return result;
   }
-  engine().finalize(agree_to_depart(to_comm(MPI_COMM_WORLD, "comm")));
-  phase = Phase::finalized;
+  if (open_sessions == 0) end_library();
+  world_phase = Phase::finalized;
   return {};
 }
 
-void initialized(int& flag) { flag = phase != Phase::before_init; }
+void initialized(int& flag) { flag = world_phase != Phase::before_init; }
 
-void finalized(int& flag) { flag = phase == Phase::finalized; }
+void finalized(int& flag) { flag = world_phase == Phase::finalized; }
 
 void query_thread(int& provided) { provided = thread_level; }
 

@@ -9,11 +9,14 @@ namespace tocsin::mpi {
 
 enum class Phase : std::uint8_t { before_init, running, finalized };
 
-// Any thread may ask for the phase at any time.
+// Of the library, which MPI_Init or the first MPI_Session_init starts. Any thread may ask at any
+// time.
 inline constinit std::atomic<Phase> phase = Phase::before_init;
 // Set by MPI_Init and never destroyed: exit handlers may still call MPI.
 inline constinit std::atomic<board::AgentClient*> attached_agent_client = nullptr;
 inline constinit std::atomic<messaging::Engine*> started_engine = nullptr;
+// The attribute MPI_APPNUM: which of several commands started this process.
+inline constinit int application_number = 0;
 // Set by tocsin_start: the other ranks would recover from this process's death.
 inline constinit std::atomic<bool> is_expendable = false;
 

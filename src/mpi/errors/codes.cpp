@@ -24,6 +24,7 @@ constexpr auto classes = std::to_array<ErrorClass>({
 struct AddedCode {
   int error_class;
   std::string text;
+  bool is_removed = false;
 };
 
 std::vector<AddedCode> added_codes;
@@ -36,7 +37,19 @@ const ErrorClass* find_class(int code) {
 
 AddedCode* find_added(int code) {
   if (code <= MPI_ERR_LASTCODE || code > last_used_code()) return nullptr;
-  return &added_codes[code - MPI_ERR_LASTCODE - 1];
+  AddedCode& added = added_codes[code - MPI_ERR_LASTCODE - 1];
+  return added.is_removed ? nullptr : &added;
+}
+
+AddedCode& to_added(int code, const char* name) {
+  AddedCode* added = find_added(code);
+  if (added == nullptr) reject(MPI_ERR_ARG, "{} {} is not user-defined", name, code);
+  return *added;
+}
+
+void remove(AddedCode& added) {
+  if (!added.text.empty()) reject(MPI_ERR_ARG, "remove its string first");
+  added.is_removed = true;
 }
 
 void check_code(int code, const char* name) {
@@ -89,9 +102,25 @@ void add_error_code(int errorclass, int& errorcode) {
 }
 
 void add_error_string(int errorcode, std::string_view string) {
-  AddedCode* added = find_added(errorcode);
-  if (added == nullptr) reject(MPI_ERR_ARG, "errorcode {} is not user-defined", errorcode);
-  added->text = string;
+  to_added(errorcode, "errorcode").text = string;
 }
+
+void remove_error_class(int errorclass) {
+  AddedCode& added = to_added(errorclass, "errorclass");
+  const auto is_member = [&](const AddedCode& each) {
+    return each.error_class == errorclass && !each.is_removed;
+  };
+  if (added.error_class != errorclass || std::ranges::count_if(added_codes, is_member) > 1)
+    reject(MPI_ERR_ARG, "errorclass {} is not a class, or still has codes", errorclass);
+  remove(added);
+}
+
+void remove_error_code(int errorcode) {
+  AddedCode& added = to_added(errorcode, "errorcode");
+  if (added.error_class == errorcode) reject(MPI_ERR_ARG, "errorcode {} is a class", errorcode);
+  remove(added);
+}
+
+void remove_error_string(int errorcode) { to_added(errorcode, "errorcode").text.clear(); }
 
 }  // namespace tocsin::mpi

@@ -9,6 +9,7 @@
 #include "mpi/environment/process.hpp"
 #include "mpi/errors/codes.hpp"
 #include "mpi/files/file.hpp"
+#include "mpi/sessions/session.hpp"
 #include "mpi/windows/window.hpp"
 
 namespace tocsin::mpi {
@@ -54,8 +55,9 @@ std::string call_with_address(const char* call, const Failure& failure) {
   abort_job(code, reason, failure.victim);
 }
 
-// An error with no communicator, or with an invalid one, is raised on MPI_COMM_WORLD. Null for
-// an error that is raised on MPI_FILE_NULL.
+// An error with no communicator, or with an invalid one, is raised on MPI_COMM_WORLD as in MPI 3,
+// or, if only that one's handler is fatal, on MPI_COMM_SELF as in MPI 4. Null for an error that is
+// raised on MPI_FILE_NULL.
 messaging::Communicator* handler_owner(int owner, const Failure& failure) {
   if (phase != Phase::running) return nullptr;
   if (failure.comm && owner != null_file_handle) return failure.comm.get();
@@ -64,23 +66,37 @@ messaging::Communicator* handler_owner(int owner, const Failure& failure) {
     return file != nullptr ? file->comm.get() : nullptr;
   }
   if (const Window* window = find_win(owner)) return window->comm.get();
-  messaging::Communicator* comm = find_comm(owner);
-  return comm != nullptr ? comm : find_comm(MPI_COMM_WORLD);
+  if (messaging::Communicator* comm = find_comm(owner)) return comm;
+  messaging::Communicator* world = find_comm(MPI_COMM_WORLD);
+  messaging::Communicator* self = find_comm(MPI_COMM_SELF);
+  const bool prefers_self =
+      metadata(*world).errhandler.is_fatal() && !metadata(*self).errhandler.is_fatal();
+  return prefers_self ? self : world;
+}
+
+// The handler of a session, or the one that a call has been given for the object that it creates.
+std::optional<Errhandler> handler_without_comm(int owner) {
+  if (const Session* session = find_session(owner)) return session->errhandler;
+  return is_errhandler(owner) ? std::optional(Errhandler(owner)) : std::nullopt;
 }
 
 }  // namespace
 
 HandlerCall dispatch(const char* call, int owner, const Failure& failure) {
-  messaging::Communicator* comm = handler_owner(owner, failure);
-  if (comm == nullptr && !has_file_type(owner)) stop_job(call, comm, failure);
-  const Errhandler& handler =
-      comm != nullptr ? metadata(*comm).errhandler : default_file_errhandler();
+  const std::optional<Errhandler> direct = handler_without_comm(owner);
+  messaging::Communicator* comm = direct ? nullptr : handler_owner(owner, failure);
+  if (!direct && comm == nullptr && !has_file_type(owner)) stop_job(call, comm, failure);
+  const Errhandler& handler = direct            ? *direct
+                              : comm != nullptr ? metadata(*comm).errhandler
+                                                : default_file_errhandler();
   if (handler.is_fatal()) stop_job(call, comm, failure);
 
   remember_detail(failure.code,
                   failure.detail.empty() ? "" : fmt::format(" in {}: {}", call, failure.detail));
   return {.function = handler.function(),
-          .comm = comm != nullptr ? metadata(*comm).handle : 0,
+          .comm = comm != nullptr                  ? metadata(*comm).handle
+                  : find_session(owner) != nullptr ? owner
+                                                   : 0,
           .code = failure.cause.value_or(failure.code),
           .returned = failure.raised_by_program ? MPI_SUCCESS : failure.code};
 }

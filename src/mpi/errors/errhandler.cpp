@@ -51,6 +51,8 @@ void Errhandler::choose(MPI_Errhandler handle) {
   if (!is_fatal()) announce_error_handling();
 }
 
+bool is_errhandler(int handle) { return is_predefined(handle) || handlers.find(handle) != nullptr; }
+
 void announce_error_handling() {
   static bool announced = false;
   if (!std::exchange(announced, true)) engine().agent_client().send(board::HandlesErrors{});

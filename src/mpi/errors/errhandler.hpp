@@ -34,6 +34,8 @@ class Errhandler {
   MPI_Errhandler handle_ = MPI_ERRORS_ARE_FATAL;
 };
 
+[[nodiscard]] bool is_errhandler(int handle);
+
 // Tells the agent, once, that the application handles errors and may survive a process failure.
 void announce_error_handling();
 

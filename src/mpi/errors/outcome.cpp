@@ -37,6 +37,10 @@ Failure failure_of(messaging::Communicator& comm, const messaging::Status& statu
       failure.code = MPI_ERR_OTHER;
       failure.detail = "too many communicators are in use; free some";
       break;
+    case messaging::FailureKind::no_such_port:
+      failure.code = MPI_ERR_PORT;
+      failure.detail = "the root's port_name is not an open port of this job";
+      break;
   }
   return failure;
 }

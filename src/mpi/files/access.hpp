@@ -17,7 +17,7 @@ enum class Access : std::uint8_t { independent, collective };
 template <typename Memory>
 struct Data {
   Memory* base;
-  int count;
+  MPI_Count count;
   MPI_Datatype datatype;
 };
 

@@ -61,116 +61,120 @@ void end_split(File& file, MPI_Status* status) {
 
 }  // namespace
 
-Result file_read_at(File& fh, MPI_Offset offset, void* buf, int count, MPI_Datatype datatype,
+Result file_read_at(File& fh, MPI_Offset offset, void* buf, MPI_Count count, MPI_Datatype datatype,
                     MPI_Status* status) {
   return read_file(fh, offset, Access::independent, {buf, count, datatype}, status);
 }
 
-Result file_iread_at(File& fh, MPI_Offset offset, void* buf, int count, MPI_Datatype datatype,
+Result file_iread_at(File& fh, MPI_Offset offset, void* buf, MPI_Count count, MPI_Datatype datatype,
                      MPI_Request& request) {
   return as_request(fh, request, file_read_at, offset, buf, count, datatype);
 }
 
-Result file_read(File& fh, void* buf, int count, MPI_Datatype datatype, MPI_Status* status) {
+Result file_read(File& fh, void* buf, MPI_Count count, MPI_Datatype datatype, MPI_Status* status) {
   return read_file(fh, Start::individual, Access::independent, {buf, count, datatype}, status);
 }
 
-Result file_iread(File& fh, void* buf, int count, MPI_Datatype datatype, MPI_Request& request) {
+Result file_iread(File& fh, void* buf, MPI_Count count, MPI_Datatype datatype,
+                  MPI_Request& request) {
   return as_request(fh, request, file_read, buf, count, datatype);
 }
 
-Result file_read_shared(File& fh, void* buf, int count, MPI_Datatype datatype, MPI_Status* status) {
+Result file_read_shared(File& fh, void* buf, MPI_Count count, MPI_Datatype datatype,
+                        MPI_Status* status) {
   return read_file(fh, Start::shared, Access::independent, {buf, count, datatype}, status);
 }
 
-Result file_iread_shared(File& fh, void* buf, int count, MPI_Datatype datatype,
+Result file_iread_shared(File& fh, void* buf, MPI_Count count, MPI_Datatype datatype,
                          MPI_Request& request) {
   return as_request(fh, request, file_read_shared, buf, count, datatype);
 }
 
-Result file_read_at_all(File& fh, MPI_Offset offset, void* buf, int count, MPI_Datatype datatype,
-                        MPI_Status* status) {
+Result file_read_at_all(File& fh, MPI_Offset offset, void* buf, MPI_Count count,
+                        MPI_Datatype datatype, MPI_Status* status) {
   return read_file(fh, offset, Access::collective, {buf, count, datatype}, status);
 }
 
-Result file_read_at_all_begin(File& fh, MPI_Offset offset, void* buf, int count,
+Result file_read_at_all_begin(File& fh, MPI_Offset offset, void* buf, MPI_Count count,
                               MPI_Datatype datatype) {
   return begin_split(fh, file_read_at_all, offset, buf, count, datatype);
 }
 
-Result file_read_all(File& fh, void* buf, int count, MPI_Datatype datatype, MPI_Status* status) {
+Result file_read_all(File& fh, void* buf, MPI_Count count, MPI_Datatype datatype,
+                     MPI_Status* status) {
   return read_file(fh, Start::individual, Access::collective, {buf, count, datatype}, status);
 }
 
-Result file_read_all_begin(File& fh, void* buf, int count, MPI_Datatype datatype) {
+Result file_read_all_begin(File& fh, void* buf, MPI_Count count, MPI_Datatype datatype) {
   return begin_split(fh, file_read_all, buf, count, datatype);
 }
 
-Result file_read_ordered(File& fh, void* buf, int count, MPI_Datatype datatype,
+Result file_read_ordered(File& fh, void* buf, MPI_Count count, MPI_Datatype datatype,
                          MPI_Status* status) {
   return read_file(fh, Start::ordered, Access::collective, {buf, count, datatype}, status);
 }
 
-Result file_read_ordered_begin(File& fh, void* buf, int count, MPI_Datatype datatype) {
+Result file_read_ordered_begin(File& fh, void* buf, MPI_Count count, MPI_Datatype datatype) {
   return begin_split(fh, file_read_ordered, buf, count, datatype);
 }
 
 void file_read_end(File& fh, void* /*buf*/, MPI_Status* status) { end_split(fh, status); }
 
-Result file_write_at(File& fh, MPI_Offset offset, const void* buf, int count, MPI_Datatype datatype,
-                     MPI_Status* status) {
+Result file_write_at(File& fh, MPI_Offset offset, const void* buf, MPI_Count count,
+                     MPI_Datatype datatype, MPI_Status* status) {
   return write_file(fh, offset, Access::independent, {buf, count, datatype}, status);
 }
 
-Result file_iwrite_at(File& fh, MPI_Offset offset, const void* buf, int count,
+Result file_iwrite_at(File& fh, MPI_Offset offset, const void* buf, MPI_Count count,
                       MPI_Datatype datatype, MPI_Request& request) {
   return as_request(fh, request, file_write_at, offset, buf, count, datatype);
 }
 
-Result file_write(File& fh, const void* buf, int count, MPI_Datatype datatype, MPI_Status* status) {
+Result file_write(File& fh, const void* buf, MPI_Count count, MPI_Datatype datatype,
+                  MPI_Status* status) {
   return write_file(fh, Start::individual, Access::independent, {buf, count, datatype}, status);
 }
 
-Result file_iwrite(File& fh, const void* buf, int count, MPI_Datatype datatype,
+Result file_iwrite(File& fh, const void* buf, MPI_Count count, MPI_Datatype datatype,
                    MPI_Request& request) {
   return as_request(fh, request, file_write, buf, count, datatype);
 }
 
-Result file_write_shared(File& fh, const void* buf, int count, MPI_Datatype datatype,
+Result file_write_shared(File& fh, const void* buf, MPI_Count count, MPI_Datatype datatype,
                          MPI_Status* status) {
   return write_file(fh, Start::shared, Access::independent, {buf, count, datatype}, status);
 }
 
-Result file_iwrite_shared(File& fh, const void* buf, int count, MPI_Datatype datatype,
+Result file_iwrite_shared(File& fh, const void* buf, MPI_Count count, MPI_Datatype datatype,
                           MPI_Request& request) {
   return as_request(fh, request, file_write_shared, buf, count, datatype);
 }
 
-Result file_write_at_all(File& fh, MPI_Offset offset, const void* buf, int count,
+Result file_write_at_all(File& fh, MPI_Offset offset, const void* buf, MPI_Count count,
                          MPI_Datatype datatype, MPI_Status* status) {
   return write_file(fh, offset, Access::collective, {buf, count, datatype}, status);
 }
 
-Result file_write_at_all_begin(File& fh, MPI_Offset offset, const void* buf, int count,
+Result file_write_at_all_begin(File& fh, MPI_Offset offset, const void* buf, MPI_Count count,
                                MPI_Datatype datatype) {
   return begin_split(fh, file_write_at_all, offset, buf, count, datatype);
 }
 
-Result file_write_all(File& fh, const void* buf, int count, MPI_Datatype datatype,
+Result file_write_all(File& fh, const void* buf, MPI_Count count, MPI_Datatype datatype,
                       MPI_Status* status) {
   return write_file(fh, Start::individual, Access::collective, {buf, count, datatype}, status);
 }
 
-Result file_write_all_begin(File& fh, const void* buf, int count, MPI_Datatype datatype) {
+Result file_write_all_begin(File& fh, const void* buf, MPI_Count count, MPI_Datatype datatype) {
   return begin_split(fh, file_write_all, buf, count, datatype);
 }
 
-Result file_write_ordered(File& fh, const void* buf, int count, MPI_Datatype datatype,
+Result file_write_ordered(File& fh, const void* buf, MPI_Count count, MPI_Datatype datatype,
                           MPI_Status* status) {
   return write_file(fh, Start::ordered, Access::collective, {buf, count, datatype}, status);
 }
 
-Result file_write_ordered_begin(File& fh, const void* buf, int count, MPI_Datatype datatype) {
+Result file_write_ordered_begin(File& fh, const void* buf, MPI_Count count, MPI_Datatype datatype) {
   return begin_split(fh, file_write_ordered, buf, count, datatype);
 }
 

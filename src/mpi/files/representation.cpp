@@ -25,10 +25,31 @@ void check_conversion(int code) {
 }
 
 // A conversion function is given the number of predefined items.
-int count_scalars(const messaging::Datatype& type, std::size_t size) {
-  const std::size_t count = type.scalars_in(size).value_or(0);
-  if (count > INT32_MAX) reject(MPI_ERR_COUNT, "{} items are too many for one conversion", count);
-  return static_cast<int>(count);
+MPI_Count count_scalars(const messaging::Datatype& type, std::size_t size) {
+  return static_cast<MPI_Count>(type.scalars_in(size).value_or(0));
+}
+
+using Conversion = std::function<MPI_Datarep_conversion_function_c>;
+
+Conversion with_large_count(MPI_Datarep_conversion_function* convert) {
+  if (convert == nullptr) return nullptr;
+  return [convert](void* memory, MPI_Datatype datatype, MPI_Count count, void* file,
+                   MPI_Offset position, void* state) {
+    if (count > INT32_MAX) reject(MPI_ERR_COUNT, "{} items are too many for one conversion", count);
+    return convert(memory, datatype, static_cast<int>(count), file, position, state);
+  };
+}
+
+void add_representation(std::string_view datarep, Conversion read, Conversion write,
+                        MPI_Datarep_extent_function* extent, void* state) {
+  if (datarep.empty() || datarep.size() >= MPI_MAX_DATAREP_STRING) {
+    reject(MPI_ERR_ARG, "datarep must have from 1 to {} characters", MPI_MAX_DATAREP_STRING - 1);
+  }
+  if (std::ranges::count(representations(), datarep, &Representation::name) > 0) {
+    reject(MPI_ERR_DUP_DATAREP, "datarep is \"{}\"", datarep);
+  }
+  representations().push_back({std::string(datarep), false, std::move(read), std::move(write),
+                               not_null(extent, "dtype_file_extent_fn"), state});
 }
 
 }  // namespace
@@ -119,18 +140,16 @@ const Representation& find_representation(std::string_view name) {
   return *found;
 }
 
-void register_datarep(std::string_view datarep, MPI_Datarep_conversion_function* read_conversion_fn,
-                      MPI_Datarep_conversion_function* write_conversion_fn,
-                      MPI_Datarep_extent_function* dtype_file_extent_fn, void* extra_state) {
-  if (datarep.empty() || datarep.size() >= MPI_MAX_DATAREP_STRING) {
-    reject(MPI_ERR_ARG, "datarep must have from 1 to {} characters", MPI_MAX_DATAREP_STRING - 1);
-  }
-  if (std::ranges::count(representations(), datarep, &Representation::name) > 0) {
-    reject(MPI_ERR_DUP_DATAREP, "datarep is \"{}\"", datarep);
-  }
-  representations().push_back({std::string(datarep), false, read_conversion_fn, write_conversion_fn,
-                               not_null(dtype_file_extent_fn, "dtype_file_extent_fn"),
-                               extra_state});
+void register_datarep(std::string_view datarep, MPI_Datarep_conversion_function* read,
+                      MPI_Datarep_conversion_function* write, MPI_Datarep_extent_function* extent,
+                      void* state) {
+  add_representation(datarep, with_large_count(read), with_large_count(write), extent, state);
+}
+
+void register_datarep_c(std::string_view datarep, MPI_Datarep_conversion_function_c* read,
+                        MPI_Datarep_conversion_function_c* write,
+                        MPI_Datarep_extent_function* extent, void* state) {
+  add_representation(datarep, read, write, extent, state);
 }
 
 }  // namespace tocsin::mpi

@@ -3,6 +3,7 @@
 #include <mpi.h>
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,8 +19,8 @@ namespace tocsin::mpi {
 struct Representation {
   std::string name;
   bool is_external32 = false;
-  MPI_Datarep_conversion_function* read_conversion = nullptr;
-  MPI_Datarep_conversion_function* write_conversion = nullptr;
+  std::function<MPI_Datarep_conversion_function_c> read_conversion;
+  std::function<MPI_Datarep_conversion_function_c> write_conversion;
   MPI_Datarep_extent_function* extent = nullptr;
   void* state = nullptr;
 

@@ -12,7 +12,10 @@ OTHER_EXPORTS = [
     "MPI_F_STATUSES_IGNORE",
     "MPI_F08_STATUS_IGNORE",
     "MPI_F08_STATUSES_IGNORE",
+    "MPI_T_PVAR_ALL_HANDLES",
     "MPIR_Dup_fn",
+    "MPII_*",  # See environment/cxx_bindings.cpp.
+    "MPIX_*_x",
     "tocsin_*",
 ]
 
@@ -58,17 +61,17 @@ def definition(constant):
     return f"#define {constant.name} {value}"
 
 
-def header(template, constants, chapters):
+def header(template, constants, chapters, has_conversion_macros=True):
     prototypes = []
     for chapter in chapters:
-        prototypes.append(f"\n/* {chapter.title} */")
+        prototypes += [f"\n/* {chapter.title} */"] * bool(chapter.calls)
         for call in chapter.calls:
             for symbol in symbols(call):
                 prototypes += textwrap.wrap(
                     signature(call, symbol) + ";", width=100, subsequent_indent="    "
                 )
                 # MPICH exports no such functions, and the binary is to run there too.
-                if is_conversion(call):
+                if is_conversion(call) and has_conversion_macros:
                     prototypes.append(f"#define {symbol}(handle) (({call.returns.c})(handle))")
     return template.replace("@CONSTANTS@", "\n".join(map(definition, constants))).replace(
         "@PROTOTYPES@", "\n".join(prototypes).lstrip()

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from c_header import declaration, is_conversion, signature, symbols
+from table import Call, Parameter
 
 NOTICE = "// Generated from src/mpi/api. Change the table, not this file.\n"
 
@@ -13,6 +14,7 @@ class Argument:
 
     cpp: str
     expression: str
+    local: str | None = None  # The type of the variable that holds it, if that is not `cpp`.
 
 
 def first_named(call, kind_name):
@@ -31,7 +33,26 @@ def is_span(parameter):
     return parameter.is_array and parameter.length and not parameter.raw
 
 
-def argument(call, parameter):
+def wide_argument(call: Call, parameter: Parameter) -> Argument:
+    """For a count or a displacement, which the implementation receives in 64 bits from every form of a call."""
+    given = plain_argument(call, parameter)
+    wide = parameter.enlarged.kind.c
+    if parameter.is_array and not is_span(parameter):
+        return Argument("messaging::IntegerArray", given.expression)
+    if parameter.kind.c != "int":
+        return given
+    if parameter.is_array:
+        return Argument(f"std::span<const {wide}>", f"widened({given.expression})", "const auto")
+    return Argument(wide, given.expression) if parameter.direction == "in" else Argument(
+        f"{wide}&", f"Narrowed({given.expression})", "auto")
+
+
+def argument(call: Call, parameter: Parameter) -> Argument:
+    is_wide = parameter.kind.large or parameter.kind_name in ("aint", "wide_count")
+    return (wide_argument if is_wide else plain_argument)(call, parameter)
+
+
+def plain_argument(call, parameter):
     value, name, kind = f"c_{parameter.name}", f'"{parameter.name}"', parameter.kind
     is_input = parameter.direction == "in"
     as_in_c = declaration(parameter, "").replace(" []", "*").strip()
@@ -55,7 +76,7 @@ def argument(call, parameter):
     if is_span(parameter):
         spanned = f"to_span({value}, {parameter.length}, {name})"
         if is_input and kind.convert and not kind.cpp:
-            check = f"[&](int item) {{ {convert(call, parameter, 'item')}; }}"
+            check = f"[&](auto item) {{ {convert(call, parameter, 'item')}; }}"
             spanned = f"each_checked({spanned}, {check})"
         return Argument(f"std::span<{as_in_c[:-1]}>", spanned)
     if parameter.is_array:
@@ -83,13 +104,15 @@ def error_owner(call):
     if file := first_named(call, "file"):
         value = f"c_{file.name}"
         return f"handle_of({value if file.direction == 'in' else f'{value} ? *{value} : MPI_FILE_NULL'})"
-    if call.name in ("File_open", "File_delete", "Register_datarep"):
+    if call.name in ("File_open", "File_delete", "Register_datarep", "Register_datarep_c"):
         return "null_file_handle"
-    owner = first_named(call, "comm") or first_named(call, "win")
+    owner = first_named(call, "comm") or first_named(call, "win") or first_named(call, "session")
+    if not owner and call.name != "Errhandler_free":
+        owner = first_named(call, "errhandler")  # The call creates the object that is to have this handler.
     if not owner:
-        return "MPI_COMM_WORLD"
+        return "MPI_COMM_NULL"
     value = f"c_{owner.name}"
-    return value if owner.direction == "in" else f"{value} ? *{value} : MPI_COMM_WORLD"
+    return value if owner.direction == "in" else f"{value} ? *{value} : MPI_COMM_NULL"
 
 
 def return_type(call):
@@ -101,26 +124,39 @@ def invocation(call):
     names = [p.name for p in passed(call)]
     if "scheduled" not in call.flags:
         called = f"mpi::{call.function}({', '.join(names)});"
-        return [f"return {called}"] if return_type(call) != "void" else [called, "return Result();"]
-    written = ", ".join(["schedule", *(name for name in names if name != "request")])
+        if return_type(call) != "void":
+            return [f"return {called}"]
+        is_large_constructor = call.is_large and "newtype" in names
+        return [called, *["note_large_constructor(newtype);"] * is_large_constructor, "return Result();"]
+    written = ", ".join(["schedule", *(name for name in names if name not in ("info", "request"))])
     write = f"[&](Schedule& schedule) {{ mpi::{call.function}({written}); }}"
+    if "info" in names:
+        return ["static_cast<void>(info);", f"return init_collective(comm, request, {write});"]
     if "request" in names:
         return [f"start_collective(comm, request, {write});", "return Result();"]
     return [f"return conclude_collective(comm, run_collective(comm, {write}));"]
 
 
+def statements(call: Call) -> list[str]:
+    """Check the arguments, and return the call's result."""
+    if call.fixed_error:
+        unused = [f"static_cast<void>(c_{p.name});" for p in call.parameters]
+        return [*unused, f"return Result(Failure{{.code = {call.fixed_error}}});"]
+    arguments = {p.name: argument(call, p) for p in sorted(call.parameters, key=checking_order)}
+    return [f"{each.local or each.cpp} {name} = {each.expression};" for name, each in arguments.items()] + invocation(call)
+
+
 def entry_point(call):
-    body = [
-        f"{argument(call, p).cpp} {p.name} = {argument(call, p).expression};"
-        for p in sorted(call.parameters, key=checking_order)
-    ] + invocation(call)
-    if not call.returns:
-        when = "anytime" if "anytime" in call.flags else "running"
-        opening = f'return enter<When::{when}>("{call.prefixes[-1]}{call.name}", '
+    body = statements(call)
+    when = "When::anytime" if "anytime" in call.flags else "When::running"
+    if "tool" in call.flags:
+        body = [f"return enter_tool_interface({when}, [&] {{", *(f"  {line}" for line in body), "});"]
+    elif not call.returns:
+        opening = f'return enter<{when}>("{call.prefixes[-1]}{call.name}", '
         body = [f"{opening}{error_owner(call)}, [&] {{", *(f"  {line}" for line in body), "});"]
 
     # A profiling tool overrides the weak names, and calls the library through the PMPI_ ones.
-    defined = f"PMPI_{call.name}"
+    defined = f"P{call.prefixes[0]}{call.name}"
     lines = [f"#undef {symbol}" for symbol in symbols(call) if is_conversion(call)]
     lines += [signature(call, defined, "c_") + " {", *(f"  {line}" for line in body), "}"]
     for symbol in symbols(call):
@@ -132,7 +168,7 @@ def entry_point(call):
 
 def source(chapters):
     headers = [f"calls/{chapter.name}" for chapter in chapters]
-    headers += ["entry/arguments", "entry/enter", "faults/uniform"]
+    headers += ["entry/arguments", "entry/enter", "faults/uniform", "tools/enter"]
     includes = "".join(f'#include "mpi/{header}.hpp"\n' for header in headers)
     entries = "\n".join(entry_point(call) for chapter in chapters for call in chapter.calls)
     return (
@@ -143,9 +179,9 @@ def source(chapters):
 
 
 def prototypes(chapter):
-    headers = {"mpi/entry/result.hpp"}
+    headers = {"messaging/datatypes/integer_array.hpp", "mpi/entry/result.hpp"}
     declared = {}
-    for call in chapter.calls:
+    for call in (call for call in chapter.calls if not call.fixed_error):
         arguments = {p.name: argument(call, p) for p in passed(call)}
         headers |= {p.kind.header for p in call.parameters if p.kind.header and not p.raw}
         listed = ", ".join(f"{each.cpp} {name}" for name, each in arguments.items())

@@ -6,13 +6,14 @@ mpi_f08 is one integer and an absent `ierror` is null, so one function serves al
 
 from dataclasses import dataclass
 
+from c_header import symbols
 from entry_points import NOTICE
 from table import Call, Parameter
 
 # Defined in src/fortran/attributes.cpp and special_calls.cpp.
 HAND_WRITTEN = {"Comm_create_keyval", "Type_create_keyval", "Win_create_keyval", "Keyval_create",
                 "Comm_get_attr", "Type_get_attr", "Win_get_attr", "Attr_get", "Grequest_start",
-                "Buffer_detach"}
+                "Comm_spawn_multiple", "Info_get_string", "Session_get_nth_pset"}
 
 
 @dataclass(frozen=True)
@@ -55,7 +56,7 @@ def argument(call, parameter):
     if kind == "buffer":
         return Argument("void*", f"to_buffer({name})")
     if kind == "string" and is_input:
-        trim = "trimmed" if call.name.startswith(("Info", "File")) else "without_padding"
+        trim = "trimmed" if call.name.startswith(("Info", "File", "Publish", "Unpublish", "Lookup")) else "without_padding"
         return Argument("const char*", f"{trim}({name}, {name}_length).c_str()")
     if kind == "string":
         room = parameter.length if parameter.length.startswith("MPI") else f"*{parameter.length}"
@@ -79,7 +80,7 @@ def argument(call, parameter):
         return Argument("int*", f"*{name}" if is_input else f"OutputAddress({name}).data()")
     if kind in ("pointer", "legacy_pointer"):
         return Argument("const MPI_Aint*" if kind == "pointer" else "const int*", f"to_pointer(*{name})")
-    if kind == "base_pointer" or parameter.kind.fortran == "external":
+    if kind in ("base_pointer", "attached_buffer") or parameter.kind.fortran == "external":
         return Argument(c, name)
     if parameter.is_array and c == "int":
         return Argument("int*", f"to_array({name})")
@@ -88,9 +89,23 @@ def argument(call, parameter):
 
 def aliases(call):
     defined = f"pmpi_{call.name.lower()}_"
-    names = [f"{twin}{prefix}{call.name}{form}_".lower() for prefix in call.prefixes
-             for twin in ("", "p") for form in ("", "_f08")]
+    names = [f"{symbol}{form}_".lower() for symbol in symbols(call) for form in ("", "_f08")]
+    names = [name for name in names if not (detaches_buffer(call) and name.endswith("_f08_"))]
     return [f"TOCSIN_FORTRAN_ALIAS({name}, {defined});" for name in names if name != defined]
+
+
+def detaches_buffer(call: Call) -> bool:
+    return any(parameter.kind_name == "attached_buffer" for parameter in call.parameters)
+
+
+def detaching_entry_points(call: Call) -> str:
+    """Only mpi_f08 has a pointer to put the buffer's address in. The other interfaces pass the buffer itself."""
+    name, formals = f"mpi_{call.name.lower()}", formal_parameters(call)
+    with_pointer = definition(call).replace(f"p{name}_(", f"p{name}_f08_(")
+    actuals = ", ".join(formal.split()[-1] for formal in formals)
+    return "\n".join([with_pointer, f"TOCSIN_FORTRAN_ALIAS({name}_f08_, p{name}_f08_);",
+                      f"void p{name}_({', '.join(formals)}) {{", "  void* discarded = nullptr;", "  buffer_addr = &discarded;",
+                      f"  p{name}_f08_({actuals});", "}"])
 
 
 def formal_parameters(call):
@@ -101,9 +116,9 @@ def formal_parameters(call):
     return formals
 
 
-def entry_point(call):
+def definition(call):
     arguments = {p.name: argument(call, p) for p in fortran_parameters(call)}
-    actuals = [arguments[p.name].expression if p.name in arguments else "nullptr"
+    actuals = [arguments[p.name].expression if p.name in arguments else "{}"
                for p in call.parameters]
     invocation = f"PMPI_{call.name}({', '.join(actuals)});"
     if has_ierror(call):
@@ -115,7 +130,11 @@ def entry_point(call):
     body = sentinel_checks(call, "offsetof(SentinelsOne, in_place), sizeof(SentinelsOne)") + body
     returns = call.returns.c if call.returns else "void"
     opening = f"{returns} pmpi_{call.name.lower()}_({', '.join(formal_parameters(call))}) {{"
-    return "\n".join([opening, *(f"  {line}" for line in body), "}", *aliases(call)]) + "\n"
+    return "\n".join([opening, *(f"  {line}" for line in body), "}"])
+
+
+def entry_point(call):
+    return "\n".join([(detaching_entry_points if detaches_buffer(call) else definition)(call), *aliases(call)]) + "\n"
 
 
 def source(chapters):

@@ -5,6 +5,7 @@ import textwrap
 from c_header import symbols
 from fortran_entry_points import fortran_calls, fortran_parameters, has_ierror
 from kinds import KINDS
+from table import Call, Chapter
 
 NOTICE = "! Generated from src/mpi/api. Change the table, not this file.\n"
 PREDEFINED_KEYS = range(0x64400000, 0x67000000)
@@ -28,14 +29,14 @@ def constants_text(constants, f08):
     """Declarations that are valid in both fixed and free form."""
     lines = []
     for constant in constants:
-        if constant.name.startswith("MPI_F_"):
+        if constant.name.startswith(("MPI_F_", "MPI_T_")):
             continue
         name, value = constant.name, value_of(constant, constants)
         handle = f08 and constant.kind_name != "error" and KINDS[constant.kind_name].f08
         if handle:
             lines.append(f"      {handle}, parameter :: {name} = {handle[5:-1]}({value})")
         else:
-            spelling = "integer(kind=8)" if constant.kind_name == "offset" else "integer"
+            spelling = "integer(kind=8)" if constant.kind_name == "view_start" else "integer"
             lines += [f"      {spelling} {name}", f"      parameter({name}={value})"]
     return NOTICE + "\n".join(lines) + "\n"
 
@@ -51,8 +52,8 @@ def declaration(call, parameter, f08):
     extents = []
     if spelling in ("integer(MPI_STATUS_SIZE)", "integer(3)"):
         spelling, extents = "integer", [spelling[8:-1]]
-    elif parameter.kind_name == "arguments":
-        spelling, extents = "character(len=*)", ["*"]
+    elif spelling.startswith("character(len=*)("):
+        spelling, extents = "character(len=*)", [spelling[len("character(len=*)("):-1]]
     extents += ["*"] * parameter.is_array
     # No output is intent(out), which would let a compiler discard what a failed call leaves alone.
     intent = ", intent(in)" * (parameter.direction == "in")
@@ -70,12 +71,22 @@ def interface(call, name, f08):
         body.append(f"{call.returns.fortran} :: {specific}")
     # A line may have 132 characters.
     heading = " &\n".join(textwrap.wrap(f"  {unit} {specific}({', '.join(names)})", 120))
-    lines = [f"interface {name * f08}", heading]
+    generic = name.removesuffix("_c") if call.name != "Op_create_c" else name
+    lines = [f"interface {generic * f08}", heading]
     return lines + [f"    {line}" for line in body] + [f"  end {unit}", "end interface"]
 
 
+def is_in_module(call: Call, chapters: list[Chapter], f08: bool) -> bool:
+    """Only mpi_f08 has the large-count forms. It overloads the usual name, if any argument's type differs."""
+    if not call.is_large:
+        return not (f08 and "deprecated" in call.flags)
+    usual = next(each for chapter in chapters for each in chapter.calls if each.name == call.name.removesuffix("_c"))
+    return f08 and (call.name == "Op_create_c" or any(
+        ours.kind.c == "int" != large.kind.c for ours, large in zip(usual.parameters, call.parameters)))
+
+
 def interfaces_text(chapters, f08):
-    calls = [call for call in fortran_calls(chapters) if not (f08 and "deprecated" in call.flags)]
+    calls = [call for call in fortran_calls(chapters) if is_in_module(call, chapters, f08)]
     lines = [line for call in calls for name in symbols(call) for line in interface(call, name, f08)]
     return NOTICE + "\n".join(lines) + "\n"
 

@@ -7,9 +7,9 @@ import c_header
 import entry_points
 import fortran_entry_points
 import fortran_interfaces
+import front_end_calls
+import front_end_values
 import mpich_f08
-import open_mpi_calls
-import open_mpi_values
 import support_page
 import table
 
@@ -24,7 +24,8 @@ def write(path, text):
 def main(source_root, build_root):
     api = source_root / "src/mpi/api"
     chapters, constants = table.read_chapters(api), table.read_constants(api)
-    template = (source_root / "include/mpi.h.in").read_text()
+    common_types = (source_root / "include/common_types.h.in").read_text().rstrip()
+    template = (source_root / "include/mpi.h.in").read_text().replace("@COMMON_TYPES@", common_types)
     generated = build_root / "generated/mpi"
 
     write(build_root / "include/mpi.h", c_header.header(template, constants, chapters))
@@ -45,13 +46,24 @@ def main(source_root, build_root):
         write(generated / f"constants{suffix}.inc", fortran_interfaces.constants_text(constants, f08))
         write(generated / f"interfaces{suffix}.inc", fortran_interfaces.interfaces_text(chapters, f08))
 
-    families = open_mpi_values.read_families(api)
+    write(build_root / "generated/front_end/core.hpp", front_end_calls.core_header(chapters))
+
+    families = front_end_values.read_families(api / "open_mpi.table")
+    theirs = front_end_calls.open_mpi_chapters(chapters)
     generated = build_root / "generated/open_mpi"
-    write(generated / "families.hpp", open_mpi_values.header(families))
-    write(generated / "objects.cpp", open_mpi_values.objects(families))
-    write(generated / "core.hpp", open_mpi_calls.core_header(chapters))
-    write(generated / "c_calls.cpp", open_mpi_calls.c_source(chapters, families))
-    write(generated / "fortran_calls.cpp", open_mpi_calls.fortran_source(chapters, families))
+    write(generated / "families.hpp", front_end_values.header(families))
+    write(generated / "objects.cpp", front_end_values.open_mpi_objects(families))
+    write(generated / "c_calls.cpp", front_end_calls.c_source(theirs, families))
+    write(generated / "fortran_calls.cpp", front_end_calls.fortran_source(theirs, families))
+
+    families = front_end_values.read_families(api / "standard_abi.table")
+    theirs = front_end_calls.standard_abi_chapters(chapters)
+    generated = build_root / "generated/standard_abi"
+    write(generated / "families.hpp", front_end_values.header(families))
+    write(generated / "c_calls.cpp", front_end_calls.c_source(theirs, families))
+    template = (source_root / "include/mpi_abi.h.in").read_text().replace("@COMMON_TYPES@", common_types)
+    write(build_root / "include/mpi_abi/mpi.h", c_header.header(
+        template, front_end_values.their_constants(constants, families), theirs, has_conversion_macros=False))
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ ADDRESS_ONLY = {"Get_address", "Free_mem", "Win_detach"}
 
 def keeps_buffers(call):
     kinds = {p.kind_name for p in call.parameters}
-    return bool(kinds & {"request", "win"}) or call.name.endswith(("_begin", "_attach"))
+    return bool(kinds & {"request", "win"}) or "_begin" in call.name or "_attach" in call.name
 
 
 def entry_point(call):
@@ -28,7 +28,7 @@ def entry_point(call):
             actuals[p.name] = f"({array}).base"
         elif not keeps_buffers(call):
             actuals[p.name] = f"PackedSection({array}, {str(p.direction != 'in').lower()}).data()"
-        elif p.length and actuals.keys() & {"tag", "message"}:
+        elif p.length and not call.is_large and "partitions" not in actuals and actuals.keys() & {"tag", "message"}:
             count, datatype = p.length.split(" of ")
             body.append(f"TypedSection section({array}, *{count}, *{datatype});")
             actuals |= {p.name: f"({array}).base", count: "section.count()", datatype: "section.datatype()"}

@@ -7,20 +7,29 @@ OPENING = """\
 
 <!-- Generated from src/mpi/api: the build leaves a fresh copy in build/generated. -->
 
-Tocsin follows MPI 3.1, and adds the fault tolerance of ULFM. It has MPICH's binary interface, in C and
-in `mpif.h`. What is missing is neither declared nor exported, so a program that needs it fails to link,
-and the linker names the call.
+Tocsin has every call of MPI 4.1, and adds the fault tolerance of ULFM. [Will my program run?](compatibility.md#will-my-program-run)
+lists the binary interfaces.
 
-## Not there
+## Limits
 
-- `MPI_Comm_spawn_multiple`, ports and name publishing. `MPI_Comm_spawn` starts only the job's own program
-- The tool interface (`MPI_T_*`), and what came with MPI 4: sessions, large counts, partitioned and
-  persistent collective operations
+| Area | Limit |
+|---|---|
+| Spawning | Starts only the job's own program |
+| Ports, `MPI_Comm_join` | Connect processes of one job. Another job's port gives `MPI_ERR_PORT`, and a join to it `MPI_COMM_NULL`. The root of `MPI_Comm_accept` is the process that opened the port |
+| Published names | Are known within one job. Its rank 0 keeps them, and answers while it is in an MPI call. Once that rank is dead, these calls report its death |
+| Sessions | Have the process sets `mpi://WORLD` and `mpi://SELF`. None can begin after an `MPI_Finalize` at which none was open. A process with sessions leaves the job in `exit`, so `_exit` counts as a death |
+| Persistent collectives | Each takes one communicator's id, and its `_init` call waits for the other ranks |
+| Partitioned transfers | The buffer is sent whole, when its last partition is ready |
+| Large counts | A window's `disp_unit` must fit in an `int` |
+| The tool interface | Has no variables, events or categories |
+| Hardware resources | `MPI_Comm_split_type` knows the node, and gives `MPI_COMM_NULL` for any part of one |
+| Errors with no communicator | Go to `MPI_COMM_WORLD`'s handler, or to `MPI_COMM_SELF`'s if only that is not fatal |
 
 ## Binaries that were built for Open MPI
 
-`mpiexec` runs them as they are, through its own `libmpi.so.40`. That has the calls below in C, in `mpif.h` and in `use mpi`,
-but for `MPI_Comm_spawn`, `MPI_Grequest_start` and `MPI_Type_get_contents` in Fortran. Open MPI's `mpi_f08`, the C++ bindings of MPI 2
+`mpiexec` runs them as they are, through its own `libmpi.so.40`. That has the calls below, but for their `_c` forms. Its Fortran lacks
+spawning, `MPI_Grequest_start`, `MPI_Type_get_contents`, `MPI_Info_get_string`, `MPI_Session_get_nth_pset` and the detaching of a communicator's or session's buffer,
+and its `mpi_f08` also `MPI_Buffer_detach` and the predefined attribute callbacks. The C++ bindings of MPI 2
 and `tocsin/recovery.h` are not there. `MPI_Comm_split_type` by a part of a node, such as `OMPI_COMM_TYPE_SOCKET`, leaves each rank alone.
 
 ## Datatypes
@@ -53,13 +62,15 @@ and in nonblocking sends and receives; in any other call it ends the job with a 
 
 ## There
 
-Names leave out `MPI_`. Each has its `PMPI_` twin, and those for faults also go by `MPIX_`.
+Names leave out `MPI_`, and `+c` marks a call that also has its large-count form, which in Fortran only `mpi_f08` has. Each has its `PMPI_` twin, and those for faults also go by `MPIX_`.
 """
 
 
 def page(chapters):
     sections = []
     for chapter in chapters:
-        names = sorted(f"`{call.name}`" + "\\*" * ("c_only" in call.flags) for call in chapter.calls)
+        known = {call.name for call in chapter.calls}
+        names = sorted(f"`{call.name}`" + "+c" * (f"{call.name}_c" in known) + "\\*" * ("c_only" in call.flags)
+                       for call in chapter.calls if not call.is_large)
         sections.append(f"\n### {chapter.title}\n\n{textwrap.fill(', '.join(names), width=100)}\n")
     return OPENING + "".join(sections)

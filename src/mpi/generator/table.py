@@ -6,7 +6,7 @@ from pathlib import Path
 
 from kinds import KINDS, Kind
 
-FLAGS = {"anytime", "extension", "c_only", "deprecated", "fallible", "scheduled", "variadic"}
+FLAGS = {"anytime", "extension", "c_only", "deprecated", "fallible", "large", "scheduled", "tool", "variadic", "vendor"}
 
 ROW = re.compile(
     r"(?P<name>\w+)\((?P<parameters>.*)\)"
@@ -35,6 +35,10 @@ class Parameter:
         return KINDS[self.kind_name]
 
     @property
+    def enlarged(self) -> "Parameter":
+        return replace(self, kind_name=self.kind.large or self.kind_name)
+
+    @property
     def is_array(self):
         return self.length is not None and self.kind_name not in ("buffer", "string")
 
@@ -48,7 +52,18 @@ class Call:
     function: str  # The C++ function that implements it.
 
     @property
+    def is_large(self) -> bool:
+        return self.name.endswith("_c")
+
+    @property
+    def fixed_error(self) -> str | None:
+        """The error class with which the call always fails, if the row names one in place of a function."""
+        return self.function if self.function.startswith("MPI_") else None
+
+    @property
     def prefixes(self):
+        if "vendor" in self.flags:
+            return ("MPIX_",)
         return ("MPI_", "MPIX_") if "extension" in self.flags else ("MPI_",)
 
 
@@ -101,6 +116,8 @@ def parse_call(place, text):
     flags = frozenset(match["flags"].split())
     if flags - FLAGS:
         raise TableError(f"{place}: the flags are {', '.join(sorted(FLAGS))}")
+    if flags & {"tool", "vendor"}:
+        flags |= {"c_only"}
     outside_brackets = re.split(r",(?![^\[]*\])", match["parameters"])
     return Call(
         name=match["name"],
@@ -111,12 +128,21 @@ def parse_call(place, text):
     )
 
 
-def forms(call):
-    """A scheduled row stands for a blocking collective and its nonblocking form."""
+def scheduled_forms(call: Call) -> list[Call]:
+    """A scheduled row stands for a blocking collective, and its nonblocking and persistent forms."""
     if "scheduled" not in call.flags:
         return [call]
+    info = Parameter("info", "hints", "in", raw=False, length=None)
     request = Parameter("request", "request", "out", raw=False, length=None)
-    return [call, replace(call, name=f"I{call.name.lower()}", parameters=(*call.parameters, request))]
+    return [call, replace(call, name=f"I{call.name.lower()}", parameters=(*call.parameters, request)),
+            replace(call, name=f"{call.name}_init", parameters=(*call.parameters, info, request))]
+
+
+def forms(call: Call) -> list[Call]:
+    """All the calls that a row stands for."""
+    usual = scheduled_forms(call)
+    large = [replace(each, name=f"{each.name}_c", parameters=tuple(p.enlarged for p in each.parameters)) for each in usual]
+    return usual + large if "large" in call.flags else usual
 
 
 def read_chapters(folder: Path):

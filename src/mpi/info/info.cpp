@@ -56,6 +56,10 @@ MPI_Info add_info(Info info) { return infos.add(std::make_unique<Info>(std::move
 
 void info_create(MPI_Info& info) { info = add_info({}); }
 
+void info_create_env(int /*argc*/, char** /*argv*/, MPI_Info& info) {
+  info = add_info(environment);
+}
+
 void info_dup(Info& info, MPI_Info& newinfo) { newinfo = add_info(info); }
 
 void info_free(MPI_Info& info) { infos.remove(info, "info"); }

@@ -35,31 +35,31 @@ Result exchange(Communicator& comm, const messaging::ConstBuffer& outgoing, int 
 
 }  // namespace
 
-Result send(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+Result send(const void* buf, MPI_Count count, const Datatype& datatype, int dest, int tag,
             Communicator& comm) {
   return send_and_wait(comm, dest, tag, typed(buf, count, datatype), SendMode::standard);
 }
 
-Result ssend(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+Result ssend(const void* buf, MPI_Count count, const Datatype& datatype, int dest, int tag,
              Communicator& comm) {
   return send_and_wait(comm, dest, tag, typed(buf, count, datatype), SendMode::synchronous);
 }
 
-Result recv(void* buf, int count, const Datatype& datatype, int source, int tag, Communicator& comm,
-            MPI_Status* status) {
+Result recv(void* buf, MPI_Count count, const Datatype& datatype, int source, int tag,
+            Communicator& comm, MPI_Status* status) {
   TypedReceive transfer;
   transfer.start(comm, source, tag, typed(buf, count, datatype));
   return transfer.finish(comm, status);
 }
 
-Result sendrecv(const void* sendbuf, int sendcount, const Datatype& sendtype, int dest, int sendtag,
-                void* recvbuf, int recvcount, const Datatype& recvtype, int source, int recvtag,
-                Communicator& comm, MPI_Status* status) {
+Result sendrecv(const void* sendbuf, MPI_Count sendcount, const Datatype& sendtype, int dest,
+                int sendtag, void* recvbuf, MPI_Count recvcount, const Datatype& recvtype,
+                int source, int recvtag, Communicator& comm, MPI_Status* status) {
   return exchange(comm, typed(sendbuf, sendcount, sendtype), dest, sendtag,
                   typed(recvbuf, recvcount, recvtype), source, recvtag, status);
 }
 
-Result sendrecv_replace(void* buf, int count, const Datatype& datatype, int dest, int sendtag,
+Result sendrecv_replace(void* buf, MPI_Count count, const Datatype& datatype, int dest, int sendtag,
                         int source, int recvtag, Communicator& comm, MPI_Status* status) {
   const messaging::Buffer buffer = typed(buf, count, datatype);
   Bytes outgoing(dest == MPI_PROC_NULL ? 0 : buffer.size());

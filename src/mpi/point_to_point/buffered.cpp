@@ -3,37 +3,84 @@
 // fail.
 #include "mpi/point_to_point/buffered.hpp"
 
-#include <optional>
+#include <map>
 
 #include "mpi/calls/point_to_point.hpp"
+#include "mpi/entry/arguments.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/point_to_point/transfers.hpp"
 #include "mpi/requests/detached_requests.hpp"
+#include "mpi/requests/polled_operation.hpp"
 
 namespace tocsin::mpi {
+
+// The accounts of a buffer that is attached to the process, a communicator or a session.
+class AttachedBuffer {
+ public:
+  using Ticket = std::uint64_t;  // Numbers the sends in order.
+
+  AttachedBuffer(void* its_address, MPI_Count its_size) : address(its_address), size(its_size) {}
+
+  [[nodiscard]] static std::size_t charge_for(std::size_t bytes) {
+    return bytes + MPI_BSEND_OVERHEAD;
+  }
+  [[nodiscard]] std::size_t room() const {
+    return address == MPI_BUFFER_AUTOMATIC ? SIZE_MAX : size - bytes_in_use_;
+  }
+  [[nodiscard]] Ticket next_ticket() const { return next_ticket_; }
+
+  [[nodiscard]] Ticket add(const messaging::Send& transfer, std::size_t bytes) {
+    bytes_in_use_ += charge_for(bytes);
+    unfinished_[next_ticket_] = &transfer;
+    return next_ticket_++;
+  }
+  void remove(Ticket ticket, std::size_t bytes) {
+    bytes_in_use_ -= charge_for(bytes);
+    unfinished_.erase(ticket);
+  }
+
+  [[nodiscard]] bool has_sent_all_before(Ticket ticket) {
+    while (!unfinished_.empty() && unfinished_.begin()->second->done())
+      unfinished_.erase(unfinished_.begin());
+    return unfinished_.empty() || unfinished_.begin()->first >= ticket;
+  }
+
+  void* const address;
+  const MPI_Count size;
+
+ private:
+  std::size_t bytes_in_use_ = 0;
+  Ticket next_ticket_ = 0;
+  std::map<Ticket, const messaging::Send*> unfinished_;
+};
+
 namespace {
 
-constinit std::optional<std::span<std::byte>> attached;
-constinit std::size_t bytes_in_use = 0;
+using messaging::Communicator;
+using BufferRef = std::shared_ptr<AttachedBuffer>;  // Null while none is attached.
 
-std::size_t charge_for(std::size_t size) { return size + MPI_BSEND_OVERHEAD; }
-std::size_t room() { return attached ? attached->size() - bytes_in_use : 0; }
+BufferRef& buffer_of_process() {
+  static auto& buffer = *new BufferRef;  // Never destroyed, like the engine.
+  return buffer;
+}
 
 class BufferedSend final : public RequestObject {
  public:
-  BufferedSend(messaging::Communicator& comm, int dest, int tag, messaging::ConstBuffer buffer)
-      : RequestObject(comm.share()), copy_(buffer.size()) {
-    messaging::pack(buffer, copy_);
+  BufferedSend(Communicator& comm, int dest, int tag, messaging::ConstBuffer data, BufferRef buffer)
+      : RequestObject(comm.share()), copy_(data.size()), buffer_(std::move(buffer)) {
+    messaging::pack(data, copy_);
     transfer_.start(comm, {dest, tag}, copy_);
     activate(transfer_);
-    bytes_in_use += charge_for(copy_.size());
+    ticket_ = buffer_->add(transfer_, copy_.size());
   }
-  ~BufferedSend() override { bytes_in_use -= charge_for(copy_.size()); }
+  ~BufferedSend() override { buffer_->remove(ticket_, copy_.size()); }
 
   [[nodiscard]] const messaging::Send& transfer() const { return transfer_; }
 
  private:
   Bytes copy_;
+  BufferRef buffer_;
+  AttachedBuffer::Ticket ticket_ = 0;
   messaging::Send transfer_;
 };
 
@@ -42,12 +89,53 @@ DetachedRequests& under_way() {
   return detached_requests;
 }
 
+// The communicator's own buffer, or else a session's, or else the process's. A group does not
+// record its session, so of those buffers the one with most room is charged.
+BufferRef buffer_for(const Communicator& comm) {
+  if (metadata(comm).buffer) return metadata(comm).buffer;
+  BufferRef roomiest;
+  for (const Session* session : all_sessions()) {
+    if (session->buffer && (!roomiest || session->buffer->room() > roomiest->room()))
+      roomiest = session->buffer;
+  }
+  return roomiest && metadata(comm).is_of_session ? roomiest : buffer_of_process();
+}
+
+void attach(BufferRef& buffer, void* address, MPI_Count size) {
+  if (buffer) reject(MPI_ERR_BUFFER, "a buffer is attached already; detach it first");
+  buffer = std::make_shared<AttachedBuffer>(
+      address, address == MPI_BUFFER_AUTOMATIC ? 0 : checked_natural(size, "size"));
+}
+
+// The operation is done once the messages that are in the buffer now have been sent.
+std::unique_ptr<messaging::Request> start_flush(const BufferRef& buffer) {
+  auto flush = std::make_unique<PolledOperation>();
+  flush->start(engine(), [buffer, end = buffer ? buffer->next_ticket() : 0] {
+    return !buffer || buffer->has_sent_all_before(end) ? std::optional(messaging::Status{})
+                                                       : std::nullopt;
+  });
+  return flush;
+}
+
+void flush(const BufferRef& buffer) { engine().wait(*start_flush(buffer)); }
+
+void detach(BufferRef& buffer, void*& address, MPI_Count& size) {
+  const BufferRef detached = std::move(buffer);
+  flush(detached);
+  address = detached ? detached->address : nullptr;
+  size = detached ? detached->size : 0;
+}
+
+Communicator& self() { return to_comm(MPI_COMM_SELF, "comm"); }
+
 }  // namespace
 
-messaging::Status send_buffered(messaging::Communicator& comm, int dest, int tag,
-                                messaging::ConstBuffer buffer) {
+messaging::Status send_buffered(Communicator& comm, int dest, int tag,
+                                messaging::ConstBuffer data) {
   if (dest == MPI_PROC_NULL) return {};
-  const std::size_t charge = charge_for(buffer.size());
+  const std::size_t charge = AttachedBuffer::charge_for(data.size());
+  BufferRef buffer;
+  const auto room = [&] { return (buffer = buffer_for(comm)) ? buffer->room() : 0; };
   if (charge > room()) {
     engine().progress();
     under_way().sweep();
@@ -56,8 +144,7 @@ messaging::Status send_buffered(messaging::Communicator& comm, int dest, int tag
     reject(MPI_ERR_BUFFER, "the message needs {} bytes of the attached buffer, but {} are free",
            charge, room());
   }
-
-  auto request = std::make_unique<BufferedSend>(comm, dest, tag, buffer);
+  auto request = std::make_unique<BufferedSend>(comm, dest, tag, data, buffer);
   const messaging::Send& transfer = request->transfer();
   // The application may not call MPI again for a long time, so open the link now. That needs only
   // the agents, not the receiver.
@@ -67,21 +154,49 @@ messaging::Status send_buffered(messaging::Communicator& comm, int dest, int tag
   return {};
 }
 
-Result bsend(const void* buf, int count, const messaging::Datatype& datatype, int dest, int tag,
-             messaging::Communicator& comm) {
+Result bsend(const void* buf, MPI_Count count, const messaging::Datatype& datatype, int dest,
+             int tag, Communicator& comm) {
   return outcome(comm, send_buffered(comm, dest, tag, typed(buf, count, datatype)), dest, tag);
 }
 
-void buffer_attach(void* buffer, int size) {
-  if (attached) reject(MPI_ERR_BUFFER, "a buffer is attached already; detach it first");
-  attached.emplace(static_cast<std::byte*>(buffer), size);
+void buffer_attach(void* buffer, MPI_Count size) { attach(buffer_of_process(), buffer, size); }
+
+void buffer_detach(void*& buffer_addr, MPI_Count& size) {
+  detach(buffer_of_process(), buffer_addr, size);
 }
 
-void buffer_detach(void*& buffer_addr, int& size) {
-  engine().wait_until([] { return bytes_in_use == 0; });
-  const auto detached = std::exchange(attached, std::nullopt).value_or(std::span<std::byte>());
-  buffer_addr = detached.data();
-  size = static_cast<int>(detached.size());
+void buffer_flush() { flush(buffer_of_process()); }
+
+void buffer_iflush(MPI_Request& request) {
+  request = add_request(start_flush(buffer_of_process()), self());
+}
+
+void comm_attach_buffer(Communicator& comm, void* buffer, MPI_Count size) {
+  attach(metadata(comm).buffer, buffer, size);
+}
+
+void comm_detach_buffer(Communicator& comm, void*& buffer_addr, MPI_Count& size) {
+  detach(metadata(comm).buffer, buffer_addr, size);
+}
+
+void comm_flush_buffer(Communicator& comm) { flush(metadata(comm).buffer); }
+
+void comm_iflush_buffer(Communicator& comm, MPI_Request& request) {
+  request = add_request(start_flush(metadata(comm).buffer), comm);
+}
+
+void session_attach_buffer(Session& session, void* buffer, MPI_Count size) {
+  attach(session.buffer, buffer, size);
+}
+
+void session_detach_buffer(Session& session, void*& buffer_addr, MPI_Count& size) {
+  detach(session.buffer, buffer_addr, size);
+}
+
+void session_flush_buffer(Session& session) { flush(session.buffer); }
+
+void session_iflush_buffer(Session& session, MPI_Request& request) {
+  request = add_request(start_flush(session.buffer), self());
 }
 
 }  // namespace tocsin::mpi

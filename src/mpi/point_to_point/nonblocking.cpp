@@ -84,48 +84,48 @@ void make(MPI_Request& handle, Communicator& comm, Use use, const Arguments&... 
 
 }  // namespace
 
-void isend(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+void isend(const void* buf, MPI_Count count, const Datatype& datatype, int dest, int tag,
            Communicator& comm, MPI_Request& request) {
   make<SendRequest>(request, comm, Use::once, typed(buf, count, datatype), dest, tag,
                     Mode::standard);
 }
 
-void issend(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+void issend(const void* buf, MPI_Count count, const Datatype& datatype, int dest, int tag,
             Communicator& comm, MPI_Request& request) {
   make<SendRequest>(request, comm, Use::once, typed(buf, count, datatype), dest, tag,
                     Mode::synchronous);
 }
 
-void ibsend(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+void ibsend(const void* buf, MPI_Count count, const Datatype& datatype, int dest, int tag,
             Communicator& comm, MPI_Request& request) {
   make<SendRequest>(request, comm, Use::once, typed(buf, count, datatype), dest, tag,
                     Mode::buffered);
 }
 
-void irecv(void* buf, int count, const Datatype& datatype, int source, int tag, Communicator& comm,
-           MPI_Request& request) {
+void irecv(void* buf, MPI_Count count, const Datatype& datatype, int source, int tag,
+           Communicator& comm, MPI_Request& request) {
   make<ReceiveRequest>(request, comm, Use::once, typed(buf, count, datatype), source, tag);
 }
 
-void send_init(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+void send_init(const void* buf, MPI_Count count, const Datatype& datatype, int dest, int tag,
                Communicator& comm, MPI_Request& request) {
   make<SendRequest>(request, comm, Use::persistent, typed(buf, count, datatype), dest, tag,
                     Mode::standard);
 }
 
-void ssend_init(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+void ssend_init(const void* buf, MPI_Count count, const Datatype& datatype, int dest, int tag,
                 Communicator& comm, MPI_Request& request) {
   make<SendRequest>(request, comm, Use::persistent, typed(buf, count, datatype), dest, tag,
                     Mode::synchronous);
 }
 
-void bsend_init(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+void bsend_init(const void* buf, MPI_Count count, const Datatype& datatype, int dest, int tag,
                 Communicator& comm, MPI_Request& request) {
   make<SendRequest>(request, comm, Use::persistent, typed(buf, count, datatype), dest, tag,
                     Mode::buffered);
 }
 
-void recv_init(void* buf, int count, const Datatype& datatype, int source, int tag,
+void recv_init(void* buf, MPI_Count count, const Datatype& datatype, int source, int tag,
                Communicator& comm, MPI_Request& request) {
   make<ReceiveRequest>(request, comm, Use::persistent, typed(buf, count, datatype), source, tag);
 }

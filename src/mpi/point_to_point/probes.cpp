@@ -89,7 +89,7 @@ Result improbe(int source, int tag, Communicator& comm, int& flag, MPI_Message& 
   return probe_message(comm, source, tag, Blocking::no, flag, &message, status);
 }
 
-Result mrecv(void* buf, int count, const messaging::Datatype& datatype, MPI_Message& message,
+Result mrecv(void* buf, MPI_Count count, const messaging::Datatype& datatype, MPI_Message& message,
              MPI_Status* status) {
   Claimed claimed = take(message);
   TypedReceive transfer;
@@ -97,7 +97,7 @@ Result mrecv(void* buf, int count, const messaging::Datatype& datatype, MPI_Mess
   return transfer.finish(*claimed.comm, status);
 }
 
-void imrecv(void* buf, int count, const messaging::Datatype& datatype, MPI_Message& message,
+void imrecv(void* buf, MPI_Count count, const messaging::Datatype& datatype, MPI_Message& message,
             MPI_Request& request) {
   request =
       requests.add(std::make_unique<MatchedRequest>(take(message), typed(buf, count, datatype)));

@@ -16,7 +16,7 @@
 namespace tocsin::mpi {
 
 template <typename Memory>
-[[nodiscard]] messaging::TypedMemory<Memory> typed(Memory* base, int count,
+[[nodiscard]] messaging::TypedMemory<Memory> typed(Memory* base, MPI_Count count,
                                                    const messaging::Datatype& type) {
   return {base, static_cast<std::size_t>(count), &type};
 }

@@ -61,20 +61,33 @@ std::optional<Failure> read_spawn_command(messaging::Engine& engine, const char*
 
 Result comm_spawn(const char* command, char** argv, int maxprocs, MPI_Info info, int root,
                   messaging::Communicator& comm, MPI_Comm& intercomm, int* array_of_errcodes) {
+  return comm_spawn_multiple(1, const_cast<char**>(&command), &argv, &maxprocs, &info, root, comm,
+                             intercomm, array_of_errcodes);
+}
+
+Result comm_spawn_multiple(int count, char** programs, char*** argvs, const int* maxprocs,
+                           const MPI_Info* infos, int root, messaging::Communicator& comm,
+                           MPI_Comm& intercomm, int* array_of_errcodes) {
   require_intra(comm, "comm");
   // The root takes part even if its arguments are invalid, or the other ranks would wait forever.
-  std::optional<messaging::SpawnCommand> spawn_command;
-  const auto argument_error = comm.rank() == root
-                                  ? read_spawn_command(comm.engine(), command, argv, maxprocs, info,
-                                                       spawn_command.emplace())
-                                  : std::nullopt;
-  if (argument_error) spawn_command.reset();
+  std::vector<messaging::SpawnCommand> commands;
+  std::optional<Failure> argument_error;
+  if (comm.rank() == root && (count <= 0 || programs == nullptr || maxprocs == nullptr))
+    argument_error = Failure{MPI_ERR_ARG, "there are no commands to start"};
+  int requested = 0;
+  for (int index = 0; comm.rank() == root && index < count && !argument_error; ++index) {
+    argument_error = read_spawn_command(
+        comm.engine(), programs[index], argvs != MPI_ARGVS_NULL ? argvs[index] : MPI_ARGV_NULL,
+        maxprocs[index], infos != nullptr ? infos[index] : MPI_INFO_NULL, commands.emplace_back());
+    requested += commands.back().size;
+  }
+  if (argument_error) commands.clear();
 
   messaging::CommunicatorRef children;
-  const messaging::Status status = spawn_children(comm, root, spawn_command, children);
+  const messaging::Status status = spawn_children(comm, root, commands, children);
   intercomm = add_comm(children, comm);
   if (array_of_errcodes != MPI_ERRCODES_IGNORE) {
-    const int known = children ? children->peer_count() : spawn_command ? spawn_command->size : 0;
+    const int known = children ? children->peer_count() : argument_error ? 0 : requested;
     std::fill_n(array_of_errcodes, known, children ? MPI_SUCCESS : MPI_ERR_SPAWN);
   }
   if (children || !status.ok()) return outcome(comm, status);

@@ -4,6 +4,7 @@
 // unacknowledged death among the possible senders. Such a request gives
 // MPIX_ERR_PROC_FAILED_PENDING and stays posted.
 #include <algorithm>
+#include <utility>
 
 #include "mpi/calls/requests.hpp"
 #include "mpi/environment/process.hpp"
@@ -57,18 +58,27 @@ Result report_stall(RequestObject& request, MPI_Status* status) {
   return failure;
 }
 
-// Reports on a completed or stalled request, and frees or deactivates a completed one.
+// Reports on a completed or stalled request. A constant handle, as in MPI_Request_get_status and
+// its kin, leaves the request as it is.
+Result conclude(const MPI_Request& handle, MPI_Status* status) {
+  RequestObject& request = *requests.at(handle, "request");
+  Result result =
+      request.operation()->done() ? request.report(status) : report_stall(request, status);
+  if (result.failed()) set_error(status, result.code());
+  return result;
+}
+
+// Also frees or deactivates a completed request.
 Result conclude(MPI_Request& handle, MPI_Status* status) {
   RequestObject& request = *requests.at(handle, "request");
   const bool done = request.operation()->done();
-  Result result = done ? request.report(status) : report_stall(request, status);
-  if (done) {
-    Result retired = request.retire();
-    if (!request.is_persistent()) requests.remove(handle, "request");
-    if (!result.failed()) result = std::move(retired);
-  }
-  if (result.failed()) set_error(status, result.code());
-  return result;
+  Result result = conclude(std::as_const(handle), status);
+  if (!done) return result;
+  Result retired = request.retire();
+  if (!request.is_persistent()) requests.remove(handle, "request");
+  if (result.failed() || !retired.failed()) return result;
+  set_error(status, retired.code());
+  return retired;
 }
 
 // The outcome of a call that concludes several requests.
@@ -79,7 +89,7 @@ class CompletionSummary {
   [[nodiscard]] MPI_Status* status(std::size_t index) const {
     return statuses_ == nullptr ? nullptr : &statuses_[index];
   }
-  void add(MPI_Request& handle, std::size_t status_index) {
+  void add(auto& handle, std::size_t status_index) {
     Result result = conclude(handle, status(status_index));
     set_error(status(status_index), result.code());
     if (!first_failure_.failed()) first_failure_ = std::move(result);
@@ -97,7 +107,7 @@ class CompletionSummary {
   Result first_failure_;
 };
 
-Result conclude_all(Handles handles, MPI_Status* statuses) {
+Result conclude_all(auto handles, MPI_Status* statuses) {
   CompletionSummary summary(statuses);
   for (std::size_t index = 0; index < handles.size(); ++index) {
     if (has_report(handles[index])) {
@@ -111,7 +121,7 @@ Result conclude_all(Handles handles, MPI_Status* statuses) {
   return std::move(summary).result();
 }
 
-Result conclude_some(Handles handles, int& count, std::span<int> indices, MPI_Status* statuses) {
+Result conclude_some(auto handles, int& count, std::span<int> indices, MPI_Status* statuses) {
   count = std::ranges::any_of(handles, is_active) ? 0 : MPI_UNDEFINED;
   CompletionSummary summary(statuses);
   for (std::size_t index = 0; index < handles.size(); ++index) {
@@ -123,7 +133,7 @@ Result conclude_some(Handles handles, int& count, std::span<int> indices, MPI_St
 }
 
 // Prefers a completed request, which a stalled one could otherwise hide forever.
-Result conclude_any(Handles handles, int& index, int& flag, MPI_Status* status) {
+Result conclude_any(auto handles, int& index, int& flag, MPI_Status* status) {
   auto chosen = std::ranges::find_if(handles, is_done);
   flag = chosen != handles.end() || std::ranges::none_of(handles, is_active);
   if (!flag) chosen = std::ranges::find_if(handles, has_report);
@@ -161,6 +171,27 @@ void await_all(Handles handles) {
   });
 }
 
+Result test_any(auto array_of_requests, int& index, int& flag, MPI_Status* status) {
+  if (std::ranges::none_of(array_of_requests, is_done)) engine().poll();
+  engine().note_test(std::ranges::any_of(array_of_requests, is_done));
+  return conclude_any(array_of_requests, index, flag, status);
+}
+
+Result test_all(auto array_of_requests, int& flag, MPI_Status* array_of_statuses) {
+  if (std::ranges::any_of(array_of_requests, is_unfinished)) engine().poll();
+  flag = std::ranges::none_of(array_of_requests, is_unfinished);
+  engine().note_test(flag != 0);
+  if (!flag && std::ranges::none_of(array_of_requests, has_failed_or_stalled)) return {};
+  return conclude_all(array_of_requests, array_of_statuses);
+}
+
+Result test_some(auto array_of_requests, int& outcount, std::span<int> array_of_indices,
+                 MPI_Status* array_of_statuses) {
+  engine().poll();
+  engine().note_test(std::ranges::any_of(array_of_requests, is_done));
+  return conclude_some(array_of_requests, outcount, array_of_indices, array_of_statuses);
+}
+
 }  // namespace
 
 Result wait(MPI_Request& request, MPI_Status* status) {
@@ -184,9 +215,12 @@ Result waitany(Handles array_of_requests, int& index, MPI_Status* status) {
 }
 
 Result testany(Handles array_of_requests, int& index, int& flag, MPI_Status* status) {
-  if (std::ranges::none_of(array_of_requests, is_done)) engine().poll();
-  engine().note_test(std::ranges::any_of(array_of_requests, is_done));
-  return conclude_any(array_of_requests, index, flag, status);
+  return test_any(array_of_requests, index, flag, status);
+}
+
+Result request_get_status_any(std::span<const MPI_Request> array_of_requests, int& index, int& flag,
+                              MPI_Status* status) {
+  return test_any(array_of_requests, index, flag, status);
 }
 
 Result waitall(Handles array_of_requests, MPI_Status* array_of_statuses) {
@@ -195,11 +229,12 @@ Result waitall(Handles array_of_requests, MPI_Status* array_of_statuses) {
 }
 
 Result testall(Handles array_of_requests, int& flag, MPI_Status* array_of_statuses) {
-  if (std::ranges::any_of(array_of_requests, is_unfinished)) engine().poll();
-  flag = std::ranges::none_of(array_of_requests, is_unfinished);
-  engine().note_test(flag != 0);
-  if (!flag && std::ranges::none_of(array_of_requests, has_failed_or_stalled)) return {};
-  return conclude_all(array_of_requests, array_of_statuses);
+  return test_all(array_of_requests, flag, array_of_statuses);
+}
+
+Result request_get_status_all(std::span<const MPI_Request> array_of_requests, int& flag,
+                              MPI_Status* array_of_statuses) {
+  return test_all(array_of_requests, flag, array_of_statuses);
 }
 
 Result waitsome(Handles array_of_requests, int& outcount, std::span<int> array_of_indices,
@@ -212,9 +247,12 @@ Result waitsome(Handles array_of_requests, int& outcount, std::span<int> array_o
 
 Result testsome(Handles array_of_requests, int& outcount, std::span<int> array_of_indices,
                 MPI_Status* array_of_statuses) {
-  engine().poll();
-  engine().note_test(std::ranges::any_of(array_of_requests, is_done));
-  return conclude_some(array_of_requests, outcount, array_of_indices, array_of_statuses);
+  return test_some(array_of_requests, outcount, array_of_indices, array_of_statuses);
+}
+
+Result request_get_status_some(std::span<const MPI_Request> array_of_requests, int& outcount,
+                               std::span<int> array_of_indices, MPI_Status* array_of_statuses) {
+  return test_some(array_of_requests, outcount, array_of_indices, array_of_statuses);
 }
 
 Result request_get_status(MPI_Request request, int& flag, MPI_Status* status) {

@@ -45,8 +45,12 @@ Result RequestObject::cancel() {
 }
 
 Result RequestObject::free(MPI_Request& handle) {
-  freed_requests().adopt(requests.remove(handle, "request"));
+  detach_request(requests.remove(handle, "request"));
   return {};
+}
+
+void detach_request(std::unique_ptr<RequestObject> request) {
+  freed_requests().adopt(std::move(request));
 }
 
 MPI_Request add_request(std::unique_ptr<messaging::Request> operation,

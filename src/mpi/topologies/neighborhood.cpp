@@ -48,42 +48,42 @@ auto one_for_each(const ConstBlocks& blocks) {
 
 }  // namespace
 
-void neighbor_allgather(Schedule& schedule, const void* sendbuf, int sendcount,
-                        MPI_Datatype sendtype, void* recvbuf, int recvcount, MPI_Datatype recvtype,
-                        Communicator& comm) {
+void neighbor_allgather(Schedule& schedule, const void* sendbuf, MPI_Count sendcount,
+                        MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount,
+                        MPI_Datatype recvtype, Communicator& comm) {
   exchange(schedule, comm,
            same_for_all(to_buffer(sendbuf, outdegree(comm) > 0 ? sendcount : 0, sendtype)),
            to_blocks(recvbuf, indegree(comm) > 0 ? recvcount : 0, recvtype));
 }
 
-void neighbor_allgatherv(Schedule& schedule, const void* sendbuf, int sendcount,
-                         MPI_Datatype sendtype, void* recvbuf, const int* counts, const int* displs,
-                         MPI_Datatype recvtype, Communicator& comm) {
+void neighbor_allgatherv(Schedule& schedule, const void* sendbuf, MPI_Count sendcount,
+                         MPI_Datatype sendtype, void* recvbuf, IntegerArray counts,
+                         IntegerArray displs, MPI_Datatype recvtype, Communicator& comm) {
   exchange(schedule, comm,
            same_for_all(to_buffer(sendbuf, outdegree(comm) > 0 ? sendcount : 0, sendtype)),
            to_blocks(recvbuf, counts, displs, recvtype, indegree(comm)));
 }
 
-void neighbor_alltoall(Schedule& schedule, const void* sendbuf, int sendcount,
-                       MPI_Datatype sendtype, void* recvbuf, int recvcount, MPI_Datatype recvtype,
-                       Communicator& comm) {
+void neighbor_alltoall(Schedule& schedule, const void* sendbuf, MPI_Count sendcount,
+                       MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount,
+                       MPI_Datatype recvtype, Communicator& comm) {
   exchange(schedule, comm,
            one_for_each(to_blocks(sendbuf, outdegree(comm) > 0 ? sendcount : 0, sendtype)),
            to_blocks(recvbuf, indegree(comm) > 0 ? recvcount : 0, recvtype));
 }
 
-void neighbor_alltoallv(Schedule& schedule, const void* sendbuf, const int* sendcounts,
-                        const int* sdispls, MPI_Datatype sendtype, void* recvbuf,
-                        const int* recvcounts, const int* rdispls, MPI_Datatype recvtype,
+void neighbor_alltoallv(Schedule& schedule, const void* sendbuf, IntegerArray sendcounts,
+                        IntegerArray sdispls, MPI_Datatype sendtype, void* recvbuf,
+                        IntegerArray recvcounts, IntegerArray rdispls, MPI_Datatype recvtype,
                         Communicator& comm) {
   exchange(schedule, comm,
            one_for_each(to_blocks(sendbuf, sendcounts, sdispls, sendtype, outdegree(comm))),
            to_blocks(recvbuf, recvcounts, rdispls, recvtype, indegree(comm)));
 }
 
-void neighbor_alltoallw(Schedule& schedule, const void* sendbuf, const int* sendcounts,
-                        const MPI_Aint* sdispls, const MPI_Datatype* sendtypes, void* recvbuf,
-                        const int* recvcounts, const MPI_Aint* rdispls,
+void neighbor_alltoallw(Schedule& schedule, const void* sendbuf, IntegerArray sendcounts,
+                        IntegerArray sdispls, const MPI_Datatype* sendtypes, void* recvbuf,
+                        IntegerArray recvcounts, IntegerArray rdispls,
                         const MPI_Datatype* recvtypes, Communicator& comm) {
   const auto sent = to_block_list(sendbuf, sendcounts, sdispls, sendtypes, outdegree(comm));
   const auto received = to_block_list(recvbuf, recvcounts, rdispls, recvtypes, indegree(comm));

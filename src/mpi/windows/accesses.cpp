@@ -104,7 +104,7 @@ Operation start_get_accumulate(const ConstBuffer& data, const Buffer& result, co
 }
 
 // MPI_NO_OP makes the origin's arguments insignificant.
-ConstBuffer operand(const void* address, int count, MPI_Datatype datatype, MPI_Op op) {
+ConstBuffer operand(const void* address, MPI_Count count, MPI_Datatype datatype, MPI_Op op) {
   if (op == MPI_NO_OP) return messaging::buffer_of({});
   return {checked_buffer(address, count, datatype, "origin_addr"),
           static_cast<std::size_t>(checked_count(count, "origin_count")),
@@ -139,50 +139,51 @@ MPI_Request request_for(Operation operation, Window& win) {
   return requests.add(std::make_unique<AccessRequest>(std::move(operation), win));
 }
 
-std::size_t items(int count) { return static_cast<std::size_t>(count); }
+std::size_t items(MPI_Count count) { return static_cast<std::size_t>(count); }
 
 }  // namespace
 
-void put(const void* origin_addr, int origin_count, const Datatype& origin_datatype,
-         int target_rank, MPI_Aint target_disp, int target_count, const Datatype& target_datatype,
-         Window& win) {
+void put(const void* origin_addr, MPI_Count origin_count, const Datatype& origin_datatype,
+         int target_rank, MPI_Aint target_disp, MPI_Count target_count,
+         const Datatype& target_datatype, Window& win) {
   start_put({origin_addr, items(origin_count), &origin_datatype},
             {target_rank, target_disp, items(target_count), target_datatype}, win);
 }
 
-void rput(const void* origin_addr, int origin_count, const Datatype& origin_datatype,
-          int target_rank, MPI_Aint target_disp, int target_count, const Datatype& target_datatype,
-          Window& win, MPI_Request& request) {
+void rput(const void* origin_addr, MPI_Count origin_count, const Datatype& origin_datatype,
+          int target_rank, MPI_Aint target_disp, MPI_Count target_count,
+          const Datatype& target_datatype, Window& win, MPI_Request& request) {
   request =
       request_for(start_put({origin_addr, items(origin_count), &origin_datatype},
                             {target_rank, target_disp, items(target_count), target_datatype}, win),
                   win);
 }
 
-void get(void* origin_addr, int origin_count, const Datatype& origin_datatype, int target_rank,
-         MPI_Aint target_disp, int target_count, const Datatype& target_datatype, Window& win) {
+void get(void* origin_addr, MPI_Count origin_count, const Datatype& origin_datatype,
+         int target_rank, MPI_Aint target_disp, MPI_Count target_count,
+         const Datatype& target_datatype, Window& win) {
   start_get({origin_addr, items(origin_count), &origin_datatype},
             {target_rank, target_disp, items(target_count), target_datatype}, win);
 }
 
-void rget(void* origin_addr, int origin_count, const Datatype& origin_datatype, int target_rank,
-          MPI_Aint target_disp, int target_count, const Datatype& target_datatype, Window& win,
-          MPI_Request& request) {
+void rget(void* origin_addr, MPI_Count origin_count, const Datatype& origin_datatype,
+          int target_rank, MPI_Aint target_disp, MPI_Count target_count,
+          const Datatype& target_datatype, Window& win, MPI_Request& request) {
   request =
       request_for(start_get({origin_addr, items(origin_count), &origin_datatype},
                             {target_rank, target_disp, items(target_count), target_datatype}, win),
                   win);
 }
 
-void accumulate(const void* origin_addr, int origin_count, const Datatype& origin_datatype,
-                int target_rank, MPI_Aint target_disp, int target_count,
+void accumulate(const void* origin_addr, MPI_Count origin_count, const Datatype& origin_datatype,
+                int target_rank, MPI_Aint target_disp, MPI_Count target_count,
                 const Datatype& target_datatype, MPI_Op op, Window& win) {
   start_accumulate({origin_addr, items(origin_count), &origin_datatype},
                    {target_rank, target_disp, items(target_count), target_datatype}, op, win);
 }
 
-void raccumulate(const void* origin_addr, int origin_count, const Datatype& origin_datatype,
-                 int target_rank, MPI_Aint target_disp, int target_count,
+void raccumulate(const void* origin_addr, MPI_Count origin_count, const Datatype& origin_datatype,
+                 int target_rank, MPI_Aint target_disp, MPI_Count target_count,
                  const Datatype& target_datatype, MPI_Op op, Window& win, MPI_Request& request) {
   request = request_for(
       start_accumulate({origin_addr, items(origin_count), &origin_datatype},
@@ -190,18 +191,18 @@ void raccumulate(const void* origin_addr, int origin_count, const Datatype& orig
       win);
 }
 
-void get_accumulate(const void* origin_addr, int origin_count, MPI_Datatype origin_datatype,
-                    void* result_addr, int result_count, const Datatype& result_datatype,
-                    int target_rank, MPI_Aint target_disp, int target_count,
+void get_accumulate(const void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype,
+                    void* result_addr, MPI_Count result_count, const Datatype& result_datatype,
+                    int target_rank, MPI_Aint target_disp, MPI_Count target_count,
                     const Datatype& target_datatype, MPI_Op op, Window& win) {
   start_get_accumulate(operand(origin_addr, origin_count, origin_datatype, op),
                        {result_addr, items(result_count), &result_datatype},
                        {target_rank, target_disp, items(target_count), target_datatype}, op, win);
 }
 
-void rget_accumulate(const void* origin_addr, int origin_count, MPI_Datatype origin_datatype,
-                     void* result_addr, int result_count, const Datatype& result_datatype,
-                     int target_rank, MPI_Aint target_disp, int target_count,
+void rget_accumulate(const void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype,
+                     void* result_addr, MPI_Count result_count, const Datatype& result_datatype,
+                     int target_rank, MPI_Aint target_disp, MPI_Count target_count,
                      const Datatype& target_datatype, MPI_Op op, Window& win,
                      MPI_Request& request) {
   request =

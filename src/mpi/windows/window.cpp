@@ -34,6 +34,13 @@ void check_size(MPI_Aint size) {
   if (size < 0) reject(MPI_ERR_SIZE, "size is {}, but must not be negative", size);
 }
 
+// The attribute MPI_WIN_DISP_UNIT is an int, even for a window from a large-count call.
+int checked_unit(MPI_Aint unit) {
+  if (unit <= 0 || unit > INT32_MAX)
+    reject(MPI_ERR_DISP, "disp_unit is {}, but must be positive and fit in an int", unit);
+  return static_cast<int>(unit);
+}
+
 void require_dynamic(const Window& win) {
   if (win.flavor != MPI_WIN_FLAVOR_DYNAMIC)
     reject(MPI_ERR_RMA_FLAVOR, "win was not made by MPI_Win_create_dynamic");
@@ -70,7 +77,6 @@ Result create_window(int flavor, Window::Region own, const Info& info, Communica
                      MPI_Win& win) {
   require_intra(comm, "comm");
   check_size(own.size);
-  if (own.unit <= 0) reject(MPI_ERR_DISP, "disp_unit is {}, but must be positive", own.unit);
   if (flavor == MPI_WIN_FLAVOR_SHARED && !is_on_one_node(comm)) {
     reject(MPI_ERR_RMA_SHARED, "comm spans several nodes; split it by MPI_COMM_TYPE_SHARED");
   }
@@ -114,10 +120,11 @@ Window* find_win(MPI_Win handle) {
 
 Window& to_win(MPI_Win handle, const char* argument) { return *windows.at(handle, argument); }
 
-Result win_create(void* base, MPI_Aint size, int disp_unit, const Info& info, Communicator& comm,
-                  MPI_Win& win) {
+Result win_create(void* base, MPI_Aint size, MPI_Aint disp_unit, const Info& info,
+                  Communicator& comm, MPI_Win& win) {
   if (size > 0) not_null(base, "base");
-  return create_window(MPI_WIN_FLAVOR_CREATE, {size, disp_unit, base}, info, comm, win);
+  return create_window(MPI_WIN_FLAVOR_CREATE, {size, checked_unit(disp_unit), base}, info, comm,
+                       win);
 }
 
 Result win_create_dynamic(const Info& info, Communicator& comm, MPI_Win& win) {
@@ -132,18 +139,20 @@ void win_attach(Window& win, void* /*base*/, MPI_Aint size) {
 
 void win_detach(Window& win, const void* /*base*/) { require_dynamic(win); }
 
-Result win_allocate(MPI_Aint size, int disp_unit, const Info& info, Communicator& comm,
+Result win_allocate(MPI_Aint size, MPI_Aint disp_unit, const Info& info, Communicator& comm,
                     void*& baseptr, MPI_Win& win) {
-  return allocate_window(MPI_WIN_FLAVOR_ALLOCATE, {size, disp_unit}, info, comm, baseptr, win);
+  return allocate_window(MPI_WIN_FLAVOR_ALLOCATE, {size, checked_unit(disp_unit)}, info, comm,
+                         baseptr, win);
 }
 
-Result win_allocate_shared(MPI_Aint size, int disp_unit, const Info& info, Communicator& comm,
+Result win_allocate_shared(MPI_Aint size, MPI_Aint disp_unit, const Info& info, Communicator& comm,
                            void*& baseptr, MPI_Win& win) {
-  return allocate_window(MPI_WIN_FLAVOR_SHARED, {size, disp_unit}, info, comm, baseptr, win);
+  return allocate_window(MPI_WIN_FLAVOR_SHARED, {size, checked_unit(disp_unit)}, info, comm,
+                         baseptr, win);
 }
 
 // A region that this process cannot reach by loads and stores is reported as empty.
-void win_shared_query(Window& win, int rank, MPI_Aint& size, int& disp_unit, void*& baseptr) {
+void win_shared_query(Window& win, int rank, MPI_Aint& size, MPI_Aint& disp_unit, void*& baseptr) {
   if (checked_destination(rank, *win.comm, "rank") == MPI_PROC_NULL) {
     const auto first = std::ranges::find_if(win.regions, &Window::Region::size);
     rank = first == win.regions.end() ? 0 : static_cast<int>(first - win.regions.begin());

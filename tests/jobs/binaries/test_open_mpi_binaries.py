@@ -43,6 +43,9 @@ def test_each_constant_is_converted_from_open_mpis_value(job):
     ours = re.findall(r"^(MPI_\w+) +(?:int|error) +(-?\d\w*)", (ROOT / "src/mpi/api/constants.table").read_text(), re.MULTILINE)
     # Open MPI 4 lacks some names. Its longer limits and its own version need no conversion.
     unconverted = r"MPI_(FT|F_.*|COMBINER_\w+_INTEGER|MAX_(PROCESSOR_NAME|PORT_NAME|INFO_VAL)|BSEND_OVERHEAD|ERR_LASTCODE)"
+    # The names of MPI 4 and 5. With no variables, the tool interface passes none of its constants but errors.
+    unconverted += (r"|MPI_(ABI_.*|MAX_(PSET_NAME|STRINGTAG)_LEN|COMM_TYPE_\w+GUIDED|COMBINER_VALUE_INDEX|T_(?!ERR).*"
+                    r"|T_ERR_NOT_(SUPPORTED|ACCESSIBLE)|ERR_(SESSION|PROC_ABORTED|VALUE_TOO_LARGE|ERRHANDLER|ABI))")
     source = "#include <mpi.h>\n" + "".join(f'_Static_assert({name} == {numbers.get(name, value)}, "{name}");\n'
                                             for name, value in ours if not re.fullmatch(unconverted, name))
     subprocess.run(["cc", *open_mpis_headers(), "-fsyntax-only", "-x", "c", "-"], input=source, text=True, check=True)

@@ -14,10 +14,14 @@ MACROS = re.findall(r"^#define (MPIX?_\w+) ", HEADER, re.MULTILINE)
 PROTOTYPES = dict(
     (name, text) for text, name in re.findall(r"^(\w+ (P?MPIX?_\w+)\([^;]*;)", HEADER, re.MULTILINE))
 
-# We follow an older version of the standard, and MPICH lacks the other names.
+# Debian's MPICH 4.0 lacks the names of MPI 4.1 and 5, and those of ULFM's draft.
 NOT_MPICHS = {"MPI_VERSION", "MPI_SUBVERSION", "MPI_FT", "MPIX_FT", "MPI_ERR_PROC_FAILED",
-              "MPI_ERR_PROC_FAILED_PENDING", "MPI_ERR_REVOKED"}
-WITHOUT_CONST_IN_MPICH = {"MPI_Address", "MPI_Type_hindexed", "MPI_Type_struct"}
+              "MPI_ERR_PROC_FAILED_PENDING", "MPI_ERR_REVOKED", "MPI_ABI_VERSION", "MPI_ABI_SUBVERSION",
+              "MPI_BUFFER_AUTOMATIC", "MPI_COMBINER_VALUE_INDEX", "MPI_COMM_TYPE_RESOURCE_GUIDED", "MPI_ERR_ABI",
+              "MPI_ERR_ERRHANDLER", "MPI_T_ERR_NOT_ACCESSIBLE", "MPI_T_BIND_MPI_SESSION"}
+WITHOUT_CONST_IN_MPICH = {"MPI_Address", "MPI_Pready_list", "MPI_Type_hindexed", "MPI_Type_struct"}
+FOR_MPICHS_CXX = {"MPII_Errhandler_set_cxx", "MPII_Keyval_set_proxy", "MPII_Op_set_cxx", "MPIX_Op_create_x",
+                  *(f"MPIX_{owner}_create_errhandler_x" for owner in ("Comm", "File", "Win"))}
 
 needs_mpich = pytest.mark.skipif(not (MPICH / "mpi.h").exists(), reason="libmpich-dev is missing")
 
@@ -73,5 +77,5 @@ def test_exactly_the_interface_is_exported(library):
     data = re.findall(r"^extern .* (MPI_\w+);", HEADER, re.MULTILINE)
     recovery = {name for name in exported if name.startswith("tocsin_")}
 
-    assert exported - recovery == {*PROTOTYPES, *data, "MPIR_Dup_fn"}
+    assert exported - recovery == {*PROTOTYPES, *data, "MPIR_Dup_fn", *FOR_MPICHS_CXX}
     assert all("P" + name in exported for name in PROTOTYPES if name.startswith("MPI"))

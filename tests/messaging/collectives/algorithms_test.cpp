@@ -190,7 +190,7 @@ TEST_P(Algorithms, ReduceScatter) {
   const auto start = [&](std::size_t count, int rank) { return count * rank / size; };
   reduce_in_every_way(
       [&](Schedule& schedule, const Layout& layout, const void* input, Buffer whole) {
-        std::vector<int> counts(size);
+        std::vector<std::int64_t> counts(size);
         for (int rank = 0; rank < size; ++rank) {
           counts[rank] = static_cast<int>(start(whole.count, rank + 1) - start(whole.count, rank));
         }
@@ -327,7 +327,7 @@ void scramble(const void* left, void* right, std::size_t count) {
 std::vector<Words> reduce_on_host(int size, int cores, const Reduction& reduction,
                                   std::size_t count, bool in_place) {
   using Write = std::function<void(Schedule&, const Layout&, const void*, Buffer)>;
-  const std::vector counts(size, static_cast<int>(count / size));
+  const std::vector counts(size, static_cast<std::int64_t>(count / size));
   std::vector<Write> writes{
       allreduce,
       [&](Schedule& schedule, const Layout& layout, const void* input, Buffer result) {

@@ -18,9 +18,9 @@ Chunks Chunks::even(std::size_t count, int team_size, std::optional<int> left_ou
   return chunks;
 }
 
-Chunks Chunks::counted(std::span<const int> counts) {
+Chunks Chunks::counted(std::span<const std::int64_t> counts) {
   Chunks chunks;
-  for (const int count : counts) chunks.starts_.push_back(chunks.starts_.back() + count);
+  for (const std::int64_t count : counts) chunks.starts_.push_back(chunks.starts_.back() + count);
   return chunks;
 }
 

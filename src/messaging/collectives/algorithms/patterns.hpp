@@ -50,7 +50,7 @@ class Chunks {
  public:
   [[nodiscard]] static Chunks even(std::size_t count, int team_size,
                                    std::optional<int> left_out = std::nullopt);
-  [[nodiscard]] static Chunks counted(std::span<const int> counts);
+  [[nodiscard]] static Chunks counted(std::span<const std::int64_t> counts);
 
   template <typename Memory>
   [[nodiscard]] TypedMemory<Memory> of(const TypedMemory<Memory>& whole, int index) const {

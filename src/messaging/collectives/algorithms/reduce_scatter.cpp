@@ -8,7 +8,7 @@
 namespace tocsin::messaging::collectives {
 
 void reduce_scatter(Schedule& schedule, const Layout& layout, const void* input,
-                    std::span<const int> counts, Buffer result) {
+                    std::span<const std::int64_t> counts, Buffer result) {
   const ConstBuffer whole{input, std::accumulate(counts.begin(), counts.end(), std::size_t{0}),
                           result.type};
   const std::size_t worth_chunking = layout.has_core_per_rank() ? 128 : short_message;

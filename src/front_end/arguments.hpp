@@ -8,17 +8,10 @@
 #include <span>
 #include <type_traits>
 
-#include "fortran/sentinel_copies.hpp"
-#include "open_mpi/core.hpp"
-#include "open_mpi/handles.hpp"
+#include "front_end/converters.hpp"
+#include "front_end/core.hpp"
 
-// The common blocks of Open MPI's mpif.h. Only their addresses matter.
-extern "C" int mpi_fortran_bottom_, mpi_fortran_in_place_, mpi_fortran_errcodes_ignore_,
-    mpi_fortran_unweighted_, mpi_fortran_weights_empty_;
-extern "C" tocsin::open_mpi::Status::Theirs mpi_fortran_status_ignore_,
-    mpi_fortran_statuses_ignore_;
-
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 
 template <typename Converter>
 void convert_back(typename Converter::Core ours, typename Converter::Theirs& theirs) {
@@ -52,8 +45,8 @@ class Converted {
 template <typename Converter, typename Theirs>
 class ConvertedArray {
  public:
-  ConvertedArray(Theirs* theirs, int count)
-      : theirs_(theirs, theirs != nullptr ? std::max(count, 0) : 0) {
+  ConvertedArray(Theirs* theirs, MPI_Count count)
+      : theirs_(theirs, theirs != nullptr ? std::max<MPI_Count>(count, 0) : 0) {
     for (const auto& item : theirs_) core_.push_back(Converter::to_core(item));
   }
   ConvertedArray(const ConvertedArray&) = delete;
@@ -75,11 +68,11 @@ class ConvertedArray {
 };
 
 template <typename Converter, typename Theirs>
-ConvertedArray<Converter, Theirs> convert(Theirs* theirs, int count) {
+ConvertedArray<Converter, Theirs> convert(Theirs* theirs, MPI_Count count) {
   return {theirs, count};
 }
 
-// A string for which Open MPI's programs leave less room than we may need.
+// A string for which the other interface's programs leave less room than we may need.
 class ShortString {
  public:
   // `length` may be null.
@@ -96,46 +89,11 @@ class ShortString {
   std::array<char, MPI_MAX_LIBRARY_VERSION_STRING> buffer_{};
 };
 
-// For an address that is only a number, and so is never MPI_IN_PLACE.
-template <typename Void>
-Void* to_location(Void* location) {
-  return fortran::in_shared_block(location) == &mpi_fortran_bottom_ ? MPI_BOTTOM : location;
-}
-
-template <typename Void>
-Void* to_buffer(Void* buffer) {
-  buffer = fortran::in_shared_block(buffer);
-  if (buffer == reinterpret_cast<void*>(1) || buffer == &mpi_fortran_in_place_) return MPI_IN_PLACE;
-  return to_location(buffer);
-}
-
-template <typename Int>
-Int* to_array(Int* array) {
-  array = fortran::in_shared_block(array);
-  if (array == reinterpret_cast<int*>(2) || array == &mpi_fortran_unweighted_)
-    return MPI_UNWEIGHTED;
-  if (array == reinterpret_cast<int*>(3) || array == &mpi_fortran_weights_empty_) {
-    return MPI_WEIGHTS_EMPTY;
-  }
-  return array == &mpi_fortran_errcodes_ignore_ ? MPI_ERRCODES_IGNORE : array;
-}
-
-template <typename Theirs>
-Theirs* unless_ignored(Theirs* status) {
-  status = fortran::in_shared_block(status);
-  const bool ignored =
-      status == &mpi_fortran_status_ignore_ || status == &mpi_fortran_statuses_ignore_;
-  return ignored ? nullptr : status;
-}
-
-// MPI_Comm_split_type, for Open MPI's `type`.
-[[nodiscard]] int split_by_type(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Comm* newcomm);
+// The length of an array that only the root passes.
+[[nodiscard]] int count_at_root(MPI_Comm comm, int root, int count);
 
 // The lengths of an Alltoallw's arrays.
 [[nodiscard]] int count_peers(MPI_Comm comm);
 [[nodiscard]] int count_neighbors(MPI_Comm comm, bool outgoing);
 
-// Makes the indices that a Fortran call has written count from one. `error` is Open MPI's code.
-void count_from_one(int* indices, int count, int error);
-
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

@@ -1,15 +1,10 @@
-// The calls, besides those for attributes, whose form in Open MPI's interface the table cannot
-// describe.
+// The calls, besides those for attributes, that the generator cannot convert.
 #include <memory>
 
-#include "open_mpi/hand_written.hpp"
+#include "front_end/hand_written.hpp"
 
-extern "C" void tocsin_round_every_extent();
-
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 namespace {
-
-[[gnu::constructor]] void lay_out_types_as_open_mpi_does() { tocsin_round_every_extent(); }
 
 struct GeneralizedRequest {
   int (*on_query)(void* state, Status::Theirs* status);
@@ -34,20 +29,22 @@ struct GeneralizedRequest {
   }
 };
 
-using Conversion = int(void* memory, void* datatype, int count, void* file, MPI_Offset position,
+template <typename Count>
+using Conversion = int(void* memory, void* datatype, Count count, void* file, MPI_Offset position,
                        void* state);
 using ExtentInFile = int(void* datatype, MPI_Aint* extent, void* state);
 
+template <typename Count>
 struct Datarep {
-  Conversion* on_read;
-  Conversion* on_write;
+  Conversion<Count>* on_read;
+  Conversion<Count>* on_write;
   ExtentInFile* on_extent;
   void* state;
 
   bool operator<(const Datarep& other) const { return bytes_precede(*this, other); }
 
-  template <Conversion* Datarep::*function>
-  static int convert(void* memory, int datatype, int count, void* file, MPI_Offset position,
+  template <Conversion<Count>* Datarep::*function>
+  static int convert(void* memory, int datatype, Count count, void* file, MPI_Offset position,
                      void* state) {
     const auto* self = static_cast<Datarep*>(state);
     return (self->*function)(memory, Pointer<Datatype>::from_core(datatype), count, file, position,
@@ -59,16 +56,30 @@ struct Datarep {
   }
 };
 
-// The arguments of the two array constructors include constants.
-void convert_contents(int combiner, std::span<int> integers) {
+template <typename Count>
+int register_datarep(auto register_in_core, const char* name, Datarep<Count> functions) {
+  using Adapter = Datarep<Count>;
+  return conclude(register_in_core(
+      name, functions.on_read != nullptr ? Adapter::template convert<&Adapter::on_read> : nullptr,
+      functions.on_write != nullptr ? Adapter::template convert<&Adapter::on_write> : nullptr,
+      functions.on_extent != nullptr ? Adapter::extent : nullptr, keep(functions)));
+}
+
+// The integers of the two array constructors include constants. A darray's end in its
+// distributions, their arguments, the grid and the order.
+void convert_contents(MPI_Datatype datatype, int* contents) {
+  MPI_Count count = 0;
+  MPI_Count ignored = 0;
+  int combiner = MPI_COMBINER_NAMED;
+  core::Type_get_envelope_c(datatype, &count, &ignored, &ignored, &ignored, &combiner);
   if (combiner != MPI_COMBINER_SUBARRAY && combiner != MPI_COMBINER_DARRAY) return;
+  const std::span integers(contents, count);
   integers.back() = Order::from_core(integers.back());
   if (combiner == MPI_COMBINER_SUBARRAY) return;
   const int dimensions = integers[2];
-  for (int& each : integers.subspan(3 + dimensions, dimensions))
-    each = Distribution::from_core(each);
-  for (int& each : integers.subspan(3 + 2 * dimensions, dimensions))
-    each = BlockSize::from_core(each);
+  const std::span<int> tail = integers.last(3 * dimensions + 1);
+  for (int& each : tail.first(dimensions)) each = Distribution::from_core(each);
+  for (int& each : tail.subspan(dimensions, dimensions)) each = BlockSize::from_core(each);
 }
 
 }  // namespace
@@ -85,12 +96,15 @@ TOCSIN_C_CALL(Grequest_start,
   return conclude(error);
 }
 
-TOCSIN_C_CALL(Register_datarep, (const char* name, Conversion* read, Conversion* write,
+TOCSIN_C_CALL(Register_datarep, (const char* name, Conversion<int>* read, Conversion<int>* write,
                                  ExtentInFile* extent, void* state)) {
-  return conclude(core::Register_datarep(
-      name, read != nullptr ? Datarep::convert<&Datarep::on_read> : nullptr,
-      write != nullptr ? Datarep::convert<&Datarep::on_write> : nullptr,
-      extent != nullptr ? Datarep::extent : nullptr, keep(Datarep{read, write, extent, state})));
+  return register_datarep<int>(core::Register_datarep, name, {read, write, extent, state});
+}
+
+TOCSIN_C_CALL(Register_datarep_c,
+              (const char* name, Conversion<MPI_Count>* read, Conversion<MPI_Count>* write,
+               ExtentInFile* extent, void* state)) {
+  return register_datarep<MPI_Count>(core::Register_datarep_c, name, {read, write, extent, state});
 }
 
 TOCSIN_C_CALL(Type_get_contents,
@@ -100,30 +114,20 @@ TOCSIN_C_CALL(Type_get_contents,
   const int error =
       core::Type_get_contents(ours, max_integers, max_addresses, max_datatypes, integers, addresses,
                               convert<Pointer<Datatype>>(datatypes, max_datatypes).data());
-  if (error != MPI_SUCCESS) return conclude(error);
-  int combiner = MPI_COMBINER_NAMED;
-  core::Type_get_envelope(ours, &max_integers, &max_addresses, &max_datatypes, &combiner);
-  convert_contents(combiner, std::span(integers, max_integers));
-  return MPI_SUCCESS;
+  if (error == MPI_SUCCESS) convert_contents(ours, integers);
+  return conclude(error);
 }
 
-TOCSIN_C_CALL(Status_c2f, (const Status::Theirs* from, Status::Theirs* to)) {
-  *to = *from;
-  return MPI_SUCCESS;
-}
-TOCSIN_C_CALL(Status_f2c, (const Status::Theirs* from, Status::Theirs* to)) {
-  return their_Status_c2f(from, to);
-}
-
-extern "C" {
-
-void mpi_buffer_detach_(void* /*buffer*/, int* size, int* ierror) {
-  void* address = nullptr;
-  *ierror = conclude(core::Buffer_detach(&address, size));
+TOCSIN_C_CALL(Type_get_contents_c,
+              (void* datatype, MPI_Count max_integers, MPI_Count max_addresses,
+               MPI_Count max_large_counts, MPI_Count max_datatypes, int* integers,
+               MPI_Aint* addresses, MPI_Count* large_counts, void** datatypes)) {
+  const MPI_Datatype ours = Pointer<Datatype>::to_core(datatype);
+  const int error = core::Type_get_contents_c(
+      ours, max_integers, max_addresses, max_large_counts, max_datatypes, integers, addresses,
+      large_counts, convert<Pointer<Datatype>>(datatypes, max_datatypes).data());
+  if (error == MPI_SUCCESS) convert_contents(ours, integers);
+  return conclude(error);
 }
 
-// An opaque call is enough to make the compiler assume that the buffer has changed.
-void mpi_f_sync_reg_(void* /*buffer*/) {}
-}
-
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

@@ -8,9 +8,9 @@
 #include <functional>
 #include <memory>
 
-#include "open_mpi/arguments.hpp"
+#include "front_end/arguments.hpp"
 
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 
 struct PendingComm {
   std::unique_ptr<MPI_Comm> handle;
@@ -21,13 +21,13 @@ void add_pending_comm(MPI_Request request, PendingComm pending);
 // Does nothing for a request of another kind.
 void complete_pending_comm(MPI_Request request);
 
+// `start` takes `inputs`, and then the addresses of the two results.
 template <typename CommConverter, typename RequestConverter>
-int create_later(decltype(core::Comm_idup) start, MPI_Comm parent,
-                 typename CommConverter::Theirs* newcomm,
-                 typename RequestConverter::Theirs* request) {
+int create_later(auto start, typename CommConverter::Theirs* newcomm,
+                 typename RequestConverter::Theirs* request, auto... inputs) {
   auto handle = std::make_unique<MPI_Comm>(MPI_COMM_NULL);
   MPI_Request started = MPI_REQUEST_NULL;
-  const int error = start(parent, newcomm != nullptr ? handle.get() : nullptr,
+  const int error = start(inputs..., newcomm != nullptr ? handle.get() : nullptr,
                           request != nullptr ? &started : nullptr);
   if (newcomm == nullptr || request == nullptr) return error;
   *newcomm = CommConverter::from_core(*handle);
@@ -45,4 +45,4 @@ struct Awaited : Converter {
   }
 };
 
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

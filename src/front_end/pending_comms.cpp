@@ -1,10 +1,10 @@
-#include "open_mpi/pending_comms.hpp"
+#include "front_end/pending_comms.hpp"
 
 #include <atomic>
 #include <map>
 #include <mutex>
 
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 namespace {
 
 std::mutex mutex;
@@ -34,4 +34,4 @@ void complete_pending_comm(MPI_Request request) {
   --pending_count;
 }
 
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

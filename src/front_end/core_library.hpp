@@ -2,7 +2,7 @@
 
 #include <dlfcn.h>
 
-namespace tocsin::open_mpi::core {
+namespace tocsin::front_end::core {
 
 // This library exports the same names as libmpi.so.12, so it cannot call that one's by name.
 template <typename Function>
@@ -11,4 +11,4 @@ Function* find(const char* name) {
   return reinterpret_cast<Function*>(::dlsym(library, name));
 }
 
-}  // namespace tocsin::open_mpi::core
+}  // namespace tocsin::front_end::core

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <set>
 
-#include "open_mpi/arguments.hpp"
-#include "open_mpi/pending_handler.hpp"
+#include "front_end/arguments.hpp"
+#include "front_end/pending_handler.hpp"
 
 // Declares a function that is exported as PMPI_name and MPI_name. Its body follows.
 #define TOCSIN_C_CALL(name, parameters)                                                  \
@@ -14,7 +14,10 @@
   [[gnu::weak, gnu::alias("PMPI_" #name)]] int weak_##name parameters asm("MPI_" #name); \
   int their_##name parameters
 
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
+
+using CopyFunction = int(void* owner, int keyval, void* state, void* value, void* copy, int* flag);
+using DeleteFunction = int(void* owner, int keyval, void* value, void* state);
 
 // Callbacks may run long after their key is freed, so their state is kept until the process ends.
 template <typename State>
@@ -30,7 +33,7 @@ bool bytes_precede(const State& left, const State& right) {
   return std::memcmp(&left, &right, sizeof(State)) < 0;
 }
 
-// `get` is our function for the kind of owner. The key and the result are Open MPI's.
+// `get` is our function for the kind of owner. The key and the result are the other interface's.
 int get_attribute(decltype(core::Comm_get_attr) get, int owner, int keyval, void* value, int* flag);
 
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

@@ -8,11 +8,11 @@
 #include <cstdio>
 #include <utility>
 
-#include "open_mpi/core.hpp"
-#include "open_mpi/handles.hpp"
-#include "open_mpi/pending_handler.hpp"
+#include "front_end/converters.hpp"
+#include "front_end/core.hpp"
+#include "front_end/pending_handler.hpp"
 
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 
 // `Adapter::call<index>` adapts the function that has that index here. Adapters are never released,
 // but a function that is given again gets the one that it had.
@@ -31,8 +31,8 @@ class Adapters {
         return adapters[index];
       }
     }
-    std::fprintf(stderr, "tocsin: a program built for Open MPI may have only %zu %s\n", count,
-                 Adapter::what);
+    std::fprintf(stderr, "tocsin: a program built for %s may have only %zu %s\n", interface_name,
+                 count, Adapter::what);
     core::Abort(MPI_COMM_WORLD, MPI_ERR_OTHER);
     return Adapted();
   }
@@ -40,20 +40,20 @@ class Adapters {
   static inline std::array<std::atomic<Function>, count> functions{};
 };
 
-template <typename Converter>
+template <typename Converter, typename Count>
 struct OperationAdapter {
   using Table = Adapters<OperationAdapter, 256>;
   static constexpr const char* what = "different reduction functions";
 
   template <std::size_t index>
-  static void call(void* in, void* inout, int* count, MPI_Datatype* datatype) {
+  static void call(void* in, void* inout, Count* count, MPI_Datatype* datatype) {
     forward(Table::functions[index], in, inout, count, *datatype);
   }
-  [[gnu::noinline]] static void forward(Function function, void* in, void* inout, int* count,
+  [[gnu::noinline]] static void forward(Function function, void* in, void* inout, Count* count,
                                         MPI_Datatype datatype) {
     auto theirs = Converter::from_core(datatype);
-    reinterpret_cast<void (*)(void*, void*, int*, decltype(&theirs))>(function)(in, inout, count,
-                                                                                &theirs);
+    reinterpret_cast<void (*)(void*, void*, Count*, decltype(&theirs))>(function)(in, inout, count,
+                                                                                  &theirs);
   }
 };
 
@@ -77,9 +77,9 @@ struct HandlerAdapter {
   }
 };
 
-template <typename Converter>
+template <typename Converter, typename Count>
 auto adapt_operation(Function function) {
-  return OperationAdapter<Converter>::Table::adapt(function);
+  return OperationAdapter<Converter, Count>::Table::adapt(function);
 }
 
 template <typename Converter>
@@ -87,4 +87,4 @@ auto adapt_handler(Function function) {
   return HandlerAdapter<Converter>::Table::adapt(function);
 }
 
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

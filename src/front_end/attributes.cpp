@@ -1,11 +1,18 @@
 // Attributes in C.
-#include "open_mpi/hand_written.hpp"
+#include "front_end/hand_written.hpp"
 
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 namespace {
 
-using Copy = int(void* owner, int keyval, void* state, void* value, void* copy, int* flag);
-using Delete = int(void* owner, int keyval, void* value, void* state);
+using Copy = CopyFunction;
+using Delete = DeleteFunction;
+
+int duplicate(void* /*owner*/, int /*keyval*/, void* /*state*/, void* value, void* copy,
+              int* flag) {
+  *static_cast<void**>(copy) = value;
+  *flag = 1;
+  return MPI_SUCCESS;
+}
 
 template <typename Owner>
 struct Key {
@@ -29,6 +36,7 @@ struct Key {
 
 template <typename Owner>
 int create_keyval(decltype(core::Comm_create_keyval) create, Key<Owner> key, int* keyval) {
+  key.on_copy = to_copy_function(key.on_copy, duplicate);
   return conclude(create(key.on_copy != nullptr ? Key<Owner>::copy : nullptr,
                          key.on_delete != nullptr ? Key<Owner>::erase : nullptr, keyval,
                          keep(key)));
@@ -41,10 +49,13 @@ int get_attribute(decltype(core::Comm_get_attr) get, int owner, int keyval, void
                   int* flag) {
   keyval = Keyval::to_core(keyval);
   const int error = get(owner, keyval, value, flag);
-  const bool is_rank = keyval == MPI_HOST || keyval == MPI_IO;
-  if (error == MPI_SUCCESS && *flag != 0 && (is_rank || keyval == MPI_WIN_MODEL)) {
+  int (*const from_core)(int) = keyval == MPI_HOST || keyval == MPI_IO ? Rank::from_core
+                                : keyval == MPI_WIN_MODEL              ? Model::from_core
+                                : keyval == MPI_WIN_CREATE_FLAVOR      ? Flavor::from_core
+                                                                       : nullptr;
+  if (error == MPI_SUCCESS && *flag != 0 && from_core != nullptr) {
     int*& number = *static_cast<int**>(value);
-    number = keep(is_rank ? Rank::from_core(*number) : Model::from_core(*number));
+    number = keep(from_core(*number));
   }
   return conclude(error);
 }
@@ -72,31 +83,4 @@ TOCSIN_C_CALL(Win_get_attr, (void* win, int keyval, void* value, int* flag)) {
   return get_attribute(core::Win_get_attr, Pointer<Win>::to_core(win), keyval, value, flag);
 }
 
-extern "C" {
-
-// The predefined attribute callbacks, which are functions in Open MPI.
-int OMPI_C_MPI_DUP_FN(void* /*owner*/, int /*keyval*/, void* /*state*/, void* value, void* copy,
-                      int* flag) {
-  *static_cast<void**>(copy) = value;
-  *flag = 1;
-  return MPI_SUCCESS;
-}
-int OMPI_C_MPI_NULL_COPY_FN(void* /*owner*/, int /*keyval*/, void* /*state*/, void* /*value*/,
-                            void* /*copy*/, int* flag) {
-  *flag = 0;
-  return MPI_SUCCESS;
-}
-int OMPI_C_MPI_NULL_DELETE_FN(void* /*owner*/, int /*keyval*/, void* /*value*/, void* /*state*/) {
-  return MPI_SUCCESS;
-}
-
-#define TOCSIN_CALLBACKS(owner)                                                     \
-  [[gnu::alias("OMPI_C_MPI_DUP_FN")]] Copy OMPI_C_MPI_##owner##_DUP_FN;             \
-  [[gnu::alias("OMPI_C_MPI_NULL_COPY_FN")]] Copy OMPI_C_MPI_##owner##_NULL_COPY_FN; \
-  [[gnu::alias("OMPI_C_MPI_NULL_DELETE_FN")]] Delete OMPI_C_MPI_##owner##_NULL_DELETE_FN
-TOCSIN_CALLBACKS(COMM);
-TOCSIN_CALLBACKS(TYPE);
-TOCSIN_CALLBACKS(WIN);
-}
-
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

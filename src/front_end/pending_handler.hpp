@@ -7,9 +7,9 @@
 #include <utility>
 #include <variant>
 
-#include "open_mpi/families.hpp"
+#include "families.hpp"
 
-namespace tocsin::open_mpi {
+namespace tocsin::front_end {
 
 using Function = void (*)();
 
@@ -28,7 +28,7 @@ inline void run_pending_handler() {
   if (handler.forward != nullptr) handler.forward(handler);
 }
 
-// Every call ends with this. It returns Open MPI's code for ours.
+// Every call ends with this. It returns the other interface's code for ours.
 inline int conclude(int error) {
   if (error != MPI_SUCCESS) [[unlikely]] {
     run_pending_handler();
@@ -36,4 +36,4 @@ inline int conclude(int error) {
   return Error::from_core(error);
 }
 
-}  // namespace tocsin::open_mpi
+}  // namespace tocsin::front_end

@@ -1,26 +1,24 @@
-"""Renders the calls of Open MPI's binary interface. Each converts its arguments, and calls ours."""
+"""Renders the calls of another binary interface. Each converts its arguments, and calls ours."""
 
+from dataclasses import replace
+
+import fortran_entry_points
 import fortran_sizeof
 from c_header import declaration, symbols
 from entry_points import NOTICE, first_named
-from fortran_entry_points import fortran_calls, fortran_parameters, has_ierror, sentinel_checks
-from open_mpi_values import OBJECT_SIZES, class_of
+from fortran_entry_points import detaches_buffer, fortran_calls, fortran_parameters, has_ierror, sentinel_checks
+from front_end_values import OBJECT_SIZES, Families, class_of
+from table import Call, Chapter
 
-# Defined in src/open_mpi. Fortran lacks Grequest_start, Type_get_contents and Comm_spawn.
+# Defined in src/front_end and src/open_mpi.
 HAND_WRITTEN = {"Comm_create_keyval", "Type_create_keyval", "Win_create_keyval", "Keyval_create", "Grequest_start",
-                "Register_datarep", "Type_get_contents", "Comm_get_attr", "Win_get_attr", "Attr_get", "Status_c2f",
-                "Status_f2c"}
-NOT_IN_OPEN_MPI = {"Status_c2f08", "Status_f082c"}
-NOT_GENERATED_IN_FORTRAN = HAND_WRITTEN | {"Type_get_attr", "Buffer_detach", "Comm_spawn"}
-
-# The table has these as plain integers, so their names tell what they hold.
-FAMILIES_BY_NAME = {
-    "rank": "Rank", "target_rank": "Rank", "rank_source": "Rank", "rank_dest": "Rank", "ranks1": "Rank", "ranks2": "Rank",
-    "status": "Topology", "order": "Order", "array_of_distribs": "Distribution",
-    "array_of_dargs": "BlockSize", "typeclass": "Typeclass", "combiner": "Combiner", "lock_type": "LockType",
-    "assertions": "Assertions", "errorcode": "Error", "errorclass": "Error", "keyval": "Keyval", "comm_keyval": "Keyval",
-    "type_keyval": "Keyval", "win_keyval": "Keyval"}
-HANDLER_OWNERS = {f"{owner}_errhandler_function": owner for owner in ("comm", "win", "file")}
+                "Register_datarep", "Register_datarep_c", "Type_get_contents", "Type_get_contents_c", "Comm_get_attr",
+                "Win_get_attr", "Attr_get", "Status_c2f", "Status_f2c"}
+# Open MPI's Fortran has those for attributes from src/open_mpi, and lacks the others.
+NOT_GENERATED_IN_FORTRAN = HAND_WRITTEN | fortran_entry_points.HAND_WRITTEN | {"Comm_spawn"}
+REMOVED_BY_MPI_3 = {"Address", "Errhandler_create", "Errhandler_get", "Errhandler_set", "Type_extent", "Type_hindexed",
+                    "Type_hvector", "Type_lb", "Type_struct", "Type_ub"}
+HANDLER_OWNERS = {f"{owner}_errhandler_function": owner for owner in ("comm", "win", "file", "session")}
 
 
 def handle_converter(kind_name, is_c):
@@ -30,29 +28,29 @@ def handle_converter(kind_name, is_c):
 
 def converter_of(call, parameter, is_c):
     """None if the value is the same in both interfaces."""
-    kind = "info" if parameter.kind_name == "hints" else parameter.kind_name
-    if kind == "request" and call.name.startswith(("Wait", "Test")):
-        return f"Awaited<{handle_converter(kind, is_c)}>"
-    if kind in OBJECT_SIZES:
-        return handle_converter(kind, is_c)
-    if kind == "status":
+    family = parameter.kind.family
+    if family == "request" and call.name.startswith(("Wait", "Test")):
+        return f"Awaited<{handle_converter(family, is_c)}>"
+    if family in OBJECT_SIZES:
+        return handle_converter(family, is_c)
+    if family in ("amode", "assertions"):
+        return f"Flags<{class_of(family)}>"
+    if family == "split_type":
+        return None  # See split_by_type.
+    if parameter.kind_name == "status":
         return "Status"
-    if kind == "legacy_aint" and not is_c:
-        return "LegacyAddress"
-    if kind in ("destination", "source", "root"):
-        return "Rank"
-    if kind == "attribute_key" and not is_c:
-        return "FortranKeyval"
-    if kind in ("int", "attribute_key") and call.name != "Abort":  # That takes an exit status.
-        return FAMILIES_BY_NAME.get(parameter.name)
-    return None
+    if not is_c and parameter.kind_name in ("legacy_aint", "attribute_key"):
+        return "LegacyAddress" if parameter.kind_name == "legacy_aint" else "FortranKeyval"
+    return family and class_of(family)
 
 
 def length_of(call, parameter, is_c):
     if parameter.length:
         return parameter.length if is_c else f"*{parameter.length}"
-    # The datatypes of an Alltoallw.
     comm = f"{handle_converter('comm', is_c)}::to_core({'' if is_c else '*'}{first_named(call, 'comm').name})"
+    if parameter.name == "array_of_info":
+        return f"count_at_root({comm}, root, count)"
+    # The datatypes of an Alltoallw.
     is_sent = parameter.name.startswith("send")
     count = f"count_neighbors({comm}, {str(is_sent).lower()})" if "eighbor" in call.name else f"count_peers({comm})"
     return f"to_buffer(sendbuf) == MPI_IN_PLACE ? 0 : {count}" if is_sent else count
@@ -71,8 +69,9 @@ def argument(call, parameter, families, is_c):
             return f"{const}{theirs}* {name}", f"Converted<{converter}, {const}{theirs}>({pointer}).data()"
         return (f"{theirs} {name}", f"{converter}::to_core({name})") if is_c else (
             f"const {theirs}* {name}", f"{converter}::to_core(*{name})")
-    if kind == "user_function":
-        return f"Function {name}", f"adapt_operation<{handle_converter('datatype', is_c)}>({name})"
+    if kind in ("user_function", "large_user_function"):
+        count = "int" if kind == "user_function" else "MPI_Count"
+        return f"Function {name}", f"adapt_operation<{handle_converter('datatype', is_c)}, {count}>({name})"
     if kind in HANDLER_OWNERS:
         return f"Function {name}", f"adapt_handler<{handle_converter(HANDLER_OWNERS[kind], is_c)}>({name})"
     declared = declaration(parameter, name)
@@ -85,7 +84,7 @@ def argument(call, parameter, families, is_c):
         length = "resultlen" if any(p.name == "resultlen" for p in call.parameters) else "nullptr"
         return declared, f"ShortString({name}, {limit}, {length}).data()" if limit else name
     if kind == "string" and is_input:
-        trim = "trimmed" if call.name.startswith(("Info", "File")) else "without_padding"
+        trim = "trimmed" if call.name.startswith(("Info", "File", "Publish", "Unpublish", "Lookup")) else "without_padding"
         return declared, f"fortran::{trim}({name}, {name}_length).c_str()"
     if kind == "string":
         room = parameter.length if parameter.length.startswith("MPI") else f"*{parameter.length}"
@@ -104,7 +103,7 @@ def invocation(call, actuals, is_c):
     if [p.kind_name for p in outputs] != ["comm", "request"]:
         return f"core::{call.name}({', '.join(actuals)})"
     converters = ", ".join(handle_converter(p.kind_name, is_c) for p in outputs)
-    return f"create_later<{converters}>(core::{call.name}, {actuals[0]}, {', '.join(p.name for p in outputs)})"
+    return f"create_later<{converters}>(core::{call.name}, {', '.join([*(p.name for p in outputs), *actuals[:-2]])})"
 
 
 def conclusion(call, result, target):
@@ -123,10 +122,13 @@ def definition(names, returns, formals, body):
 
 
 def c_call(call, families):
-    if call.name.endswith(("_c2f", "_f2c")):
-        kind_name = call.name[:-4].lower().replace("type", "datatype")
+    if call.fixed_error:  # The arguments do not matter.
+        zeros = ", ".join("{}" for _ in call.parameters)
+        return definition(symbols(call), "int", "", conclusion(call, f"core::{call.name}({zeros})", "return"))
+    if call.name.endswith(("_c2f", "_f2c", "_toint", "_fromint")):
+        kind_name = call.name.partition("_")[0].lower().replace("type", "datatype")
         source, target = f"Pointer<{class_of(kind_name)}>", class_of(kind_name)
-        if call.name.endswith("_f2c"):
+        if call.name.endswith(("_f2c", "_fromint")):
             source, target = target, source
         return definition(symbols(call), f"{target}::Theirs", f"{source}::Theirs handle",
                           [f"return {target}::from_core({source}::to_core(handle));"])
@@ -140,36 +142,63 @@ def fortran_call(call, families):
     arguments = {p.name: argument(call, p, families, is_c=False) for p in fortran_parameters(call)}
     formals = [declared for declared, _ in arguments.values()] + ["int* ierror"] * has_ierror(call)
     formals += [f"std::size_t {p.name}_length" for p in call.parameters if p.kind_name == "string"]
-    actuals = [arguments[p.name][1] if p.name in arguments else "nullptr" for p in call.parameters]
+    actuals = [arguments[p.name][1] if p.name in arguments else "{}" for p in call.parameters]
     result = invocation(call, actuals, is_c=False)
-    body = conclusion(call, result, "*ierror =") if has_ierror(call) else [f"return {result};"]
-    body += [f"count_from_one({p.name}, {'*outcount' if p.is_array else 1}, *ierror);"
+    body = conclusion(call, result, "const int code =") if has_ierror(call) else [f"return {result};"]
+    body += [f"count_from_one({p.name}, {'*outcount' if p.is_array else 1}, code);"
              for p in call.parameters if p.kind_name == "index"]
+    body += ["if (ierror != nullptr) *ierror = code;"] * has_ierror(call)  # It is optional in mpi_f08.
     body = sentinel_checks(call, "0, sizeof(int)") + body
-    forms = ["", "_cptr"] if any(p.kind_name == "base_pointer" for p in call.parameters) else [""]
+    forms = ["", "_f08"] + ["_cptr"] * any(p.kind_name == "base_pointer" for p in call.parameters)
     names = [f"{symbol}{form}_".lower() for symbol in symbols(call) for form in forms]
     return definition(names, "void" if has_ierror(call) else call.returns.c if call.returns else "int", ", ".join(formals), body)
 
 
 def source(definitions):
-    headers = ("fortran/strings", "open_mpi/arguments", "open_mpi/callbacks", "open_mpi/pending_comms")
+    headers = ("fortran/strings", "front_end/arguments", "front_end/callbacks", "front_end/pending_comms")
     includes = "".join(f'#include "{name}.hpp"\n' for name in headers)
     listed = "\n".join(definitions)
-    return f"{NOTICE}{includes}\nnamespace tocsin::open_mpi {{\n\n{listed}\n}}  // namespace tocsin::open_mpi\n"
+    return f"{NOTICE}{includes}\nnamespace tocsin::front_end {{\n\n{listed}\n}}  // namespace tocsin::front_end\n"
+
+
+def has_fortran_status(call: Call) -> bool:
+    return any(parameter.kind_name == "f08_status" for parameter in call.parameters)
+
+
+def open_mpi_chapters(chapters: list[Chapter]) -> list[Chapter]:
+    """The calls that Open MPI's interface has."""
+    return [replace(chapter, calls=tuple(call for call in chapter.calls if not (
+        call.is_large or "vendor" in call.flags or has_fortran_status(call)))) for chapter in chapters]
+
+
+def standard_abi_chapters(chapters: list[Chapter]) -> list[Chapter]:
+    """The calls that the standard ABI has."""
+    return [replace(chapter, calls=tuple(call for call in chapter.calls if not (
+        "vendor" in call.flags or has_fortran_status(call) or call.name in REMOVED_BY_MPI_3
+        or call.name.endswith(("_c2f", "_f2c"))))) for chapter in chapters]
 
 
 def c_source(chapters, families):
-    left_out = HAND_WRITTEN | NOT_IN_OPEN_MPI
-    return source(c_call(call, families) for chapter in chapters for call in chapter.calls if call.name not in left_out)
+    return source(c_call(call, families) for chapter in chapters for call in chapter.calls if call.name not in HAND_WRITTEN)
+
+
+def open_mpi_f08_objects(families: Families) -> list[str]:
+    """The operators that compare handles, and each predefined handle as a variable of the module."""
+    handles = [family for family in OBJECT_SIZES if family != "session"]
+    operators = [f'extern "C" int __mpi_f08_types_MOD_ompi_{handle}_op_{word}(const int* left, const int* right) '
+                 f"{{ return *left {operator} *right; }}" for handle in handles for word, operator in (("eq", "=="), ("ne", "!="))]
+    values = {value.ours: value.theirs for handle in handles for value in reversed(families[handle])}
+    return operators + [f'extern "C" const int __mpi_f08_types_MOD_{name.lower()} = {value};' for name, value in values.items()]
 
 
 def fortran_source(chapters, families):
-    calls = (fortran_call(call, families) for call in fortran_calls(chapters) if call.name not in NOT_GENERATED_IN_FORTRAN)
-    return source([*calls, *fortran_sizeof.for_open_mpi()])
+    calls = (fortran_call(call, families) for call in fortran_calls(chapters)
+             if call.name not in NOT_GENERATED_IN_FORTRAN and not detaches_buffer(call))
+    return source([*calls, *fortran_sizeof.for_open_mpi(), *open_mpi_f08_objects(families)])
 
 
 def core_header(chapters):
     listed = "".join(f'inline const auto {call.name} = find<decltype(PMPI_{call.name})>("PMPI_{call.name}");\n'
-                     for chapter in chapters for call in chapter.calls)
-    return (f'{NOTICE}#pragma once\n\n#include <mpi.h>\n\n#include "open_mpi/core_library.hpp"\n\n'
-            f"namespace tocsin::open_mpi::core {{\n\n{listed}\n}}  // namespace tocsin::open_mpi::core\n")
+                     for chapter in chapters for call in chapter.calls if "vendor" not in call.flags)
+    return (f'{NOTICE}#pragma once\n\n#include <mpi.h>\n\n#include "front_end/core_library.hpp"\n\n'
+            f"namespace tocsin::front_end::core {{\n\n{listed}\n}}  // namespace tocsin::front_end::core\n")

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <mutex>
+
+#include "messaging/engine/engine.hpp"
+
+namespace tocsin::mpi {
+
+// Starts the library if it is not running, keeps it running until `end_session`, and returns its
+// lock.
+[[nodiscard]] std::unique_lock<messaging::Engine> begin_session();
+void end_session();
+
+// The level that the library provides, such as "MPI_THREAD_SINGLE".
+[[nodiscard]] const char* thread_level_name();
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,43 @@
+"""The calls that came with MPI 4, ports and names."""
+
+import subprocess
+
+import pytest
+from harness import SANITIZED, program, tool
+from harness.job import ROOT
+
+
+@pytest.mark.parametrize("scenario", ["large_forms", "partitions", "small_additions", "ports_and_names", "revoke_ends_waits"])
+def test_a_group_of_calls_works_across_nodes(run_scenario, scenario):
+    run_scenario("mpi4_calls", scenario, ranks=5, nodes=2)
+
+
+# That many ranks gather by a tree, whose steps depend on the sizes that arrive.
+@pytest.mark.parametrize("scenario", ["persistent_collectives", "only_sessions"])
+def test_a_group_of_calls_works_among_many_ranks(run_scenario, scenario):
+    run_scenario("mpi4_calls", scenario, ranks=20, nodes=3)
+
+
+@pytest.mark.skipif(SANITIZED, reason="takes too much memory under a sanitizer")
+def test_a_count_may_exceed_an_int(run_scenario):
+    run_scenario("mpi4_calls", "count_beyond_an_int", ranks=2, nodes=1)
+
+
+def test_two_ranks_join_by_a_socket(run_scenario):
+    run_scenario("mpi4_calls", "joins_by_a_socket", ranks=2, nodes=2)
+
+
+def test_children_of_several_commands_are_ranked_in_their_order(run):
+    job = run(program("mpi4_calls"), "spawns_two_commands", ranks=2, nodes=2)
+    assert (job.status, len(job.records("passed"))) == (0, 7)
+
+
+def test_the_survivors_of_a_death_make_a_communicator_from_their_group(run):
+    job = run(program("mpi4_calls"), "session_outlives_a_death", ranks=5, nodes=2)
+    assert (job.status, len(job.records("passed"))) == (0, 4)
+
+
+def test_fortran_has_the_new_calls(run, tmp_path):
+    subprocess.run([tool("mpifort"), ROOT / "tests/fortran/mpi4_calls.f90", "-o", "program"], cwd=tmp_path, check=True)
+    job = run(tmp_path / "program", ranks=3, nodes=2)
+    assert (job.status, job.stdout) == (0, "passed\n" * 3)
