@@ -1,6 +1,7 @@
 #include "tools/doctor.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -11,6 +12,7 @@
 #include "launch/ports.hpp"
 #include "launch/remote/preflight.hpp"
 #include "launch/run.hpp"
+#include "tools/missing_symbols.hpp"
 
 namespace tocsin::tools {
 namespace {
@@ -92,6 +94,17 @@ void print(const CheckResult& result) {
   fmt::print("{:<9}{}\n", labels.at(static_cast<std::size_t>(result.severity)), text);
 }
 
+void check_symbols(const std::string& program, std::vector<CheckResult>& results) {
+  const std::set<std::string> missing = missing_mpi_symbols(program);
+  if (missing.empty()) return;
+  results.push_back(
+      {Severity::warning,
+       fmt::format(
+           "{} imports what Tocsin's MPI lacks: {}\n  It stops at the first such call, or at "
+           "its start if it binds all symbols at once. Build it with Tocsin's wrappers.",
+           program, fmt::join(missing, ", "))});
+}
+
 }  // namespace
 
 int run_doctor(launch::Words words) {
@@ -117,6 +130,7 @@ int run_doctor(launch::Words words) {
   } else if (const std::optional<int> signal = check_hosts(options, options.words, results)) {
     return 128 + *signal;
   }
+  if (!options.job.command.empty()) check_symbols(options.job.command.front(), results);
   std::ranges::stable_sort(results, {}, &CheckResult::severity);
   std::ranges::for_each(results, print);
   return results.back().severity == Severity::fatal ? EXIT_FAILURE : EXIT_SUCCESS;

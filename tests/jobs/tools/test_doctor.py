@@ -4,8 +4,10 @@ import ctypes
 import errno
 import re
 import resource
+import shutil
 import socket
 import struct
+import subprocess
 
 import pytest
 from harness import BUILD, SANITIZED, tool
@@ -98,3 +100,12 @@ def test_a_host_that_forbids_tracing_is_found_before_a_protected_job_starts(new_
     (problem,) = check_results(doctor, "problem")
     assert "may not trace its children" in problem and "may not trace its children" in run.stderr
     assert not (run.folder / "started").exists()
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpicc.mpich"), reason="needs MPICH, and no sanitizer")
+def test_a_symbol_that_our_mpi_lacks_is_named(job):
+    source = "#include <mpi.h>\nint main(int argc, char** argv) { return MPI_Init(&argc, &argv) + MPIX_Query_ze_support(); }"
+    subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", job.folder / "model"], input=source, text=True, check=True)
+    job.launch(tool("tocsin"), "doctor", "-n", 1, "./model")
+    job.wait()
+    assert any("lacks: MPIX_Query_ze_support\n" in warning for warning in check_results(job, "warning"))
