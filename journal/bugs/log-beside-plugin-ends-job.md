@@ -17,7 +17,7 @@ and `test_a_new_release_of_a_package_may_not_bring_a_library_that_it_used_to_fin
 
 **Cost.** The messages about code have one more field.
 
-**Left.** A folder that is moved and then written to goes unnoticed if it is searched by a list that only the program knows ([test](../../tests/known_bugs/launching/moved-plugin-folder-mixes-builds)). One that the rank had loaded a plugin from is [now known by its inode](swapped-working-folder-mixes-builds.md).
+**Left.** A folder that is moved and then written to goes unnoticed if it is searched by a list that only the program knows ([since mended](restart-ran-other-code.md)). One that the rank had loaded a plugin from is [now known by its inode](swapped-working-folder-mixes-builds.md).
 We tried to count such a folder whenever its parent had changed too, as it does in a rename. That caught the case, but brought this bug back in three tests, since a job also writes to its working folder.
 The stamps of the two histories are alike, so only a record of the whole tree from the job's start could tell them apart. It was undone.
 

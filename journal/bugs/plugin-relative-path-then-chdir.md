@@ -24,7 +24,7 @@ loaded from it (`snapshot/image/file_identity.cpp`).
 gigabyte in the page cache. `dlclose` reads `/proc/self/maps`. The messages about code have changed, between rank and agent and among agents.
 Under `--protect` each process reads its code again at its first checkpoint and at each restore, and the format of images has changed.
 
-**Left.** [The manual](../../docs/running.md#when-files-change-during-a-run) lists what is not noticed ([test](../../tests/known_bugs/launching/restart-runs-edited-module)).
+**Left.** [The manual](../../docs/running.md#when-files-change-during-a-run) lists what is not noticed ([since mended](restart-ran-other-code.md)).
 We tried to compare every Python file beside the script. That caught an edited module, but an edit of a `plot.py` that the job never read then ended it at its next restart, so it was undone.
 To know which files an interpreter has read, the runtime would have to trace unprotected jobs, or call into each interpreter. That is a redesign, and was not tried.
 

@@ -14,6 +14,6 @@ a rank of the first was killed. Both ended with 127.
 
 **Cost.** One flood from each node if the job has several executables, or two if a wrapped rank reaches `MPI_Init` 250 ms after the first. It is a new announcement.
 
-**Left.** If a node is lost within those 250 ms, its ranks are taken to have run any of the programs that the job knows.
+**Left.** If a node is lost within those 250 ms, its ranks were taken to have run any of the programs that the job knew. [That is closed](restart-ran-other-code.md).
 
 Reproducers: same-name-plugins-end-job, second-program-called-other-build

@@ -343,6 +343,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     spare_check_.on_code_announced();
   } else if (topic_of(announcement) == Topic::rank_programs) {
     program_.code().on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::script) {
+    program_.scripts().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::files_visible) {
     spare_check_.on_files_visible();
   } else if (topic_of(announcement) == Topic::held_lock) {

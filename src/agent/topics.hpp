@@ -37,6 +37,7 @@ enum class Topic : std::uint8_t {
   demand,              // protect/demands.hpp
   journal,             // protect/journal_exchange.hpp
   held_lock,           // checkpoint_server_host.hpp
+  script,              // code/script_record.hpp
 };
 
 // Among announcements with one key, the payload that is least in byte order wins. A number that

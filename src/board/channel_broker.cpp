@@ -14,6 +14,7 @@
 #include <filesystem>
 #include <sstream>
 
+#include "base/abstract_socket.hpp"
 #include "base/error.hpp"
 #include "base/same_user_peer.hpp"
 #include "base/unclaimed_channel.hpp"
@@ -21,9 +22,6 @@
 
 namespace tocsin::board {
 namespace {
-
-// An abstract name follows a zero byte.
-constexpr std::size_t name_offset = offsetof(sockaddr_un, sun_path) + 1;
 
 Descriptor make_socket(int flags) {
   return Descriptor(checked(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0),
@@ -38,7 +36,7 @@ ino_t inode_of_socket(int descriptor) {
 Descriptor ask_broker(const std::string& name) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const std::size_t size =
-      name_offset + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+      abstract_name_offset + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
   Channel broker(make_socket(0));
   while (::connect(broker.descriptor(), reinterpret_cast<const sockaddr*>(&address), size) < 0) {
     if (errno != EINTR) return {};
@@ -59,13 +57,8 @@ ChannelBroker::ChannelBroker(EventLoop& loop, std::function<int(pid_t)> channel_
     : channel_of_(std::move(channel_of)), resume_(loop, [this] { socket_.set_events(EPOLLIN); }) {
   constexpr std::string_view action = "open a socket for this node's ranks";
   Descriptor socket = make_socket(SOCK_NONBLOCK);
-  sockaddr_un address{.sun_family = AF_UNIX};
-  socklen_t size = sizeof address;
-  // Given no name, the kernel picks a free one, so nobody can have taken it first.
-  checked(::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(sa_family_t)), action);
-  checked(::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size), action);
+  name_ = bind_to_free_name(socket.get(), action);
   checked(::listen(socket.get(), SOMAXCONN), action);
-  name_.assign(address.sun_path + 1, size - name_offset);
   socket_ = IoWatcher(loop, std::move(socket), EPOLLIN, [this](std::uint32_t) { serve(); });
 }
 

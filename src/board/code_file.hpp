@@ -28,16 +28,14 @@ struct CodeFile {
   // It, or a link that leads to it, is newer than the job. Only later processes find that out.
   bool is_recent = false;
   bool has_new_link = false;  // It is so by a link.
-  // Likewise, the length of `path` up to its last part that has changed in any way since the job
-  // began, as by a rename. The path is taken in its normal form.
+  // Likewise, the length of `path` up to its last part whose ctime is later than the job's start,
+  // as after a rename. It is 4 for /a/b/c.so if only /a and /a/b have changed. The path is taken in
+  // its normal form.
   std::uint32_t changed_length = 0;
-  // The same, but a new entry in a folder counts too. Zero unless another object's own search path
-  // names the file's folder, and zero for a folder of the job's own.
-  std::uint32_t package_length = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.kind, self.path, self.checksum, self.build_id, self.is_linked,
-                    self.is_recent, self.has_new_link, self.changed_length, self.package_length);
+                    self.is_recent, self.has_new_link, self.changed_length);
   }
   auto operator<=>(const CodeFile&) const = default;
 };

@@ -4,7 +4,6 @@
 #include <pthread.h>
 #include <sys/auxv.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,11 +18,9 @@
 #include "base/checksum.hpp"
 #include "base/descriptor.hpp"
 #include "base/redirection.hpp"
-#include "board/checkpoint_channel.hpp"
 #include "board/closed_libraries.hpp"
 #include "board/loaded_object.hpp"
 #include "board/process_life.hpp"
-#include "board/undo_query.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -80,89 +77,6 @@ std::map<std::uintptr_t, std::string> read_mappings() {
 
 [[gnu::constructor]] void begin_watching() {
   watch_closed_libraries([] { LoadedCode::of_this_process().look(); });
-}
-
-bool is_at_or_under(const fs::path& inner, const fs::path& folder) {
-  std::error_code ignored;
-  for (fs::path path = fs::absolute(inner, ignored); path.has_relative_path();
-       path = path.parent_path()) {
-    if (fs::equivalent(path, folder, ignored)) return true;
-  }
-  return false;
-}
-
-// A folder in the DT_RPATH or DT_RUNPATH of a loaded object.
-struct RunPath {
-  fs::path object;
-  fs::path folder;
-};
-
-std::vector<RunPath> list_run_paths() {
-  std::vector<RunPath> paths;
-  LoadedObject::for_each([&](const LoadedObject& object) {
-    std::error_code ignored;
-    const fs::path file = *object.path() != '\0' ? fs::path(object.path())
-                                                 : fs::read_symlink(own_executable, ignored);
-    for (const Elf64_Sxword tag : {DT_RPATH, DT_RUNPATH}) {
-      for (const std::string& list : object.names(tag)) {
-        for (std::string& folder : split(list, ':')) {
-          for (const std::string_view origin : {"$ORIGIN", "${ORIGIN}"}) {
-            if (folder.starts_with(origin)) folder.replace(0, origin.size(), file.parent_path());
-          }
-          paths.push_back({file, fs::weakly_canonical(folder, ignored)});
-        }
-      }
-    }
-  });
-  return paths;
-}
-
-// Whether a variable such as PYTHONPATH, or an object elsewhere, names this folder or one in it.
-bool leads_to_searched_folder(const fs::path& folder, const std::vector<RunPath>& run_paths) {
-  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
-    const std::string_view variable = *entry;
-    const std::string name(variable.substr(0, variable.find('=')));
-    if (!name.ends_with("PATH")) continue;
-    for (const std::string& searched : split_variable(name.c_str(), ':')) {
-      if (is_at_or_under(searched, folder)) return true;
-    }
-  }
-  return std::ranges::any_of(run_paths, [&](const RunPath& path) {
-    return is_at_or_under(path.folder, folder) && !is_at_or_under(path.object, folder);
-  });
-}
-
-bool is_in_run_path_of_another(const fs::path& file, const std::vector<RunPath>& run_paths) {
-  std::error_code ignored;
-  const fs::path folder = fs::weakly_canonical(file.parent_path(), ignored);
-  return std::ranges::any_of(run_paths, [&](const RunPath& path) {
-    return path.folder == folder && !fs::equivalent(path.object, file, ignored);
-  });
-}
-
-// It holds the program or the working folder, so a new entry there is most likely the job's output.
-bool is_jobs_own_folder(const fs::path& folder) {
-  std::error_code ignored;
-  return is_at_or_under(path_of_executable(), folder) ||
-         is_at_or_under(fs::current_path(ignored), folder);
-}
-
-bool was_last_changed_by_undo(const struct stat& status) {
-  UndoQuery query{status.st_ino, status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
-  if (std::getenv(protect_variable) != nullptr)
-    ::syscall(SYS_write, UndoQuery::address, &query, sizeof query);
-  return query.is_by_undo;
-}
-
-// A new entry, such as a log, gives a folder's two times one value, and a rename sets only the
-// change time. An entry may hide an earlier rename, which matters where libraries are searched for.
-bool may_have_been_moved(const fs::path& changed, const std::vector<RunPath>& run_paths) {
-  struct stat status {};
-  if (::lstat(changed.c_str(), &status) < 0 || !S_ISDIR(status.st_mode)) return true;
-  const bool has_one_time = status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
-                            status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
-  return !(has_one_time || was_last_changed_by_undo(status)) ||
-         leads_to_searched_folder(changed, run_paths);
 }
 
 }  // namespace
@@ -311,17 +225,15 @@ void LoadedCode::mark_recent(std::vector<CodeFile>& files, Instant job_start) {
     for (fs::path& target : ages_.targets_of_links_since(folder, job_start))
       targets.insert(std::move(target));
   }
-  const std::vector<RunPath> run_paths = list_run_paths();
   for (CodeFile& file : plugins) {
     std::error_code ignored;
+    // A part may be a symbolic link, and then what it leads to may have been moved as well.
+    const auto has_changed = [&](const fs::path& part) {
+      return ages_.has_changed_since(part, job_start) ||
+             ages_.has_changed_since(fs::canonical(part, ignored), job_start);
+    };
     fs::path changed = fs::path(file.path).lexically_normal();
-    while (changed.has_relative_path() && !ages_.has_changed_since(changed, job_start))
-      changed = changed.parent_path();
-    if (is_in_run_path_of_another(file.path, run_paths) && !is_jobs_own_folder(changed))
-      file.package_length = static_cast<std::uint32_t>(changed.native().size());
-    while (changed.has_relative_path() && !(ages_.has_changed_since(changed, job_start) &&
-                                            may_have_been_moved(changed, run_paths)))
-      changed = changed.parent_path();
+    while (changed.has_relative_path() && !has_changed(changed)) changed = changed.parent_path();
     file.changed_length = static_cast<std::uint32_t>(changed.native().size());
     for (fs::path path = fs::canonical(file.path, ignored); path.has_relative_path();
          path = path.parent_path())

@@ -2,19 +2,47 @@
 
 #include <dlfcn.h>
 
+#include <cstdint>
+
 #pragma GCC visibility push(hidden)
 namespace tocsin::preload {
+
+// The linker defines these: the start of this library, and the end of its code.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char __ehdr_start;
+extern "C" const char _etext;
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 // The definition that ours hides, of one of the C library's old functions. A tool that stands in
 // for dlsym may answer with ours, which would then call itself for ever.
 inline void* next_definition(const char* name) {
   void* const next = ::dlsym(RTLD_NEXT, name);
-  Dl_info found{};
-  Dl_info own{};
-  ::dladdr(next, &found);
-  ::dladdr(reinterpret_cast<void*>(&next_definition), &own);
-  return found.dli_fbase != own.dli_fbase ? next : ::dlvsym(RTLD_NEXT, name, "GLIBC_2.2.5");
+  const auto address = [](const void* pointer) {
+    return reinterpret_cast<std::uintptr_t>(pointer);
+  };
+  const bool is_ours = address(next) >= address(&__ehdr_start) && address(next) < address(&_etext);
+  return !is_ours ? next : ::dlvsym(RTLD_NEXT, name, "GLIBC_2.2.5");
 }
+
+// The same, looked up once. Call `find` in a constructor: dlsym is unsafe in a signal handler, and
+// would clear an error that the program has yet to fetch with dlerror.
+template <typename Function>
+class NextDefinition {
+ public:
+  explicit constexpr NextDefinition(const char* name) : name_(name) {}
+
+  void find() { function_ = reinterpret_cast<Function*>(next_definition(name_)); }
+  [[nodiscard]] bool is_found() const { return function_ != nullptr; }
+  // Another library's constructor may come first.
+  auto operator()(auto... arguments) {
+    if (!is_found()) find();
+    return function_(arguments...);
+  }
+
+ private:
+  const char* name_;
+  Function* function_ = nullptr;
+};
 
 }  // namespace tocsin::preload
 #pragma GCC visibility pop

@@ -136,9 +136,9 @@ Descriptor InheritedFiles::open_for_attempt(const File& file, Generation generat
   if (generation == 0 || reached == wanted) return file.duplicate();
   throw Error(fmt::format(
       "the job cannot restart: its offset in {} has moved, and may be in use by the caller of "
-      "mpiexec\n  The job gets no offset of its own in a file that has a shared lock, or that it "
-      "may "
-      "not open. Lock another file, or close the descriptor for mpiexec.",
+      "mpiexec\n"
+      "  The job gets no offset of its own in a file that has a shared lock, or that it may not "
+      "open. Lock another file, or close the descriptor for mpiexec.",
       file.describe()));
 }
 

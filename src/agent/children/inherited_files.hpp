@@ -18,21 +18,19 @@ namespace tocsin::agent {
 // With --max-restarts, nothing sees who moves a shared offset, so the job never sets one back:
 //
 //   The file is                      The job
-//   read, or overwritten in place    has a substitute from the start. At the end the caller gets
-//   its
-//                                    offset, and the job fails if both have moved.
-//   the same, but with a lock that   shares the offset, and cannot restart once that has moved.
-//   a substitute would wait for
+//   read, or overwritten in place    has a substitute from the start. At the end the caller
+//                                    gets its offset, and the job fails if both have moved.
+//   the same, but with a lock that   shares the offset, and cannot restart once that has
+//   a substitute would wait for      moved.
 //   written at its end               shares the offset, and a restart leaves it alone.
 //
 // Under --protect, the tracers note each use by the job:
 //
 //   The file is                      After a fault
-//   read, or overwritten in place    The job goes on with a substitute. The caller gets its offset
-//   at
-//                                    the end, if the job has used it.
-//   the same, but it holds a lock    The offset stays the caller's. In a rollback it goes back only
-//                                    if the job has used it since the checkpoint.
+//   read, or overwritten in place    The job goes on with a substitute. The caller gets its
+//                                    offset at the end, if the job has used it.
+//   the same, but it holds a lock    The offset stays the caller's. In a rollback it goes back
+//                                    only if the job has used it since the checkpoint.
 //   written at its end               Likewise, and only if what was added has been undone.
 //
 // Each call may block, and throws Error.

@@ -204,7 +204,7 @@ void LocalProcesses::on_plan(std::uint32_t serial_limit, const StartPlan& plan) 
   if (terminated_) return;
   opaque_wrapper_ = plan.opaque_wrapper;
   program_.code().set_removed(plan.removed);
-  program_.code().set_swapped(plan.swapped);
+  program_.code().set_folder_changes(plan.folders);
   if (!plan.refusal.empty())
     return on_start_failure_({plan.refusal, changed_code_in_words(plan.refusal)});
   for (Start& start : unstarted_) {
@@ -291,6 +291,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
       fmt::format("TOCSIN_NODE={}", index_of(context_.settings.self)),
       fmt::format("TOCSIN_LOCAL_RANK={}", local_rank),
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
+      program_.scripts().variable(),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
   if (block != nullptr) {

@@ -87,7 +87,8 @@ Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFil
       files_(std::make_shared<PinnedFiles>(value_of("LD_AUDIT=", environment_),
                                            value_of("GLIBC_TUNABLES=", environment_))),
       thread_(context.loop, "program"),
-      code_(context, std::bind_front(&Program::on_code_added, this)) {
+      code_(context, std::bind_front(&Program::on_code_added, this)),
+      scripts_(context, thread_, files_) {
   thread_.submit("find the program",
                  [files = files_, contexts = contexts_,
                   audit_library = context.settings.audit_library](const TaskContext&) {

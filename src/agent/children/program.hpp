@@ -11,6 +11,7 @@
 #include "agent/children/inherited_files.hpp"
 #include "agent/code/code_registry.hpp"
 #include "agent/code/pinned_files.hpp"
+#include "agent/code/script_record.hpp"
 #include "agent/context.hpp"
 #include "store/disk_thread.hpp"
 
@@ -25,6 +26,7 @@ class Program {
   ~Program();
 
   [[nodiscard]] CodeRegistry& code() { return code_; }
+  [[nodiscard]] ScriptRecord& scripts() { return scripts_; }
   // The command of the program with that MPI_APPNUM. Throws Error if there is no such program.
   [[nodiscard]] const std::vector<std::string>& command(std::uint32_t appnum) const;
   // How long the job took until its first MPI_Init, on any node. Empty until then.
@@ -69,6 +71,7 @@ class Program {
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.
   store::DiskThread thread_;
   CodeRegistry code_;
+  ScriptRecord scripts_;
 };
 
 }  // namespace tocsin::agent

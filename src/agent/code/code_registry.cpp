@@ -25,40 +25,6 @@ std::string normal_path_of(const CodeFile& file) {
   return std::filesystem::path(file.path).lexically_normal();
 }
 
-// A rename leaves a file as old as it was, and stamps it only as chmod does. That is too common to
-// count against just any other file, and a change in a folder that both share shadows neither.
-bool may_have_moved_before(const CodeFile& old, const CodeFile& file, std::size_t changed_length) {
-  const std::filesystem::path theirs = normal_path_of(old);
-  const std::string ours = normal_path_of(file);
-  const auto name_of = [](const std::filesystem::path& path) {
-    const std::string name = path.filename();
-    return name.substr(0, name.find(".so"));
-  };
-  if (changed_length <= 1 || name_of(theirs) != name_of(ours)) return false;
-  return !theirs.native().starts_with(ours.substr(0, changed_length) + '/');
-}
-
-// The file may have come with a new release of a package that the rank was using, and then shadows
-// what that package used to find elsewhere. A package that is new to the rank shadows nothing.
-// Only plugins count, since the libraries of the program itself are pinned.
-std::size_t length_of_changed_part(const CodeFile& file, const std::set<const CodeFile*>& had,
-                                   const std::set<std::string>& swapped) {
-  const std::string path = normal_path_of(file);
-  const auto was_in_use = [&](const std::string& package) {
-    return std::ranges::any_of(had, [&](const CodeFile* old) {
-      return !old->is_linked && normal_path_of(*old).starts_with(package + '/');
-    });
-  };
-  std::size_t length = file.changed_length;
-  if (file.package_length > length && was_in_use(path.substr(0, file.package_length)))
-    length = file.package_length;
-  for (const std::string& folder : swapped) {
-    if (folder.size() > length && path.starts_with(folder + '/') && was_in_use(folder))
-      length = folder.size();
-  }
-  return length;
-}
-
 // The C library loads such modules as it needs them, to convert text or to look up a user.
 bool is_module_of_c_library(const CodeFile& file) {
   const std::filesystem::path path = file.path;
@@ -67,9 +33,13 @@ bool is_module_of_c_library(const CodeFile& file) {
          name.starts_with("libgcc_s.") || name.starts_with("libidn2.");
 }
 
+// Versions aside: libwind.so.1 and libwind.so.2 have one name.
 bool have_one_name(const CodeFile& one, const CodeFile& other) {
-  using std::filesystem::path;
-  return path(one.path).filename() == path(other.path).filename();
+  const auto name_of = [](const CodeFile& file) {
+    const std::string name = std::filesystem::path(file.path).filename();
+    return name.substr(0, name.find(".so"));
+  };
+  return name_of(one) == name_of(other);
 }
 
 }  // namespace
@@ -83,7 +53,7 @@ void CodeRegistry::Record::insert(const CodeFile& file) {
 std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
   const bool is_recent = std::exchange(file.is_recent, false);
   file.has_new_link = false;
-  file.changed_length = file.package_length = 0;
+  file.changed_length = 0;
   if (const auto known = files_.find(file); known != files_.end()) return {&*known, false};
   // A path in /proc, such as that of a pinned file, means nothing to any other process.
   if (file.path.starts_with("/proc/")) return {};
@@ -97,7 +67,6 @@ std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
   of_job_.insert(kept);
   if (is_recent) recent_.insert(&kept);
   by_path_.emplace(normal_path_of(kept), &kept);
-  if (kept.kind == Kind::executable) programs_.on_executable(kept);
   return {&kept, true};
 }
 
@@ -106,7 +75,11 @@ void CodeRegistry::on_announced(const protocol::Announcement& announcement) {
   const auto batch = wire::decode<board::CodeLoaded>(announcement.payload);
   if (!batch) return;
   search_paths_.insert(batch->search_paths);
-  for (const CodeFile& file : batch->files) insert(file);
+  for (const CodeFile& file : batch->files) {
+    insert(file);
+    const bool is_original = batch->search_paths != 0;
+    if (is_original && file.kind == Kind::executable) programs_.on_first_executable(file);
+  }
 }
 
 void CodeRegistry::add(std::optional<std::uint32_t> rank, const board::CodeLoaded& loaded,
@@ -128,6 +101,9 @@ void CodeRegistry::add_original(std::optional<std::uint32_t> rank,
                                 const board::CodeLoaded& loaded) {
   search_paths_.insert(loaded.search_paths);
   add(rank, loaded, loaded.search_paths);
+  for (const CodeFile& file : loaded.files) {
+    if (file.kind == Kind::executable) programs_.on_first_executable(file);
+  }
 }
 
 const CodeFile* CodeRegistry::add_later(std::optional<std::uint32_t> rank, Role role,
@@ -181,14 +157,13 @@ bool CodeRegistry::displaces_from_elsewhere(const CodeFile& file, const Record& 
                                             const BuildSet& of_process, Role role,
                                             bool has_other_search_paths) const {
   if (file.kind == Kind::generated || generated_.contains(file)) return false;
-  const std::size_t changed_length = length_of_changed_part(file, record.files, swapped_);
   return std::ranges::any_of(record.files, [&](const CodeFile* old) {
     const bool is_new_way = file.is_recent || has_other_search_paths;
     const bool may_have_any_name = role == Role::replacement ? is_new_way : file.has_new_link;
-    const bool has_way_changed = removed_.contains(old->path) ||
-                                 may_have_moved_before(*old, file, changed_length) ||
-                                 (is_new_way && have_one_name(*old, file)) ||
-                                 (may_have_any_name && !is_module_of_c_library(*old));
+    const bool has_way_changed =
+        removed_.contains(old->path) ||
+        (have_one_name(*old, file) && (is_new_way || !folder_changes_.prove_unmoved(file, *old))) ||
+        (may_have_any_name && !is_module_of_c_library(*old));
     const bool may_stand_in =
         role == Role::replacement || (role == Role::repeated_worker && !recent_.contains(old));
     const bool could_be_found_for_it =

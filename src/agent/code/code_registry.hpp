@@ -8,6 +8,7 @@
 #include <string>
 
 #include "agent/code/build_set.hpp"
+#include "agent/code/known_folders.hpp"
 #include "agent/code/rank_programs.hpp"
 #include "board/messages.hpp"
 
@@ -25,7 +26,7 @@ namespace tocsin::agent {
 //   - both are the executable, or are linked to it, or
 //   - something has changed by which the one could be found for the other: the old file is gone,
 //     the new one or a link to it is newer than the job, the search paths are others, or the two
-//     have one name and the new one, or a folder that only it is in, may have been moved.
+//     have one name, and nothing proves that the new one has not been moved to its path.
 // The last depends on the process's Role, and spares the modules that the C library loads by
 // itself. Code that the job has generated may be generated again, with any contents.
 class CodeRegistry {
@@ -50,14 +51,17 @@ class CodeRegistry {
   void expect(std::uint32_t rank) { programs_.expect(rank); }
   // The paths at which this host has found no file, just now.
   void set_removed(std::set<std::string> paths) { removed_ = std::move(paths); }
-  // The folders that this host has found to be others than those that plugins were loaded from.
-  void set_swapped(std::set<std::string> folders) { swapped_ = std::move(folders); }
+  void set_folder_changes(FolderChanges changes) { folder_changes_ = std::move(changes); }
   void on_announced(const protocol::Announcement& announcement);
 
   // Reported by a local process that has nothing to match: a first rank, or an image.
   void add_original(std::optional<std::uint32_t> rank, const board::CodeLoaded& loaded);
-  // The same for a later process. Returns the first file that displaces another, and then adds
-  // nothing. `of_process` collects what that process has reported.
+  // True if the rank's first host was lost before it could tell which program the rank had run.
+  [[nodiscard]] bool is_program_unknown(std::uint32_t rank) const {
+    return !of_ranks_.contains(rank) && programs_.of(rank) == RankPrograms::unknown;
+  }
+  // The same as `add_original` for a later process. Returns the first file that displaces another,
+  // and then adds nothing. `of_process` collects what that process has reported.
   [[nodiscard]] const board::CodeFile* add_later(std::optional<std::uint32_t> rank, Role role,
                                                  const board::CodeLoaded& loaded,
                                                  BuildSet& of_process);
@@ -96,7 +100,7 @@ class CodeRegistry {
   std::size_t generated_count_ = 0;
   std::set<std::uint64_t> search_paths_;  // Of the first ranks.
   std::set<std::string> removed_;
-  std::set<std::string> swapped_;
+  FolderChanges folder_changes_;
   RankPrograms programs_;
 };
 

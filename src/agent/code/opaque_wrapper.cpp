@@ -60,20 +60,18 @@ std::optional<OpaqueWrapper> OpaqueWrapper::find_in(std::span<const std::string>
       if (part != word && part.find('/') != std::string::npos) words.push_back(part);
     }
   }
-  if (words.size() < 2) return std::nullopt;
   const auto wrapper = std::ranges::find_if(words, is_opaque);
   if (wrapper == words.end()) return std::nullopt;
   const auto program = std::find_if(wrapper + 1, words.end(), is_mpi_program);
-  if (program == words.end()) return std::nullopt;
-  return OpaqueWrapper{*wrapper, *program};
+  return OpaqueWrapper{*wrapper, program != words.end() ? *program : ""};
 }
 
 std::string OpaqueWrapper::explain() const {
   return fmt::format(
       "a rank has ended without joining the job, so {1} may have run alone in each rank\n"
-      "  {0} starts programs past the C library. Have it pass on its environment, or put it "
-      "before mpiexec.",
-      wrapper, program);
+      "  {0} does not start programs through the C library. If it is a wrapper, have it pass on "
+      "its environment, or put it before mpiexec.",
+      wrapper, program.empty() ? "an MPI program" : program);
 }
 
 }  // namespace tocsin::agent

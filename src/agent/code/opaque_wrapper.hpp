@@ -14,12 +14,12 @@ namespace tocsin::agent {
 // with 0, and none has called MPI_Init. `mpiexec cp ./model /tmp` has no such wrapper.
 struct OpaqueWrapper {
   std::string wrapper;
-  std::string program;
+  std::string program;  // Empty if the command names none. The wrapper may yet know one.
 
   // It also looks at the words within a word, as of `sh -c 'wrapper ./model'`. It may block.
   [[nodiscard]] static std::optional<OpaqueWrapper> find_in(std::span<const std::string> command);
 
-  // Why the job fails, if a rank has ended and none has called MPI_Init.
+  // For when a rank has ended, and none has called MPI_Init.
   [[nodiscard]] std::string explain() const;
 };
 

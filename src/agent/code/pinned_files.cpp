@@ -11,6 +11,7 @@
 #include "agent/limits.hpp"
 #include "base/build_id.hpp"
 #include "base/redirection.hpp"
+#include "base/script_report.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -44,22 +45,10 @@ bool is_regular(const std::string& path) {
   return fs::is_regular_file(path, ignored);
 }
 
-std::vector<std::string> folders_above(const std::string& file) {
-  std::vector<std::string> folders;
-  for (fs::path path = fs::path(file).lexically_normal().parent_path(); path.has_relative_path();
-       path = path.parent_path())
-    folders.push_back(path);
-  return folders;
-}
-
 // Other files on the command line are the program's data, which it may well change.
 bool is_script(const std::string& word) {
-  constexpr auto endings = std::to_array<std::string_view>(
-      {".sh", ".bash", ".py", ".pl", ".rb", ".jl", ".R", ".lua", ".tcl", ".js"});
   if (!is_regular(word)) return false;
-  if (std::ranges::any_of(endings, [&](auto ending) { return word.ends_with(ending); })) {
-    return true;
-  }
+  if (has_script_ending(word)) return true;
   std::array<char, 2> start{};
   return ::access(word.c_str(), X_OK) == 0 &&
          ::read(open_to_read(word).get(), start.data(), start.size()) > 0 &&
@@ -70,8 +59,9 @@ bool is_script(const std::string& word) {
 board::CodeFile describe_file(const std::string& path) {
   std::error_code ignored;
   const Descriptor file = open_to_read(path);
-  return {is_elf_file(file.get()) ? Kind::executable : Kind::script, fs::absolute(path, ignored),
-          checksum_of_code(file.get())};
+  const fs::path absolute = fs::absolute(path, ignored);
+  if (is_elf_file(file.get())) return {Kind::executable, absolute, checksum_of_code(file.get())};
+  return {Kind::script, absolute.lexically_normal(), checksum_of_code(file.get())};
 }
 
 }  // namespace
@@ -95,7 +85,9 @@ void PinnedFiles::add_command(std::span<const std::string> command,
   const board::CodeFile program = describe_file(programs_.back());
   absolute_programs_.push_back(program.path);
   track(program);
-  if (!opaque_wrapper_) opaque_wrapper_ = OpaqueWrapper::find_in(command);
+  std::error_code ignored;
+  folders_.note_at_start(program.path);
+  folders_.note_at_start(fs::current_path(ignored) / "");
   for (const std::string& word : command.subspan(1)) {
     if (is_script(word)) track(describe_file(word));
   }
@@ -105,25 +97,7 @@ void PinnedFiles::add(const board::CodeFile& file) {
   Entry* entry = track(file);
   if (entry == nullptr) return;
   entry->loaded_checksums.insert(file.checksum);
-  if (!file.is_linked) note_folders_above(file.path);
-}
-
-// Once a folder has been written to, its times no longer show that it was moved into place.
-void PinnedFiles::note_folders_above(const std::string& path) {
-  for (const std::string& folder : folders_above(path)) {
-    struct stat status {};
-    if (!folders_.contains(folder) && ::stat(folder.c_str(), &status) == 0)
-      folders_[folder] = status.st_ino;
-  }
-}
-
-void PinnedFiles::find_swapped_folders_above(const std::string& path) {
-  for (const std::string& folder : folders_above(path)) {
-    const auto known = folders_.find(folder);
-    struct stat now {};
-    if (known != folders_.end() && ::stat(folder.c_str(), &now) == 0 && now.st_ino != known->second)
-      swapped_.insert(folder);
-  }
+  if (!file.is_linked && file.kind != Kind::script) folders_.note_plugin(file.path);
 }
 
 PinnedFiles::Entry* PinnedFiles::track(const board::CodeFile& file) {
@@ -190,12 +164,11 @@ StartPlan PinnedFiles::plan_start() {
   std::string redirections;
   for (auto& [path, entry] : entries_) {
     if (is_unchanged(path, entry.status)) continue;
-    if (entry.status) find_swapped_folders_above(path);
     if (!entry.pinned) {
       if (!is_regular(path)) plan.removed.insert(path);
       // If the file here never matched, the processes may see another file at this path, as in a
-      // container. What a new process loads is checked in any case.
-      if (verify(path, entry) || !entry.status) continue;
+      // container. What a new process loads is checked in any case, but not what it reads.
+      if (verify(path, entry) || (!entry.status && entry.kind != Kind::script)) continue;
       return {.refusal = path + " is not what it was when the job loaded it"};
     }
     const std::string fault = check_pinned(entry);
@@ -206,7 +179,7 @@ StartPlan PinnedFiles::plan_start() {
       if (path == absolute_programs_[index]) plan.executables[index] = path_in_proc(entry.pinned);
     }
   }
-  plan.swapped = swapped_;
+  plan.folders = folders_.compare();
   if (!redirections.empty() && audit_library_) {
     plan.variables = {
         fmt::format("{}={}", redirection_variable, redirections),

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/code/known_folders.hpp"
 #include "agent/code/opaque_wrapper.hpp"
 #include "base/descriptor.hpp"
 #include "board/code_file.hpp"
@@ -25,7 +26,7 @@ struct StartPlan {
   std::string refusal;                   // Why that is impossible. Empty if it is possible.
   std::optional<OpaqueWrapper> opaque_wrapper;
   std::set<std::string> removed;  // The paths of plugins and the like, at which there is no file.
-  std::set<std::string> swapped;  // The folders above plugins that others have taken the place of.
+  FolderChanges folders;
 };
 
 // This node's copies of the files that the job's code came from.
@@ -63,8 +64,6 @@ class PinnedFiles {
   };
 
   Entry* track(const board::CodeFile& file);
-  void note_folders_above(const std::string& path);
-  void find_swapped_folders_above(const std::string& path);
   // False if the file at `path` is a build that the job has not loaded.
   static bool verify(const std::string& path, Entry& entry);
   // Describes what is wrong with the pinned file. Empty if nothing is.
@@ -79,8 +78,7 @@ class PinnedFiles {
   std::optional<OpaqueWrapper> opaque_wrapper_;
   Descriptor audit_library_;
   std::map<std::string, Entry> entries_;  // By path.
-  std::map<std::string, ino_t> folders_;  // Those above plugins, as first seen. In normal form.
-  std::set<std::string> swapped_;
+  KnownFolders folders_;
 };
 
 }  // namespace tocsin::agent

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 #include <vector>
 
 #include "agent/topics.hpp"
@@ -10,7 +11,8 @@
 namespace tocsin::agent {
 namespace {
 
-// The ranks of a host reach MPI_Init at about the same time, and share an announcement.
+// How long the ranks of a host that have reached MPI_Init wait for the rest, to share an
+// announcement with them.
 constexpr Duration settling_time = 250ms;
 
 struct RankProgram {
@@ -29,7 +31,7 @@ RankPrograms::Key RankPrograms::key_of(const board::CodeFile& executable) {
 RankPrograms::RankPrograms(const AgentContext& context)
     : context_(context), timer_(context.loop, [this] { announce_if_unusual(); }) {}
 
-void RankPrograms::on_executable(const board::CodeFile& executable) {
+void RankPrograms::on_first_executable(const board::CodeFile& executable) {
   using std::filesystem::path;
   const auto is_run_by = [&](const std::vector<std::string>& command) {
     return path(executable.path).filename() == path(command.front()).filename();
@@ -37,30 +39,37 @@ void RankPrograms::on_executable(const board::CodeFile& executable) {
   is_command_run_itself_ |=
       is_run_by(context_.settings.command) ||
       std::ranges::any_of(context_.settings.app_contexts, is_run_by, &AppContext::command);
-  if (executables_.insert(key_of(executable)).second && !timer_.running())
-    timer_.start(settling_time);
+  if (executables_.insert(key_of(executable)).second) announce_soon();
 }
 
 void RankPrograms::on_started(std::uint32_t rank, const board::CodeFile& executable) {
-  if (of(rank) != not_started) return;
+  if (recorded_for(rank) != not_started) return;
   own_[rank] = key_of(executable);
   // A rank that is said not to have started may be replaced by any program, so that is put right at
   // once.
   if (announced_.contains(rank)) return timer_.start(Duration::zero());
+  announce_soon();
+}
+
+void RankPrograms::announce_soon() {
+  if (std::ranges::count(own_ | std::views::values, not_started) == 0)
+    return timer_.start(Duration::zero());
   if (!timer_.running()) timer_.start(settling_time);
 }
 
 void RankPrograms::announce_if_unusual() {
   std::vector<RankProgram> news;
+  bool is_unusual = false;
   for (const auto& [rank, key] : own_) {
     const auto known = announced_.find(rank);
+    const bool is_announced = known != announced_.end();
+    if (is_announced && (known->second != not_started || key == not_started)) continue;
     const bool is_guessed = key == not_started ? is_command_run_itself_ : executables_.size() == 1;
-    if (known != announced_.end() ? known->second != not_started || key == not_started : is_guessed)
-      continue;
+    is_unusual |= is_announced || !is_guessed;
     news.push_back({rank, key});
-    announced_[rank] = key;
   }
-  if (news.empty()) return;
+  if (!is_unusual) return;
+  for (const auto& [rank, key] : news) announced_[rank] = key;
   Bytes payload = wire::encode(news);
   context_.node.announce(
       {{static_cast<std::uint8_t>(Topic::rank_programs), checksum(payload)}, std::move(payload)});
@@ -75,6 +84,12 @@ void RankPrograms::on_announced(const protocol::Announcement& announcement) {
 }
 
 std::optional<RankPrograms::Key> RankPrograms::of(std::uint32_t rank) const {
+  if (const std::optional<Key> key = recorded_for(rank)) return key;
+  if (executables_.empty() || is_command_run_itself_) return std::nullopt;
+  return executables_.size() == 1 ? *executables_.begin() : unknown;
+}
+
+std::optional<RankPrograms::Key> RankPrograms::recorded_for(std::uint32_t rank) const {
   std::optional<Key> key;
   for (const auto* programs : {&own_, &announced_}) {
     const auto found = programs->find(rank);

@@ -321,6 +321,12 @@ void Attempt::on_code_loaded(Process& process, const board::CodeLoaded& loaded) 
   }
   if (number_ == 0 && placement_.rank_of(process.id()))
     return code.add_original(process.rank(), loaded);
+  if (process.rank() && code.is_program_unknown(*process.rank())) {
+    return stop_for_host(fmt::format(
+        "rank {} cannot start again: its node was lost as the job began, and had yet to tell which "
+        "of the job's programs it ran\n  Start the job again.",
+        *process.rank()));
+  }
   using Role = CodeRegistry::Role;
   const bool may_replace =
       process.rank() || !std::ranges::all_of(local_processes_.board().failures(),
@@ -403,7 +409,7 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   LogEvent event{died ? "death" : "exit", record.cause(), {{"pid", record.pid}}};
   describe(record.process, record.rank, event);
   context_.log.record(std::move(event), record.time_ns);
-  if (record.kind() == ExitRecord::Kind::never_initialized) stop_if_ranks_may_run_alone();
+  if (record.kind() == ExitRecord::Kind::never_initialized) check_for_ranks_that_ran_alone(record);
   // A later checkpoint would not hold that failure, so a rollback would turn it into success.
   if (!died && record.has_departed && context_.settings.protect) {
     attribution_.abort_for_good(
@@ -429,10 +435,12 @@ void Attempt::on_exit_record(const ExitRecord& record) {
 }
 
 // A job of one rank gives the right answer even then, unless it is to be protected.
-void Attempt::stop_if_ranks_may_run_alone() {
+void Attempt::check_for_ranks_that_ran_alone(const ExitRecord& record) {
   const std::optional<OpaqueWrapper>& wrapper = local_processes_.opaque_wrapper();
   const bool matters = context_.settings.rank_count > 1 || context_.settings.protect;
-  if (wrapper && matters && !services_.program.time_to_init()) stop_for_host(wrapper->explain());
+  if (!wrapper || !matters || services_.program.time_to_init()) return;
+  if (!wrapper->program.empty()) return stop_for_host(wrapper->explain());
+  if (record.rank == 0) context_.print(wrapper->explain());
 }
 
 CrashLoopDetector::Checkpoints Attempt::checkpoints() const {

@@ -95,7 +95,7 @@ class Attempt final : Process::Observer {
   void post_failure(const board::FailureRecord& failure);
   [[nodiscard]] CrashLoopDetector::Checkpoints checkpoints() const;
   void stop_if_crash_looping(const ExitRecord& exit_record);
-  void stop_if_ranks_may_run_alone();
+  void check_for_ranks_that_ran_alone(const ExitRecord& exit_record);
   void on_start_failure(const LocalProcesses::StartFailure& failure);
   void go_round_or_stop(const LocalProcesses::StartFailure& failure, bool is_spawn);
   // These two return false if no other host can be tried.

@@ -9,7 +9,6 @@
 
 #include "base/interrupted_call.hpp"
 #include "base/unwatched.hpp"
-#include "board/undo_query.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/files/journal/aside_folders.hpp"
 #include "snapshot/image/input_edition.hpp"
@@ -191,10 +190,6 @@ void Tracer::on_trap(pid_t thread) {
       answer_renewal_query(thread, r.rsi);
       return resume(thread);
     }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == board::UndoQuery::address) {
-      answer_undo_query(thread, r.rsi);
-      return resume(thread);
-    }
     if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::ChangeQuery::address) {
       answer_change_query(thread, r.rsi);
       return resume(thread);
@@ -250,15 +245,6 @@ void Tracer::answer_change_query(pid_t thread, std::uint64_t address) const {
   if (!query) return;
   query->path.back() = '\0';
   query->may_be_undone = handlers_.may_be_undone(query->path.data());
-  family::write_remote(thread, address, &*query, sizeof *query);
-}
-
-void Tracer::answer_undo_query(pid_t thread, std::uint64_t address) const {
-  auto query = family::read_remote<board::UndoQuery>(thread, address);
-  if (!query) return;
-  query->is_by_undo = std::ranges::any_of(renewals_, [&](const image::Renewal& renewal) {
-    return renewal.after.number == query->inode && renewal.changed_after_ns == query->changed_ns;
-  });
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 

@@ -89,7 +89,6 @@ class Tracer {
   void answer_digest_query(pid_t thread, std::uint64_t address) const;
   void answer_edition_query(pid_t thread, std::uint64_t address) const;
   void answer_change_query(pid_t thread, std::uint64_t address) const;
-  void answer_undo_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
   void start_change(pid_t thread, change::Change change, bool has_locks);

@@ -76,5 +76,6 @@ def test_ranks_that_a_wrapper_has_cut_off_from_the_job_fail_it(job, built, linki
 
 def test_a_command_may_name_an_mpi_program_without_running_it(run, built):
     wrapper, program = built
-    assert run("cksum", program, ranks=2).status == 0
-    assert run(wrapper, "exec", "/bin/true", ranks=2).status == 0
+    plain, wrapped = run("cksum", program, ranks=2), run(wrapper, "exec", "/bin/true", ranks=2)
+    assert (plain.status, plain.stderr) == (0, "")
+    assert wrapped.status == 0 and wrapped.stderr.count("without joining the job") == 1

@@ -171,7 +171,7 @@ def test_later_ranks_may_open_other_plugins_of_the_same_name(model, fault):
     assert_runs_again(model)
 
 
-def test_a_log_beside_a_plugin_does_not_make_it_pass_for_moved(model):
+def test_a_folder_with_a_new_log_may_have_been_moved_so_its_plugin_of_the_same_name_is_refused(model):
     case = model.job.folder / "case"
     model.build_library(10, case / "plugin.so")
     name_plugins(model, "./plugin.so")
@@ -180,11 +180,29 @@ def test_a_log_beside_a_plugin_does_not_make_it_pass_for_moved(model):
     (case / "log").touch()
     name_plugins(model, "case/plugin.so")
     kill(ranks[1])
-    assert_runs_again(model)
+    assert_ends_naming(model, "case/plugin.so")
+
+
+def test_a_folder_may_be_moved_into_a_list_that_only_the_program_knows(model):
+    model.build_library(2, model.job.folder / "staged" / "plugin.so")
+    (model.job.folder / "search.c").write_text("""
+        #include <dlfcn.h>
+        void* __real_dlopen(const char* name, int flags);
+        void* __wrap_dlopen(const char* name, int flags) {
+          void* first = __real_dlopen("first/plugin.so", flags);
+          return first ? first : __real_dlopen(name, flags);
+        }""")
+    compile_program(model, "plugin_list", "search.c", "-Wl,--wrap=dlopen")
+    name_plugins(model, "./plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    subprocess.run("mv staged first; touch first/log", shell=True, cwd=model.job.folder, check=True)
+    kill(ranks[1])
+    assert_ends_naming(model, "first/plugin.so")
 
 
 @protected
-def test_a_rollback_of_such_a_log_does_not_either(job):
+def test_a_log_that_a_rollback_has_removed_does_not_make_a_plugin_pass_for_moved(job):
     """It sets the folder's time of modification back, which leaves its times as a rename does."""
     for case in 0, 1:
         (job.folder / f"case{case}").mkdir()
@@ -232,10 +250,10 @@ def two_programs(model):
 def test_a_rank_must_run_its_own_program_again(model, fault):
     two_programs(model)
     ranks = model.start("sh", "-c", "[ $TOCSIN_RANK.$TOCSIN_ATTEMPT = 3.0 ] && exec ./other; exec ./plugin_list", flags=RESTART)
-    if fault == "node":
-        time.sleep(3)  # Nothing shows when a host has announced its ranks' programs.
     kill(ranks[1]) if fault == "rank" else model.job.kill_nodes(1)
-    assert_ends_naming(model, "plugin_list is another build")
+    assert_ends_naming(model, "")
+    is_unknown = fault == "node" and "had yet to tell which of the job's programs" in model.job.stderr
+    assert is_unknown or "plugin_list is another build" in model.job.stderr
 
 
 @pytest.mark.parametrize("fault", ["rank", "node"])
@@ -245,7 +263,7 @@ def test_a_second_program_may_be_slow_to_start(model, fault):
     job = model.job.start("sh", "-c", script, ranks=RANKS, nodes=2, flags=RESTART)
     job.wait_until(lambda: processes.has_open(job.agent_pid(1), job.folder / "plugin_list"), "the first program to be known")
     if fault == "node":
-        time.sleep(3)  # As above.
+        time.sleep(3)  # Nothing shows when a host has announced its ranks' programs.
     job.kill_rank(0) if fault == "rank" else job.kill_nodes(1)
     assert_runs_again(model)
 
@@ -410,17 +428,19 @@ def test_what_was_made_before_the_checkpoint_still_is(model):
     assert_runs_again(model)
 
 
-def test_a_plugins_own_search_path_does_not_make_it_pass_for_moved(model):
+@pytest.mark.parametrize("has_log", [False, True])
+def test_a_plugins_own_search_path_does_not_make_it_pass_for_moved(model, has_log):
     for number, case in enumerate("ab"):
         model.build_library(10 + number, model.job.folder / case / "plugin.so")
         subprocess.run(["patchelf", "--set-rpath", "$ORIGIN", model.job.folder / case / "plugin.so"], check=True)
     name_plugins(model, "a/plugin.so")
     ranks = model.start("./plugin_list", flags=RESTART)
     time.sleep(0.05)  # More than the resolution of a file's stamps.
-    (model.job.folder / "b/log").touch()
+    if has_log:
+        (model.job.folder / "b/log").touch()
     name_plugins(model, "b/plugin.so")
     kill(ranks[1])
-    assert_runs_again(model)
+    assert_ends_naming(model, "/b/") if has_log else assert_runs_again(model)
 
 
 def build_package(model, name, *, kernel=None):
@@ -446,16 +466,18 @@ def test_a_new_release_of_a_package_may_not_bring_a_library_that_it_used_to_find
     assert_ends_naming(model, "libkernel.so")
 
 
-def test_a_package_that_is_new_to_the_rank_may_have_a_log_and_libraries_of_its_own(model):
+@pytest.mark.parametrize("has_log", [False, True])
+def test_a_package_that_is_new_to_the_rank_may_have_libraries_of_its_own(model, has_log):
     build_package(model, "a", kernel=10)
     build_package(model, "b", kernel=11)
     name_plugins(model, "a/plugin.so")
     ranks = model.start("./plugin_list", flags=RESTART)
     time.sleep(0.05)
-    (model.job.folder / "b/log").touch()
+    if has_log:
+        (model.job.folder / "b/log").touch()
     name_plugins(model, "b/plugin.so")
     kill(ranks[1])
-    assert_runs_again(model)
+    assert_ends_naming(model, "/b/") if has_log else assert_runs_again(model)
 
 
 @pytest.mark.parametrize("others", [[], ["./plugin.so"]], ids=["alone", "beside another"])

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+
+#include "agent/code/pinned_files.hpp"
+#include "agent/context.hpp"
+#include "base/script_report.hpp"
+#include "store/disk_thread.hpp"
+
+namespace tocsin::agent {
+
+// Holds a job to the scripts and modules that its processes have read: a Python module, say, or a
+// script that a wrapper calls. src/preload reports each, and the agent announces the checksum of
+// the first edition that it hears of. PinnedFiles then refuses to start a process on any host where
+// the file holds other bytes.
+//
+// A script that the job writes itself, such as a state.sh for the next attempt, may change.
+class ScriptRecord {
+ public:
+  // `files` is used only on `thread`.
+  ScriptRecord(const AgentContext& context, store::DiskThread& thread,
+               std::shared_ptr<PinnedFiles> files);
+
+  // NAME=VALUE, by which a process finds this agent.
+  [[nodiscard]] const std::string& variable() const { return variable_; }
+  void on_announced(const protocol::Announcement& announcement);
+
+ private:
+  void receive();
+  void on_report(const ScriptReport& report, const std::string& path);
+  void add_and_announce(const board::CodeFile& script);
+  // False if this is nothing new.
+  bool add(const board::CodeFile& script);
+
+  protocol::Node& node_;
+  store::DiskThread& thread_;
+  std::shared_ptr<PinnedFiles> files_;
+  std::int64_t start_ns_ = wall_clock_ns();
+  std::string variable_;
+  IoWatcher socket_;
+  std::set<std::string> read_here_;
+  std::set<std::string> written_;  // On any host.
+  std::set<board::CodeFile> known_;
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,43 @@
+// What src/preload tells the agent of the scripts that a process opens. Each report is one datagram
+// to an abstract Unix socket: a ScriptReport, and then the absolute path with no null byte.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace tocsin {
+
+// Holds the socket's name. It is empty under --protect, whose tracer sees all inputs.
+inline constexpr const char* script_socket_variable = "TOCSIN_SCRIPTS";
+
+struct ScriptReport {
+  // Any edit changes one of these, or else the file is no longer the one at its path.
+  struct Edition {
+    std::uint64_t inode = 0;
+    std::int64_t size = 0;
+    std::int64_t modified_ns = 0;
+
+    [[nodiscard]] static Edition of(const struct stat& status) {
+      return {status.st_ino, status.st_size,
+              status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+    }
+    bool operator==(const Edition&) const = default;
+  };
+  enum class Use : std::uint64_t { read, written };
+
+  Use use = Use::read;
+  std::uint64_t device = 0;  // These two are set only for a read.
+  Edition edition;
+};
+
+[[nodiscard]] inline bool has_script_ending(std::string_view path) {
+  constexpr auto endings = std::to_array<std::string_view>(
+      {".sh", ".bash", ".py", ".pl", ".pm", ".rb", ".jl", ".R", ".lua", ".tcl", ".js"});
+  return std::ranges::any_of(endings, [&](auto ending) { return path.ends_with(ending); });
+}
+
+}  // namespace tocsin

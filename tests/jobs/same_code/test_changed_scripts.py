@@ -1,0 +1,73 @@
+"""A restart does not run another edition of a module or a script that the job has read."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+from harness import processes
+
+RESTART = ["--max-restarts", 1]
+WAIT = "echo ready $TOCSIN_RANK $$; until [ -e stop ]; do sleep 0.02; done"
+PADDING = "#" * (4 << 20) + "\n"
+
+
+def await_reads(job, node, count):
+    """Until the agent has read a padded script so many times."""
+    def bytes_read():
+        return int(processes.read(job.agent_pid(node), "io").split()[1])
+
+    job.wait_until(lambda: bytes_read() >= count * len(PADDING), "the agent to read the script")
+
+
+def restart(job, fault="rank"):
+    """Strikes rank 1, and returns the job's status."""
+    if fault == "rank":
+        os.kill(int(job.stdout.partition("ready 1 ")[2].split()[0]), signal.SIGKILL)
+    else:
+        job.kill_nodes(1)
+    job.wait_until(lambda: job.events("death") or job.events("eviction"), "the fault")
+    (job.folder / "stop").touch()
+    return job.wait()
+
+
+def start(job, script):
+    job.start("sh", "-ec", script, ranks=2, nodes=2, flags=RESTART).wait_for_output("^ready .*\n", count=2)
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+@pytest.mark.parametrize("edit, status", [("echo 'VALUE = 20' >physics.py", 127), ("touch physics.py", 0)], ids=["edit", "touch"])
+def test_a_python_module(job, edit, status, is_compiled):
+    (job.folder / "physics.py").write_text(PADDING + "VALUE = 1\n")
+    if is_compiled:
+        subprocess.run([sys.executable, "-m", "py_compile", "physics.py"], cwd=job.folder, check=True)
+    start(job, f"{sys.executable} -c 'import physics'; {WAIT}")
+    for node in range(2):
+        await_reads(job, node, 2)
+    subprocess.run(edit, shell=True, cwd=job.folder, check=True)
+    assert restart(job) == status and ("physics.py is not what it was" in job.stderr) == (status != 0)
+
+
+@pytest.mark.parametrize("call, name", [("sh step.sh", "step.sh"), (". ./step.sh", "step.sh"), ("./step", "step")])
+def test_a_script_that_a_wrapper_calls(job, call, name):
+    (job.folder / name).write_text("#!/bin/sh\necho old\n")
+    (job.folder / name).chmod(0o700)
+    start(job, f"{call}; {WAIT}")
+    (job.folder / name).write_text("#!/bin/sh\necho the new one\n")
+    assert restart(job) == 127 and f"{name} is not what it was" in job.stderr and "new one" not in job.stdout
+
+
+def test_a_script_that_only_a_lost_node_had_read(job):
+    (job.folder / "step.sh").write_text(PADDING + "echo old\n")
+    start(job, f"[ $TOCSIN_RANK = 0 ] || sh step.sh; {WAIT}")
+    await_reads(job, 0, 1)
+    (job.folder / "step.sh").write_text("echo the new one\n")
+    assert restart(job, "node") == 127 and "new one" not in job.stdout
+
+
+@pytest.mark.parametrize("update", ["echo step=20 >state.sh", "sed -i s/1/20/ state.sh", "echo step=20 >new; mv new state.sh"])
+def test_the_job_may_rewrite_a_script_for_its_next_attempt(job, update):
+    (job.folder / "state.sh").write_text("step=1\n")
+    start(job, f"if [ $TOCSIN_RANK = 0 ]; then . ./state.sh; echo step $step; [ $step != 1 ] || {{ {update}; }}; fi; {WAIT}")
+    assert restart(job) == 0 and "step 20" in job.stdout
