@@ -202,7 +202,6 @@ void LocalProcesses::check_files() {
 void LocalProcesses::on_plan(std::uint32_t serial_limit, const StartPlan& plan) {
   is_checking_ = false;
   if (terminated_) return;
-  opaque_wrapper_ = plan.opaque_wrapper;
   program_.code().set_removed(plan.removed);
   program_.code().set_folder_changes(plan.folders);
   if (!plan.refusal.empty())

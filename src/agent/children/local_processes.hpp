@@ -75,9 +75,6 @@ class LocalProcesses {
   [[nodiscard]] std::size_t forwarded_count() const { return forwarded_count_; }
   [[nodiscard]] const ProcessNames& names() const { return names_; }
   [[nodiscard]] board::Board& board() { return *board_; }
-  [[nodiscard]] const std::optional<OpaqueWrapper>& opaque_wrapper() const {
-    return opaque_wrapper_;
-  }
   // Null unless rank 0 runs here, and reads from a pipe or a socket.
   [[nodiscard]] InputFeed* input_feed() { return input_feed_.get(); }
 
@@ -178,7 +175,6 @@ class LocalProcesses {
   std::map<std::uint32_t, WaitRegistry::Registration> interrupted_starts_;  // By rank.
   Timer interrupted_starts_expiry_;
   std::optional<ExitStatus> orphans_failure_;  // The latest.
-  std::optional<OpaqueWrapper> opaque_wrapper_;
   bool released_ = false;
   bool terminated_ = false;
 

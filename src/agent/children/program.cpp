@@ -135,6 +135,18 @@ void Program::probe_files(std::function<void()> on_answer) {
                  });
 }
 
+void Program::find_opaque_wrapper(
+    std::function<void(const std::optional<OpaqueWrapper>&)> on_result) {
+  thread_.submit("look for a wrapper",
+                 [contexts = contexts_, on_result = std::move(on_result)](const TaskContext& task) {
+                   std::optional<OpaqueWrapper> wrapper;
+                   for (const AppContext& each : contexts) {
+                     if (!wrapper) wrapper = OpaqueWrapper::find_in(seen_from_agent(each));
+                   }
+                   task.post(std::bind_front(on_result, wrapper));
+                 });
+}
+
 void Program::rewind_inherited_files(std::function<void()> on_done) {
   if (inherited_files_->is_empty()) return on_done();
   thread_.submit("rewind the inherited files",

@@ -10,6 +10,7 @@
 #include "agent/children/async_exec.hpp"
 #include "agent/children/inherited_files.hpp"
 #include "agent/code/code_registry.hpp"
+#include "agent/code/opaque_wrapper.hpp"
 #include "agent/code/pinned_files.hpp"
 #include "agent/code/script_record.hpp"
 #include "agent/context.hpp"
@@ -37,6 +38,8 @@ class Program {
   // These two call back on the loop too. See PinnedFiles.
   void find_foreign_file(std::function<void(const std::string& path)> on_result);
   void probe_files(std::function<void()> on_answer);
+  // Calls back on the loop, with the first that any of the job's commands has.
+  void find_opaque_wrapper(std::function<void(const std::optional<OpaqueWrapper>&)> on_result);
   // See InheritedFiles for these. The first two call back on the loop. The third is done before
   // the next `plan_start` is.
   void rewind_inherited_files(std::function<void()> on_done);

@@ -54,7 +54,7 @@ std::optional<OpaqueWrapper> OpaqueWrapper::find_in(std::span<const std::string>
   for (const std::string& word : command) {
     words.push_back(word);
     std::istringstream parts(word);
-    // Within a word, only paths count: a search of PATH for each would slow the start.
+    // Within a word, only paths count: a search of PATH for each would slow the job's end.
     for (std::string part; parts >> part;) {
       if (part.ends_with(';')) part.pop_back();
       if (part != word && part.find('/') != std::string::npos) words.push_back(part);

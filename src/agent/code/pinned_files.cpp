@@ -160,7 +160,7 @@ std::size_t PinnedFiles::static_tls_needed() const {
 }
 
 StartPlan PinnedFiles::plan_start() {
-  StartPlan plan{.executables = programs_, .opaque_wrapper = opaque_wrapper_};
+  StartPlan plan{.executables = programs_};
   std::string redirections;
   for (auto& [path, entry] : entries_) {
     if (is_unchanged(path, entry.status)) continue;

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "agent/code/known_folders.hpp"
-#include "agent/code/opaque_wrapper.hpp"
 #include "base/descriptor.hpp"
 #include "board/code_file.hpp"
 
@@ -24,7 +23,6 @@ struct StartPlan {
   std::vector<std::string> executables;  // One for each call of `add_command`.
   std::vector<std::string> variables;    // NAME=VALUE.
   std::string refusal;                   // Why that is impossible. Empty if it is possible.
-  std::optional<OpaqueWrapper> opaque_wrapper;
   std::set<std::string> removed;  // The paths of plugins and the like, at which there is no file.
   FolderChanges folders;
 };
@@ -75,7 +73,6 @@ class PinnedFiles {
   std::string other_tunables_;
   std::vector<std::string> programs_;           // As they are passed to execve.
   std::vector<std::string> absolute_programs_;  // Their keys in `entries_`.
-  std::optional<OpaqueWrapper> opaque_wrapper_;
   Descriptor audit_library_;
   std::map<std::string, Entry> entries_;  // By path.
   KnownFolders folders_;

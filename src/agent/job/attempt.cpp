@@ -409,7 +409,7 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   LogEvent event{died ? "death" : "exit", record.cause(), {{"pid", record.pid}}};
   describe(record.process, record.rank, event);
   context_.log.record(std::move(event), record.time_ns);
-  if (record.kind() == ExitRecord::Kind::never_initialized) check_for_ranks_that_ran_alone(record);
+  if (record.kind() == ExitRecord::Kind::never_initialized) check_for_ranks_that_ran_alone();
   // A later checkpoint would not hold that failure, so a rollback would turn it into success.
   if (!died && record.has_departed && context_.settings.protect) {
     attribution_.abort_for_good(
@@ -434,13 +434,19 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   }
 }
 
-// A job of one rank gives the right answer even then, unless it is to be protected.
-void Attempt::check_for_ranks_that_ran_alone(const ExitRecord& record) {
-  const std::optional<OpaqueWrapper>& wrapper = local_processes_.opaque_wrapper();
+// A job of one rank gives the right answer even then, unless it is to be protected. The command's
+// words are looked up only now, since an NFS client would remember the job's outputs as missing.
+void Attempt::check_for_ranks_that_ran_alone() {
   const bool matters = context_.settings.rank_count > 1 || context_.settings.protect;
-  if (!wrapper || !matters || services_.program.time_to_init()) return;
-  if (!wrapper->program.empty()) return stop_for_host(wrapper->explain());
-  if (record.rank == 0) context_.print(wrapper->explain());
+  if (!matters || services_.program.time_to_init() || wrapper_search_ != Search::not_begun) return;
+  wrapper_search_ = Search::running;
+  services_.program.find_opaque_wrapper(
+      lifetime_.guard([this](const std::optional<OpaqueWrapper>& wrapper) {
+        wrapper_search_ = Search::done;
+        if (!wrapper || services_.program.time_to_init()) return;
+        if (!wrapper->program.empty()) return stop_for_host(wrapper->explain());
+        if (recovery_.first_host() == context_.settings.self) context_.print(wrapper->explain());
+      }));
 }
 
 CrashLoopDetector::Checkpoints Attempt::checkpoints() const {

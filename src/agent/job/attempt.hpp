@@ -57,6 +57,11 @@ class Attempt final : Process::Observer {
   // For when no process is left. Begins the last flush, if that is due.
   [[nodiscard]] bool has_delivered_output();
 
+  // Whether it has yet to learn if ranks that have exited with 0 fail the job.
+  [[nodiscard]] bool is_judging_exits() const {
+    return wrapper_search_ == Search::running && !local_processes_.is_terminated();
+  }
+
   // The filter sees each request of a local process first, and returns true if it has served it.
   using RequestFilter = std::function<bool(Process&, board::AgentRequest&, std::span<Descriptor>)>;
   void filter_requests(RequestFilter filter) { filter_ = std::move(filter); }
@@ -95,7 +100,7 @@ class Attempt final : Process::Observer {
   void post_failure(const board::FailureRecord& failure);
   [[nodiscard]] CrashLoopDetector::Checkpoints checkpoints() const;
   void stop_if_crash_looping(const ExitRecord& exit_record);
-  void check_for_ranks_that_ran_alone(const ExitRecord& exit_record);
+  void check_for_ranks_that_ran_alone();
   void on_start_failure(const LocalProcesses::StartFailure& failure);
   void go_round_or_stop(const LocalProcesses::StartFailure& failure, bool is_spawn);
   // These two return false if no other host can be tried.
@@ -125,6 +130,8 @@ class Attempt final : Process::Observer {
   FailureAttribution attribution_;
   Termination termination_;
   ProgressMonitor progress_monitor_{context_, local_processes_, number_};
+  enum class Search : std::uint8_t { not_begun, running, done };
+  Search wrapper_search_ = Search::not_begun;
   bool has_warned_of_corruption_ = false;
   RequestFilter filter_;
   std::optional<std::vector<ProcessLink>> held_links_;

@@ -68,7 +68,7 @@ protocol::Recovery::HostState Job::state() {
           .has_grace = attempt_->attribution().has_abort_with_grace() && !processes.is_terminated(),
           .is_spawning = attempt_->spawner().is_waiting(),
           .is_finalizing = processes.all_finalizing_or_ended(),
-          .is_gone = is_gone && attempt_->has_delivered_output()};
+          .is_gone = is_gone && !attempt_->is_judging_exits() && attempt_->has_delivered_output()};
 }
 
 bool Job::survives_evictions() const {
