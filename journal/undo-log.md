@@ -59,9 +59,10 @@ step by path, and each step does nothing if it has just been done. An exchange o
 ## Somebody else's changes
 
 Each burst notes the file's size and time before and after it. A state that no burst explains is somebody else's, and the job ends before it touches anything.
-A [replay of the names](../src/snapshot/files/undo/lineage.hpp) says which bursts are on one file, and a [mark](../src/snapshot/files/journal/marks.hpp) stands in for the
+A [replay of the names](../src/snapshot/files/undo/lineage.hpp) says which bursts are on one file, and a *mark* stands in for the
 end of a lost node's burst. To sync that at every write would be exact on a file server too, but costs a round trip each, so marks are exact only within a budget.
 Hashing what the job wrote would be exact on any file system, but would read every byte twice.
+That audit let edits through, and [hashes have since replaced it](proving-whose-bytes.md).
 
 ## What went wrong
 

@@ -11,6 +11,6 @@ With a mapped output, `cp -a` did the same.
 
 **Test.** `test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive` in `tests/jobs/protected_runs/test_protect_lost_runs.py`.
 
-**Cost.** In such a copy, an edit that keeps a file's size and second is taken for the job's work ([test](../../tests/known_bugs/undo/same-second-edit-of-archive-is-undone)); the archive has kept nothing that could tell. An open output of over 64 KiB that the job has not written since its checkpoint still needs the `touch -d` that the message gives.
+**Cost.** In such a copy, an edit that keeps a file's size and second is taken for the job's work ([since fixed](undo-destroys-others-bytes.md)); the archive has kept nothing that could tell. An open output of over 64 KiB that the job has not written since its checkpoint still needs the `touch -d` that the message gives.
 
 Reproducers: whole-copy-after-crash-never-resumes

@@ -24,7 +24,7 @@ A link or a new mode still hid such an edit. The undo now compares the file with
 That costs a rollback one reading of each such file.
 
 **Left.** Such an edit is missed on a file server. In a file with hard links, or together with a new mode, it is missed if the job has written again since, or [there is no checksum](idle-chmod-makes-checkpoint-useless.md)
-([test](../../tests/known_bugs/undo/edit-of-linked-file-is-undone)), or that is an earlier job's, which may have lost its last bytes with its power. The inode then looks just as it does
+([since fixed](undo-destroys-others-bytes.md)), or that is an earlier job's, which may have lost its last bytes with its power. The inode then looks just as it does
 after a backup by hard links, which must not end a job.
 
 Reproducers: edited-file-is-undone, change-in-renamed-folder-is-undone, edit-that-keeps-the-time-is-undone

@@ -12,7 +12,7 @@
 
 **Cost.** The tracer reads local outputs back, mostly from the cache, and the job's calls wait meanwhile. That is limited to files of 64 MiB, and to 64 MiB/s after the first 256 MiB. Format: bursts have a checksum.
 
-**Left.** A file with no checksum is judged as before ([test](../../tests/known_bugs/undo/idle-chmod-of-large-file-taken-for-an-edit)): one beyond those limits, or whose burst a checkpoint,
+**Left.** A file with no checksum is judged as before ([since fixed](undo-destroys-others-bytes.md)): one beyond those limits, or whose burst a checkpoint,
 a crash or the `chmod` itself has ended. To cover those, every write would have to be read back.
 
 Reproducers: idle-chmod-makes-checkpoint-useless, passing-link-taken-for-an-edit

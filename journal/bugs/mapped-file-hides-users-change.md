@@ -18,6 +18,6 @@ that it has mapped, and notes a write that was not its own. Unless another node 
 every 10 s, so a change over a minute after a crash is noticed too. Tests: `test_an_edit_of_a_file_that_is_mapped_for_writing` and the two after it. It costs
 a tracer one inotify instance.
 
-**Left.** Somebody else's store through a mapping of their own, or their write from another host, leaves no trace that the job's stores do not ([test](../../tests/known_bugs/undo/store-through-another-mapping-is-undone)).
+**Left.** Somebody else's store through a mapping of their own, or their write from another host, leaves no trace that the job's stores do not ([since fixed](undo-destroys-others-bytes.md)).
 
 Reproducers: mapped-file-hides-users-change, edit-of-file-mapped-for-writing-is-undone

@@ -30,6 +30,6 @@ A resume now reads and audits the records twice, and each host that has an open 
 The preview walks the records once for each such output. A tester found it making look-ups at each step, 32 s for 500 outputs and 3,000 renames, so they are now remembered.
 
 **Left.** Where the records do not show for certain which file will be at the path, the verdict is left to the undo, since a wrong guess would refuse a sound job for good: after an interrupted undo, an exchange, a move by way of another
-mount, or the removal of one of several names ([test](../../tests/known_bugs/undo/late-refusal-for-a-removed-link)). The audit catches any change after the job's own, so that takes an edit while the job ran.
+mount, or the removal of one of several names ([since fixed](undo-destroys-others-bytes.md)). The audit catches any change after the job's own, so that takes an edit while the job ran.
 
 Reproducers: refused-resume-removes-results, resume-refused-for-an-output-removes-results, late-refusal-still-removes-results, output-moved-through-second-mount-blocks-resume, late-refusal-removes-results, namesake-makes-refusal-late

@@ -15,7 +15,7 @@
 **Then.** Every traced process passed for the job's own, so another protected job, or a program under a debugger, was not seen. A tracer's command line now
 names its job. Test: `test_a_file_is_not_replaced_under_another_protected_job`.
 
-**Left.** A writer on another host, or of another user, is not seen ([test](../../tests/known_bugs/undo/other-users-writer-loses-lines)). No interface shows those descriptors without privilege, and a lease cannot tell them from
+**Left.** A writer on another host, or of another user, is not seen ([since fixed](undo-destroys-others-bytes.md)). No interface shows those descriptors without privilege, and a lease cannot tell them from
 the lost node's. Not to replace the file would let that node write to it when it wakes.
 
 Reproducers: replaced-file-loses-others-later-writes, file-is-replaced-under-another-job

@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "agent/job/wording.hpp"
+#include "agent/protect/kept_bytes.hpp"
 #include "agent/protocol_events.hpp"
 #include "agent/signals.hpp"
 #include "agent/topics.hpp"
@@ -53,7 +54,8 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                      .on_out_of_room =
                          [this](const auto& news) {
                            if (!is_over()) protection_->on_out_of_room(news);
-                         }})
+                         },
+                     .on_kept = [this](const auto& kept) { report_kept(context_, kept); }})
               : nullptr),
       context_{settings,      loop_,  node_,
                log_,          waits_, std::bind_front(&NodeAgent::print_message, this),
@@ -161,15 +163,21 @@ status::NodeSnapshot NodeAgent::take_snapshot() {
 void NodeAgent::close_watcher() {
   using namespace snapshot::files;
   const std::string& folder = context_.settings.protect->checked_folder;
+  const auto ask = [this](const Request& request) {
+    watcher_->request(request, [](const Answer&) {});
+  };
+  bool is_finished = folder.empty() && has_job_ended();
   if (folder.empty()) {
-    watcher_->request(has_job_ended() ? Request(Finish{}) : Leave{}, [](const Answer&) {});
+    if (!is_finished) ask(Leave{});
   } else if (shutdown_ && shutdown_->is_final() && shutdown_->job_result().is_success() &&
              input_record_.sync() && leave_mark(folder, finished_mark)) {
     // Until that mark is on disk, a later job could resume, and would need the records.
-    watcher_->request(Finish{}, [](const Answer&) {});
+    is_finished = true;
   } else if (shutdown_ && shutdown_->job_result().status == saved_status) {
     run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, stopped_mark); });
   }
+  if (is_finished || has_job_ended()) ask(ListKept{is_finished});
+  if (is_finished) ask(Finish{});
   watcher_->close(cleanup_limit());
 }
 

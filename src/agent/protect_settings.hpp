@@ -23,7 +23,8 @@ struct ProtectSettings {
   std::optional<Duration> interval;        // Empty means that it follows the measured cost.
   std::vector<std::string> ignored_paths;  // Files at or under these are not rolled back.
   std::vector<std::string> same_paths;     // Inputs at or under these count as unchanged.
-  std::string folder;                      // Absolute. Empty if checkpoints stay in memory.
+  bool discards = false;  // A rollback need not keep bytes that may be somebody else's.
+  std::string folder;     // Absolute. Empty if checkpoints stay in memory.
   // A path to that folder through the launcher's descriptor, which no rename can lead elsewhere.
   std::string checked_folder;
   std::vector<std::string> case_marks;  // To leave there; see protect/case_marking.hpp.

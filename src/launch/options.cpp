@@ -219,6 +219,14 @@ std::vector<Flag> flags_for(Given& given) {
        given.needs_protect = "--same-files";
        given.protection.same_paths.push_back(values[0]);
      }},
+    // Spares the room and the time for reading and keeping what a rollback takes out of files: about
+    // a second for each GiB. It is off because those bytes may be somebody else's. Use it when a
+    // rollback has found no room for them. See journal/proving-whose-bytes.md.
+    {{"--protect-discard"}, {}, "With --protect: a rollback may destroy bytes that it cannot prove are the job's",
+     [&](Words) {
+       given.needs_protect = "--protect-discard";
+       given.protection.discards = true;
+     }},
     {{"--bind-to"}, {"WHAT"}, "An equal `share` of the cores, a `core`, `numa`, `socket`, or `none` (share if NUMA)",
      [&](Words values) { apply_bind_to(values[0], options.binding); }},
     // Makes a small job forward notices as a large one does, and gains a user nothing. It is off

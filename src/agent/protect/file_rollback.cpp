@@ -159,6 +159,7 @@ void FileRollback::check_undo(const protocol::Plan& plan, JobId saver, const Lif
 files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver) {
   files::Undo undo{
       .version = plan.version, .round = plan.generation, .lost = lost_, .saver = saver};
+  undo.discards = context_.settings.protect->discards;
   if (refresh_.resumes && plan.version != 0) undo.outputs = refresh_.first_outputs();
   if (plan.version != 0) undo.manifests = refresh_.manifests;
   return undo;

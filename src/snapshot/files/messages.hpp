@@ -146,10 +146,11 @@ struct Undo {
   JobId saver{};                 // Of the version.
   bool only_checks = false;      // That the journals reach back to it. No file changes.
   Bytes outputs;  // If the version is an earlier job's: `first_outputs` of the Refresh to come.
+  bool discards = false;  // What is not proven to be the job's may be destroyed too.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.round, self.lost, self.manifests, self.saver,
-                    self.only_checks, self.outputs);
+                    self.only_checks, self.outputs, self.discards);
   }
 };
 
@@ -214,11 +215,18 @@ struct Forget {
 // This node is leaving a job that may go on.
 struct Leave {};
 
+// The run is over. The tracer reports what undos have kept (undo/kept_folder.hpp), and answers.
+struct ListKept {
+  bool is_final = false;  // No later run will resume, and Finish follows.
+
+  static auto fields(auto& self) { return std::tie(self.is_final); }
+};
+
 // There will be no more rollbacks, so the journal is removed.
 struct Finish {};
 
 using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave,
-                             Finish, CheckDeparture, CheckArrival, Foresee>;
+                             Finish, CheckDeparture, CheckArrival, Foresee, ListKept>;
 
 // An unlinked file that one host writes and another has open. No checkpoint can hold that.
 struct SharedNamelessFile {
@@ -307,6 +315,27 @@ struct OutOfRoom {
   static auto fields(auto& self) { return std::tie(self.event, self.path, self.held_bytes); }
 };
 
-using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, OutOfRoom>;
+// Bytes that an undo has taken out of the file at `path`, or that file itself.
+struct KeptFile {
+  std::string path;
+  std::string place;
+  std::uint64_t size = 0;
+  std::string description;  // A sentence for the user, with all of those.
+
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.place, self.size, self.description);
+  }
+};
+
+// Follows an Undo or a ListKept. Without files it says that a ListKept is making progress.
+struct Kept {
+  std::vector<KeptFile> files;
+  bool is_at_end = true;  // Otherwise the job may yet write the same bytes, which drops them.
+
+  static auto fields(auto& self) { return std::tie(self.files, self.is_at_end); }
+};
+
+using Report =
+    std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, OutOfRoom, Kept>;
 
 }  // namespace tocsin::snapshot::files

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "snapshot/files/file_system.hpp"
+#include "snapshot/files/recording/sources.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -65,7 +66,7 @@ Decoded make(const Path& file, Rest... rest) {
 }
 
 // Without an offset, the write goes to the descriptor's own.
-Decoded write_to(const Tracee& t, int file, std::uint64_t size,
+Decoded write_to(const Tracee& t, int file, std::uint64_t size, Source source,
                  std::optional<std::uint64_t> offset = {}, int flags = 0) {
   const auto find_offset = [=] {
     const Tracee::Position position = t.position_of(file);
@@ -73,7 +74,13 @@ Decoded write_to(const Tracee& t, int file, std::uint64_t size,
                          ((position.flags & O_APPEND) != 0 && (flags & no_append_flag) == 0);
     return appends ? to_the_end : offset.value_or(position.offset);
   };
-  return Write{t.descriptor(file), find_offset, size};
+  return Write{t.descriptor(file),    find_offset,       size,
+               Write::Effect::copies, std::move(source), !offset};
+}
+
+Decoded write_buffer(const Tracee& t, std::optional<std::uint64_t> offset = {}) {
+  const iovec buffer{reinterpret_cast<void*>(t.argument(1)), t.argument(2)};
+  return write_to(t, t.integer(0), buffer.iov_len, source_in_memory(t, {buffer}), offset);
 }
 
 Decoded write_pieces(const Tracee& t, std::optional<std::uint64_t> offset = {}, int flags = 0) {
@@ -82,12 +89,13 @@ Decoded write_pieces(const Tracee& t, std::optional<std::uint64_t> offset = {}, 
   if (!t.read(t.argument(1), std::as_writable_bytes(std::span(pieces)))) return std::nullopt;
   std::uint64_t size = 0;
   for (const iovec& piece : pieces) size += std::min<std::uint64_t>(piece.iov_len, INT_MAX);
-  return write_to(t, t.integer(0), size, offset == UINT64_MAX ? std::nullopt : offset, flags);
+  return write_to(t, t.integer(0), size, source_in_memory(t, std::move(pieces)),
+                  offset == UINT64_MAX ? std::nullopt : offset, flags);
 }
 
 // splice and copy_file_range.
 Decoded copy(const Tracee& t) {
-  return write_to(t, t.integer(2), t.argument(4),
+  return write_to(t, t.integer(2), t.argument(4), source_in_file(t, t.integer(0), t.argument(1)),
                   t.argument(3) == 0 ? std::nullopt : t.read<std::uint64_t>(t.argument(3)));
 }
 
@@ -96,7 +104,10 @@ Decoded allocate(const Tracee& t) {
   const bool keeps_bytes = (mode & ~FALLOC_FL_KEEP_SIZE) == 0;
   const bool shifts = (mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE)) != 0;
   const std::uint64_t offset = keeps_bytes ? to_the_end : t.argument(2);
-  return Write{*descriptor(t), [=] { return offset; }, shifts ? to_the_end : t.argument(3), true};
+  if (shifts)
+    return Write{*descriptor(t), [=] { return offset; }, to_the_end, Write::Effect::shifts};
+  return Write{*descriptor(t), [=] { return offset; }, t.argument(3),
+               keeps_bytes ? Write::Effect::none : Write::Effect::zeroes};
 }
 
 // A mapping that is read-only counts too, since mprotect can change that.
@@ -245,14 +256,15 @@ Decoded refuse_posix_queue(const Tracee&) {
 
 // The most frequent come first, since older kernels run the filter from the top for every call.
 constexpr auto calls = std::to_array<WatchedCall>({
-    {SYS_write, DECODE(write_to(t, t.integer(0), t.argument(2))), unless_marked},
+    {SYS_write, DECODE(write_buffer(t)), unless_marked},
     {SYS_mmap, map, mapping_is_shared},
     {SYS_mprotect, unprotect, makes_writable},
-    {SYS_pwrite64, DECODE(write_to(t, t.integer(0), t.argument(2), t.argument(3)))},
+    {SYS_pwrite64, DECODE(write_buffer(t, t.argument(3)))},
     {SYS_writev, DECODE(write_pieces(t))},
     {SYS_pwritev, DECODE(write_pieces(t, t.argument(3)))},
     {SYS_pwritev2, DECODE(write_pieces(t, t.argument(3), t.integer(5)))},
-    {SYS_sendfile, DECODE(write_to(t, t.integer(0), t.argument(3)))},
+    {SYS_sendfile, DECODE(write_to(t, t.integer(0), t.argument(3),
+                                   source_in_file(t, t.integer(1), t.argument(2))))},
     {SYS_splice, copy},
     {SYS_copy_file_range, copy},
     {SYS_fallocate, allocate},

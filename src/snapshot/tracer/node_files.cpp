@@ -13,6 +13,7 @@
 #include "snapshot/files/recording/bare_entries.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
+#include "snapshot/files/undo/kept_folder.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/renewals.hpp"
 #include "snapshot/image/memory_map.hpp"
@@ -101,7 +102,8 @@ std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests
 
 NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                      const std::function<void(const Report&)>& report)
-    : job_(settings.job),
+    : report_(report),
+      job_(settings.job),
       has_other_hosts_(settings.host_count > 1),
       nameless_(offsets, settings.host),
       journals_(settings,
@@ -171,6 +173,7 @@ NodeFiles::Work NodeFiles::serve(const Request& request) {
 }
 
 NodeFiles::Work NodeFiles::on(const Cut& cut) {
+  has_cut_ = true;
   const std::multimap<std::uint64_t, Contents::Mapped> mapped = contents().end_all();
   const std::set<FileId> locked = recorder_.end_version();
   unsynced_.merge(outputs_.take_unsynced());
@@ -317,11 +320,14 @@ NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
 
 NodeFiles::Work NodeFiles::on(const Undo& request) {
   forecast_.reset();
-  for_each_to_undo(request, undo);
+  for_each_to_undo(request, [this](auto&&... given) {
+    report_(Kept{.files = undo(given...), .is_at_end = false});
+  });
   return {};
 }
 
-void NodeFiles::for_each_to_undo(const Undo& request, decltype(undo)& action) {
+void NodeFiles::for_each_to_undo(const Undo& request,
+                                 const std::function<decltype(rehearse_undo)>& action) {
   if (!request.outputs.empty()) {
     outputs_.states().check_no_lost_run(request.outputs, request.version);
     journals_.listing().add(OutputStates::journals_since(request.outputs));
@@ -374,14 +380,21 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
     journals.emplace_back(&journal, journal.time());
   }
   return {.answer = {.is_to_forget = true}, .rest = [journals, forget] {
-            for (const auto& [journal, time] : journals)
+            for (const auto& [journal, time] : journals) {
               journal->forget_before(forget.version, time);
+              KeptFolder(*journal).on_checkpoint(forget.version);
+            }
           }};
 }
 
 NodeFiles::Work NodeFiles::on(const Leave&) {
-  contents().add_checksums_to_marks();
   journals_.leave();
+  return {};
+}
+
+NodeFiles::Work NodeFiles::on(const ListKept& list) {
+  for (const Journal& journal : journals_.opened() | std::views::values)
+    KeptFolder(journal).on_end(list, has_cut_, report_);
   return {};
 }
 

@@ -34,10 +34,7 @@ class NodeFiles {
   // Throws Error.
   [[nodiscard]] Work serve(const Request& request);
 
-  void mark_end() {
-    journals_.mark_end();
-    contents().add_checksums_to_marks();
-  }
+  void mark_end() { journals_.mark_end(); }
 
  private:
   Work on(const Cut& cut);
@@ -52,17 +49,19 @@ class NodeFiles {
   Work on(const UseJournal& use);
   Work on(const Forget& forget);
   Work on(const Leave& leave);
+  Work on(const ListKept& list);
   Work on(const Finish& finish);
 
   // See ScratchFiles::FindOrigin.
   [[nodiscard]] std::string origin_of(pid_t thread) const;
-  void for_each_to_undo(const Undo& request, decltype(undo)& action);
+  void for_each_to_undo(const Undo& request, const std::function<decltype(rehearse_undo)>& action);
   // Returns it. The files are now as that version has them.
   Bytes note_manifest(std::uint64_t version);
   [[nodiscard]] Bytes save_outputs(const Cut& cut);
   void carry_over(pid_t process, const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                   const std::set<FileId>& locked);
 
+  std::function<void(const Report&)> report_;
   JobId job_;
   bool has_other_hosts_;
   NamelessFiles nameless_;
@@ -76,6 +75,7 @@ class NodeFiles {
   Tracer tracer_;
   std::optional<Forecast> forecast_;
   std::map<std::uint64_t, Bytes> manifests_;  // Each from that version on.
+  bool has_cut_ = false;
   bool has_quiesced_ = false;
   std::uint64_t quiesced_version_ = 0;
   Unsynced unsynced_;                                        // Changed before the last cut.

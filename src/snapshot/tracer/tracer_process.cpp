@@ -1,5 +1,6 @@
 #include "snapshot/tracer/tracer_process.hpp"
 
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 
@@ -36,7 +37,7 @@ struct Lane {
 bool needs_whole_journal(const Request& request) {
   return std::holds_alternative<Quiesce>(request) || std::holds_alternative<Undo>(request) ||
          std::holds_alternative<Leave>(request) || std::holds_alternative<Finish>(request) ||
-         std::holds_alternative<Foresee>(request);
+         std::holds_alternative<ListKept>(request) || std::holds_alternative<Foresee>(request);
 }
 
 // The job cannot go on if one of these fails.
@@ -61,15 +62,14 @@ class TracerProcess {
       if (files_ && files_->contents().has_bursts() && !burst_timer_.running()) {
         burst_timer_.start(Contents::idle_time);
       }
-      if (files_ && !write_watch_ && files_->contents().write_events() >= 0) {
-        write_watch_ = IoWatcher(loop_, files_->contents().write_events(), EPOLLIN,
-                                 [this](std::uint32_t) { note_others_writes(); });
-      }
       if (files_ && files_->tracer().room_waits().holds_threads() && !room_timer_.running())
         room_timer_.start(room_retry_interval);
       schedule_contention();
     }
     if (files_) files_->mark_end();
+    // The agent reads on until this process has gone, for the list of kept bytes.
+    for (pollfd room{channel_.descriptor(), POLLOUT}; channel_.has_backlog(); channel_.flush())
+      ::poll(&room, 1, -1);
   }
 
  private:
@@ -127,10 +127,6 @@ class TracerProcess {
 
   void end_idle_bursts() {
     refuse_on_error([this] { files_->contents().end_idle_bursts(Clock::now()); });
-  }
-
-  void note_others_writes() {
-    refuse_on_error([this] { files_->contents().note_others_writes(); });
   }
 
   void refuse_on_error(const std::function<void()>& action) {
@@ -226,7 +222,6 @@ class TracerProcess {
   Duration contention_delay_{};
   std::minstd_rand dice_{std::random_device()()};
   std::optional<NodeFiles> files_;  // Stays empty if there can be no journal, which ends the job.
-  IoWatcher write_watch_;
   Lane main_;
   // Apart, since they visit every journal. A disk that has stalled must not hold up the checkpoints
   // of a job that writes nothing there.

@@ -76,6 +76,7 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, const OffsetTable& o
 }
 
 Watcher::~Watcher() {
+  handlers_.on_kept = [](const Kept&) {};
   if (parent_thread_.joinable()) request(Leave{}, [](const Answer&) {});
   close(10s);
 }
@@ -86,8 +87,14 @@ void Watcher::close(Duration limit) {
   handling_timer_.stop();
   // The tracer exits once it has served what it was sent, and so closes the channel.
   ::shutdown(channel_->descriptor(), SHUT_WR);
-  pollfd closing{.fd = channel_->descriptor()};
-  if (::poll(&closing, 1, limit / 1ms) > 0) {
+  pollfd closing{.fd = channel_->descriptor(), .events = POLLIN};
+  while (!channel_->closed() && ::poll(&closing, 1, limit / 1ms) > 0) {
+    read_reports();
+    for (const Report& report : std::exchange(unhandled_, {})) {
+      if (const auto* kept = std::get_if<Kept>(&report)) handlers_.on_kept(*kept);
+    }
+  }
+  if (channel_->closed()) {
     parent_thread_.join();
   } else {
     parent_thread_.detach();
@@ -155,6 +162,7 @@ void Watcher::receive() {
                           [this](const NewJournal& made) { handlers_.on_new_journal(made); },
                           [this](const HomeFailed& failed) { handlers_.on_home_failed(failed); },
                           [this](const OutOfRoom& news) { handlers_.on_out_of_room(news); },
+                          [this](const Kept& kept) { handlers_.on_kept(kept); },
                           [this](const JobControl& change) {
                             stopped_.erase(change.pid);
                             if (change.stopped) stopped_.insert(change.pid);

@@ -28,6 +28,7 @@ class Watcher {
     std::function<void(const NewJournal&)> on_new_journal;
     std::function<void(const HomeFailed&)> on_home_failed = [](const HomeFailed&) {};
     std::function<void(const OutOfRoom&)> on_out_of_room = [](const OutOfRoom&) {};
+    std::function<void(const Kept&)> on_kept = [](const Kept&) {};
   };
 
   // Starts the tracer. Throws Error.
@@ -37,7 +38,7 @@ class Watcher {
   ~Watcher();
 
   // Lets the tracer complete its requests and exit. If a file server holds it for longer than
-  // `limit`, it is killed when this process exits. No handler is called any more.
+  // `limit`, it is killed when this process exits. No handler but `on_kept` is called any more.
   void close(Duration limit);
 
   // What a child needs in order to be watched, with all its descendants. One that is to be

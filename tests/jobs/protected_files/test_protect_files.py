@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -33,6 +34,10 @@ def check_against_a_run_without_faults(job, run, *command, ranks):
     (job.folder / "stop").touch()
     assert job.wait() == 0
     lines = job.stdout + "".join(path.read_text() for path in job.folder.glob("log.*"))
+    # The program counts in a mapped file, and nobody can tell its stores there from somebody else's.
+    assert {Path(event["path"]).name for event in job.events("kept")} <= {"mapped"}
+    for kept in job.folder.glob("tocsin-kept-*"):
+        shutil.rmtree(kept)
     steps = lines.rpartition("steps=")[2].split()[0]
     reference = run(*command, steps, ranks=ranks)
     assert reference.status == 0

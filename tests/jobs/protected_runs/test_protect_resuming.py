@@ -304,9 +304,10 @@ def test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has
     kill_all(job)
     shutil.move(job.folder / "backup/log", disk.view / "new").replace(disk.view / "log")  # So that it has a new inode.
     subprocess.run(["sh", "-ec", "rm -r saved .tocsin-undo-*; cp -a backup/. ."], cwd=job.folder, check=True)
-    refused = start()
-    assert refused.wait() == 1
-    (disk.view / os.path.relpath(re.search("`touch (.*)`", refused.stderr)[1], disk.folder)).touch()
+    if later_checkpoints:  # Otherwise that journal can still take the log back, which changes no byte of it.
+        refused = start()
+        assert refused.wait() == 1
+        (disk.view / os.path.relpath(re.search("`touch (.*)`", refused.stderr)[1], disk.folder)).touch()
     job = start()
     job.wait_for_output("^at b")
     kill_rank(job, 0)

@@ -1,4 +1,4 @@
-#include "snapshot/files/recording/extents.hpp"
+#include "snapshot/files/extents.hpp"
 
 #include <gtest/gtest.h>
 

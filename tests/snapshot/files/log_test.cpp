@@ -74,6 +74,15 @@ TEST_F(UndoLog, DamageToAnyByteOfACommittedHeaderIsAnError) {
   }
 }
 
+TEST_F(UndoLog, ARecordOfAnotherFormatIsRefusedByName) {
+  constexpr std::uint64_t format_offset = 12;
+  append("first");
+  // The release before formats had numbers has zeros there.
+  write_at(open_file(path_, O_WRONLY).get(), format_offset, Bytes(sizeof record_format), path_);
+  EXPECT_THAT([this] { std::ignore = names(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr(path_ + " has format 0")));
+}
+
 TEST_F(UndoLog, ARetractedCommitLeavesNothing) {
   append("first");
   writer_.commit();

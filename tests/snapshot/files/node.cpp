@@ -25,8 +25,15 @@ using nlohmann::json;
 
 void emit(const json& event) { std::cout << event << std::endl; }
 
+void emit_kept(const Kept& kept) {
+  for (const KeptFile& file : kept.is_at_end ? kept.files : std::vector<KeptFile>())
+    emit({{"kept", {{"path", file.path}, {"place", file.place}, {"size", file.size}}}});
+}
+
 Undo parse_undo(const json& line) {
-  Undo undo{.version = line["version"], .round = line["round"]};
+  Undo undo{.version = line["version"],
+            .round = line["round"],
+            .discards = line.value("discards", false)};
   for (const json& lost : line["lost"]) undo.lost.push_back({node_at(lost[0]), lost[1]});
   for (const json& manifest : line["manifests"]) undo.manifests.push_back(manifest);
   return undo;
@@ -41,6 +48,7 @@ Request parse_request(const json& line) {
   if (verb == "refresh") return Refresh{};
   if (verb == "forget") return Forget{line["version"]};
   if (verb == "leave") return Leave{};
+  if (verb == "list_kept") return ListKept{line["is_final"]};
   return Finish{};
 }
 
@@ -60,7 +68,8 @@ class Node {
                   .on_out_of_room =
                       [](const OutOfRoom& news) {
                         emit({{"room", news.event}});
-                      }}) {
+                      },
+                  .on_kept = emit_kept}) {
     emit({{"tracer", watcher_.enlistment().tracer}});
   }
 

@@ -88,6 +88,7 @@ class Node:
         self.host = host
         self.refusals = []
         self.room_events = []
+        self.kept = []
         self._statuses = {}
         self._answers = queue.Queue()
         self._children = []
@@ -109,6 +110,8 @@ class Node:
                 self.room_events.append(["wait_began", "wait_ended", "lost_writes", "gave_up"][event["room"]])
             elif "exit" in event:
                 self._statuses[event["exit"]] = event["status"]
+            elif "kept" in event:
+                self.kept.append(event["kept"])
             else:
                 self.refusals.append(event["refusal"])
 
@@ -226,3 +229,16 @@ class Cluster:
         self.all("undo", **self.undo_request(version, manifests))
         self.all("refresh")
         return warnings
+
+    def end_run(self, is_final=True):
+        """Returns what rollbacks have kept for the user: the contents of each entry, by the path of its file."""
+        for node in self.nodes:
+            node.kill_children()
+        self.all("list_kept", is_final=is_final)
+        if is_final:
+            self.all("finish")
+        kept = {}
+        for entry in [entry for node in self.nodes for entry in node.kept]:
+            place = Path(f"/proc/{self[0].tracer}/root{entry['place']}")
+            kept[Path(entry["path"])] = kept.get(Path(entry["path"]), b"") + place.read_bytes()
+        return kept

@@ -42,7 +42,7 @@ def test_a_lost_nodes_changes_are_undone_by_another(new_cluster, folder):
     assert tree(folder, times=True) == before
 
 
-STALLS_IN_SECOND_MARK = """
+STALLS_IN_SECOND_WRITE = """
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
@@ -50,7 +50,7 @@ int fsync(int file) {
   static int count;
   char link[64], path[4096] = "";
   sprintf(link, "/proc/self/fd/%d", file);
-  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/marks.") && ++count == 2 && unlink("../armed") == 0)
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/writes.") && ++count == 2 && unlink("../armed") == 0)
     for (;;) pause();
   return 0;
 }
@@ -59,7 +59,7 @@ int fsync(int file) {
 
 @pytest.mark.parametrize("then", ["true", "echo three >> log"], ids=["last", "followed"])
 def test_a_tracer_that_dies_as_it_records_one_write_has_not_forgotten_another(new_node, folder, tmp_path, then):
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "stalls.so"], input=STALLS_IN_SECOND_MARK,
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "stalls.so"], input=STALLS_IN_SECOND_WRITE,
                    text=True, check=True)
     stalls = ["env", f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
               f"LD_PRELOAD={tmp_path}/stalls.so"]
@@ -81,7 +81,7 @@ def test_a_tracer_that_dies_as_it_records_one_write_has_not_forgotten_another(ne
     crash(cluster, cluster[1])
     cluster[0].shell(then)
     cluster.roll_back(0)
-    assert (folder / "log").read_text() == "old\n"
+    assert (folder / "log").read_text() == "old\n" and cluster.end_run() == {}
 
 
 def test_a_file_on_a_lost_nodes_own_disk_is_named(new_node, folder, tmp_path):
@@ -118,11 +118,26 @@ def test_a_frozen_writer_that_wakes_changes_nothing(new_cluster, folder):
         frozen.signal(signal.SIGCONT)
         mapper("mapping[:4] = b'late'")
         wait_until(lambda: len(frozen.refusals) >= len(later))
-        assert os.fstat(original.fileno()).st_nlink == 0
+        assert [os.fstat(original.fileno())] == [path.stat() for path in (folder / JOURNAL / "kept").glob("data.replaced-*")]
     frozen.kill()
     assert tree(folder, times=True) == before
     cluster.roll_back(0)
     assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("versions", [[0], [1, 0]], ids=["at once", "in two rollbacks"])
+def test_a_removed_file_that_a_lost_node_wrote_in_a_later_version_comes_back(new_cluster, folder, versions):
+    (folder / "data").write_text("old")
+    cluster = new_cluster(2)
+    writer = cluster[1].worker()
+    writer("file = os.open('data', os.O_WRONLY); os.unlink('data')")
+    cluster.cut(1)
+    writer("os.write(file, b'new')")
+    cluster[1].kill()
+    cluster.evict(cluster[1], may_wake=True)
+    for version in versions:
+        cluster.roll_back(version)
+    assert (folder / "data").read_text() == "old" and cluster.end_run() == {}
 
 
 @pytest.mark.parametrize("lock", ["flock", "lockf"])

@@ -1,9 +1,8 @@
-"""What somebody outside the job has written is named, and never undone."""
+"""What somebody outside the job has written is never destroyed: it stays in place, or is kept."""
 
 import os
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from nodes import JOURNAL, Cluster, Refused, tree, wait_until
@@ -26,12 +25,19 @@ def overwrite(path):
     postdate(path)
 
 
+def overwrite_the_end(path):
+    """What the job has appended, which a rollback cuts off."""
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), b"THE", path.stat().st_size - 4)
+    postdate(path)
+
+
 def replace(path):
     path.with_name("theirs").write_text("theirs\n")
     path.with_name("theirs").rename(path)
 
 
-@pytest.mark.parametrize("change", [append, overwrite, replace, os.unlink])
+@pytest.mark.parametrize("change", [append, overwrite_the_end, replace, os.unlink])
 @pytest.mark.parametrize("ours", ["echo more >> out", "echo anew > out"])
 def test_a_change_after_the_jobs_last_write(new_cluster, folder, change, ours):
     (folder / "out").write_text("old\n")
@@ -52,8 +58,33 @@ def test_a_change_between_two_of_the_jobs(new_cluster, folder, change, then, nod
     cluster[0].shell("echo first > out")
     change(folder / "out")
     cluster[node].shell(then)
-    with pytest.raises(Refused, match=f"somebody else has changed {folder}/out,"):
+    with pytest.raises(Refused, match=f"somebody else has changed {folder}/(out|renamed),"):
         cluster.roll_back(0)
+
+
+def test_a_message_that_the_job_has_read_and_cleared(new_cluster, folder):
+    cluster = new_cluster()
+    cluster[0].shell(": > mailbox")
+    append(folder / "mailbox")
+    cluster[0].shell(": > mailbox")
+    check_named(cluster, folder, "mailbox")
+
+
+@pytest.mark.parametrize("fault", ["none", "node lost", "job crashed"])
+@pytest.mark.parametrize("keeps_time", [False, True])
+def test_an_edit_of_old_bytes_that_the_job_has_left_alone_stays_and_ends_no_job(new_node, folder, fault, keeps_time):
+    (folder / "out").write_text("old\n")
+    cluster = Cluster(new_node(folder, host, durable=True) for host in range(2))
+    cluster[1].shell("echo ours >> out")
+    if fault != "none":
+        cluster[1].kill()
+        cluster.evict(cluster[1], may_wake=True)
+    (overwrite_and_keep_the_time if keeps_time else overwrite)(folder / "out")
+    if fault == "job crashed":
+        cluster[0].kill()
+        cluster = Cluster([new_node(folder, 0, job=2, durable=True)])
+    cluster.roll_back(0)
+    assert (folder / "out").read_text() == "THE\n" and cluster.end_run() == {}
 
 
 def test_a_file_in_a_folder_that_the_job_made(new_cluster, folder):
@@ -153,7 +184,7 @@ def test_a_new_file_with_the_inode_of_an_earlier_one_is_the_jobs(new_cluster, fo
     assert tree(folder) == {}
 
 
-@pytest.mark.parametrize("change", [append, overwrite, replace])
+@pytest.mark.parametrize("change", [append, overwrite_the_end, replace])
 @pytest.mark.parametrize("may_wake", [False, True])
 def test_a_change_to_a_file_that_a_lost_node_was_writing(new_cluster, folder, change, may_wake):
     (folder / "out").write_text("old\n")
@@ -182,6 +213,7 @@ def test_a_change_between_a_crash_and_the_next_job(new_node, folder, seconds_lat
     first.shell("echo ours >> out")
     first.kill()
     with (folder / "out").open("r+" if seconds_later else "a") as file:
+        file.seek(len("old\n"))
         file.write("THE")
     os.utime(folder / "out", ns=(0, time.time_ns() + seconds_later * 10**9))
     check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
@@ -296,10 +328,11 @@ def test_a_file_that_is_written_anew_at_once_after_a_crash(new_node, folder, cha
     check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
 
 
-def overwrite_and_keep_the_time(path):
+def overwrite_and_keep_the_time(path, offset=0):
     before = path.stat()
     while path.stat().st_ctime_ns <= before.st_ctime_ns + 2 * 10**7:  # Past any tick of the kernel's clock.
         with path.open("r+") as file:
+            file.seek(offset)
             file.write("THE")
         os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
@@ -360,7 +393,11 @@ def move_only_the_ctime(path):
         path.with_name("backup").unlink()
 
 
-@pytest.mark.parametrize("theirs", [move_only_the_ctime, overwrite_and_keep_the_time])
+def overwrite_our_line_and_keep_the_time(path):
+    overwrite_and_keep_the_time(path, len("old\n"))
+
+
+@pytest.mark.parametrize("theirs", [move_only_the_ctime, overwrite_our_line_and_keep_the_time])
 @pytest.mark.parametrize("when", ["after a rename", "between writes", "between jobs"])
 def test_a_checksum_tells_an_idle_chmod_from_an_edit(new_node, folder, theirs, when):
     (folder / "out").write_text("old\n")
@@ -374,13 +411,13 @@ def test_a_checksum_tells_an_idle_chmod_from_an_edit(new_node, folder, theirs, w
     theirs(folder / "out")
     if when == "between writes":
         node.shell("echo more >> out")
-    if theirs is overwrite_and_keep_the_time:
+    if theirs is overwrite_our_line_and_keep_the_time:
         return check_named(Cluster([node]), folder, "out")
     Cluster([node]).roll_back(0)
     assert (folder / "out").read_text() == "old\n"
 
 
-@pytest.mark.parametrize("theirs", [move_only_the_ctime, overwrite_and_keep_the_time])
+@pytest.mark.parametrize("theirs", [move_only_the_ctime, overwrite_our_line_and_keep_the_time])
 def test_so_it_does_before_a_rename_that_was_an_earlier_jobs_last_call(new_node, folder, theirs):
     (folder / "out").write_text("old\n")
     node = new_node(folder, 0, durable=True)
@@ -389,7 +426,7 @@ def test_so_it_does_before_a_rename_that_was_an_earlier_jobs_last_call(new_node,
     node.shell("mv out result")
     node.close()
     cluster = Cluster([new_node(folder, 0, job=2, durable=True)])
-    if theirs is overwrite_and_keep_the_time:
+    if theirs is overwrite_our_line_and_keep_the_time:
         return check_named(cluster, folder, "result")
     cluster.roll_back(0)
     assert (folder / "out").read_text() == "old\n"
@@ -404,6 +441,30 @@ def test_an_edit_just_after_a_crash(new_node, folder):
     overwrite(folder / "out")
     os.utime(folder / "out", ns=(0, written + 10**8))
     check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
+
+
+@pytest.mark.parametrize("twin", [":", "ln out twin"])
+@pytest.mark.parametrize("size", [4, 100 << 20])
+@pytest.mark.parametrize("theirs", [move_only_the_ctime, postdate, overwrite_and_keep_the_time])
+def test_the_bytes_decide_at_once_and_in_a_file_of_any_size(new_cluster, folder, twin, size, theirs):
+    subprocess.run(f"echo old > out; truncate -s {size} out; {twin}", shell=True, cwd=folder, check=True)
+    cluster = new_cluster()
+    cluster[0].shell("echo job 1<> out")
+    theirs(folder / "out")
+    if theirs is overwrite_and_keep_the_time:
+        with pytest.raises(Refused, match=f"somebody else has changed {folder}/out,"):
+            cluster.roll_back(0)
+    else:
+        cluster.roll_back(0)
+        assert cluster.end_run() == {}
+    with (folder / "out").open() as file:
+        assert file.read(4) == ("THE\n" if theirs is overwrite_and_keep_the_time else "old\n")
+
+
+def check_kept(cluster, folder):
+    """Nobody can tell an edit of a mapped file from the job's own stores."""
+    cluster.roll_back(0)
+    assert (folder / "out").read_text() == "old\n" and cluster.end_run() == {folder / "out": b"THE!"}
 
 
 MAP = "file = os.open('out', os.O_RDWR); mapping = mmap.mmap(file, 0); mapping[3:4] = b'!'"
@@ -422,7 +483,7 @@ def test_an_edit_of_a_file_that_is_mapped_for_writing(new_cluster, folder, mappe
         cluster[2].shell(":")  # Its tracer has had a turn.
         cluster[2].kill()
         cluster.evict(cluster[2], may_wake=False)
-    check_named(cluster, folder, "out")
+    check_kept(cluster, folder)
 
 
 @pytest.mark.parametrize("writer", [0, 1])
@@ -442,7 +503,7 @@ def test_an_edit_of_a_mapped_file_long_after_a_crash(new_node, folder):
     first.kill()
     overwrite(folder / "out")
     os.utime(folder / "out", ns=(0, time.time_ns() + 100 * 10**9))
-    check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
+    check_kept(Cluster([new_node(folder, 0, job=2, durable=True)]), folder)
 
 
 TEARS = """
@@ -523,7 +584,10 @@ static void gate(const char* name) {
     while (access("../open", F_OK) != 0) usleep(1000);
 }
 int fsync(int file) { return gate("fsync"), syscall(SYS_fsync, file); }
-int rename(const char* from, const char* to) { return gate("rename"), syscall(SYS_rename, from, to); }
+int rename(const char* from, const char* to) {
+  if (!strstr(to, "/kept/")) gate("rename");
+  return syscall(SYS_rename, from, to);
+}
 """
 
 
@@ -565,8 +629,10 @@ def test_an_append_to_a_locked_input_while_it_is_being_replaced(gated_cluster, f
     cluster[1].worker()("file = open('input'); fcntl.flock(file, fcntl.LOCK_SH)")
     cluster.evict(cluster[1], may_wake=True)
     error = roll_back_around(cluster, folder, lambda: append(folder / "input"))
-    kept = folder / "input" if call != "rename" else Path(error.rpartition(" is now ")[2].removesuffix("."))
-    assert kept.read_text() == "old\ntheirs\n"
+    if call == "rename":
+        assert error is None and cluster.end_run() == {folder / "input": b"old\ntheirs\n"}
+    else:
+        assert (folder / "input").read_text() == "old\ntheirs\n"
 
 
 @pytest.mark.parametrize("then", [":", "mv out moved", "ln out twin", "echo RE 1<> out", "rm out"])
@@ -581,3 +647,12 @@ def test_a_new_result_that_the_user_has_kept_by_a_link_is_not_emptied(new_cluste
     kept = (tmp_path / "kept").read_text()
     cluster.roll_back(0)
     assert tree(folder) == {} and (tmp_path / "kept").read_text() == kept
+
+
+def test_an_edit_in_the_same_second_of_files_that_have_come_back_from_an_archive(new_node, folder):
+    first = new_node(folder, 0, durable=True)
+    first.shell("echo two > out")
+    first.close()
+    subprocess.run("tar cf all work; rm -r work; tar xf all", shell=True, cwd=folder.parent, check=True)
+    overwrite_and_keep_the_time(folder / "out")
+    check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")

@@ -46,9 +46,7 @@ def test_a_rollback_restores_the_folder_as_it_was_at_the_cut(new_node, tmp_path,
             assert tree(folder, times=True) == trees[target], f"seed {seed}"
             trees = {kept: state for kept, state in trees.items() if kept <= target}
             workers = workers_of(cluster)
-        for node in cluster.nodes:
-            node.kill_children()
-        cluster.all("finish")
+        cluster.end_run()
         assert not (folder / JOURNAL).exists()
         for node in cluster.nodes:
             node.close()

@@ -57,7 +57,7 @@ std::string Journal::fence_path(const std::string& writer) const {
 void Journal::start_log(std::uint64_t version) {
   if (log_) log_->commit();
   log_.reset();
-  marks_.reset();
+  writes_.reset();
   size_note_.reset();
   version_ = version;
 }
@@ -79,9 +79,9 @@ void Journal::append(Entry entry, std::uint64_t call) {
   log_->append(time_, call, std::move(entry));
 }
 
-MarkWriter& Journal::marks() {
-  if (!marks_) marks_.emplace(sibling_of(log_.value().path(), "marks"), is_synchronous());
-  return *marks_;
+WriteLog& Journal::writes() {
+  if (!writes_) writes_.emplace(log_.value().path(), is_synchronous());
+  return *writes_;
 }
 
 void Journal::on_folder_changed(std::string folder) {

@@ -6,8 +6,8 @@
 #include "base/error.hpp"
 #include "snapshot/files/journal/journal_folder.hpp"
 #include "snapshot/files/journal/log.hpp"
-#include "snapshot/files/journal/marks.hpp"
 #include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/journal/write_log.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -28,12 +28,13 @@ namespace tocsin::snapshot::files {
 //   register.KEY             In a home journal, leads to a register of runs (run_register.hpp).
 //   accepted.KEY             In a home journal that may be incomplete: the job is to resume anyway.
 //   VERSION/log.WRITER.N     What that node changed after that version.
-//   VERSION/marks.WRITER.N   How far its bursts of writes have come (marks.hpp).
+//   VERSION/writes.WRITER.N  The hashes of what it has written (write_log.hpp).
 //   VERSION/size.WRITER.N    How much of its log has been synced.
 //   VERSION/kept.INODE       A hard link to a file that was removed.
 //   VERSION/kept.WRITER.N    A copy of one that still had another name.
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
 //   VERSION/renewed          Those of them with a new inode or ctime (undo/renewals.hpp).
+//   kept/                    What undos could not prove to be the job's (undo/kept_folder.hpp).
 //   ctimes                   What files had before any undo touched them (undo/renewals.hpp).
 //   orders                   Of the folders that undos have shuffled (undo/folder_orders.hpp).
 //   aside.KEY                Leads to a folder that an undo has set aside (aside_folders.hpp).
@@ -76,9 +77,8 @@ class Journal {
   void append(Entry entry, std::uint64_t call = 0);
   // Of the last record.
   [[nodiscard]] std::uint64_t time() const { return time_; }
-  [[nodiscard]] bool has_log() const { return log_.has_value(); }
   // For the bursts in the current log, which must have a record.
-  [[nodiscard]] MarkWriter& marks();
+  [[nodiscard]] WriteLog& writes();
   // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
@@ -122,7 +122,7 @@ class Journal {
                                                          std::string_view prefix);
   [[nodiscard]] static std::string kept_path(const std::string& version_folder,
                                              std::uint64_t inode);
-  // The log, the marks or the size that belongs with another of those three.
+  // The file of that kind, such as "size", that belongs with a log or with another of its files.
   [[nodiscard]] static std::string sibling_of(const std::string& path, std::string_view kind);
   // The writer of the log at `path`.
   [[nodiscard]] static std::string writer_of(std::string_view path);
@@ -155,7 +155,7 @@ class Journal {
   std::uint64_t copy_count_ = 0;
   std::uint64_t time_ = 0;  // Of the last record.
   std::optional<LogWriter> log_;
-  std::optional<MarkWriter> marks_;
+  std::optional<WriteLog> writes_;
   Descriptor size_note_;
   Descriptor sign_of_life_;
   std::set<std::string> unsynced_;

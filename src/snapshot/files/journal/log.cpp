@@ -14,7 +14,8 @@ namespace {
 
 struct FrameHeader {
   std::uint64_t offset = 0;  // Its own, by which it is found again after damage.
-  std::uint64_t size = 0;
+  std::uint32_t size = 0;
+  std::uint32_t format = 0;
   std::uint64_t checksum = 0;
 };
 
@@ -33,7 +34,8 @@ void LogWriter::append(std::uint64_t time, std::uint64_t call, Entry entry) {
   Bytes frame(sizeof(FrameHeader));
   wire::Writer(frame).put(Record{time, call, committed_, std::move(entry)});
   const ByteView record = ByteView(frame).subspan(sizeof(FrameHeader));
-  const FrameHeader header{size_, record.size(), checksum(record)};
+  const FrameHeader header{size_, static_cast<std::uint32_t>(record.size()), record_format,
+                           checksum(record)};
   std::memcpy(frame.data(), &header, sizeof header);
   size_ += frame.size();
   unsynced_.insert(unsynced_.end(), frame.begin(), frame.end());
@@ -120,6 +122,12 @@ std::optional<LogReader::Frame> LogReader::frame_at(std::uint64_t offset) const 
   }
   const Bytes bytes = read_at(file_.get(), offset + sizeof header, header.size, path_);
   if (checksum(bytes) != header.checksum) return std::nullopt;
+  if (header.format != record_format) {
+    throw Error(
+        fmt::format("the undo log {} has format {}, and this release reads only format {}\n"
+                    "  Go on with the release of Tocsin that began the run.",
+                    shown(path_), header.format, record_format));
+  }
   std::optional<Record> record = wire::decode<Record>(bytes);
   if (!record) return std::nullopt;
   return Frame{std::move(*record), offset + sizeof header + header.size};

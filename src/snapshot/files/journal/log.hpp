@@ -1,5 +1,6 @@
-// A log is a file of records that one process appends to. Each has its offset, its size and a
-// checksum in front.
+// A log is a file of records that one process appends to. Each has its offset, its size, its
+// format and a checksum in front. Every format keeps that header, so that it can be refused by
+// name.
 #pragma once
 
 #include <functional>
@@ -19,6 +20,7 @@ class LogWriter {
 
   [[nodiscard]] const std::string& path() const { return path_; }
   [[nodiscard]] std::uint64_t committed() const { return committed_; }
+  [[nodiscard]] std::uint64_t size() const { return size_; }
   void append(std::uint64_t time, std::uint64_t call, Entry entry);
   void commit();
   // Takes back the records that were committed last.
@@ -48,7 +50,8 @@ class LogReader {
   explicit LogReader(std::string path);
 
   // Visits the records, each with its offset, up to the first that a crash has torn. Throws if one
-  // that had been committed is damaged, as later records or `committed` show.
+  // that had been committed is damaged, as later records or `committed` show, and if a record
+  // has another format.
   void for_each(const std::function<void(Record, std::uint64_t offset)>& visit,
                 std::uint64_t committed = 0) const;
   [[nodiscard]] Record record_at(std::uint64_t offset) const;

@@ -14,6 +14,9 @@
 
 namespace tocsin::snapshot::files {
 
+// Each stored record carries this number. Raise it with any change to the records of a release.
+inline constexpr std::uint32_t record_format = 1;
+
 // A file of any kind, as a node found it just before it made a record.
 struct Sighting {
   std::uint64_t inode = 0;
@@ -54,11 +57,6 @@ struct InodeState {
   std::uint32_t links = 0;
   std::int64_t changed_ns = 0;
 
-  // Whether the file has been changed since `earlier`, in a way that nothing else here shows.
-  [[nodiscard]] bool hides_change_since(const InodeState& earlier) const {
-    return changed_ns > earlier.changed_ns && inode == earlier.inode && stamp == earlier.stamp &&
-           attributes == earlier.attributes && links == earlier.links;
-  }
   friend bool operator==(const InodeState&, const InodeState&) = default;
   static auto fields(auto& self) {
     return std::tie(self.inode, self.stamp, self.attributes, self.links, self.changed_ns);
@@ -78,36 +76,20 @@ struct BurstStart {
   std::uint32_t owner = 0;
   InodeState found;
   std::int64_t born_ns = 0;
-  std::optional<std::uint64_t> checksum;  // Only if `found` may hide an edit.
+  bool is_cached = false;  // Its node is a file server's client.
 
   [[nodiscard]] Sighting seen() const {
     return {inode, S_IFREG, owner, before, has_other_names, born_ns, found.changed_ns};
   }
   static auto fields(auto& self) {
     return std::tie(self.path, self.inode, self.before, self.has_other_names, self.owner,
-                    self.found, self.born_ns, self.checksum);
+                    self.found, self.born_ns, self.is_cached);
   }
 };
 
 [[nodiscard]] inline std::uint64_t saturated_sum(std::uint64_t first, std::uint64_t second) {
   return first + std::min(second, UINT64_MAX - first);
 }
-
-// How far a burst can have made its file grow, whatever other nodes did meanwhile.
-struct Growth {
-  std::uint64_t appended = 0;  // The bytes of its writes at the file's end.
-  std::uint64_t end = 0;       // The furthest that any other write has reached.
-
-  void add(const Growth& other) {
-    appended = saturated_sum(appended, other.appended);
-    end = std::max(end, other.end);
-  }
-  [[nodiscard]] bool covers(const Growth& other) const {
-    return other.appended <= appended && other.end <= end;
-  }
-  friend bool operator==(const Growth&, const Growth&) = default;
-  static auto fields(auto& self) { return std::tie(self.appended, self.end); }
-};
 
 // The least and the greatest of some times of modification. A program can set them back.
 struct TimeRange {
@@ -125,24 +107,56 @@ struct TimeRange {
   static auto fields(auto& self) { return std::tie(self.first_ns, self.last_ns); }
 };
 
-// How the burst left the file, so that somebody else's later change can be noticed.
+// None of the burst's writes is still in its node's cache, and no more of them can follow.
 struct BurstEnd {
   std::uint64_t inode = 0;
-  Stamp after;
-  // False if others may have changed the file unnoticed, as when it is mapped or networked.
-  bool is_exact = true;
-  std::uint64_t own_size = 0;  // The size after this node's last write.
-  TimeRange times;             // That the file had during the burst.
-  Growth growth;
-  std::optional<InodeState> left;  // By its last write. Empty if the file is mapped or networked.
-  bool has_written = false;        // By a call.
-  bool has_seen_write = false;     // While the file was mapped, by a call that was not this node's.
-  std::optional<std::uint64_t> checksum;  // Of the file as `left` has it. See file_checksum.hpp.
+  bool may_have_written = false;  // False if the file was only renamed, linked or removed.
+  std::uint64_t size = 0;         // After this node's last write.
 
-  friend bool operator==(const BurstEnd&, const BurstEnd&) = default;
+  static auto fields(auto& self) { return std::tie(self.inode, self.may_have_written, self.size); }
+};
+
+// Tells the files of one disk apart, as far as a record can.
+struct FileKey {
+  std::uint64_t inode = 0;
+  std::int64_t born_ns = 0;  // Zero if the file system does not say.
+
+  friend auto operator<=>(const FileKey&, const FileKey&) = default;
+  static auto fields(auto& self) { return std::tie(self.inode, self.born_ns); }
+};
+
+// The job is about to put these bytes into a file. pieces.hpp explains the fields with an example.
+// Only a write log has this record and the next.
+struct Written {
+  FileKey file;
+  std::int64_t time_ns = 0;  // By the node's own clock. It only speeds up the undo's search.
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+  std::vector<std::uint64_t> hashes;  // One for each piece. None if the range becomes a hole.
+  // What the file had under the first and the last piece. Zeros at the end are left out.
+  Bytes displaced_head;
+  Bytes displaced_tail;
+  // The call appends, or uses its descriptor's offset, so another write may push it further on.
+  bool may_move = false;
+
+  [[nodiscard]] std::uint64_t end() const { return saturated_sum(offset, size); }
   static auto fields(auto& self) {
-    return std::tie(self.inode, self.after, self.is_exact, self.own_size, self.times, self.growth,
-                    self.left, self.has_written, self.has_seen_write, self.checksum);
+    return std::tie(self.file, self.time_ns, self.offset, self.size, self.hashes,
+                    self.displaced_head, self.displaced_tail, self.may_move);
+  }
+};
+
+// Follows a node's Written records of a file, once all of their calls have returned.
+struct WritesDone {
+  FileKey file;
+  // Each change by this node has a record, and has landed where that says. Stores through a
+  // mapping have none.
+  bool is_exact = false;
+  bool is_next_synced = false;  // This log's next record is on disk before its write starts.
+  InodeState left;
+
+  static auto fields(auto& self) {
+    return std::tie(self.file, self.is_exact, self.is_next_synced, self.left);
   }
 };
 
@@ -294,7 +308,7 @@ struct Restoring {
 
 using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
-                           Restoring, OldTime, OldOrder>;
+                           Restoring, OldTime, OldOrder, Written, WritesDone>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.

@@ -5,9 +5,11 @@
 #pragma once
 
 #include <cerrno>
+#include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <variant>
 
@@ -15,13 +17,30 @@ namespace tocsin::snapshot::files::change {
 
 inline constexpr std::uint64_t to_the_end = UINT64_MAX;
 
+// The bytes that a call is about to write.
+struct Source {
+  // Fills `out` with the bytes from `from` on, and returns how many there are. It is empty if they
+  // cannot be seen beforehand, as in a pipe.
+  std::function<std::size_t(std::uint64_t from, std::span<std::byte> out)> read;
+  bool is_file = false;  // Then the call may copy much less than it was asked to.
+};
+
 struct Write {
+  enum class Effect {
+    copies,  // From `source`. The call returns how many bytes.
+    zeroes,
+    shifts,  // All from the offset on moves up or down.
+    none,    // No byte changes, though the file may grow.
+  };
+
   std::string file;
   // Where the write starts, or `to_the_end` if it appends. It is asked only for a regular file,
   // because it takes a read of /proc.
   std::function<std::uint64_t()> offset;
   std::uint64_t size = 0;
-  bool grows_freely = false;  // The file may grow by more than those bytes.
+  Effect effect = Effect::none;
+  Source source;
+  bool uses_own_offset = false;  // That of its descriptor, which other processes may share.
   // Only for a write at an inherited offset. Other ranks may first write so many bytes there.
   std::optional<std::uint64_t> pushed_by;
 };
@@ -29,7 +48,7 @@ struct Write {
 struct Truncate {
   std::string file;
   std::uint64_t size = 0;
-  bool grows_freely = false;  // Other contents take the place of what is cut off.
+  bool is_clone = false;  // Another file's contents take the place of what is cut off.
 };
 
 // Changes nothing, but may report that earlier writes have found no room.

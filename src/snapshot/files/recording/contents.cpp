@@ -20,8 +20,6 @@ constexpr std::uint64_t read_ahead_max = 4 << 20;
 constexpr unsigned interruptions_max = 16;
 // Each burst holds a descriptor or two.
 constexpr std::size_t bursts_max = 512;
-// The mark of a mapped file is renewed this often, so that it tells when the stores have ended.
-constexpr Duration mapping_renewal_interval = 10s;
 
 }  // namespace
 
@@ -29,14 +27,8 @@ bool Contents::File::is_exact() const {
   return !journal->is_networked() && !is_mapped && interruption_count < interruptions_max;
 }
 
-BurstEnd Contents::File::so_far(FileId id) const {
-  BurstEnd end{id.inode, left.stamp, is_exact(), left.stamp.size, times, growth};
-  if (!is_mapped && !journal->is_networked()) end.left = left;
-  end.has_written = has_written;
-  if (has_written) end.checksum = checksum;
-  end.has_seen_write = has_seen_write;
-  end.growth.add(growth_under_way);
-  return end;
+bool Contents::File::has_been_changed(const Status& now) const {
+  return is_exact() && hashes.is_idle() && now.stamp != left.stamp;
 }
 
 Contents::Contents(Journals& journals, std::function<void(Journal&, const std::string&)> on_burst)
@@ -57,18 +49,11 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   const std::uint64_t pushed_end =
       saturated_sum(begin, saturated_sum(write.pushed_by.value_or(0), write.size));
   save(id, {begin, std::max(end, pushed_end)});
+  file->has_written = true;
+  Writing writing{id, write.effect == change::Write::Effect::copies ? write.size : 0,
+                  file->hashes.before(file->held(), write, begin)};
   file->bytes_under_way = bytes;
-  if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
-  if (begin == change::to_the_end)
-    return start_writing(*file, {id, {.appended = write.size}, write.size});
-  // The caller of mpiexec moves an inherited offset too, so a write's end could vouch for the
-  // caller's bytes before it. Unless it leaves a hole, it adds no more than its own, wherever other
-  // ranks push it.
-  const std::optional<Status> now =
-      write.pushed_by ? cached_status_of(file->handle.get()) : std::nullopt;
-  if (now && begin <= now->stamp.size)
-    return start_writing(*file, {id, {.appended = write.size}, write.size, {}, now->stamp.size});
-  return start_writing(*file, {id, {.end = end}, write.size, write.offset});
+  return writing;
 }
 
 std::optional<Contents::Writing> Contents::before_truncation(const change::Truncate& truncate) {
@@ -76,71 +61,19 @@ std::optional<Contents::Writing> Contents::before_truncation(const change::Trunc
   File* file = continue_burst(truncate.file, id);
   if (file == nullptr) return std::nullopt;
   save(id, {truncate.size, UINT64_MAX});
-  return start_writing(*file, {id, {.end = truncate.grows_freely ? UINT64_MAX : truncate.size}});
-}
-
-Contents::Writing Contents::start_writing(File& file, Writing writing) {
-  if (file.is_mapped) note_others_writes();
-  file.has_written = true;
-  file.checksum.reset();
-  file.growth_under_way.add(writing.growth);
-  ++file.writes_under_way;
-  try {
-    update_mark(file, writing.id);
-  } catch (const Error&) {
-    --file.writes_under_way;
-    throw;
-  }
-  return writing;
+  file->has_written = true;
+  return Writing{id, 0, file->hashes.before(file->held(), truncate)};
 }
 
 void Contents::after_write(const Writing& writing, std::optional<long> result) {
   File& file = files_.at(writing.id);
-  if (file.is_mapped) note_others_writes();  // While this write still counts as under way.
-  // A call that fails may have written a part first, as on a file server that is full.
-  const std::uint64_t unwritten =
-      result >= 0 ? writing.size - std::min<std::uint64_t>(*result, writing.size) : 0;
-  const auto less = [&](std::uint64_t bytes) {
-    return bytes == UINT64_MAX ? bytes : bytes - std::min(bytes, unwritten);
-  };
   const int handle = file.handle.get();
   const std::optional<Status> status =
       has_met_moved_file_ ? status_of(handle) : cached_status_of(handle);
-  const bool has_added_nothing = status && status->stamp.size == writing.size_before;
-  if (!has_added_nothing)
-    file.growth.add({less(writing.growth.appended), less(writing.growth.end)});
-  if (--file.writes_under_way == 0) {
-    file.bytes_under_way = 0;
-    file.growth_under_way = {};
-  }
   file.last_write = Clock::now();
   if (status) file.left = inode_state_of(*status);
-  // Nodes on one machine share the offset of an inherited file, and another's write may have pushed
-  // this one further on.
-  const std::uint64_t end = less(writing.growth.end);
-  if (writing.offset && file.left.stamp.size > end && file.left.stamp.size > file.first_size) {
-    const std::uint64_t offset = writing.offset();
-    if (offset > end && offset != change::to_the_end)
-      file.growth.add({.appended = less(writing.size)});
-  }
-  file.times.add(file.left.stamp.modified_ns);
-  update_mark(file, writing.id);
-}
-
-void Contents::note_others_writes() {
-  for (const FileId id : write_watch_.take_written()) {
-    File& file = files_.at(id);
-    if (file.writes_under_way == 0 && !std::exchange(file.has_seen_write, true))
-      update_mark(file, id);
-  }
-}
-
-void Contents::update_mark(const File& file, FileId id) {
-  file.journal->marks().set({.start_time = file.start_time,
-                             .so_far = file.so_far(id),
-                             .may_change = file.writes_under_way > 0 || file.is_mapped,
-                             .is_mapped = file.is_mapped,
-                             .is_networked = file.journal->is_networked()});
+  file.hashes.after(file.held(), writing.hashed, result, file.left);
+  if (file.hashes.is_idle()) file.bytes_under_way = 0;
 }
 
 void Contents::before_mapping(const change::Map& map) {
@@ -156,8 +89,8 @@ void Contents::before_mapping(const change::Map& map) {
   if (state == nullptr) return;
   save(id, {0, state->first_size});
   state->is_mapped = true;
-  write_watch_.add(id, state->handle.get());
-  update_mark(*state, id);
+  state->has_written = true;
+  state->hashes.before_unseen_changes(state->held());
 }
 
 // /proc's inode numbers are not those of `stat` on every file system, so all such files count.
@@ -179,10 +112,19 @@ void Contents::before_removal(const std::string& file) {
 
 void Contents::identify(const std::string& file) {
   FileId id;
+  if (continue_burst(file, id) != nullptr) end_burst_if_idle(id);
+}
+
+// A file with no other name comes from an ignored folder, or from O_TMPFILE. An undo removes it.
+void Contents::on_brought_in(const std::string& file) {
+  FileId id;
   File* state = continue_burst(file, id);
   if (state == nullptr) return;
-  // A burst that is not exact has gone on past any new link, which has moved the ctime.
-  if (const auto status = cached_status_of(state->handle.get())) state->left.links = status->links;
+  const std::optional<Status> status = cached_status_of(state->handle.get());
+  if (status && status->links == 1) {
+    state->has_written = true;
+    state->hashes.on_brought_in(state->held(), inode_state_of(*status));
+  }
   end_burst_if_idle(id);
 }
 
@@ -216,8 +158,10 @@ void Contents::on_created(const std::string& file) {
 
 bool Contents::is_new(const Target& target) const {
   const auto found = files_.find(target.status.id);
-  return found != files_.end() && found->second.is_new &&
-         found->second.generation == generation_of(target.handle.get(), target.status);
+  if (found == files_.end()) return false;
+  const File& file = found->second;
+  return file.is_new && !file.has_been_changed(target.status) &&
+         file.generation == generation_of(target.handle.get(), target.status);
 }
 
 Contents::File* Contents::continue_burst(const std::string& file, FileId& id) {
@@ -230,7 +174,7 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id) {
         may_reach_another(file))
       return start_burst(file, id);
     const bool is_as_left = inode_state_of(*status) == state.left;
-    if (!state.is_exact() || state.writes_under_way > 0 || is_as_left) return &state;
+    if (!state.is_exact() || !state.hashes.is_idle() || is_as_left) return &state;
     // Only the undo can tell whether the change was another node's, or somebody else's.
     end_burst(id);
     if (status->stamp != state.left.stamp) ++state.interruption_count;
@@ -258,11 +202,6 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
     return &state;
   }
   const InodeState found = inode_state_of(status);
-  const auto known = files_.find(id);
-  const bool may_hide_edit = known != files_.end() && known->second.checksum &&
-                             found.hides_change_since(known->second.left);
-  const std::optional<std::uint64_t> checksum =
-      may_hide_edit ? checksums_.checksum_of(target->handle.get(), found) : std::nullopt;
   target->journal->append(BurstStart{.path = target->path,
                                      .inode = id.inode,
                                      .before = status.stamp,
@@ -270,8 +209,7 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
                                      .owner = status.attributes.owner,
                                      .found = found,
                                      .born_ns = status.born_ns,
-                                     .checksum = checksum});
-  const std::uint64_t start_time = target->journal->time();
+                                     .is_cached = target->journal->is_networked()});
   target->journal->commit();
   if (!target->is_removed) on_burst_(*target->journal, target->path);
 
@@ -280,7 +218,11 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   File& state = entry->second;
   // What has been saved of a file that is gone is of no use to the next with its number.
   if (is_first || state.generation != generation) {
-    state = {.generation = generation, .first_size = status.stamp.size};
+    state = {.generation = generation,
+             .first_size = status.stamp.size,
+             .hashes = WriteHashes({id.inode, status.born_ns})};
+  } else if (!state.journal->is_networked() && status.stamp != state.left.stamp) {
+    state.is_new = false;
   }
   state.journal = target->journal;
   state.path = target->path;
@@ -288,13 +230,10 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   state.opened = std::move(*opened);
   state.descriptors = {file};
   state.left = found;
-  state.has_written = state.has_seen_write = false;
-  state.times = {status.stamp.modified_ns, status.stamp.modified_ns};
+  state.has_written = false;
   state.last_write = Clock::now();
-  state.start_time = start_time;
-  state.growth = {};
+  state.hashes.on_burst(status);
   bursting_.insert(id);
-  update_mark(state, id);
   return &state;
 }
 
@@ -330,29 +269,9 @@ void Contents::save(FileId id, Extent extent) {
   file.journal->commit();
 }
 
-void Contents::take_checksum(File& file) {
-  if (file.has_written && file.is_exact() && file.writes_under_way == 0)
-    file.checksum = checksums_.checksum_of(file.handle.get(), file.left);
-}
-
-void Contents::add_checksums_to_marks() {
-  try {
-    for (const FileId id : bursting_) {
-      File& file = files_.at(id);
-      if (!file.journal->has_log()) continue;
-      take_checksum(file);
-      if (file.has_written && file.checksum) update_mark(file, id);
-    }
-  } catch (const Error&) {
-    // The marks are true without them.
-  }
-}
-
 void Contents::end_burst_if_idle(FileId id) {
-  File& file = files_.at(id);
-  if (file.writes_under_way > 0 || file.is_mapped) return;
-  take_checksum(file);
-  end_burst(id);
+  const File& file = files_.at(id);
+  if (file.hashes.is_idle() && !file.is_mapped) end_burst(id);
 }
 
 // Each name of a file may have a cache of its own.
@@ -362,6 +281,7 @@ void Contents::flush(File& file) try {
   if (!file.opened || shown(path_through(file.opened.get())) != shown(way)) sync_path(way);
   if (file.opened) sync_file(file.opened.get(), file.path);
 } catch (const NoRoom&) {
+  file.hashes.before_unseen_changes(file.held());  // The server may have any part of a write.
   recover_lost_writes(file.path);
   // The file is now shorter than this node's writes have made it, and that is nobody else's doing.
   if (const auto status = status_of(file.handle.get())) file.left = inode_state_of(*status);
@@ -370,34 +290,23 @@ void Contents::flush(File& file) try {
 // Once a burst has ended, none of it is in this node's cache, and no more of it can follow.
 void Contents::end_burst(FileId id) {
   File& file = files_.at(id);
-  if (file.is_mapped) {
-    note_others_writes();
-    write_watch_.remove(id);
-  }
   bursting_.erase(id);
+  if (file.has_written) file.hashes.before_burst_end(file.held());
   flush(file);
   const Descriptor handle = std::move(file.handle);
   file.opened.reset();
-  file.journal->marks().release(id.inode);
-  BurstEnd end = file.so_far(id);
-  if (std::exchange(file.is_mapped, false) || file.journal->is_networked()) {
+  file.is_mapped = false;
+  if (file.journal->is_networked()) {
     const std::optional<Status> status = status_of(handle.get());
     // Another node has removed it. FUSE then answers for whatever has its old name.
     if (!status || status->id != id) return;
-    end.after = status->stamp;
-    end.times.add(end.after.modified_ns);
   }
-  file.journal->append(end);
+  file.journal->append(BurstEnd{id.inode, file.has_written, file.left.stamp.size});
 }
 
 void Contents::end_idle_bursts(Instant now) {
   for (const FileId id : std::set(bursting_)) {
-    File& file = files_.at(id);
-    if (file.is_mapped && file.last_write <= Clock::now() - mapping_renewal_interval) {
-      file.last_write = Clock::now();
-      update_mark(file, id);
-    }
-    if (file.last_write <= now - idle_time) end_burst_if_idle(id);
+    if (files_.at(id).last_write <= now - idle_time) end_burst_if_idle(id);
   }
 }
 

@@ -5,17 +5,16 @@
 #include <set>
 
 #include "base/time.hpp"
-#include "snapshot/files/journal/file_checksum.hpp"
+#include "snapshot/files/extents.hpp"
 #include "snapshot/files/recording/changes.hpp"
-#include "snapshot/files/recording/extents.hpp"
 #include "snapshot/files/recording/target.hpp"
-#include "snapshot/files/recording/write_watch.hpp"
+#include "snapshot/files/recording/write_hashes.hpp"
 
 namespace tocsin::snapshot::files {
 
 // Records the old contents of regular files, between one cut and the next. Each byte is saved once,
 // and only if the file had it when this node first changed the file. So a file that is new or only
-// grows costs two small records for each burst of writes. Members throw Error.
+// grows costs two small records for each burst of writes, and their hashes. Members throw Error.
 class Contents {
  public:
   // A burst ends when its file has been left alone for this long.
@@ -31,11 +30,8 @@ class Contents {
 
   struct Writing {
     FileId id;
-    Growth growth;           // At most.
     std::uint64_t size = 0;  // Of a call that returns how many bytes it has written. Else zero.
-    std::function<std::uint64_t()> offset;  // As in change::Write. Empty if it cannot move.
-    // The file's, for a write that counts as appended but may turn out to have overwritten.
-    std::optional<std::uint64_t> size_before;
+    WriteHashes::Call hashed;
   };
 
   // These save what is at risk. Unless the result is empty, pass it to `after_write` when the call
@@ -59,19 +55,17 @@ class Contents {
   // Before a folder is removed, this waits for other nodes to let go of its files.
   void await_hidden_files(const std::string& path);
   void on_created(const std::string& file);
+  // For a new name of a file that has contents already, as after `link`.
+  void on_brought_in(const std::string& file);
 
   // A name of a file that `before_write` has given, for a message.
   [[nodiscard]] const std::string& path_of(FileId id) const { return files_.at(id).path; }
+  // Whether this node has made the file since the cut, and has seen nobody else change it.
   [[nodiscard]] bool is_new(const Target& target) const;
   [[nodiscard]] bool has_bursts() const { return !bursting_.empty(); }
   void end_idle_bursts(Instant now);
-  // For a node that is about to leave or exit, whose bursts then have no end. It does not throw.
-  void add_checksums_to_marks();
   // Writes back what a file server lacks of the bursts that are not idle, such as of mapped files.
   void flush_open_bursts();
-  // Call `note_others_writes` when this descriptor is readable. It is negative until it is needed.
-  [[nodiscard]] int write_events() const { return write_watch_.descriptor(); }
-  void note_others_writes();
   // Also forgets what has been saved. No write may be under way. Returns a handle of each file that
   // has been mapped, by its inode.
   std::multimap<std::uint64_t, Mapped> end_all();
@@ -82,8 +76,8 @@ class Contents {
     std::uint64_t generation = 0;
     std::uint64_t first_size = 0;
     bool is_new = false;
-    std::optional<std::uint64_t> checksum;  // Since this node's last write.
     Extents saved;
+    WriteHashes hashes;
 
     // These are about the burst, which lasts for as long as `handle` is open.
     Descriptor handle;
@@ -91,32 +85,25 @@ class Contents {
     std::string path;                   // At its start.
     std::set<std::string> descriptors;  // On FUSE, those that are known to reach this file.
     InodeState left;                    // By this node's last write.
-    TimeRange times;
-    std::uint64_t start_time = 0;
-    Growth growth;            // By the writes that have returned.
-    Growth growth_under_way;  // At most, by the others.
     Instant last_write;
     bool is_mapped = false;
     bool has_written = false;
-    bool has_seen_write = false;
     unsigned interruption_count = 0;
-    unsigned writes_under_way = 0;
     std::uint64_t bytes_under_way = 0;
 
     // Whether a stamp other than that of `left` ends the burst. NFS sets the time when it flushes.
     [[nodiscard]] bool is_exact() const;
-    [[nodiscard]] BurstEnd so_far(FileId id) const;
+    // By another node or an outsider, since this node's last write.
+    [[nodiscard]] bool has_been_changed(const Status& now) const;
+    [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get()}; }
   };
 
   File* continue_burst(const std::string& file, FileId& id);
   File* start_burst(const std::string& file, FileId& id);
-  [[nodiscard]] Writing start_writing(File& file, Writing writing);
-  static void update_mark(const File& file, FileId id);
   // Takes the target's handle.
   void follow(File& file, Target& target);
   void save(FileId id, Extent extent);
   static void flush(File& file);
-  void take_checksum(File& file);
   void end_burst_if_idle(FileId id);
   void end_burst(FileId id);
 
@@ -128,8 +115,6 @@ class Contents {
   std::map<FileId, Descriptor> mapped_read_only_;
   // Such a file shares its cached size with whatever has its old name. See Target::is_moved.
   bool has_met_moved_file_ = false;
-  ChecksumBudget checksums_;
-  WriteWatch write_watch_;  // Of the files that are mapped for writing.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "snapshot/files/undo/foreign_changes.hpp"
+#include "snapshot/files/undo/audit.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {

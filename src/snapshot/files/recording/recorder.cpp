@@ -143,7 +143,7 @@ std::optional<Sighting> Recorder::after_creation(const Call& call) {
     if (call.found) call.journal->append(Created{path}, call.number);
     contents_.on_created(path);
   } else if (status->is_regular()) {
-    contents_.identify(path);
+    contents_.on_brought_in(path);
   }
   return sighting_of(*status);
 }

@@ -4,7 +4,8 @@
 #include <filesystem>
 #include <ranges>
 
-#include "snapshot/files/undo/foreign_changes.hpp"
+#include "snapshot/files/undo/audit.hpp"
+#include "snapshot/files/undo/kept_folder.hpp"
 #include "snapshot/files/undo/undo.hpp"
 
 namespace tocsin::snapshot::files {
@@ -75,23 +76,31 @@ bool Forecast::may_change(const std::string& path) {
   }
 }
 
+std::optional<Preview> Forecast::preview_if_sure(const std::string& path) {
+  const std::string real = real_path_of(path);
+  const std::optional<Status> status = look_up(path);
+  const History* found = nullptr;
+  for (const History& history : histories()) {
+    const auto is_twin = [&](const History::Step& step) {
+      return may_write_twin(step, *status, inodes_);
+    };
+    if (status && std::ranges::any_of(history.steps, is_twin)) return std::nullopt;
+    if (!may_touch(history, path, real, inodes_)) continue;
+    if (std::exchange(found, &history) != nullptr || real != path) return std::nullopt;
+  }
+  return found == nullptr ? Preview(path) : Preview::after_undo(*found, path, inodes_);
+}
+
 std::optional<Preview> Forecast::preview(const std::string& path) {
   try {
-    const std::string real = real_path_of(path);
-    const std::optional<Status> status = look_up(path);
-    const History* found = nullptr;
-    for (const History& history : histories()) {
-      const auto is_twin = [&](const History::Step& step) {
-        return may_write_twin(step, *status, inodes_);
-      };
-      if (status && std::ranges::any_of(history.steps, is_twin)) return std::nullopt;
-      if (!may_touch(history, path, real, inodes_)) continue;
-      if (std::exchange(found, &history) != nullptr || real != path) return std::nullopt;
-    }
-    return found == nullptr ? Preview(path) : Preview::after_undo(*found, path, inodes_);
+    if (std::optional<Preview> preview = preview_if_sure(path)) return preview;
+    if (std::exchange(has_asked_to_hold_, true)) return std::nullopt;
+    for (const Journal& journal : journals_.opened() | std::views::values)
+      KeptFolder(journal).ask_to_hold();
   } catch (const Error&) {
-    return std::nullopt;
+    // The undo will say what is wrong.
   }
+  return std::nullopt;
 }
 
 }  // namespace tocsin::snapshot::files

@@ -20,12 +20,14 @@ class Forecast {
 
   // True when in doubt.
   [[nodiscard]] bool may_change(const std::string& path);
-  // For an output of the checkpoint. Empty when in doubt.
+  // For an output of the checkpoint. Empty when in doubt. The resume may then be refused after its
+  // undo, so that is asked to hold what the last run has written (kept_folder.hpp).
   [[nodiscard]] std::optional<Preview> preview(const std::string& path);
 
  private:
   // These throw Error.
   const std::vector<History>& histories();
+  [[nodiscard]] std::optional<Preview> preview_if_sure(const std::string& path);
   [[nodiscard]] bool lacks_list() const;
   [[nodiscard]] bool has_journal_for(const std::string& path) const;
 
@@ -35,6 +37,7 @@ class Forecast {
   Hints hints_;
   std::optional<std::vector<History>> histories_;
   InodeCache inodes_;
+  bool has_asked_to_hold_ = false;
 };
 
 }  // namespace tocsin::snapshot::files

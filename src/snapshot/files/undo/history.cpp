@@ -55,15 +55,9 @@ Remainders read_progress(const Journal& journal, std::uint64_t version, History&
         least = std::min(least, size);
       }
     });
-    interruption.ended_ns = look_up(log).value_or(Status()).stamp.modified_ns;
     history.interruptions.push_back(std::move(interruption));
   }
   return remainders;
-}
-
-std::vector<Mark> marks_beside(const std::string& log) {
-  const std::string path = Journal::sibling_of(log, "marks");
-  return look_up(path) ? read_marks(path) : std::vector<Mark>();
 }
 
 void read_log(const std::string& log, std::uint64_t remainder, History& history) {
@@ -85,8 +79,8 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
     if (const auto* end = std::get_if<BurstEnd>(&record.entry)) {
       while (const auto found = in_bursts.extract(end->inode)) {
         steps[found.mapped()].outcome = Outcome::succeeded;
-        steps[found.mapped()].end = *end;
-        steps[found.mapped()].end_time = record.time;
+        steps[found.mapped()].may_have_written = end->may_have_written;
+        steps[found.mapped()].size_left = end->size;
       }
       return;
     }
@@ -96,9 +90,10 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
                        Outcome::unknown,        record.call};
     if (const auto* burst = std::get_if<BurstStart>(&step.entry)) {
       step.seen = burst->seen();
+      step.is_cached = burst->is_cached;
       in_bursts.emplace(burst->inode, steps.size());
     } else if (auto* old = std::get_if<OldBytes>(&step.entry)) {
-      old->bytes = Bytes();
+      step.old_size = std::exchange(old->bytes, {}).size();
       const auto earlier = in_bursts.find(old->inode);
       if (earlier != in_bursts.end()) step.seen = steps[earlier->second].seen;
       in_bursts.emplace(old->inode, steps.size());
@@ -111,30 +106,6 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
   };
   LogReader(log).for_each(on_record, committed);
   history.logs.push_back(log);
-  if (in_bursts.empty()) return;
-
-  const std::vector<Mark> marks = marks_beside(log);
-  const Status marked = look_up(Journal::sibling_of(log, "marks")).value_or(Status());
-  for (const Mark& mark : marks) {
-    for (auto [open, end] = in_bursts.equal_range(mark.so_far.inode); open != end; ++open) {
-      History::Step& step = steps[open->second];
-      if (step.time != mark.start_time) continue;
-      step.mark = mark;
-      step.marked_ns = marked.stamp.modified_ns;
-    }
-  }
-}
-
-void look_for_signs_of_copying(History& history) {
-  constexpr std::int64_t second = 1'000'000'000;
-  constexpr std::int64_t slack_ns = 20'000'000;
-  for (const std::string& log : history.logs) {
-    if (Journal::writer_of(log).starts_with(history.this_job)) continue;
-    const std::optional<Status> status = cached_status_of(log);
-    if (!status) continue;
-    history.is_copy |= status->born_ns > status->stamp.modified_ns + slack_ns;
-    history.has_whole_seconds |= status->stamp.modified_ns % second == 0;
-  }
 }
 
 // An undo removes the notes before the logs.
@@ -165,23 +136,16 @@ History read_history(const Journal& journal, std::uint64_t version) {
       }
     }
   }
-  look_for_signs_of_copying(history);
   std::ranges::stable_sort(history.steps, {}, &History::Step::time);
   return history;
 }
 
-bool drop_changed_marks(History& history) {
-  std::map<std::size_t, std::vector<Mark>> by_log;
-  bool has_dropped = false;
-  for (History::Step& step : history.steps) {
-    if (!step.mark) continue;
-    const auto [marks, is_new] = by_log.try_emplace(step.log);
-    if (is_new) marks->second = marks_beside(history.logs[step.log]);
-    if (std::ranges::count(marks->second, *step.mark) > 0) continue;
-    step.mark.reset();
-    has_dropped = true;
-  }
-  return has_dropped;
+OldBytes read_old_bytes(const History& history, const History::Step& step) {
+  Record record = LogReader(history.logs[step.log]).record_at(step.offset);
+  auto* old = std::get_if<OldBytes>(&record.entry);
+  if (old == nullptr || old->bytes.size() != step.old_size)
+    throw Error(shown(history.logs[step.log]) + " has changed");
+  return std::move(*old);
 }
 
 std::string path_of(const Entry& entry) {

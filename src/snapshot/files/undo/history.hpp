@@ -26,13 +26,13 @@ struct History {
     bool leaves_ignored = false;  // It is a rename from a place that does not go back.
     bool spares_twin = false;  // It is a removal that can be undone without the file's other name.
     bool removes_written = false;  // The job has changed the contents of the file that it removes.
+    std::uint64_t old_size = 0;    // How many bytes its OldBytes record has.
     // Of its burst.
     Sighting seen;
     bool may_have_new_owner = false;  // Since then.
-    BurstEnd end;
-    std::uint64_t end_time = 0;
-    std::optional<Mark> mark;    // Only if it has no end.
-    std::int64_t marked_ns = 0;  // When its node last wrote any mark.
+    bool is_cached = false;
+    bool may_have_written = true;
+    std::uint64_t size_left = 0;  // Only if it has an end.
   };
 
   // An undo that did not finish.
@@ -41,15 +41,10 @@ struct History {
     std::optional<std::string> path;    // If it was in the midst of a call by path.
     std::optional<Copying> copy;        // A temporary file that it may have left.
     std::set<std::uint64_t> restoring;  // The inodes of the files whose contents it has changed.
-    std::int64_t ended_ns = 0;          // When it last logged anything.
   };
 
   std::uint32_t user = 0;  // Owns the files that we make, as this file system has it.
   bool is_networked = false;
-  // As the files of its logs show: they have been copied with their times, and by a tool that keeps
-  // only whole seconds, as tar does. The job's files may have come the same way.
-  bool is_copy = false;
-  bool has_whole_seconds = false;
   std::string this_job;  // Starts the names of its writers.
   std::vector<std::string> logs;
   std::vector<Step> steps;  // Oldest first. BurstEnd and CallEnd are folded into their starts.
@@ -64,12 +59,11 @@ struct History {
   }
 };
 
-// Takes away the marks that have changed since they were read: their nodes are still writing.
-// False if there are none. Throws Error.
-bool drop_changed_marks(History& history);
-
 // Throws Error.
 [[nodiscard]] History read_history(const Journal& journal, std::uint64_t version);
+
+// The whole record of a step that has OldBytes. Throws Error.
+[[nodiscard]] OldBytes read_old_bytes(const History& history, const History::Step& step);
 
 // Empty for an entry that is about no one file.
 [[nodiscard]] std::string path_of(const Entry& entry);

@@ -107,9 +107,7 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
 }
 
 bool Lineage::File::is_written() const {
-  return std::ranges::any_of(bursts, [](const Step* burst) {
-    return burst->outcome != Outcome::succeeded || burst->end.has_written || !burst->end.left;
-  });
+  return std::ranges::any_of(bursts, &Step::may_have_written);
 }
 
 // For a call that seems not to have happened. An interrupted undo may have reversed only a part.

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <cstdio>
 #include <ranges>
-#include <thread>
 
 #include "base/overloaded.hpp"
 #include "snapshot/files/journal/aside_folders.hpp"
@@ -20,8 +19,6 @@ using Step = History::Step;
 
 namespace {
 
-constexpr Duration late_writer_patience = 2s;
-
 // The job's live nodes have no processes now, so they hold none.
 bool is_locked(int handle) {
   const Descriptor file(::open(path_through(handle).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
@@ -30,6 +27,12 @@ bool is_locked(int handle) {
   };
   return (::fcntl(file.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK) ||
          (::flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK);
+}
+
+// Whether undoing this removal takes its name from another file.
+bool is_in_the_way(const Removed& removed) {
+  const std::optional<Status> present = removed.kept ? Place(removed.path).status() : std::nullopt;
+  return present && !(removed.spare && present->id.inode == removed.seen.inode);
 }
 
 // In an ignored folder, the job may have used a name again or removed its folder, with no record.
@@ -41,11 +44,12 @@ std::string vacancy_near(const std::string& path) {
 
 }  // namespace
 
-Pass::Pass(const Journal& journal, const History& history, std::uint64_t version,
+Pass::Pass(const Journal& journal, const History& history, Rescue& rescue, std::uint64_t version,
            std::uint64_t round, std::set<std::string> may_wake, std::map<FileId, Stamp> audited,
            std::set<FileId> kept_by_others)
     : journal_(journal),
       history_(history),
+      rescue_(rescue),
       version_(version),
       may_wake_(std::move(may_wake)),
       audited_(std::move(audited)),
@@ -128,6 +132,7 @@ void Pass::undo(const Step& step) {
                  [&](const Locked& locked) { free_lock(step, locked); },
                  [&](const Created& created) {
                    check_as_audited(created.path);
+                   rescue_.before_removal(step, created.path);
                    undo_by_path(step, created);
                    renewals_.on_removed(created.path);
                  },
@@ -150,12 +155,10 @@ void Pass::undo_burst(const Step& step, const BurstStart& burst) {
 }
 
 void Pass::undo_bytes(const Step& step) {
-  const Record record = LogReader(history_.logs[step.log]).record_at(step.offset);
-  const auto* old = std::get_if<OldBytes>(&record.entry);
-  if (old == nullptr) throw Error(shown(history_.logs[step.log]) + " has changed");
+  const OldBytes old = read_old_bytes(history_, step);
   // The lineage may have corrected the step's path.
   undo_contents(step, journal_.reach(path_of(step.entry)), UINT64_MAX,
-                [&](int file) { reverse(*old, file); });
+                [&](int file) { reverse(old, file); });
 }
 
 // As in `folder_without`. The job may have set any time, so an earlier one is somebody else's too.
@@ -188,6 +191,7 @@ void Pass::undo_removal(const Step& step, Removed removed) {
   // The file was never removed, and the link that was kept is to the original.
   if (removed.kept && is_copy(removed.path)) return;
   check_as_audited(removed.path);
+  if (is_in_the_way(removed)) rescue_.before_removal(step, removed.path);
   try {
     undo_by_path(step, removed);
   } catch (const KeptElsewhere&) {
@@ -261,14 +265,16 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
   } else if (!has_ended) {
     replace_if_exposed(step, path, size_needed);
   }
-  Descriptor file = open_to_undo(hold(step, path).get(), path);
+  Descriptor file = open_to_undo(hold(step, path).get(), path, O_WRONLY);
   if (!file) {  // It is a program that somebody is running.
     replace(step, path, size_needed);
-    file = open_to_undo(hold(step, path).get(), path);
+    file = open_to_undo(hold(step, path).get(), path, O_WRONLY);
   }
   if (const std::optional<Status> opened = cached_status_of(file.get())) log_restoring(opened->id);
+  rescue_.before_change(step, file.get(), path);
   journal_.check_fence();
   restore(file.get());
+  rescue_.after_change(step, file.get());
   unsynced_.insert(path);
 }
 
@@ -278,7 +284,7 @@ void Pass::replace_if_exposed(const Step& step, const std::string& path,
   const bool writer_may_wake =
       may_wake(history_.writer_of(step)) || std::ranges::any_of(predecessors_, may_wake);
   // The node that undoes may be the file server, and see the folder as local.
-  const bool may_be_cached = journal_.is_networked() || (step.mark && step.mark->is_networked);
+  const bool may_be_cached = journal_.is_networked() || step.is_cached;
   if ((!writer_may_wake && !may_be_cached) || is_copy(path)) return;
   if (step.seen.has_other_names && !writer_may_wake) return;
   if (step.seen.has_other_names) {
@@ -295,8 +301,7 @@ void Pass::free_lock(const Step& step, const Locked& locked) {
   if (status && status->is_pipe()) return free_pipe(locked, *status);
   if (!status || !status->is_regular()) return;
   const Descriptor original = hold(step, path);
-  if (!locked.is_shared)
-    return check_no_late_writer(original.get(), replace(step, path, UINT64_MAX), path);
+  if (!locked.is_shared) return replace(step, path, UINT64_MAX);
 
   // Most such files are inputs that nobody will lock exclusively. So one is copied only if it must
   // be, and the job goes on if it cannot be.
@@ -305,13 +310,11 @@ void Pass::free_lock(const Step& step, const Locked& locked) {
       !is_locked(original.get())) {
     return;
   }
-  std::optional<Status> copied;
   try {
-    copied = replace(step, path, UINT64_MAX);
+    replace(step, path, UINT64_MAX);
   } catch (const Error&) {
     journal_.check_fence();
   }
-  if (copied) check_no_late_writer(original.get(), *copied, path);
 }
 
 // A long undo leaves others time to write to a file before its turn comes.
@@ -339,24 +342,45 @@ Descriptor Pass::hold(const Step& step, const std::string& path) const {
   return handle;
 }
 
-Status Pass::replace(const Step& step, const std::string& path, std::uint64_t size_needed) {
+void Pass::replace(const Step& step, const std::string& path, std::uint64_t size_needed) {
   check_no_other_writer(path);
   const Descriptor original = hold(step, path);
   const Status before = status_through(original.get(), path);
   check_as_audited(before, path);
   // Any other change during the copy is somebody else's.
   const bool job_may_write = is_written_by_lost_node(before.id, path);
-  put_in_place(
-      path,
-      [&](const Place& copy) {
-        const FileId id = make_copy(original.get(), copy, size_needed).id;
-        log_restoring(id);
-        return id;
-      },
-      [&] { return job_may_write || status_through(original.get(), path).stamp == before.stamp; });
+  const auto make = [&](const Place& copy) {
+    const FileId id = make_copy(original.get(), copy, size_needed).id;
+    log_restoring(id);
+    rescue_.after_change(step, copy.handle().get());
+    return id;
+  };
+  const auto is_up_to_date = [&] {
+    return job_may_write || status_through(original.get(), path).stamp == before.stamp;
+  };
+  rescue_.around_replacement(step, original.get(), path,
+                             [&] { put_in_place(path, make, is_up_to_date); });
+  if (is_at_or_under(path, journal_.path())) relink_in_other_versions(path, before.id);
   renewals_.on_replaced(path, before.id.inode);
   renewals_.on_touched(path, sighting_of(before));
-  return before;
+}
+
+// A file that the job has removed, and goes on writing, has a link in the folder of each version
+// since. The one at `path` is now a copy, and the others have to lead there too. An undo that was
+// interrupted here has left them leading to the inode that they are named after.
+void Pass::relink_in_other_versions(const std::string& path, FileId replaced) {
+  const std::string name = path.substr(path.rfind('/') + 1);
+  for (const std::string& folder : journal_.versions(0)) {
+    const std::string link = join(folder, name);
+    const std::optional<Status> status = link == path ? std::nullopt : status_of(link);
+    if (!status || (status->id != replaced && link != Journal::kept_path(folder, status->id.inode)))
+      continue;
+    const std::string draft = link + ".draft";
+    ::unlink(draft.c_str());
+    checked(::link(path.c_str(), draft.c_str()), "make " + shown(draft));
+    checked(::rename(draft.c_str(), link.c_str()), "replace " + shown(link));
+    unsynced_.insert(folder);
+  }
 }
 
 // A pipe that leads out of the job cannot go back, and a new one would strand whoever has the old,
@@ -396,27 +420,7 @@ void Pass::put_in_place(const std::string& path, const std::function<FileId(cons
   unsynced_.insert(parent_of(path));
 }
 
-// Somebody may have opened the file just before its copy took the name.
-void Pass::check_no_late_writer(int original, const Status& copied, const std::string& path) {
-  if (is_written_by_lost_node(copied.id, path)) return;
-  const auto is_open = [&] {
-    return find_other_writers(journal_.writers())
-        .contains(read_link(path_through(original)).value_or(""));
-  };
-  const Instant deadline = Clock::now() + late_writer_patience;
-  bool is_still_open = false;
-  while ((is_still_open = is_open()) && Clock::now() < deadline) std::this_thread::sleep_for(50ms);
-  const std::optional<Status> status = status_of(original);
-  if (!is_still_open && (!status || status->stamp == copied.stamp)) return;
-  const Place rescued(temporary_beside(path));
-  make_copy(original, rescued, UINT64_MAX);
-  throw Error(
-      fmt::format("somebody else was writing to {} as a copy took its place\n"
-                  "  The file with what they have written is now {}.",
-                  path, rescued.name()));
-}
-
-// Such a process would go on writing to the original, which no longer has a name.
+// Such a process would go on writing to the original, which no longer has that name.
 void Pass::check_no_other_writer(const std::string& path) {
   if (!other_writers_) other_writers_ = find_other_writers(journal_.writers());
   const auto writer = other_writers_->find(path);
@@ -473,7 +477,7 @@ void Pass::log_progress() {
 
 void Pass::remove_history() {
   for (const std::string& folder : journal_.versions(version_)) {
-    for (const std::string_view kind : {"size.", "log.", "marks.", "kept."}) {
+    for (const std::string_view kind : {"size.", "log.", "writes", "kept."}) {
       for (const std::string& path : Journal::files_in(folder, kind)) {
         if (::unlink(path.c_str()) != 0 && errno != ENOENT)
           throw_system_error("remove " + shown(path));

@@ -6,6 +6,7 @@
 #include "snapshot/files/undo/history.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/renewals.hpp"
+#include "snapshot/files/undo/rescue.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -14,14 +15,14 @@ namespace tocsin::snapshot::files {
 // on contents can be.
 //
 // A lost node may still write to the files that it had open, when it wakes or from its cache. Each
-// of those is replaced by a copy, which leaves the node writing to a file with no name. So is
+// of those is replaced by a copy, which leaves the node writing to a file in the kept folder. So is
 // each that it had locked exclusively, or still has a shared lock on. A named pipe that it had open
 // is made anew.
 class Pass {
  public:
   // `may_wake` has the writers that are lost, but not known to be dead.
-  Pass(const Journal& journal, const History& history, std::uint64_t version, std::uint64_t round,
-       std::set<std::string> may_wake, std::map<FileId, Stamp> audited,
+  Pass(const Journal& journal, const History& history, Rescue& rescue, std::uint64_t version,
+       std::uint64_t round, std::set<std::string> may_wake, std::map<FileId, Stamp> audited,
        std::set<FileId> kept_by_others);
 
   // Undoes the history, and removes it from the journal. Throws Error.
@@ -50,12 +51,11 @@ class Pass {
   void check_as_audited(const Status& status, const std::string& path);
   void check_as_audited(const std::string& path);
   [[nodiscard]] Descriptor hold(const History::Step& step, const std::string& path) const;
-  // Returns the status that the original had when it was copied.
-  Status replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
+  void replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
+  void relink_in_other_versions(const std::string& path, FileId replaced);
   void free_pipe(const Locked& locked, const Status& status);
   void put_in_place(const std::string& path, const std::function<FileId(const Place&)>& make,
                     const std::function<bool()>& is_up_to_date);
-  void check_no_late_writer(int original, const Status& copied, const std::string& path);
   [[nodiscard]] bool is_written_by_lost_node(FileId id, const std::string& path) const;
   void check_no_other_writer(const std::string& path);
   [[nodiscard]] bool is_copy(const std::string& path) const;
@@ -66,6 +66,7 @@ class Pass {
 
   const Journal& journal_;
   const History& history_;
+  Rescue& rescue_;
   std::uint64_t version_;
   std::set<std::string> may_wake_;
   std::map<FileId, Stamp> audited_;  // The files that this pass has yet to touch.

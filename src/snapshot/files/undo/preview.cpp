@@ -105,12 +105,10 @@ std::optional<Bytes> Preview::read(std::uint64_t offset, std::size_t size) const
   for (const Step* step : old_bytes_) {
     const std::uint64_t start = std::get<OldBytes>(step->entry).offset;
     if (start >= offset + size || start + old_bytes_max <= offset) continue;
-    const Record record = LogReader(history_->logs[step->log]).record_at(step->offset);
-    const auto* old = std::get_if<OldBytes>(&record.entry);
-    if (old == nullptr) throw Error(shown(history_->logs[step->log]) + " has changed");
+    const OldBytes old = read_old_bytes(*history_, *step);
     const std::uint64_t first = std::max(start, offset);
-    const std::uint64_t end = std::min(start + old->bytes.size(), offset + size);
-    if (first < end) std::copy_n(&old->bytes[first - start], end - first, &bytes[first - offset]);
+    const std::uint64_t end = std::min(start + old.bytes.size(), offset + size);
+    if (first < end) std::copy_n(&old.bytes[first - start], end - first, &bytes[first - offset]);
   }
   return bytes;
 }

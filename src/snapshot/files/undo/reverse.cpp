@@ -121,12 +121,12 @@ void move_core_dumps_out_of(const Place& folder) {
   }
 }
 
-Descriptor open_to_undo(int handle, const std::string& path) {
+Descriptor open_to_undo(int handle, const std::string& path, int access) {
   const std::string way = path_through(handle);
-  const auto open = [&] { return Descriptor(::open(way.c_str(), O_WRONLY | O_CLOEXEC)); };
+  const auto open = [&] { return Descriptor(::open(way.c_str(), access | O_CLOEXEC)); };
   const mode_t mode = status_through(handle, path).attributes.mode & permission_bits;
   Descriptor file = open();
-  if (!file && errno == EACCES && ::chmod(way.c_str(), mode | S_IWUSR) == 0) {
+  if (!file && errno == EACCES && ::chmod(way.c_str(), mode | S_IRUSR | S_IWUSR) == 0) {
     file = open();
     ::chmod(way.c_str(), mode);
   }

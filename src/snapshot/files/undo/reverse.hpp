@@ -14,9 +14,9 @@ class KeptElsewhere : public Error {
   using Error::Error;
 };
 
-// Opens the regular file behind `handle` for writing, even if its mode forbids that. Empty if it is
-// a program that is running. `path` is for the error.
-[[nodiscard]] Descriptor open_to_undo(int handle, const std::string& path);
+// Opens the regular file behind `handle` with O_WRONLY or O_RDONLY, even if its mode forbids that.
+// Empty if it is a program that is running, and cannot be written. `path` is for the error.
+[[nodiscard]] Descriptor open_to_undo(int handle, const std::string& path, int access);
 
 // These two act on a descriptor, so that they can be fenced like any other write.
 void reverse(const BurstStart& record, int file);

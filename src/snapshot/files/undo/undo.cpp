@@ -7,8 +7,8 @@
 
 #include "snapshot/files/journal/aside_folders.hpp"
 #include "snapshot/files/recording/name_locks.hpp"
+#include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
-#include "snapshot/files/undo/foreign_changes.hpp"
 #include "snapshot/files/undo/pass.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/reverse.hpp"
@@ -100,7 +100,10 @@ std::string describe_cure(const Journal& journal, std::uint64_t version) {
 
 void drop_records(const Journal& journal, History history, const Undo& request) {
   history.steps.clear();
-  Pass(journal, history, request.version, request.round, {}, {}, {}).run();
+  const Lineage lineage(history, {});
+  const Authorship authorship(history, lineage);
+  Rescue rescue(journal, authorship, true);
+  Pass(journal, history, rescue, request.version, request.round, {}, {}, {}).run();
   journal.begin_again_at(request.version);
 }
 
@@ -129,16 +132,15 @@ void check_no_call_under_way(const History& history, const std::set<std::string>
 }
 
 // Returns the stamps of the files that it has looked at.
-std::map<FileId, Stamp> audit(const Journal& journal, History& history, const Lineage& lineage,
+std::map<FileId, Stamp> audit(const Journal& journal, const History& history,
+                              const Lineage& lineage, const Authorship& authorship,
                               std::uint64_t version, bool has_strangers) {
   std::map<FileId, Stamp> stamps;
-  while (const auto path = find_foreign_change(journal, history, lineage, stamps)) {
-    if (drop_changed_marks(history)) continue;
-    if (!has_strangers) throw_changed_by_others(*path);
-    throw Error(fmt::format("{} is not as the job's last run left it{}", *path,
-                            describe_cure(journal, version)));
-  }
-  return stamps;
+  const auto path = find_foreign_change(journal, history, lineage, authorship, stamps);
+  if (!path) return stamps;
+  if (!has_strangers) throw_changed_by_others(*path);
+  throw Error(fmt::format("{} is not as the job's last run left it{}", *path,
+                          describe_cure(journal, version)));
 }
 
 }  // namespace
@@ -156,29 +158,33 @@ void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgn
   if (!history.interruptions.empty()) return;  // The files are in between states already.
   check_no_call_under_way(history, may_wake);
   const Lineage lineage(history, is_ignored);
-  audit(journal, history, lineage, request.version, has_strangers);
+  audit(journal, history, lineage, Authorship(history, lineage), request.version, has_strangers);
   check_made_folders(lineage);
 }
 
-void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
-          bool has_strangers) {
+std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
+                           const IsIgnored& is_ignored, bool has_strangers) {
   const bool is_waived = check_reach(journal, request.version, has_strangers);
-  if (request.only_checks || !claim(journal, job, request.round)) return;
+  if (request.only_checks || !claim(journal, job, request.round)) return {};
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);
   History history = read_history(journal, request.version);
   if (is_waived) drop_records(journal, std::exchange(history, {}), request);
   if (has_strangers) remove_waivers(journal);
-  if (history.logs.empty() && history.interruptions.empty()) return;
+  if (history.logs.empty() && history.interruptions.empty()) return {};
 
   check_no_call_under_way(history, may_wake);
   const Lineage lineage(history, is_ignored);
-  std::map<FileId, Stamp> stamps = audit(journal, history, lineage, request.version, has_strangers);
+  const Authorship authorship(history, lineage);
+  std::map<FileId, Stamp> stamps =
+      audit(journal, history, lineage, authorship, request.version, has_strangers);
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);
-  Pass(journal, history, request.version, request.round, std::move(may_wake), std::move(stamps),
-       find_kept_by_others(journal, lineage))
+  Rescue rescue(journal, authorship, request.discards);
+  Pass(journal, history, rescue, request.version, request.round, std::move(may_wake),
+       std::move(stamps), find_kept_by_others(journal, lineage))
       .run();
+  return rescue.kept();
 }
 
 }  // namespace tocsin::snapshot::files

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <tuple>
 #include <vector>
 
 namespace tocsin::snapshot::files {
@@ -12,6 +13,7 @@ struct Extent {
   std::uint64_t end = 0;
 
   friend bool operator==(const Extent&, const Extent&) = default;
+  static auto fields(auto& self) { return std::tie(self.begin, self.end); }
 };
 
 // A set of offsets in a file.
@@ -46,6 +48,32 @@ class Extents {
   [[nodiscard]] std::uint64_t run_before(std::uint64_t offset) const {
     const auto held = begin_by_end_.lower_bound(offset);
     return held != begin_by_end_.end() && held->second < offset ? offset - held->second : 0;
+  }
+
+  // The first run of offsets in the set at or after `offset`. It is empty if there is none.
+  [[nodiscard]] Extent first_from(std::uint64_t offset) const {
+    const auto held = begin_by_end_.upper_bound(offset);
+    if (held == begin_by_end_.end()) return {UINT64_MAX, UINT64_MAX};
+    return {std::max(held->second, offset), held->first};
+  }
+
+  void remove(Extent removed) {
+    if (removed.begin >= removed.end) return;
+    add(removed);
+    const auto [end, begin] = *begin_by_end_.lower_bound(removed.end);
+    begin_by_end_.erase(end);
+    add({begin, removed.begin});
+    add({removed.end, end});
+  }
+
+  [[nodiscard]] bool empty() const { return begin_by_end_.empty(); }
+
+  // In ascending order.
+  [[nodiscard]] std::vector<Extent> runs() const {
+    std::vector<Extent> all;
+    all.reserve(begin_by_end_.size());
+    for (const auto& [end, begin] : begin_by_end_) all.push_back({begin, end});
+    return all;
   }
 
  private:

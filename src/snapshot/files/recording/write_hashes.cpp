@@ -1,0 +1,174 @@
+#include "snapshot/files/recording/write_hashes.hpp"
+
+#include <fcntl.h>
+
+#include "snapshot/files/journal/pieces.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+using Effect = change::Write::Effect;
+
+constexpr std::uint64_t write_size_max = 0x7ffff000;  // The kernel's limit for one call.
+// `cp` asks for the whole file in each call, and may get a little at a time. So only this much of
+// a copy is hashed before the call, and the rest once its size is known.
+constexpr std::uint64_t copy_hashed_ahead_max = 16 << 20;
+
+// Empty if the file's mode forbids it.
+Descriptor open_to_read(int handle) {
+  return Descriptor(::open(path_through(handle).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+}
+
+// An undo fences this node and then reads its log. So once the record is there and no fence is,
+// either the undo knows of the write or the write never starts.
+void commit(Journal& journal) {
+  if (journal.writes().commit_if_due()) journal.check_fence();
+}
+
+}  // namespace
+
+WriteHashes::Call WriteHashes::plan(Handle handle, const change::Write& write,
+                                    std::uint64_t begin) {
+  const std::uint64_t size = cached_status_of(handle.descriptor).value_or(Status()).stamp.size;
+  Call call{.change = write, .appends = begin == change::to_the_end};
+  Written& planned = call.planned;
+  planned = {.file = file_,
+             .time_ns = wall_clock_ns(),
+             .offset = call.appends ? size : begin,
+             .size = write.effect == Effect::copies   ? std::min(write.size, write_size_max)
+                     : write.effect == Effect::zeroes ? write.size
+                                                      : 0,
+             .may_move = call.appends || write.uses_own_offset};
+  bool displaces = may_displace(planned, size);
+  if (handle.journal.is_networked()) {
+    // Ranks that fill a new part of a file in strides write into holes, and each look at one would
+    // be a call to the server.
+    displaces = displaces && (planned.offset < size_at_burst_ ||
+                              written_.first_from(planned.offset).begin < planned.end());
+    if (write.effect == Effect::copies) written_.add({planned.offset, planned.end()});
+  }
+  if (const Descriptor file = displaces ? open_to_read(handle.descriptor) : Descriptor()) {
+    try {
+      read_displaced(planned, file.get());
+    } catch (const Error&) {
+      // The call will fail too, or else an undo keeps the rest of those blocks.
+    }
+  }
+  return call;
+}
+
+std::uint64_t WriteHashes::log(Handle handle, const Written& write, const change::Source& source) {
+  std::uint64_t size = 0;
+  for (const Written& record : hash_pieces(write, source.read)) {
+    handle.journal.writes().add(record);
+    size += record.size;
+  }
+  return size;
+}
+
+WriteHashes::Call WriteHashes::start(Handle handle, Call call) {
+  const change::Write& write = call.change;
+  if (write.effect == Effect::copies && write.source.read) {
+    Written ahead = call.planned;
+    if (write.source.is_file && ahead.size > copy_hashed_ahead_max) {
+      ahead.size = copy_hashed_ahead_max - ahead.offset % piece_size_max;
+    }
+    call.hashed = log(handle, ahead, write.source);
+  }
+  if (write.effect == Effect::zeroes) {
+    handle.journal.writes().add(call.planned);
+  } else if (call.hashed == 0) {  // The log must still show that a call is under way.
+    handle.journal.writes().add(WritesDone{file_});
+  }
+  commit(handle.journal);
+  ++call_count_;
+  call.number = under_way_++ == 0 ? call_count_ : 0;
+  return call;
+}
+
+WriteHashes::Call WriteHashes::before(Handle handle, const change::Write& write,
+                                      std::uint64_t begin) {
+  return start(handle, plan(handle, write, begin));
+}
+
+WriteHashes::Call WriteHashes::before(Handle handle, const change::Truncate& truncate) {
+  const change::Write write{.size = UINT64_MAX - truncate.size,
+                            .effect = truncate.is_clone ? Effect::shifts : Effect::zeroes};
+  Call call = plan(handle, write, truncate.size);
+  call.clones_into_empty_file =
+      truncate.is_clone && cached_status_of(handle.descriptor).value_or(Status()).stamp.size == 0;
+  return start(handle, std::move(call));
+}
+
+void WriteHashes::after(Handle handle, const Call& call, std::optional<long> result,
+                        const InodeState& left) {
+  --under_way_;
+  if (!result ||
+      (*result < 0 && call.change.effect == Effect::copies && handle.journal.is_networked())) {
+    is_exact_ = false;  // It may have written any part.
+  } else if (*result > 0 && call.change.effect == Effect::copies) {
+    log_result(handle, call, *result, left);
+  } else if (*result == 0 && call.clones_into_empty_file) {
+    read_back(handle, {.file = file_, .time_ns = wall_clock_ns(), .size = left.stamp.size});
+  } else if (*result == 0 && call.change.effect == Effect::shifts) {
+    is_exact_ = false;
+  }
+  if (under_way_ > 0) return;
+  handle.journal.writes().add(WritesDone{.file = file_, .is_exact = is_exact_, .left = left});
+  fold(handle, false);
+}
+
+// For a call that has written `count` bytes.
+void WriteHashes::log_result(Handle handle, const Call& call, std::uint64_t count,
+                             const InodeState& left) {
+  const change::Write& write = call.change;
+  const std::uint64_t end = call.planned.offset + count;
+  const bool was_alone = call.number == call_count_ && !write.pushed_by;
+  const bool has_moved = call.appends
+                             ? left.stamp.size != end
+                             : write.uses_own_offset && !was_alone && write.offset() != end;
+  if (has_moved) is_exact_ = false;
+  if (count == call.hashed) return;
+
+  Written actual = call.planned;
+  actual.size = count;
+  if ((end - 1) / piece_size_max != (call.planned.end() - 1) / piece_size_max)
+    actual.displaced_tail.clear();
+  if (write.source.read) {
+    if (log(handle, actual, write.source) != count) is_exact_ = false;
+  } else if (!has_moved) {
+    read_back(handle, actual);
+  }
+}
+
+// Only for bytes that no earlier look can show, such as those that `splice` takes from a pipe.
+void WriteHashes::read_back(Handle handle, const Written& write) {
+  const Descriptor file = open_to_read(handle.descriptor);
+  if (!file || log(handle, write, {bytes_of_file(file.get(), write.offset)}) != write.size)
+    is_exact_ = false;
+}
+
+void WriteHashes::before_unseen_changes(Handle handle) {
+  is_exact_ = false;
+  handle.journal.writes().add(WritesDone{file_});
+  handle.journal.writes().commit();
+}
+
+void WriteHashes::on_brought_in(Handle handle, const InodeState& state) {
+  read_back(handle, {.file = file_, .time_ns = wall_clock_ns(), .size = state.stamp.size});
+  handle.journal.writes().add(WritesDone{file_, is_exact_ && is_idle(), false, state});
+}
+
+void WriteHashes::before_burst_end(Handle handle) {
+  fold(handle, true);
+  handle.journal.writes().commit();
+}
+
+void WriteHashes::fold(Handle handle, bool is_closing) {
+  WriteLog& log = handle.journal.writes();
+  if (!is_idle() || !log.should_fold(file_, is_closing)) return;
+  const Descriptor file = open_to_read(handle.descriptor);
+  if (file && !log.fold(file_, file.get(), !is_exact_)) is_exact_ = false;
+}
+
+}  // namespace tocsin::snapshot::files

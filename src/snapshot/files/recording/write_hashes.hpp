@@ -1,0 +1,63 @@
+#pragma once
+
+#include "snapshot/files/extents.hpp"
+#include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/recording/changes.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Logs the hashes of one node's writes to one file, between one cut and the next, so that an undo
+// can prove those bytes to be the job's (journal/pieces.hpp). Members throw Error.
+class WriteHashes {
+ public:
+  // The file, as the burst that is under way holds it.
+  struct Handle {
+    Journal& journal;
+    int descriptor = -1;  // Opened with O_PATH.
+  };
+
+  // A call that has been logged, and has yet to return.
+  struct Call {
+    change::Write change;
+    Written planned;           // Its range, and what that displaces.
+    std::uint64_t hashed = 0;  // How many of its bytes have been logged.
+    bool appends = false;
+    bool clones_into_empty_file = false;
+    std::uint64_t number = 0;  // Zero if another call was under way when it began.
+  };
+
+  WriteHashes() = default;
+  explicit WriteHashes(FileKey file) : file_(file) {}
+
+  void on_burst(const Status& status) { size_at_burst_ = status.stamp.size; }
+  // `begin` is the result of the write's `offset`.
+  [[nodiscard]] Call before(Handle handle, const change::Write& write, std::uint64_t begin);
+  [[nodiscard]] Call before(Handle handle, const change::Truncate& truncate);
+  // `result` is empty if the process has died in the call. `left` is the file's state after it.
+  void after(Handle handle, const Call& call, std::optional<long> result, const InodeState& left);
+  // The file may differ from what the calls have written, as after a store through a mapping.
+  void before_unseen_changes(Handle handle);
+  // The job has brought the file in from where no write is recorded, with all that it holds.
+  void on_brought_in(Handle handle, const InodeState& state);
+  void before_burst_end(Handle handle);
+
+  [[nodiscard]] bool is_idle() const { return under_way_ == 0; }
+
+ private:
+  [[nodiscard]] Call plan(Handle handle, const change::Write& write, std::uint64_t begin);
+  [[nodiscard]] Call start(Handle handle, Call call);
+  // Returns how many bytes `read` had.
+  static std::uint64_t log(Handle handle, const Written& write, const change::Source& source);
+  void log_result(Handle handle, const Call& call, std::uint64_t count, const InodeState& left);
+  void read_back(Handle handle, const Written& write);
+  void fold(Handle handle, bool is_closing);
+
+  FileKey file_;
+  bool is_exact_ = true;  // As in WritesDone.
+  unsigned under_way_ = 0;
+  std::uint64_t call_count_ = 0;
+  std::uint64_t size_at_burst_ = 0;
+  Extents written_;  // Only on a file server.
+};
+
+}  // namespace tocsin::snapshot::files

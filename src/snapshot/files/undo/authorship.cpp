@@ -1,0 +1,213 @@
+#include "snapshot/files/undo/authorship.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "snapshot/files/journal/pieces.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+using File = Lineage::File;
+using Outcome = History::Outcome;
+using Step = History::Step;
+
+const BurstStart& burst_of(const Step* step) { return std::get<BurstStart>(step->entry); }
+
+bool has_one_writer(const History& history, const File& file) {
+  return std::ranges::all_of(file.bursts, [&](const Step* step) {
+    return history.writer_of(*step) == history.writer_of(*file.bursts.front());
+  });
+}
+
+// What an undo does to one file.
+class Restoration {
+ public:
+  Restoration(const History& history, const File& file, bool loses_all) : history_(history) {
+    if (loses_all || !file.is_old) {
+      size_ = 0;
+      at_risk_.add({0, UINT64_MAX});
+      return;
+    }
+    if (!file.bursts.empty()) size_ = burst_of(file.bursts.front()).before.size;
+    for (const Step* step : file.steps) {  // Oldest first, so the first record of a byte counts.
+      const auto* old = std::get_if<OldBytes>(&step->entry);
+      if (old == nullptr) continue;
+      const std::uint64_t end = std::min(saturated_sum(old->offset, step->old_size), size_);
+      for (const Extent part : at_risk_.add({old->offset, end})) parts_[part.end] = {part, step};
+    }
+    for (const Step* step : file.bursts) at_risk_.add({burst_of(step).before.size, UINT64_MAX});
+  }
+
+  [[nodiscard]] const Extents& at_risk() const { return at_risk_; }
+
+  // Whether anything is lost with the byte `value` at `offset`. Offsets should ascend.
+  [[nodiscard]] bool loses(std::uint64_t offset, std::byte value) {
+    if (offset >= size_) return value != std::byte{};
+    if (offset < loaded_part_.begin || offset >= loaded_part_.end) {
+      const auto part = parts_.upper_bound(offset);
+      if (part == parts_.end() || part->second.first.begin > offset)
+        return at_risk_.contains({offset, offset + 1});
+      const Step* step = part->second.second;
+      if (std::exchange(loaded_step_, step) != step) loaded_ = read_old_bytes(history_, *step);
+      loaded_part_ = part->second.first;
+    }
+    return value != loaded_.bytes[offset - loaded_.offset];
+  }
+
+ private:
+  const History& history_;
+  std::uint64_t size_ = UINT64_MAX;  // That the file is left with.
+  Extents at_risk_;
+  // The OldBytes step that each range is restored from, by the range's end.
+  std::map<std::uint64_t, std::pair<Extent, const Step*>> parts_;
+  const Step* loaded_step_ = nullptr;
+  Extent loaded_part_;
+  OldBytes loaded_;
+};
+
+// Adds each run of unproven bytes in `block`, from its first byte that would be lost to its last.
+void judge(const MatchedBlock& block, Restoration& restoration, Authorship::Verdict& verdict) {
+  for (const auto [begin, end] : block.runs(false)) {
+    Extent lost;
+    for (std::uint64_t offset = begin; offset < end; ++offset) {
+      if (!restoration.loses(offset, block.bytes[offset - block.offset])) continue;
+      lost = {lost.end == 0 ? offset : lost.begin, offset + 1};
+      verdict.is_foreign = verdict.is_foreign || !block.contested[offset - block.offset];
+    }
+    verdict.unproven.add(lost);
+  }
+}
+
+}  // namespace
+
+Authorship::Authorship(const History& history, const Lineage& lineage) : history_(history) {
+  for (std::size_t log = 0; log < history.logs.size(); ++log) {
+    for (auto& [file, writes] : read_write_log(history.logs[log]))
+      by_inode_.emplace(file.inode, Logged{log, file.born_ns, std::move(writes)});
+  }
+  for (const File& file : lineage.files()) {
+    for (const Step* step : file.steps) by_step_[step] = &file;
+  }
+}
+
+const File* Authorship::file_of(const Step& step) const {
+  const auto found = by_step_.find(&step);
+  return found != by_step_.end() ? found->second : nullptr;
+}
+
+// By inode, since the job may have reached the file by a path that the lineage takes for another's.
+std::vector<const Authorship::Logged*> Authorship::logged_for(const File& file) const {
+  std::set<FileKey> keys;
+  for (const Step* step : file.bursts) keys.insert({burst_of(step).inode, burst_of(step).born_ns});
+  std::set<const Logged*> found;
+  for (const FileKey key : keys) {
+    for (auto [each, end] = by_inode_.equal_range(key.inode); each != end; ++each) {
+      const std::int64_t born_ns = each->second.born_ns;
+      if (born_ns == key.born_ns || born_ns == 0 || key.born_ns == 0) found.insert(&each->second);
+    }
+  }
+  return {found.begin(), found.end()};
+}
+
+std::vector<const Written*> Authorship::writes_to(const File& file) const {
+  std::vector<const Written*> writes;
+  for (const Logged* logged : logged_for(file)) {
+    for (const Written& write : logged->writes.writes) writes.push_back(&write);
+  }
+  return writes;
+}
+
+bool Authorship::is_being_restored(const Status& status) const {
+  return std::ranges::any_of(history_.interruptions, [&](const History::Interruption& undo) {
+    return undo.restoring.contains(status.id.inode);
+  });
+}
+
+bool Authorship::is_fully_recorded(const File& file, const Status& status) const {
+  if (file.is_untracked || file.bursts.empty() || is_being_restored(status)) return false;
+  std::map<std::size_t, bool> is_final_by_log;
+  for (const Logged* logged : logged_for(file)) {
+    if (!logged->writes.is_exact) return false;
+    is_final_by_log[logged->log] = logged->writes.is_final;
+  }
+  std::set<std::string> caching_writers;
+  for (const Step* step : file.bursts) {
+    if (!step->may_have_written) continue;
+    const auto log = is_final_by_log.find(step->log);
+    if (log == is_final_by_log.end()) return false;
+    // Any part of what a lost node had cached may have reached the file server.
+    if (step->outcome != Outcome::succeeded && (!log->second || step->is_cached)) return false;
+    if (step->is_cached) caching_writers.insert(history_.writer_of(*step));
+  }
+  // A client may write back a whole page, with its stale copy of another node's bytes.
+  return caching_writers.size() <= 1;
+}
+
+// A thread may change a buffer while another writes it. The hashes are then wrong, but the inode
+// shows that only the job has touched the file.
+bool Authorship::may_be_foreign(const File& file, const Status& status) const {
+  if (!is_fully_recorded(file, status)) return false;
+  // Nodes that take turns do not look at the inode before each write.
+  if (!has_one_writer(history_, file)) return true;
+  std::set<std::pair<Stamp, std::int64_t>> own;
+  const auto key_of = [](const InodeState& state) {
+    return std::pair(state.stamp, state.changed_ns);
+  };
+  own.insert(key_of(burst_of(file.bursts.front()).found));
+  for (const Logged* logged : logged_for(file)) {
+    for (const InodeState& left : logged->writes.left) own.insert(key_of(left));
+  }
+  for (const Step* step : file.steps) {
+    if (step->left) own.insert(key_of(*step->left));
+  }
+  return !own.contains(key_of(inode_state_of(status))) ||
+         std::ranges::any_of(file.bursts, [&](const Step* step) {
+           return !own.contains(key_of(burst_of(step).found));
+         });
+}
+
+bool Authorship::was_resized_by_others(const File& file,
+                                       const std::optional<Status>& status) const {
+  if (file.is_untracked || file.bursts.empty()) return false;
+  // The job saves old bytes before it cuts them off.
+  const std::uint64_t least =
+      file.is_old ? std::min(burst_of(file.bursts.front()).before.size, file.first_saved) : 0;
+  if (status) return status->stamp.size < least && !is_being_restored(*status);
+
+  const bool is_private =
+      has_one_writer(history_, file) && std::ranges::none_of(file.bursts, [](const Step* step) {
+        return step->is_cached || burst_of(step).has_other_names;
+      });
+  const Step* previous = nullptr;
+  return std::ranges::any_of(file.bursts, [&](const Step* step) {
+    const std::uint64_t found = burst_of(step).before.size;
+    const Step* last = std::exchange(previous, step);
+    // The job may have consumed those bytes since, as it would a message in a mailbox.
+    const bool has_grown = is_private && last != nullptr && last->outcome == Outcome::succeeded &&
+                           found > last->size_left;
+    return found < least || has_grown;
+  });
+}
+
+Authorship::Verdict Authorship::examine(const File& file, int opened, bool loses_all) const {
+  Restoration restoration(history_, file, loses_all);
+  Verdict verdict{.at_risk = restoration.at_risk()};
+  PieceMatcher matcher(opened, writes_to(file));
+  std::uint64_t next = 0;  // Two ranges may share a block.
+  for (const auto [begin, end] : verdict.at_risk.runs()) {
+    if (end <= next || begin > INT64_MAX / 2) continue;
+    matcher.match({std::max(begin, next), end}, [&](const MatchedBlock& block) {
+      judge(block, restoration, verdict);
+      next = block.offset + piece_size_max;
+    });
+  }
+  const Status status = cached_status_of(opened).value_or(Status());
+  verdict.at_risk.remove({status.stamp.size, UINT64_MAX});
+  if (verdict.unproven.empty() || is_fully_recorded(file, status)) return verdict;
+  verdict.is_foreign = false;
+  matcher.find_moved(verdict.unproven);
+  return verdict;
+}
+
+}  // namespace tocsin::snapshot::files

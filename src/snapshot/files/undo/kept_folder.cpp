@@ -1,0 +1,337 @@
+#include "snapshot/files/undo/kept_folder.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <random>
+
+#include "snapshot/files/journal/pieces.hpp"
+#include "snapshot/files/undo/place.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr std::uint32_t note_format = 1;
+constexpr std::string_view claim_prefix = ".claim.";
+constexpr std::string_view hold_name = ".hold";
+constexpr std::string_view replaced_infix = ".replaced-";
+constexpr std::string_view list_name = "README";
+constexpr std::uint64_t copy_size = 1 << 20;
+
+// Leaves room for the suffixes, and does not hide the entry.
+std::string stem_of(const std::string& path) {
+  constexpr std::size_t size_max = 160;
+  std::string stem = path.substr(path.rfind('/') + 1, size_max);
+  return stem.starts_with('.') ? "_" + stem : stem;
+}
+
+std::uint64_t size_of(const std::vector<Extent>& extents) {
+  std::uint64_t size = 0;
+  for (const auto [begin, end] : extents) size += end - begin;
+  return size;
+}
+
+// In ranges of at most `copy_size`, which begin at whole blocks where they can.
+void for_each_part(const std::vector<Extent>& extents, const std::function<void(Extent)>& visit) {
+  for (auto [begin, end] : extents) {
+    while (begin < end) {
+      const Extent part{begin, std::min(end, begin - begin % copy_size + copy_size)};
+      visit(part);
+      begin = part.end;
+    }
+  }
+}
+
+// Empty unless it is a regular file that can be read.
+Descriptor open_regular(const std::string& path) {
+  const std::optional<Status> status = status_of(path);
+  if (!status || !status->is_regular()) return {};
+  return Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+}
+
+// Takes out of `left` each block's part that `file` holds just as `kept` does.
+void remove_equal(int kept, int file, Extents& left, const std::function<void()>& on_progress) {
+  for_each_part(left.runs(), [&](Extent part) {
+    const Bytes old = read_at(kept, part.begin, part.end - part.begin, path_through(kept));
+    const Bytes now = read_at(file, part.begin, old.size(), path_through(file));
+    for (std::size_t begin = 0, end = 0; begin < old.size(); begin = end) {
+      end = std::min(old.size(), begin + piece_size_max - (part.begin + begin) % piece_size_max);
+      if (end <= now.size() && std::equal(&old[begin], old.data() + end, &now[begin]))
+        left.remove({part.begin + begin, part.begin + end});
+    }
+    on_progress();
+  });
+}
+
+}  // namespace
+
+struct KeptFolder::Note {
+  std::uint32_t format = note_format;
+  Names names;
+  std::vector<Extent> extents;  // Of kept bytes: those that are still needed.
+  bool is_held = false;
+  // Of a replaced file: its stamp then, and the hashes of its contents and of the late writes.
+  std::optional<Stamp> replaced;
+  std::vector<Written> known;
+
+  static auto fields(auto& self) {
+    return std::tie(self.format, self.names, self.extents, self.is_held, self.replaced, self.known);
+  }
+};
+
+KeptFolder::KeptFolder(const Journal& journal) : journal_(journal), path_(journal.path("kept")) {}
+
+void KeptFolder::make() const {
+  if (::mkdir(path_.c_str(), S_IRWXU) == 0) return sync_path(journal_.path());
+  if (errno != EEXIST) throw_system_error("make the folder " + shown(path_));
+}
+
+std::vector<std::string> KeptFolder::entries() const {
+  std::vector<std::string> names = list_folder(path_);
+  std::erase_if(names, [](const std::string& name) { return name.starts_with('.'); });
+  std::ranges::sort(names);
+  return names;
+}
+
+std::string KeptFolder::note_path(const std::string& entry) const {
+  return join(path_, fmt::format(".{}.note", entry));
+}
+
+// An entry whose note is damaged, or has another format, is never dropped.
+std::optional<KeptFolder::Note> KeptFolder::read_note(const std::string& entry) const {
+  const std::string path = note_path(entry);
+  const std::optional<Status> status = status_of(path);
+  if (!status) return std::nullopt;
+  std::optional<Note> note =
+      wire::decode<Note>(read_at(open_file(path, O_RDONLY).get(), 0, status->stamp.size, path));
+  return note && note->format == note_format && !note->names.empty() ? note : std::nullopt;
+}
+
+void KeptFolder::write_note(const std::string& entry, const Note& note) const {
+  const std::string draft = join(path_, ".draft." + journal_.writer());
+  const Descriptor file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  write_at(file.get(), 0, wire::encode(note), draft);
+  sync_file(file.get(), draft);
+  checked(::rename(draft.c_str(), note_path(entry).c_str()), "write " + shown(note_path(entry)));
+}
+
+// The note goes last, and comes first, so that a crash leaves no entry without one.
+void KeptFolder::drop(const std::string& entry) const {
+  if (::unlink(join(path_, entry).c_str()) == 0 || errno == ENOENT)
+    ::unlink(note_path(entry).c_str());
+}
+
+// The copy is hidden until it is whole.
+KeptFile KeptFolder::keep_bytes(int file, const Extents& extents, const Names& names,
+                                bool is_held) {
+  make();
+  const std::string entry =
+      fmt::format("{}.{:08x}", stem_of(names.front()), std::random_device()());
+  const Note note{.names = names, .extents = extents.runs(), .is_held = is_held};
+  const std::string draft = join(path_, ".bytes." + journal_.writer());
+  try {
+    const Descriptor copy = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+    for_each_part(note.extents, [&](Extent part) {
+      const Bytes bytes = read_at(file, part.begin, part.end - part.begin, names.front());
+      write_at(copy.get(), part.begin, bytes, draft);
+    });
+    sync_file(copy.get(), draft);
+    write_note(entry, note);
+    checked(::rename(draft.c_str(), join(path_, entry).c_str()), "write " + shown(draft));
+  } catch (const Error&) {
+    ::unlink(draft.c_str());  // It may be what has filled the disk.
+    throw;
+  }
+  sync_path(path_);
+  return describe(entry, note);
+}
+
+std::optional<std::string> KeptFolder::keep_file(int file,
+                                                 const std::vector<const Written*>& writes,
+                                                 const Names& names) {
+  make();
+  const Status status = status_through(file, names.front());
+  const std::string prefix = stem_of(names.front()) + std::string(replaced_infix);
+  const std::string entry = prefix + std::to_string(status.id.inode);
+  if (status_of(join(path_, entry))) return entry;  // An undo that was interrupted has kept it.
+  // A file is replaced at each loss of one of its writers. One old copy is room enough.
+  for (const std::string& earlier : entries()) {
+    const std::optional<Note> note =
+        earlier.starts_with(prefix) ? read_note(earlier) : std::nullopt;
+    if (note && note->names.front() == names.front()) drop_if_unwritten(earlier, [] {});
+  }
+
+  Note note{
+      .names = names,
+      .replaced = status.stamp,
+      .known = hash_pieces({.time_ns = INT64_MAX, .size = status.stamp.size}, bytes_of_file(file))};
+  for (const Written* write : PieceMatcher(file, writes).find_absent())
+    note.known.push_back(*write);
+  write_note(entry, note);
+  if (::linkat(AT_FDCWD, path_through(file).c_str(), AT_FDCWD, join(path_, entry).c_str(),
+               AT_SYMLINK_FOLLOW) != 0) {
+    const int error = errno;
+    drop(entry);
+    if (error == EPERM || error == EXDEV || error == ENOTSUP || error == ENOSYS)
+      return std::nullopt;
+    errno = error;
+    throw_system_error("keep " + names.front());
+  }
+  sync_path(path_);
+  return entry;
+}
+
+void KeptFolder::ask_to_hold() const {
+  make();
+  open_file(join(path_, hold_name), O_RDONLY | O_CREAT).reset();
+}
+
+bool KeptFolder::is_asked_to_hold() const { return status_of(join(path_, hold_name)).has_value(); }
+
+bool KeptFolder::claim(std::string_view occasion) const {
+  const std::string job = journal_.writer().substr(0, journal_.writer().find('-'));
+  const std::string path = join(path_, fmt::format("{}{}.{}", claim_prefix, job, occasion));
+  if (!Descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR)))
+    return false;
+  for (const std::string& other : Journal::files_in(path_, claim_prefix)) {
+    if (other != path && !other.ends_with(job + ".end")) ::unlink(other.c_str());
+  }
+  return true;
+}
+
+void KeptFolder::drop_rewritten(bool drops_held, const std::function<void()>& on_progress) const {
+  if (drops_held) ::unlink(join(path_, hold_name).c_str());
+  for (const std::string& entry : entries()) {
+    std::optional<Note> note =
+        entry.find(replaced_infix) == std::string::npos ? read_note(entry) : std::nullopt;
+    const Descriptor kept = note ? open_regular(join(path_, entry)) : Descriptor();
+    if (!kept) continue;
+    Extents left;
+    if (!(note->is_held && drops_held)) {
+      for (const Extent extent : note->extents) left.add(extent);
+    }
+    for (const std::string& name : note->names) {
+      if (const Descriptor file = open_regular(name))
+        remove_equal(kept.get(), file.get(), left, on_progress);
+    }
+    if (left.runs() == note->extents) continue;
+    // An undo may have kept these bytes, and have yet to take them out of their file.
+    if (!Journal::files_in(journal_.path(), "progress.").empty()) return;
+    note->extents = left.runs();
+    left.empty() ? drop(entry) : write_note(entry, *note);
+  }
+}
+
+void KeptFolder::drop_if_unwritten(const std::string& entry,
+                                   const std::function<void()>& on_progress) const {
+  const std::optional<Note> note = read_note(entry);
+  Descriptor file = note && note->replaced ? open_regular(join(path_, entry)) : Descriptor();
+  if (!file) return;
+  Extents unproven;
+  if (status_through(file.get(), entry).links == 1) {  // Or else no copy has taken its place.
+    std::vector<const Written*> known;
+    for (const Written& write : note->known) known.push_back(&write);
+    PieceMatcher matcher(file.get(), known);
+    matcher.match({0, UINT64_MAX}, [&](const MatchedBlock& block) {
+      on_progress();
+      for (const auto [begin, end] : block.runs(false)) {
+        const ByteView bytes = block.bytes.subspan(begin - block.offset, end - begin);
+        const bool is_hole =
+            begin >= note->replaced->size &&
+            std::ranges::all_of(bytes, [](std::byte each) { return each == std::byte{}; });
+        if (!is_hole) unproven.add({begin, end});
+      }
+    });
+    matcher.find_moved(unproven);
+  }
+  file.reset();  // NFS cannot remove a file that is open.
+  if (unproven.empty()) drop(entry);
+}
+
+void KeptFolder::on_checkpoint(std::uint64_t version) const {
+  if (!status_of(path_) || !claim(std::to_string(version))) return;
+  journal_.check_fence();
+  drop_rewritten(true, [] {});
+}
+
+// If the place beside the journal cannot be written, the folder stays where it is.
+void KeptFolder::move_out() {
+  Descriptor folder(::open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const std::string job = journal_.writer().substr(0, journal_.writer().find('-'));
+  std::string place = journal_.path(fmt::format("../tocsin-kept-{}", job));
+  if (status_of(place)) place += fmt::format("-{:08x}", std::random_device()());
+  if (!folder || ::rename(path_.c_str(), place.c_str()) != 0) return;
+  moved_ = std::move(folder);
+  path_ = path_through(moved_.get());
+  ::rmdir(shown(journal_.path()).c_str());  // Another node may have emptied it already.
+}
+
+void KeptFolder::on_end(const ListKept& end, bool has_had_checkpoint,
+                        const std::function<void(const Kept&)>& report) {
+  if (!status_of(path_) || !claim("end")) return;
+  if (end.is_final) move_out();
+  Instant reported = Clock::now();
+  const auto on_progress = [&] {
+    if (Clock::now() < reported + 1s) return;
+    report({});
+    reported = Clock::now();
+  };
+  try {
+    drop_rewritten(end.is_final || has_had_checkpoint, on_progress);
+    for (const std::string& entry : end.is_final ? entries() : std::vector<std::string>())
+      drop_if_unwritten(entry, on_progress);
+  } catch (const Error&) {
+    // What could not be looked at stays, and is listed.
+  }
+
+  Kept kept;
+  for (const std::string& entry : entries()) {
+    const std::optional<Note> note = read_note(entry);
+    // A later run will look at its contents.
+    if (!end.is_final && note &&
+        note->replaced == status_of(join(path_, entry)).value_or(Status()).stamp) {
+      continue;
+    }
+    kept.files.push_back(describe(entry, note));
+  }
+  if (end.is_final) tidy_up(kept);
+  report(kept);
+}
+
+// Leaves the folder with only what the user needs, or removes it.
+void KeptFolder::tidy_up(const Kept& kept) const {
+  for (const std::string& hidden : Journal::files_in(path_, ".")) ::unlink(hidden.c_str());
+  if (kept.files.empty()) return void(::rmdir(shown(path_).c_str()));
+  std::string list;
+  for (const KeptFile& file : kept.files) list += file.description + '\n';
+  const Descriptor file(
+      ::open(join(path_, list_name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  std::ignore = ::write(file.get(), list.data(), list.size());
+}
+
+KeptFile KeptFolder::describe(const std::string& entry, const std::optional<Note>& note) const {
+  const std::string path = join(path_, entry);
+  KeptFile kept{.path = note ? note->names.front() : "",
+                .place = shown(path),
+                .size = status_of(path).value_or(Status()).stamp.size};
+  if (!note) {
+    kept.description = fmt::format("{} has bytes that a rollback has kept", kept.place);
+  } else if (note->replaced) {
+    kept.description = fmt::format(
+        "{} was written to after a rollback had put a copy in its place. The old file is {}",
+        kept.path, kept.place);
+  } else {
+    kept.size = size_of(note->extents);
+    kept.description = fmt::format(
+        "a rollback took {} bytes out of {}, {}. They are in {}, at their old offsets from {} on",
+        kept.size, kept.path,
+        note->is_held ? "which the last run wrote after its checkpoint"
+                      : "which may be somebody else's",
+        kept.place, note->extents.empty() ? 0 : note->extents.front().begin);
+  }
+  return kept;
+}
+
+}  // namespace tocsin::snapshot::files

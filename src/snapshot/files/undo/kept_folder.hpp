@@ -1,0 +1,69 @@
+// What undos have taken out of the job's files without proof that it was the job's. It lies in the
+// folder `kept` of their journal, and moves out of there as `tocsin-kept-JOB` when the job is over.
+//
+//   NAME.TAG            Bytes of the file NAME, at their old offsets, with holes between them.
+//   NAME.replaced-INODE The file itself, whose place a copy has taken. Somebody may have it open.
+//   .ENTRY.note         What one of those is, and what would show that it is not needed.
+//   .claim.OCCASION     Whoever creates it looks through the folder on that occasion.
+//   .hold               The resume that is under way may be refused after its undo.
+//
+// Most of it is the job's after all. So bytes are dropped once their file has them again, and a
+// replaced file is dropped at the end if nobody else has written to it. The rest is the user's.
+#pragma once
+
+#include "snapshot/files/extents.hpp"
+#include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/messages.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Members throw Error.
+class KeptFolder {
+ public:
+  // The names that a file has had. The user is told the first.
+  using Names = std::vector<std::string>;
+
+  explicit KeptFolder(const Journal& journal);
+
+  // Copies those bytes of `file`, and syncs them. If they are only `held`, they are the job's own,
+  // and go as soon as it has got to a checkpoint.
+  KeptFile keep_bytes(int file, const Extents& extents, const Names& names, bool is_held = false);
+  // Gives `file` a name here, before a copy takes its own. `writes` are the job's, of which a lost
+  // node's may yet arrive. Returns the entry, or nothing if the file system has no links.
+  std::optional<std::string> keep_file(int file, const std::vector<const Written*>& writes,
+                                       const Names& names);
+  void drop(const std::string& entry) const;
+
+  // Asks the next undo to hold what it destroys, though that be the job's.
+  void ask_to_hold() const;
+  [[nodiscard]] bool is_asked_to_hold() const;
+
+  // Drops what is no longer needed, now that the job has confirmed `version`. It may run on another
+  // thread, beside anything but an undo.
+  void on_checkpoint(std::uint64_t version) const;
+  // The same at the end of a run. One of the nodes that share the journal reports what is left, and
+  // before that, once a second, that it is still reading.
+  void on_end(const ListKept& end, bool has_had_checkpoint,
+              const std::function<void(const Kept&)>& report);
+
+ private:
+  struct Note;
+
+  void make() const;
+  [[nodiscard]] bool claim(std::string_view occasion) const;
+  void move_out();
+  void tidy_up(const Kept& kept) const;
+  [[nodiscard]] std::vector<std::string> entries() const;
+  [[nodiscard]] std::string note_path(const std::string& entry) const;
+  [[nodiscard]] std::optional<Note> read_note(const std::string& entry) const;
+  void write_note(const std::string& entry, const Note& note) const;
+  void drop_rewritten(bool drops_held, const std::function<void()>& on_progress) const;
+  void drop_if_unwritten(const std::string& entry, const std::function<void()>& on_progress) const;
+  [[nodiscard]] KeptFile describe(const std::string& entry, const std::optional<Note>& note) const;
+
+  const Journal& journal_;
+  std::string path_;
+  Descriptor moved_;  // `path_` leads through it once the folder has left the journal.
+};
+
+}  // namespace tocsin::snapshot::files

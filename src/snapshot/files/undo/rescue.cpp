@@ -1,0 +1,135 @@
+#include "snapshot/files/undo/rescue.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "snapshot/files/room.hpp"
+#include "snapshot/files/undo/reverse.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+using Step = History::Step;
+
+// How often a file is read again that somebody changes while it is being read.
+constexpr int readings_max = 3;
+
+void keep_or_explain(const std::string& path, const std::function<void()>& keep) {
+  try {
+    with_room(path, keep);
+  } catch (const Error& error) {
+    throw Error(
+        fmt::format("{} may have bytes that are not the job's, and they cannot be kept: {}\n"
+                    "  Make room, or give --protect-discard to let rollbacks destroy such bytes.",
+                    shown(path), error.what()));
+  }
+}
+
+}  // namespace
+
+Rescue::Rescue(const Journal& journal, const Authorship& authorship, bool discards)
+    : journal_(journal),
+      authorship_(authorship),
+      folder_(journal),
+      discards_(discards),
+      holds_(folder_.is_asked_to_hold()) {}
+
+const Lineage::File& Rescue::file_of(const Step& step) const {
+  const File* file = authorship_.file_of(step);
+  return file != nullptr ? *file : unknown_file_;
+}
+
+// When the job does its work again, it may stop at any of them.
+KeptFolder::Names Rescue::names_of(const File& file, const std::string& path) const {
+  KeptFolder::Names names;
+  const auto add = [&](const std::string& name) {
+    if (!is_at_or_under(name, journal_.folder()) && std::ranges::count(names, name) == 0)
+      names.push_back(name);
+  };
+  std::ranges::for_each(file.names, add);
+  add(journal_.name_of(path));
+  for (const Step* step : file.steps) add(path_of(step->entry));
+  if (names.empty()) names.push_back(journal_.name_of(path));
+  return names;
+}
+
+bool Rescue::is_rescued(const File& file, const Status& status) const {
+  const auto found = rescued_.find({&file, status.id});
+  return found != rescued_.end() && found->second == status.stamp;
+}
+
+void Rescue::rescue(const File& file, int opened, const std::string& path, bool loses_all) {
+  const Authorship::Verdict verdict = authorship_.examine(file, opened, loses_all);
+  if (!verdict.unproven.empty()) {
+    keep_or_explain(path, [&] {
+      kept_.push_back(folder_.keep_bytes(opened, verdict.unproven, names_of(file, path)));
+    });
+  }
+  if (!holds_ || verdict.at_risk.empty()) return;
+  try {
+    folder_.keep_bytes(opened, verdict.at_risk, names_of(file, path), true);
+  } catch (const Error&) {
+    holds_ = false;  // These are the job's, and a resume must not fail for lack of room for them.
+  }
+}
+
+void Rescue::rescue_until_still(const File& file, int handle, const std::string& path,
+                                bool loses_all) {
+  for (int readings = 0; readings < readings_max; ++readings) {
+    const Status status = status_through(handle, path);
+    if (status.stamp.size == 0) return;
+    Descriptor opened;
+    keep_or_explain(path, [&] { opened = open_to_undo(handle, path, O_RDONLY); });
+    rescue(file, opened.get(), path, loses_all);
+    if (status_through(handle, path).stamp == status.stamp) return;
+  }
+  throw_changed_by_others(path);
+}
+
+void Rescue::before_change(const Step& step, int handle, const std::string& path) {
+  const File& file = file_of(step);
+  if (discards_ || is_rescued(file, status_through(handle, path))) return;
+  rescue_until_still(file, handle, path, false);
+}
+
+void Rescue::after_change(const Step& step, int file) {
+  if (const std::optional<Status> status = discards_ ? std::nullopt : status_of(file))
+    rescued_[{&file_of(step), status->id}] = status->stamp;
+}
+
+void Rescue::before_removal(const Step& step, const std::string& path) {
+  const File& file = file_of(step);
+  const Place place(path);
+  const std::optional<Status> status = discards_ ? std::nullopt : place.status();
+  if (!status || !status->is_regular() || status->links > 1) return;
+  if (!file.is_old && is_rescued(file, *status)) return;
+  rescue_until_still(file, place.handle().get(), path, true);
+}
+
+// The file is noted before its bytes are examined, so a write at any moment is found by one or the
+// other.
+void Rescue::around_replacement(const Step& step, int handle, const std::string& path,
+                                const std::function<void()>& replace) {
+  const File& file = file_of(step);
+  const Status status = status_through(handle, path);
+  if (discards_) return replace();
+  std::optional<std::string> entry;
+  try {
+    Descriptor opened;
+    keep_or_explain(path, [&] {
+      opened = open_to_undo(handle, path, O_RDONLY);
+      entry = folder_.keep_file(opened.get(), authorship_.writes_to(file), names_of(file, path));
+    });
+    if (!is_rescued(file, status_through(handle, path))) rescue(file, opened.get(), path, false);
+    opened.reset();
+    replace();
+  } catch (const Error&) {
+    const std::optional<Status> now = reachable_status_of(path);
+    if (entry && now && now->id == status.id) folder_.drop(*entry);
+    throw;
+  }
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "snapshot/files/undo/authorship.hpp"
+#include "snapshot/files/undo/kept_folder.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Stands between an undo and each regular file that it is about to cut, overwrite, replace or
+// remove, and first keeps whatever is not proven to be the job's. Members throw Error, and the undo
+// must then leave the file alone.
+//
+// `handle` is the file that the step acts on, opened with O_PATH, and `path` its name.
+class Rescue {
+ public:
+  // With `discards` it does nothing: the user has given --protect-discard.
+  Rescue(const Journal& journal, const Authorship& authorship, bool discards);
+
+  // Only a file's first step reads it, unless somebody changes it between two steps.
+  void before_change(const History::Step& step, int handle, const std::string& path);
+  void after_change(const History::Step& step, int file);
+  void before_removal(const History::Step& step, const std::string& path);
+  // Calls `replace`, which puts a copy in the file's place. The file keeps a name, since a program
+  // that this host cannot see may have it open.
+  void around_replacement(const History::Step& step, int handle, const std::string& path,
+                          const std::function<void()>& replace);
+
+  // For the user: the bytes that have been kept so far.
+  [[nodiscard]] const std::vector<KeptFile>& kept() const { return kept_; }
+
+ private:
+  using File = Lineage::File;
+
+  [[nodiscard]] const File& file_of(const History::Step& step) const;
+  [[nodiscard]] KeptFolder::Names names_of(const File& file, const std::string& path) const;
+  [[nodiscard]] bool is_rescued(const File& file, const Status& status) const;
+  void rescue_until_still(const File& file, int handle, const std::string& path, bool loses_all);
+  void rescue(const File& file, int opened, const std::string& path, bool loses_all);
+
+  const Journal& journal_;
+  const Authorship& authorship_;
+  KeptFolder folder_;
+  bool discards_;
+  bool holds_;
+  File unknown_file_;  // For a step that the lineage has no file for.
+  std::map<std::pair<const File*, FileId>, Stamp> rescued_;  // As the undo has left each.
+  std::vector<KeptFile> kept_;
+};
+
+}  // namespace tocsin::snapshot::files
