@@ -41,3 +41,9 @@ def test_fortran_has_the_new_calls(run, tmp_path):
     subprocess.run([tool("mpifort"), ROOT / "tests/fortran/mpi4_calls.f90", "-o", "program"], cwd=tmp_path, check=True)
     job = run(tmp_path / "program", ranks=3, nodes=2)
     assert (job.status, job.stdout) == (0, "passed\n" * 3)
+
+
+def test_fortran_spawns_several_commands(run, tmp_path):
+    subprocess.run([tool("mpifort"), ROOT / "tests/fortran/spawns.f90", "-o", "program"], cwd=tmp_path, check=True)
+    job = run(tmp_path / "program", ranks=2, nodes=2)
+    assert (job.status, sorted(job.stdout.splitlines())) == (0, ["0 first", "1 second"])
