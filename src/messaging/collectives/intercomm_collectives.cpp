@@ -72,7 +72,7 @@ void IntercommCollectives::allreduce(const void* input, Buffer result) {
 void IntercommCollectives::reduce_scatter(const void* input, std::span<const std::int64_t> counts,
                                           Buffer result) {
   const Buffer total = schedule_.scratch_like(
-      {input, std::accumulate(counts.begin(), counts.end(), std::size_t{0}), result.type});
+      {input, static_cast<std::size_t>(std::reduce(counts.begin(), counts.end())), result.type});
   allreduce(input, total);
   const auto first =
       std::accumulate(counts.begin(), counts.begin() + local_.self(), std::ptrdiff_t{0});

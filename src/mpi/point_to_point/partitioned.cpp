@@ -66,10 +66,10 @@ class PartitionedRequest : public RequestObject {
   }
 
  protected:
-  void begin(PolledOperation::Poll poll) {
+  void begin(const PolledOperation::Poll& poll) {
     comm().engine().check_for_faults();
     has_transfer_started_ = false;
-    whole_.start(comm().engine(), std::move(poll));
+    whole_.start(comm().engine(), poll);
     activate(whole_);
   }
 

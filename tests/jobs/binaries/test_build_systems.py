@@ -93,6 +93,6 @@ def test_pkg_config_finds_us(build_and_run):
 
 
 def test_a_missing_call_fails_to_link_by_name(prefix, tmp_path):
-    (tmp_path / "port.f90").write_text("call MPI_Open_port()\nend\n")
+    (tmp_path / "port.f90").write_text("call MPIX_Stream_create()\nend\n")
     result = subprocess.run([prefix / "bin" / "mpifort", "port.f90"], cwd=tmp_path, capture_output=True, text=True)
-    assert "undefined reference to `mpi_open_port_'" in result.stderr
+    assert "undefined reference to `mpix_stream_create_'" in result.stderr

@@ -1,14 +1,13 @@
 """Python's MPI libraries, as Debian and conda-forge install them, through a kill."""
 
-import shutil
 import subprocess
 
 import pytest
-from harness import BUILD
 from harness.job import ROOT
 from protecting import await_fresh_checkpoint, finish, kill_rank, needs_images
 
 SCRIPT = ROOT / "tests/programs/third_party/python_libraries.py"
+CONDA = ROOT / "build/conda"  # The same for every build.
 
 pytestmark = needs_images
 
@@ -27,7 +26,6 @@ def test_debians_mpi4py(job):
     run_through_a_kill(job, "/usr/bin/python3", "mpi4py")
 
 
-@pytest.mark.skipif(not shutil.which("micromamba"), reason="needs micromamba")
+@pytest.mark.skipif(not (CONDA / "is-complete").exists(), reason="run scripts/conda-packages build/conda first")
 def test_conda_forges_mpi4py_h5py_netcdf4_and_petsc(job):
-    subprocess.run([ROOT / "scripts/conda-packages", BUILD / "conda"], check=True)
-    run_through_a_kill(job, BUILD / "conda/packages/bin/python", "mpi4py", "h5py", "netcdf4", "petsc4py")
+    run_through_a_kill(job, CONDA / "packages/bin/python", "mpi4py", "h5py", "netcdf4", "petsc4py")

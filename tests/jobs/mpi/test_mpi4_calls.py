@@ -47,3 +47,8 @@ def test_fortran_spawns_several_commands(run, tmp_path):
     subprocess.run([tool("mpifort"), ROOT / "tests/fortran/spawns.f90", "-o", "program"], cwd=tmp_path, check=True)
     job = run(tmp_path / "program", ranks=2, nodes=2)
     assert (job.status, sorted(job.stdout.splitlines())) == (0, ["0 first", "1 second"])
+
+
+@pytest.mark.parametrize("ranks, nodes, count", [(1, 1, 2), (2, 1, 2), (2, 2, 20000), (5, 2, 2), (5, 2, 20000), (19, 3, 2)])
+def test_each_start_of_each_persistent_collective_takes_new_data(run_scenario, ranks, nodes, count):
+    run_scenario("persistent_collectives", "match_the_blocking_forms", count, ranks=ranks, nodes=nodes)

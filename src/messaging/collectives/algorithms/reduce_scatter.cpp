@@ -9,8 +9,8 @@ namespace tocsin::messaging::collectives {
 
 void reduce_scatter(Schedule& schedule, const Layout& layout, const void* input,
                     std::span<const std::int64_t> counts, Buffer result) {
-  const ConstBuffer whole{input, std::accumulate(counts.begin(), counts.end(), std::size_t{0}),
-                          result.type};
+  const ConstBuffer whole{
+      input, static_cast<std::size_t>(std::reduce(counts.begin(), counts.end())), result.type};
   const std::size_t worth_chunking = layout.has_core_per_rank() ? 128 : short_message;
   if (layout.size() <= small_group && whole.size() > layout.size() * worth_chunking) {
     const Buffer total = input == result.base ? schedule.scratch_like(result) : result;
