@@ -9,7 +9,7 @@ from protecting import PROTECT, await_checkpoint, await_fresh_checkpoint, needs_
 
 pytestmark = needs_images
 
-HANGS = program("hangs")
+HANGS = program("stops_progressing")
 
 
 def test_a_deadlock_is_saved_neither_on_demand_nor_at_sigterm(new_job):
