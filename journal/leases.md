@@ -23,7 +23,7 @@ A stop for want of a lease does not count towards `--stall-timeout`.
 ## Limits
 
 - A write that the kernel has already taken, as into a network file system's cache, still lands. Under `--protect`, [that is made harmless](../docs/protected-files.md).
-- When a whole node thaws, a rank may run for a moment before either of the two does, though MPI-IO looks at the lease before each write. So may one whose node is evicted for a bad port, until the news arrives.
+- When a whole node thaws, a rank may run for a moment before either of the two does, though it [looks at the lease before each write](bugs/thawed-rank-writes-first.md). So may one whose node is evicted for a bad port, until the news arrives.
 - A clock that stops with its machine extends the lease. With a `--pause-tolerance` under 1.2 s, the shortest lease of 2 s outlasts the suspicions.
 - In a large job, a node that is cut off with most of its neighbors keeps its lease until a ballot has failed, about 8 s after the cut.
 - A protected rank has no such thread, and goes on computing, and writing through its mappings, until its next call to MPI or on a file.

@@ -25,6 +25,16 @@ To hold `MPI_Init` until its program is announced: a host cannot know yet that a
 **Cost.** Each rank sends one datagram for each script that it opens. Each agent reads each script twice, and checks its time before a restart. A restarted rank that opens another plugin of the
 same name instead of its old one is refused if that plugin's folder has had a new entry during the job.
 
+Measured on 4 busy cores, with 32 ranks on 4 nodes that import 151 modules from outside the system's folders (numpy and pytest) and exit, in turns:
+
+| | Wall time, s | System time, s |
+|---|---|---|
+| ccb1789d | 5.6, 5.8, 6.0 | 1.8, 1.9, 1.8 |
+| With the record | 6.7, 6.3, 6.6 | 3.0, 2.8, 3.1 |
+
+That is about 35 ms of system time for each rank, once. Each module is one announcement, which is the same from every node and so costs one flood. Batches would differ from node to node
+with the order of the reads, and cost floods in proportion to the nodes. Most of the cost is probably the socket that each report opens; that was not profiled.
+
 **Left.** Code and data are both just read, so a script is known only by its name or its `#!`. docs/running.md lists what is not noticed.
 
 Reproducers: restart-runs-edited-module, moved-plugin-folder-mixes-builds

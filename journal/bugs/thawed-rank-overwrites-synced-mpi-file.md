@@ -12,7 +12,7 @@
 
 **Cost.** One reading of the coarse clock for each `pwrite`.
 
-**Left.** A pause in the instant between that look and the call lets one write through. Without `--protect`, the program's own `write` calls have the same race for as long as it runs first: a [known issue](../../tests/known_bugs/fencing/thawed-rank-writes-first). A timer that sends `SIGSTOP` cannot close it, since `SIGCONT` discards that signal.
+**Left.** A pause in the instant between that look and the call lets one write through. Without `--protect`, the program's own `write` calls [now look at the lease too](thawed-rank-writes-first.md). A timer that sends `SIGSTOP` cannot close it, since `SIGCONT` discards that signal.
 
 A timer with a handler was tried: the lease's thread kept it set for just after the lease's end, and the handler waited for a new lease. The known case then held in 3 runs of 3. But a signal holds only one thread, and a second thread still wrote 372 times in 1 run of 3. And the handler ends calls that a mere stop does not: after a 6 s pause of the whole job, which evicts nobody, a `sleep(15)` returned 13 s early in 2 runs of 3. That harms jobs that now work, so it was not kept.
 

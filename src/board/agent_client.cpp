@@ -20,6 +20,7 @@
 #include "board/real_pid.hpp"
 #include "board/singleton_agent.hpp"
 #include "board/wakeups.hpp"
+#include "board/write_gate.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -92,8 +93,10 @@ AgentClient& AgentClient::attach() {
     client->report_loaded_code();
     // A lone node cannot be evicted, and what a protected rank writes after its eviction is undone.
     const StartupInfo& job = client->startup_info_;
-    if (job.node_count > 1 && !job.is_protected)
+    if (job.node_count > 1 && !job.is_protected) {
       start_lease_watchdog(client->board_, *client->slot_);
+      install_write_gate(client->board_);
+    }
     return client;
   }();
   return *agent_client;

@@ -33,6 +33,8 @@ class LoadedObject {
   void redirect_calls(std::string_view name, Elf64_Addr target) const;
   // Changes the symbol, for all that look it up from now on. False if it is not defined here.
   [[nodiscard]] bool redirect_definition(std::string_view name, Elf64_Addr target) const;
+  // Stores a word at an address within the object, even on a page that is read-only.
+  void overwrite(Elf64_Addr address, Elf64_Addr value) const;
 
  private:
   explicit LoadedObject(const dl_phdr_info& info)
@@ -47,7 +49,6 @@ class LoadedObject {
   [[nodiscard]] const Row* table(Elf64_Sxword tag) const;
   // Those that fill a slot of the global offset table with the address of `name`.
   [[nodiscard]] std::vector<Elf64_Rela> relocations_for(std::string_view name) const;
-  void overwrite(Elf64_Addr address, Elf64_Addr value) const;
 
   const char* path_;
   Elf64_Addr base_;

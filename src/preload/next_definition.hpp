@@ -8,10 +8,10 @@
 namespace tocsin::preload {
 
 // The linker defines these: the start of this library, and the end of its code.
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+// NOLINTBEGIN(bugprone-*,readability-identifier-naming)
 extern "C" const char __ehdr_start;
 extern "C" const char _etext;
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+// NOLINTEND(bugprone-*,readability-identifier-naming)
 
 // The definition that ours hides, of one of the C library's old functions. A tool that stands in
 // for dlsym may answer with ours, which would then call itself for ever.

@@ -16,6 +16,7 @@
 #include "base/script_report.hpp"
 #include "preload/next_definition.hpp"
 #include "preload/own_libraries.hpp"
+#include "preload/write_gate.hpp"
 
 namespace tocsin::preload {
 namespace {
@@ -104,6 +105,8 @@ constinit NextDefinition<int(int, const char*, int, const char*, unsigned)> next
 int open_and_report(bool is_openat, int folder, const char* name, int flags, va_list rest) {
   const bool has_mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   const mode_t mode = has_mode ? va_arg(rest, mode_t) : 0;
+  const Use use = (flags & O_ACCMODE) == O_RDONLY ? Use::read : Use::written;
+  if (use == Use::written) pass_write_gate();
   int file = -1;
   if (!next_openat.is_found()) {
     // The caller may be an allocator that is setting itself up, and dlsym would call it again.
@@ -111,8 +114,7 @@ int open_and_report(bool is_openat, int folder, const char* name, int flags, va_
   } else {
     file = is_openat ? next_openat(folder, name, flags, mode) : next_open(name, flags, mode);
   }
-  if (file >= 0)
-    report_if_script((flags & O_ACCMODE) == O_RDONLY ? Use::read : Use::written, folder, name);
+  if (file >= 0) report_if_script(use, folder, name);
   return file;
 }
 
@@ -155,22 +157,25 @@ int our_openat(int folder, const char* name, int flags, ...) {
 }
 
 FILE* our_fopen(const char* name, const char* mode) {
+  const Use use = std::strpbrk(mode, "wa+") == nullptr ? Use::read : Use::written;
+  if (use == Use::written) pass_write_gate();
   FILE* const file = next_fopen(name, mode);
-  if (file != nullptr)
-    report_if_script(std::strpbrk(mode, "wa+") == nullptr ? Use::read : Use::written, AT_FDCWD,
-                     name);
+  if (file != nullptr) report_if_script(use, AT_FDCWD, name);
   return file;
 }
 
 int our_rename(const char* from, const char* to) {
+  pass_write_gate();
   return report_rename(next_rename(from, to), AT_FDCWD, to);
 }
 
 int our_renameat(int from_folder, const char* from, int folder, const char* to) {
+  pass_write_gate();
   return report_rename(next_renameat(from_folder, from, folder, to), folder, to);
 }
 
 int our_renameat2(int from_folder, const char* from, int folder, const char* to, unsigned flags) {
+  pass_write_gate();
   return report_rename(next_renameat2(from_folder, from, folder, to, flags), folder, to);
 }
 

@@ -3,6 +3,7 @@
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 static void await_file(const char* name) {
@@ -21,7 +22,7 @@ int main(int argc, char** argv) {
     MPI_File_open(MPI_COMM_SELF, "field", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
     printf("paused\n");
     await_file("go");
-    unlink("go");
+    syscall(SYS_unlink, "go");  // The C library's would wait for the lease.
     if (strcmp(argv[1], "delete") == 0) {
       MPI_File_delete("field", MPI_INFO_NULL);
     } else {

@@ -15,7 +15,7 @@ ssize_t pwrite(int file, const void* data, size_t size, off_t offset) {
   if (offset == 0) {
     printf("paused\n");
     await_file("go");
-    unlink("go");
+    syscall(SYS_unlink, "go");  // The C library's would wait for the lease.
   }
   return written;
 }

@@ -26,10 +26,10 @@ def stays_still(job, *names):
 
 
 @contextlib.contextmanager
-def held_by_debugger(pid, but=None):
-    """Freezes a process, all but one thread if that is given, so that no SIGCONT wakes it."""
+def held_by_debugger(pid, but=()):
+    """Freezes a process, all but the threads that are given, so that no SIGCONT wakes it."""
     seize, interrupt, detach, any_child = 0x4206, 0x4207, 17, 0x40000000
-    threads = [int(name) for name in os.listdir(f"/proc/{pid}/task") if int(name) != but]
+    threads = [int(name) for name in os.listdir(f"/proc/{pid}/task") if int(name) not in but]
     ptrace = ctypes.CDLL(None).ptrace
     for thread in threads:
         assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
@@ -131,7 +131,7 @@ def test_a_rank_that_thaws_first_does_not_go_on_with_its_write_to_a_file(job):
     job.start_nodes(program("paused_write"), ranks=3, nodes=3, flags=["--stall-timeout", "5s"])
     job.wait_for_output("^paused")
     rank = job.rank_pid(2)
-    with held_by_debugger(job.launchers[2].pid), held_by_debugger(job.agent_pid(2)), held_by_debugger(rank, but=rank):
+    with held_by_debugger(job.launchers[2].pid), held_by_debugger(job.agent_pid(2)), held_by_debugger(rank, but=[rank]):
         job.wait_until(lambda: job.events("eviction"), "the eviction")
         (job.folder / "go").touch()
         job.wait_until(lambda: not (job.folder / "go").exists(), "the rank to go on")
@@ -147,12 +147,35 @@ def test_a_rank_that_thaws_first_neither_deletes_nor_extends_a_file(job, call):
     job.start_nodes(program("paused_change"), call, ranks=3, nodes=3, flags=["--stall-timeout", "5s"])
     job.wait_for_output("^paused")
     rank = job.rank_pid(2)
-    with held_by_debugger(job.launchers[2].pid), held_by_debugger(job.agent_pid(2)), held_by_debugger(rank, but=rank):
+    with held_by_debugger(job.launchers[2].pid), held_by_debugger(job.agent_pid(2)), held_by_debugger(rank, but=[rank]):
         job.wait_until(lambda: job.events("eviction"), "the eviction")
         (job.folder / "go").touch()
         job.wait_until(lambda: not (job.folder / "go").exists(), "the rank to go on")
         time.sleep(0.5)
     assert job.wait_for_exit(job.launchers[2]) == FENCED_STATUS
     assert (job.folder / "field").read_bytes() == b""
+    (job.folder / "stop").touch()
+    job.wait()
+
+
+def test_threads_that_thaw_first_change_no_file_outside_mpi_either(job):
+    ways = ["write", "pwrite", "writev", "stdio", "ftruncate", "open", "rename", "unlink"]
+    for way in ways:
+        (job.folder / way).write_text("old")
+    job.start_nodes(program("paused_writers"), *ways, ranks=3, nodes=3, flags=["--stall-timeout", "5s"])
+    job.wait_for_output("^paused .*\n", count=len(ways))
+    rank, threads = job.rank_pid(2), [record["thread"] for record in job.records("paused")]
+
+    def has_gone_on(way, thread):
+        """It makes no other call that sleeps between its sign and its change."""
+        return (job.folder / f"began.{way}").exists() and processes.state(thread) in ("S", "")
+
+    with held_by_debugger(job.launchers[2].pid), held_by_debugger(job.agent_pid(2)), held_by_debugger(rank, but=threads):
+        job.wait_until(lambda: job.events("eviction"), "the eviction")
+        (job.folder / "go").touch()
+        job.wait_until(lambda: all(has_gone_on(way, thread) for way in ways for thread in threads), "the threads to go on")
+        assert {way: processes.text_of(job.folder / way) for way in ways} == dict.fromkeys(ways, "old")
+    assert job.wait_for_exit(job.launchers[2]) == FENCED_STATUS
+    assert all((job.folder / way).read_text() == "old" for way in ways)
     (job.folder / "stop").touch()
     job.wait()

@@ -1,0 +1,67 @@
+// Stands in for the C library's functions that change a file, so that libmpi can hold them back
+// while the node may have been evicted (board/write_gate.hpp). Those that open or rename a file are
+// in opened_scripts.cpp.
+#include "preload/write_gate.hpp"
+
+#include <atomic>
+
+#include "preload/next_definition.hpp"
+
+namespace tocsin::preload {
+namespace {
+
+using Gate = void (*)();
+// On x86-64 each of these functions takes all its arguments in the six integer registers, so one
+// signature passes on those of any.
+using AnyFunction = long(long, long, long, long, long, long);
+
+std::atomic<Gate> gate = nullptr;
+
+}  // namespace
+
+void pass_write_gate() {
+  if (const Gate wait = gate.load(std::memory_order_acquire)) wait();
+}
+
+#define TOCSIN_GATED(name)                                                                      \
+  namespace {                                                                                   \
+  constinit NextDefinition<AnyFunction> next_##name(#name);                                     \
+  [[gnu::constructor]] void find_next_##name() { next_##name.find(); }                          \
+  }                                                                                             \
+  [[gnu::visibility("default")]] AnyFunction gated_##name asm(#name);                           \
+  long gated_##name(long first, long second, long third, long fourth, long fifth, long sixth) { \
+    pass_write_gate();                                                                          \
+    return next_##name(first, second, third, fourth, fifth, sixth);                             \
+  }
+
+TOCSIN_GATED(write)
+TOCSIN_GATED(writev)
+TOCSIN_GATED(pwrite)
+TOCSIN_GATED(pwrite64)
+TOCSIN_GATED(pwritev)
+TOCSIN_GATED(pwritev64)
+TOCSIN_GATED(pwritev2)
+TOCSIN_GATED(pwritev64v2)
+TOCSIN_GATED(sendfile)
+TOCSIN_GATED(sendfile64)
+TOCSIN_GATED(splice)
+TOCSIN_GATED(copy_file_range)
+TOCSIN_GATED(truncate)
+TOCSIN_GATED(truncate64)
+TOCSIN_GATED(ftruncate)
+TOCSIN_GATED(ftruncate64)
+TOCSIN_GATED(fallocate)
+TOCSIN_GATED(fallocate64)
+TOCSIN_GATED(posix_fallocate)
+TOCSIN_GATED(posix_fallocate64)
+TOCSIN_GATED(creat)
+TOCSIN_GATED(creat64)
+TOCSIN_GATED(unlink)
+TOCSIN_GATED(unlinkat)
+TOCSIN_GATED(remove)
+
+}  // namespace tocsin::preload
+
+extern "C" [[gnu::visibility("default")]] void tocsin_set_write_gate(void (*wait)()) {
+  tocsin::preload::gate = wait;
+}
