@@ -10,6 +10,7 @@
 
 #include "base/event_loop_thread.hpp"
 #include "base/overloaded.hpp"
+#include "protocol/checkpoints/memory_coordinator.hpp"
 #include "store/client.hpp"
 #include "store/client_socket.hpp"
 #include "store/disk_warnings.hpp"
@@ -272,8 +273,8 @@ void CheckpointServer::step() {
                .encoded = cast_vote(),
                .failed_adoption = fetcher_.failed_adoption(),
                .flush = flusher_.progress(),
-               .work = reported_work_,
-               .locations = {location_}};
+               .work = reported_work_};
+  if (needs_locations(watermarks, view_)) own.locations = {location_};
   loader_.report(own);
   if (own.encoded && std::exchange(room_measured_for_, own.encoded) != own.encoded)
     room_ = buffers_.tight_limit();

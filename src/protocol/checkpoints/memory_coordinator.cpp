@@ -64,7 +64,8 @@ bool lay_out(RootStep& step, const Version& version) {
       .node_count = static_cast<std::uint16_t>(step.view.node_count()),
       .without_parity = step.view.evicted(),
       .owners = choose_owners(step.job, version, previous.owners, heirs_of(watermarks, version)),
-      .machines = Machines(step.job.locations)};
+      .machines = needs_locations(watermarks, step.view) ? Machines(step.job.locations)
+                                                         : watermarks.encoding.machines};
   std::uint64_t bytes_max = 0;
   const Holding* refusing = nullptr;
   for (const Holding& holding : step.job.held) {
@@ -99,6 +100,10 @@ bool lay_out(RootStep& step, const Version& version) {
 }
 
 }  // namespace
+
+bool needs_locations(const Watermarks& watermarks, const View& view) {
+  return !watermarks.encoding.id || watermarks.encoding.id.view < view.number();
+}
 
 bool is_complete(const Progress& job, const Version& version) {
   return job.shards_held(version) == all_shards(version.shard_count);

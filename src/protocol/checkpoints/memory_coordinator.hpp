@@ -16,6 +16,10 @@ inline constexpr std::uint64_t copied_bytes_max = 4 << 20;
 // Commits and confirms layouts, and issues new ones.
 void coordinate_memory(RootStep& step);
 
+// Whether nodes are to report where they run. The first layout of each view takes its machines from
+// those reports, and later ones copy them.
+[[nodiscard]] bool needs_locations(const Watermarks& watermarks, const View& view);
+
 // Whether every shard of `version` is on some live node.
 [[nodiscard]] bool is_complete(const Progress& job, const Version& version);
 
