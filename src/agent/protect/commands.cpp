@@ -27,7 +27,7 @@ CommandResult Commands::obey(const Command& command, const Checkpointer* checkpo
   clients_.insert(command.client);
   silence_.start(silence_max);
   if (command.ticket) {
-    const CommandResult result = outcome_of(command, end);
+    CommandResult result = outcome_of(command, end);
     const bool is_in_vain = result.failure.empty() && result.outcome.empty() &&
                             command.kind != Command::Kind::drain && checkpointer != nullptr &&
                             checkpointer->is_deadlocked();
