@@ -70,6 +70,8 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [erasure-coding](erasure-coding.md) | Parity across nodes against striping and copies; reused buffers; LZ4; memory limits |
 | [checkpoint-faults](checkpoint-faults.md) | Checkpoints over lossy links, on stalled disks and in crash loops |
 | [histories](histories.md) | Voiding the versions that a job has gone back past |
+| [disk-majorities](disk-majorities.md) | Keeping a disk that was left behind from passing its version off as the newest |
+| [memory-limits](memory-limits.md) | Leaving the ranks room to grow, and to come back in a rollback |
 | [run-identity](run-identity.md) | Which commands are the same run, and why a finished one is an error |
 | [upgrades](upgrades.md) | Resuming a run after an upgrade, by handing over to a copy of the build that began it |
 | [folder-locks](folder-locks.md) | One job in a checkpoint folder, by a lock that does not outlast it |
