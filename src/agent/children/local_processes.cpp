@@ -20,7 +20,7 @@
 #include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
-#include "snapshot/image/local_file_sample.hpp"
+#include "snapshot/image/exempt_paths.hpp"
 #include "snapshot/tracer/watcher.hpp"
 
 namespace tocsin::agent {

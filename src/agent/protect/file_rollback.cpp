@@ -77,6 +77,20 @@ void FileRollback::cut(const files::Cut& cut, const Lifetime& caller,
   ask(cut, caller.guard(std::move(done)));
 }
 
+void FileRollback::complete_cut(const Lifetime& caller,
+                                std::function<void(const files::Answer&)> done) {
+  const auto error = std::make_shared<std::string>();
+  const auto keep_error = [error](const files::Answer& answer) {
+    if (error->empty()) *error = error_of(answer);
+  };
+  ask(files::Sync{}, keep_error);
+  ask(files::ReadInputs{}, keep_error);
+  ask(files::TakeRecords{}, [error, done = caller.guard(std::move(done))](files::Answer answer) {
+    answer.error = *error;
+    done(answer);
+  });
+}
+
 void FileRollback::sync(const Lifetime& caller, Handler done) {
   ask(files::Sync{}, caller, std::move(done));
 }
@@ -94,7 +108,9 @@ void FileRollback::check_departure(files::CheckDeparture check, const Lifetime& 
 
 void FileRollback::check_arrival(const std::vector<NodeNotes>& notes, const Lifetime& caller,
                                  Handler done) {
-  ask(files::CheckArrival{notes.front().held_paths, notes.front().bare_entries},
+  files::CheckArrival check{{}, notes.front().held_paths, notes.front().bare_entries};
+  for (const NodeNotes& each : notes) check.records.push_back(each.record);
+  ask(check,
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
 }
 
@@ -109,22 +125,32 @@ void FileRollback::forget_before(std::uint64_t version) {
   ask(files::Forget{version}, [](const files::Answer&) {});
 }
 
-void FileRollback::quiesce(const files::Quiesce& quiesce, const Lifetime& caller, Handler done) {
+void FileRollback::quiesce(std::uint64_t version, const protocol::Placement& placement,
+                           const Lifetime& caller, Handler done) {
+  files::Quiesce quiesce{version};
+  for (const protocol::Placement::Block& block : placement.blocks()) {
+    if (block.host == context_.settings.self)
+      quiesce.blocks.push_back({block.node, block.first_rank});
+  }
   ask(quiesce, [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
     if (answer.entries.empty()) return done(error_of(answer));
     journals_.spread(answer.entries, [done] { done(""); });
   });
 }
 
-void FileRollback::expect(const std::vector<NodeNotes>& notes,
-                          const protocol::Placement& placement) {
+void FileRollback::expect(const std::vector<NodeNotes>& notes, const protocol::Placement& placement,
+                          const Lifetime& caller, Handler done) {
   refresh_ = {.lacks_disks = lacks_disks_};
   for (const protocol::Placement::Block& block : placement.blocks()) {
     if (block.host == context_.settings.self) refresh_.nodes.push_back(block.node);
   }
+  files::Expect expect;
   std::set<NodeId> hosts_taken_over;
   for (const NodeNotes& each : notes) {
-    if (refresh_.runs_any_of({each.node})) hosts_taken_over.insert(each.host);
+    std::ranges::copy(each.record.moved_folders, std::back_inserter(expect.moved_folders));
+    if (!refresh_.runs_any_of({each.record.node})) continue;
+    hosts_taken_over.insert(each.host);
+    expect.records.push_back(each.record);
   }
   std::set<NodeId> hosts_seen;
   for (const NodeNotes& host : notes) {
@@ -137,6 +163,13 @@ void FileRollback::expect(const std::vector<NodeNotes>& notes,
     (runs_here ? refresh_.outputs : refresh_.other_outputs).push_back(host.states);
     refresh_.resumes = host.job != context_.settings.job;
   }
+  if (refresh_.resumes) expect.resumed = refresh_;
+  ask(expect, caller, std::move(done));
+}
+
+void FileRollback::check_inputs(files::CheckInputs check, const Lifetime& caller,
+                                std::function<void(const files::Answer&)> done) {
+  ask(check, caller.guard(std::move(done)));
 }
 
 void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,

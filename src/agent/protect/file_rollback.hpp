@@ -32,6 +32,9 @@ class FileRollback {
 
   void cut(const snapshot::files::Cut& cut, const Lifetime& caller,
            std::function<void(const snapshot::files::Answer&)> done);
+  // Syncs what was written before the cut, and reads the inputs. The answer has the nodes' records.
+  void complete_cut(const Lifetime& caller,
+                    std::function<void(const snapshot::files::Answer&)> done);
   // Since the tracer answers in order, this also waits for any undo that is under way.
   void sync(const Lifetime& caller, Handler done);
   // The same for all that has been written, once the processes are gone.
@@ -41,11 +44,15 @@ class FileRollback {
   void check_arrival(const std::vector<NodeNotes>& notes, const Lifetime& caller, Handler done);
   void forget_before(std::uint64_t version);
 
-  void quiesce(const snapshot::files::Quiesce& quiesce, const Lifetime& caller, Handler done);
+  void quiesce(std::uint64_t version, const protocol::Placement& placement, const Lifetime& caller,
+               Handler done);
   // The job begins without the disks of some hosts, and so without their lists of journals.
   void note_missing_disks() { lacks_disks_ = true; }
-  // Of the version that is being restored. `refresh` checks them.
-  void expect(const std::vector<NodeNotes>& notes, const protocol::Placement& placement);
+  // Of the version that is being restored. `refresh` and `check_inputs` check them.
+  void expect(const std::vector<NodeNotes>& notes, const protocol::Placement& placement,
+              const Lifetime& caller, Handler done);
+  void check_inputs(snapshot::files::CheckInputs check, const Lifetime& caller,
+                    std::function<void(const snapshot::files::Answer&)> done);
   void foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);

@@ -60,8 +60,10 @@ void HostRestore::fetch_notes_of(const Roster& roster) {
   fetch_notes(services_.store, version_, std::move(shards), lifetime_,
               [this](const std::vector<NodeNotes>& notes, const std::string& error) {
                 if (!error.empty()) return give_up_version(error);
-                services_.files.expect(notes, placement());
-                count_down();
+                services_.files.expect(notes, placement(), lifetime_,
+                                       [this](const std::string& failure) {
+                                         failure.empty() ? count_down() : give_up_version(failure);
+                                       });
               });
 }
 
@@ -85,9 +87,19 @@ void HostRestore::restore(Handler done) { send_images(Kind::restore, std::move(d
 void HostRestore::send_images(Kind order, Handler done) {
   order_ = order;
   done_ = std::move(done);
-  unfinished_ = parts_.size() + 1;
-  for (const ProcessId process : parts_ | std::views::keys) send_image(process);
-  count_down();
+  services_.files.check_inputs(
+      {.is_before_undo = order == Kind::inspect}, lifetime_,
+      [this](const snapshot::files::Answer& answer) {
+        if (!answer.error.empty()) {
+          return fail({answer.is_host_unfit ? PhaseResult::Kind::unfit : PhaseResult::Kind::fatal,
+                       fmt::format("the ranks on {} cannot be restored: {}",
+                                   services_.context.describe(services_.context.settings.self),
+                                   answer.error)});
+        }
+        unfinished_ = parts_.size() + 1;
+        for (const ProcessId process : parts_ | std::views::keys) send_image(process);
+        count_down();
+      });
 }
 
 void HostRestore::send_image(ProcessId process) {

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "agent/children/process_table.hpp"
+#include "base/error.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -152,9 +153,9 @@ void HostSnapshot::publish(const store::Version& version, const Roster& roster, 
   begin_step(parts_.size() + 1, std::move(done));
   if (placement().block_of_rank(0)->host == services_.context.settings.self)
     publish_bytes({version, roster.own_shard()}, wire::encode(roster));
-  services_.files.sync(lifetime_, [=, this](const std::string& error) {
-    if (!error.empty()) return count_down_or_fail(error);
-    publish_notes(version, roster);
+  services_.files.complete_cut(lifetime_, [=, this](const snapshot::files::Answer& answer) {
+    if (!answer.error.empty()) return count_down_or_fail(answer.error);
+    publish_notes(version, roster, answer.records);
     after_flush_ = [=, this] { publish_images(version, roster); };
     if (!output_wait_) after_flush_();
   });
@@ -179,9 +180,12 @@ void HostSnapshot::publish_images(const store::Version& version, const Roster& r
   count_down();
 }
 
-void HostSnapshot::publish_notes(const store::Version& version, const Roster& roster) {
+void HostSnapshot::publish_notes(const store::Version& version, const Roster& roster,
+                                 std::span<const snapshot::files::NodeRecord> records) {
   for (const protocol::Placement::Block& block : placement().blocks_on(notes_.host)) {
-    notes_.node = block.node;
+    const auto record = std::ranges::find(records, block.node, &snapshot::files::NodeRecord::node);
+    TOCSIN_ASSERT(record != records.end());
+    notes_.record = *record;
     publish_bytes({version, roster.notes_shard_of(block.node)}, wire::encode(notes_));
   }
 }

@@ -118,7 +118,7 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   const auto on_held = [this, plan, done](const PhaseResult& result) {
     result.kind == PhaseResult::Kind::ok ? inspect(plan, done) : on_unavailable(result.reason);
   };
-  files_.quiesce({stamp}, current_->lifetime, unless_failed(done, [=, this] {
+  files_.quiesce(stamp, attempt.placement(), current_->lifetime, unless_failed(done, [=, this] {
                    stamp == 0 ? done({})
                               : current_->restore
                                     .emplace(services(), settled_,

@@ -80,7 +80,6 @@ struct Exchange {
     restored,  // On the logical node `node`.
     // From a restorer.
     inherited,  // The endowment has more descriptors.
-    restoring,  // From the shard in the descriptor `file`.
     // From a relative.
     parked,
     saved,

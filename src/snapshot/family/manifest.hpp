@@ -9,7 +9,6 @@
 #include <tuple>
 #include <vector>
 
-#include "snapshot/family/local_input.hpp"
 #include "snapshot/image/range.hpp"
 
 namespace tocsin::snapshot::family {
@@ -64,11 +63,8 @@ struct Manifest {
   std::vector<Member> members;
   std::uint32_t rank = 0;  // An index among them.
   std::vector<SharedDescriptor> shared;
-  std::vector<LocalInput> inputs;
 
-  static auto fields(auto& self) {
-    return std::tie(self.members, self.rank, self.shared, self.inputs);
-  }
+  static auto fields(auto& self) { return std::tie(self.members, self.rank, self.shared); }
 };
 
 }  // namespace tocsin::snapshot::family

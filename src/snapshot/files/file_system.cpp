@@ -13,6 +13,7 @@
 #include <array>
 #include <climits>
 #include <cstring>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <random>
@@ -187,6 +188,15 @@ bool is_networked(const std::string& path) {
                            TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
   struct statfs found {};
   return ::statfs(path.c_str(), &found) != 0 || std::ranges::count(local, found.f_type) == 0;
+}
+
+std::string resolve_path(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path absolute = std::filesystem::absolute(path, error);
+  std::string resolved = std::filesystem::weakly_canonical(absolute, error);
+  if (error) resolved = absolute.lexically_normal();
+  if (resolved.size() > 1 && resolved.ends_with('/')) resolved.pop_back();
+  return resolved;
 }
 
 std::string parent_of(std::string_view path) {

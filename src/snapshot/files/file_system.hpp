@@ -109,6 +109,8 @@ void copy_flags(int from, int to);
 // Whether other hosts may have the file system of `path` too, each with a cache of its own.
 [[nodiscard]] bool is_networked(const std::string& path);
 
+// Absolute, with no link in the part that exists, and no slash at its end.
+[[nodiscard]] std::string resolve_path(const std::string& path);
 [[nodiscard]] std::string parent_of(std::string_view path);
 [[nodiscard]] std::string join(std::string_view folder, std::string_view name);
 // A path in the same folder, which no other job uses and no other user can foresee.

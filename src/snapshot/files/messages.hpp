@@ -12,7 +12,7 @@
 
 #include "base/ids.hpp"
 #include "base/wire.hpp"
-#include "snapshot/image/local_file_sample.hpp"
+#include "snapshot/files/recording/node_record.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -77,14 +77,6 @@ struct Cut {
   }
 };
 
-// A working folder or an open file of a host that is about to leave.
-struct HeldPath {
-  std::string path;
-  image::LocalFileSample sample;
-
-  static auto fields(auto& self) { return std::tie(self.path, self.sample); }
-};
-
 // A folder, a symbolic link or a named pipe (recording/bare_entries.hpp).
 struct BareEntry {
   std::string journal;
@@ -113,10 +105,13 @@ struct CheckDeparture {
 // Follows that on the nodes that stay. It fails, naming a file, if the ranks of the one that is
 // leaving could not go on here.
 struct CheckArrival {
-  std::vector<HeldPath> held_paths;
+  std::vector<NodeRecord> records;
+  std::vector<std::string> held_paths;  // Its processes' working folders and open files.
   std::vector<BareEntry> bare_entries;  // This node may have to make them again.
 
-  static auto fields(auto& self) { return std::tie(self.held_paths, self.bare_entries); }
+  static auto fields(auto& self) {
+    return std::tie(self.records, self.held_paths, self.bare_entries);
+  }
 };
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
@@ -127,13 +122,28 @@ struct Sync {
   static auto fields(auto& self) { return std::tie(self.is_last); }
 };
 
-// Completes this node's part of the journal, for a rollback to `version`. Later changes come after
-// `version`. No process may change a file from then until the undo is over. The answer has
-// warnings, and the first may have entries that the other nodes must learn before the undo.
-struct Quiesce {
-  std::uint64_t version = 0;
+// Follows a cut that is to become a checkpoint, while the ranks run again. Computes checksums of
+// the inputs, which may take a while.
+struct ReadInputs {};
 
-  static auto fields(auto& self) { return std::tie(self.version); }
+// Follows that. The answer has a record for each logical node.
+struct TakeRecords {};
+
+// Completes this node's part of the journal, for a rollback to `version`. Later changes come after
+// `version`. No process may change a file from then until the undo is over. The first answer may
+// have entries that the other nodes must learn before the undo.
+struct Quiesce {
+  struct Block {
+    NodeId node{};
+    std::uint32_t first_rank = 0;
+
+    static auto fields(auto& self) { return std::tie(self.node, self.first_rank); }
+  };
+
+  std::uint64_t version = 0;
+  std::vector<Block> blocks;  // The logical nodes that are to run here, in order of rank.
+
+  static auto fields(auto& self) { return std::tie(self.version, self.blocks); }
 };
 
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the
@@ -191,6 +201,27 @@ struct Foresee {
   static auto fields(auto& self) { return std::tie(self.undo, self.refresh); }
 };
 
+// Follows Quiesce, unless the job goes back to its start. Tells what the version has noted of the
+// logical nodes that now run here.
+struct Expect {
+  std::vector<NodeRecord> records;
+  // At a resume: the Refresh to come, and the `moved_folders` of all nodes' records.
+  std::optional<Refresh> resumed;
+  std::vector<std::string> moved_folders;
+
+  static auto fields(auto& self) {
+    return std::tie(self.records, self.resumed, self.moved_folders);
+  }
+};
+
+// Fails, naming an input, if the processes must not go on with the files that are there now
+// (recording/input_checks.hpp). It follows Refresh, and may also follow Foresee.
+struct CheckInputs {
+  bool is_before_undo = false;
+
+  static auto fields(auto& self) { return std::tie(self.is_before_undo); }
+};
+
 // Adds another host's journals to this one's list.
 struct Learn {
   std::vector<ListEntry> entries;
@@ -226,7 +257,8 @@ struct ListKept {
 struct Finish {};
 
 using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave,
-                             Finish, CheckDeparture, CheckArrival, Foresee, ListKept>;
+                             Finish, CheckDeparture, CheckArrival, Foresee, ListKept, ReadInputs,
+                             TakeRecords, Expect, CheckInputs>;
 
 // An unlinked file that one host writes and another has open. No checkpoint can hold that.
 struct SharedNamelessFile {
@@ -244,14 +276,16 @@ struct Answer {
   std::vector<BareEntry> bare_entries;
   std::vector<ListEntry> entries;
   std::optional<SharedNamelessFile> shared_nameless_file;  // To a Cut.
-  std::vector<HeldPath> held_paths;
+  std::vector<std::string> held_paths;
+  std::vector<NodeRecord> records;
+  bool is_host_unfit = false;  // The error is about this host, and another may do.
   bool is_to_forget = false;
   std::optional<bool> shows_old_change_times;  // To a Refresh. See tracing/change_times.hpp.
 
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.bare_entries,
-                    self.entries, self.shared_nameless_file, self.held_paths, self.is_to_forget,
-                    self.shows_old_change_times);
+                    self.entries, self.shared_nameless_file, self.held_paths, self.records,
+                    self.is_host_unfit, self.is_to_forget, self.shows_old_change_times);
   }
 };
 

@@ -14,9 +14,8 @@
 #include <cstdint>
 
 #include "snapshot/image/clocks.hpp"
+#include "snapshot/image/file_edition.hpp"
 #include "snapshot/image/host.hpp"
-#include "snapshot/image/input_edition.hpp"
-#include "snapshot/image/local_file_sample.hpp"
 #include "snapshot/image/range.hpp"
 
 namespace tocsin::image {
@@ -31,7 +30,7 @@ struct Slice {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'A'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'B'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -81,21 +80,12 @@ struct Region {
   }
 };
 
-// See file_identity.hpp.
-struct FileIdentity {
-  std::uint64_t size = 0;
-  std::uint64_t modified_ns = 0;
-  std::uint64_t fingerprint = 0;  // Zero if there is none.
-  std::uint64_t place = 0;        // Of a large file. See LocalFileSample.
-  // Of all that is loaded from a file whose `fingerprint` covers only its headers and build ID.
-  std::uint64_t code = 0;
-};
-
 struct MappedFile {
   Slice path;
-  FileIdentity identity;
+  // Of a program or a library. Its size is zero for any other file, which the tracer compares
+  // (files/recording/input_checks.hpp).
+  FileEdition code;
   std::uint64_t owner = 0;
-  LocalFileSample sample;  // If it may be written through the mapping, and is not open too.
 };
 
 // One descriptor. They are in order of number.
@@ -143,8 +133,6 @@ struct OpenFile {
   // For a named file, 1 if it is open for writing and the offset is at its end.
   std::uint64_t mode = 0;
   std::uint64_t last_use = 0;  // Of an inherited file's offset. See offset_use.hpp.
-  LocalFileSample sample;      // Of a named file that can be read.
-  InputEdition edition;        // Likewise.
   Slice path;
   Slice details;
 

@@ -28,25 +28,8 @@ void check_unless_undone(const std::string& path, const auto& check) {
   }
 }
 
-// A rollback does not ask this: the process would have seen an edit of that time without a fault.
-// But nobody means an edit between two runs for a reader that is half way through the file.
-void check_not_overwritten(const OpenFile& saved, const std::string& path, int file) {
-  if (is_system_file(path) || is_ignored(path) || !saved.edition.is_overwritten_in(file)) return;
-  throw Error(
-      fmt::format("somebody else has overwritten {}, which it was reading; put the old contents "
-                  "back{}, or name it with --protect-ignore to read on in the new",
-                  path, saved.edition.needs_its_time ? " with their time, as by `cp -p`" : ""));
-}
-
-void check_open_file(const OpenFile& file, const std::string& path) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) != 0) throw_system_error(fmt::format("open {} again", path));
-  if (!S_ISREG(status.st_mode)) return;
-  const Descriptor opened(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!opened) return;
-  check_for_namesake(file.sample, path, opened.get());
-  check_edition(file, path, opened.get());
-  check_not_overwritten(file, path, opened.get());
+void check_open_file(const std::string& path) {
+  checked(::access(path.c_str(), F_OK), fmt::format("open {} again", path));
 }
 
 // One that is inherited may be the new job's to give.
@@ -76,16 +59,15 @@ void inspect(const Description& image) {
     const std::string path = image.text(file.path);
     check_unless_undone(path, [&] {
       if (is_written[index]) {
-        checked(::access(path.c_str(), F_OK), fmt::format("open {} again", path));
+        check_open_file(path);
       } else {
-        std::ignore = open_unchanged(path, file.identity);
+        std::ignore = open_unchanged(path, file.code);
       }
     });
   }
   for (const OpenFile& file : image.open_files) {
     const std::string path = image.text(file.path);
-    if (is_opened_again(file, path))
-      check_unless_undone(path, [&] { check_open_file(file, path); });
+    if (is_opened_again(file, path)) check_unless_undone(path, [&] { check_open_file(path); });
   }
   const std::string folder = image.text(image.header.working_folder);
   check_unless_undone(folder, [&] { check_folder(folder); });

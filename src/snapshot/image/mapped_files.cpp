@@ -2,20 +2,21 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <cstring>
 #include <sstream>
 
 #include "base/redirection.hpp"
-#include "snapshot/image/file_identity.hpp"
 #include "snapshot/image/open_again.hpp"
 
 namespace tocsin::image {
 namespace {
 
-Descriptor open_if_same(const std::string& path, const FileIdentity& identity) {
+Descriptor open_if_same(const std::string& path, const FileEdition& code) {
   Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  return is_same_file(identity, file.get()) ? std::move(file) : Descriptor();
+  const bool is_same = code.size == 0 || code.compare(file.get()) == FileEdition::Verdict::same;
+  return is_same ? std::move(file) : Descriptor();
 }
 
 bool leads_to(const std::string& path, int access, int descriptor) {
@@ -28,32 +29,32 @@ bool leads_to(const std::string& path, int access, int descriptor) {
 
 // The agent knows a file by the path that was asked for, and the kernel by its real one, so the
 // contents decide.
-Descriptor open_original(const FileIdentity& identity) {
+Descriptor open_original(const FileEdition& code) {
   const char* variable = std::getenv(redirection_variable);
   std::istringstream lines(variable != nullptr ? variable : "");
   for (std::string path, pinned; std::getline(lines, path) && std::getline(lines, pinned);) {
-    if (Descriptor file = open_if_same(pinned, identity)) return file;
+    if (Descriptor file = open_if_same(pinned, code)) return file;
   }
   return {};
 }
 
 // One of Tocsin's own libraries, after an upgrade or a move of the installation. The mpiexec that
 // resumes a run is of the build that began it, and puts its libraries first in the search path.
-Descriptor open_in_own_runtime(const std::string& path, const FileIdentity& identity) {
+Descriptor open_in_own_runtime(const std::string& path, const FileEdition& code) {
   const char* variable = std::getenv("LD_LIBRARY_PATH");
   const std::string folders = variable != nullptr ? variable : "";
   const std::string own = folders.substr(0, folders.find(':'));
   const std::size_t inside = path.rfind("/lib/");
   if (own.empty() || inside == path.npos) return {};
-  return open_if_same(own + path.substr(inside + std::strlen("/lib")), identity);
+  return open_if_same(own + path.substr(inside + std::strlen("/lib")), code);
 }
 
 }  // namespace
 
-Descriptor open_unchanged(const std::string& path, const FileIdentity& identity) {
-  Descriptor file = open_if_same(path, identity);
-  if (!file) file = open_original(identity);
-  if (!file) file = open_in_own_runtime(path, identity);
+Descriptor open_unchanged(const std::string& path, const FileEdition& code) {
+  Descriptor file = open_if_same(path, code);
+  if (!file && code.size != 0) file = open_original(code);
+  if (!file) file = open_in_own_runtime(path, code);
   if (file) return file;
   throw HostMismatch(fmt::format(
       "{}, which the saved process had mapped, {}; put the original back", path,
@@ -78,8 +79,7 @@ std::vector<int> open_mapped_files(const Description& image, DescriptorTable& ta
     const Descriptor opened =
         access == O_RDWR ? Descriptor(checked(open_again(path, O_RDWR | O_CLOEXEC, file.owner),
                                               fmt::format("open {} again", path)))
-                         : open_unchanged(path, file.identity);
-    check_for_namesake(file.sample, path, opened.get());
+                         : open_unchanged(path, file.code);
     const bool can_wait = !table.has_room() && leads_to(path, access, opened.get());
     files.push_back(can_wait ? -1 : table.keep(opened.get()));
   }

@@ -9,7 +9,7 @@
 namespace tocsin::image {
 
 // The file at `path`, or else the original that the agent has pinned. Throws HostMismatch.
-[[nodiscard]] Descriptor open_unchanged(const std::string& path, const FileIdentity& identity);
+[[nodiscard]] Descriptor open_unchanged(const std::string& path, const FileEdition& code);
 
 // For each of the image's mapped files, whether the process may write to it.
 [[nodiscard]] std::vector<bool> find_written_mappings(const Description& image);

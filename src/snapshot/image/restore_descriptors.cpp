@@ -97,22 +97,6 @@ bool has_access_for(int inherited, const OpenFile& file) {
   return access == wanted || (inherited > STDERR_FILENO && access == O_RDWR && wanted == O_WRONLY);
 }
 
-void check_for_namesake(const LocalFileSample& saved, const std::string& path, int file) {
-  if (saved.place == 0 || is_system_file(path) || is_ignored(path) || !saved.is_namesake(file))
-    return;
-  throw HostMismatch(fmt::format(
-      "{} here is another file than the one that it was reading (see --protect-ignore)", path));
-}
-
-void check_edition(const OpenFile& saved, const std::string& path, int file) {
-  if (!saved.edition.is_replaced_by(file) || is_system_file(path) || is_ignored(path)) return;
-  throw Error(
-      fmt::format("somebody else has replaced {}, which it was reading; put the old one back{}, or "
-                  "name it with "
-                  "--protect-ignore to read on in the new",
-                  path, saved.edition.needs_its_time ? " with its time, as by `cp -p`" : ""));
-}
-
 DescriptorTable::DescriptorTable(const Description& image, int image_file,
                                  std::span<const NewPid> relatives)
     : image_(image), image_file_(image_file), relatives_(relatives) {}
@@ -241,10 +225,6 @@ void DescriptorTable::open_named(const OpenFile& file) {
                              ? unwatched_dup(inherited->number)
                              : open_again(path, file.status_flags & lasting_flags, file.owner);
   hold(file.number, descriptor, fmt::format("open {} again", path));
-  if (!is_shared) {
-    check_for_namesake(file.sample, path, held_[file.number]);
-    check_edition(file, path, held_[file.number]);
-  }
   if (!is_shared || must_go_back(inherited->number, file))
     unwatched_seek(held_[file.number], static_cast<off_t>(file.position));
   take_locks(image_, file, held_[file.number]);

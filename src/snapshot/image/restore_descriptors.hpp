@@ -13,10 +13,6 @@ namespace tocsin::image {
 [[nodiscard]] bool is_heir(const Description& image, const OpenFile& file);
 // Whether that descriptor of this process can stand in for `file`.
 [[nodiscard]] bool has_access_for(int inherited, const OpenFile& file);
-// Throws HostMismatch.
-void check_for_namesake(const LocalFileSample& saved, const std::string& path, int file);
-// Throws Error.
-void check_edition(const OpenFile& saved, const std::string& path, int file);
 
 // Until install(), nothing that the process has open is disturbed. A file gets its own number at
 // once if that is free, so a restore needs few more descriptors than the saved process had.

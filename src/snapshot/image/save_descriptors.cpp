@@ -78,10 +78,6 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
   }
   file.kind = Kind::named;
   file.owner = status.st_uid;
-  if ((file.status_flags & O_ACCMODE) != O_WRONLY) {
-    file.sample = LocalFileSample::with_digest(file.number);
-    file.edition = InputEdition::of(file.number, path, status, file.sample);
-  }
   const bool is_own_offset = inherited_as > STDERR_FILENO && S_ISREG(status.st_mode) &&
                              !is_marked_as_inherited(file.number);
   file.other = is_own_offset ? -1 : inherited_as;

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "snapshot/image/devices.hpp"
-#include "snapshot/image/file_identity.hpp"
 #include "snapshot/image/host_services.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
@@ -178,11 +177,9 @@ class MemoryLister {
             name);
       }
       draft_.add(draft_.mapped_files,
-                 {draft_.add_text(name), identify_mapped_file(status), status.st_uid});
+                 {draft_.add_text(name), identify_code(status), status.st_uid});
       last_inode_ = mapping_.inode;
     }
-    LocalFileSample& sample = draft_.mapped_files.back().sample;
-    if (region.writes_to_file() && sample.place == 0) sample = sample_of_mapped(name.data());
     region.file = draft_.mapped_files.size() - 1;
     return add_region(region, is_shared ? Pages::none : Pages::written);
   }
@@ -192,22 +189,15 @@ class MemoryLister {
     return {reinterpret_cast<const char*>(draft_.at(path)), path.size};
   }
 
-  FileIdentity identify_mapped_file(const struct stat& status) {
-    if (mapping_.region.writes_to_file()) return {};  // Only its sample is compared.
+  FileEdition identify_code(const struct stat& status) {
+    if (mapping_.region.writes_to_file()) return {};
     // Closing any descriptor of a file would release the program's locks on it.
     const auto open = std::ranges::find(draft_.open_inodes, Inode{status.st_dev, status.st_ino});
-    if (open != draft_.open_inodes.end()) {
-      return identify(draft_.open_files[open - draft_.open_inodes.begin()].number, mapping_.name,
-                      status);
-    }
-    return identify(raw::File(raw::open(name_.data(), O_RDONLY | O_CLOEXEC)).get(), mapping_.name,
-                    status);
-  }
-
-  // A file that is open has the sample of its descriptor, and locks that a close would release.
-  [[nodiscard]] LocalFileSample sample_of_mapped(const char* path) const {
-    if (std::ranges::count(draft_.open_inodes, mapping_.inode, &Inode::number) > 0) return {};
-    return LocalFileSample::with_digest(raw::File(raw::open(path, O_RDONLY | O_CLOEXEC)).get());
+    const bool is_open = open != draft_.open_inodes.end();
+    const raw::File opened(is_open ? -1 : raw::open(name_.data(), O_RDONLY | O_CLOEXEC));
+    const int file =
+        is_open ? draft_.open_files[open - draft_.open_inodes.begin()].number : opened.get();
+    return FileEdition::of_code(file).value_or(FileEdition{});
   }
 
   [[nodiscard]] bool is_open_for_writing() const {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,14 +9,17 @@
 #include <ranges>
 #include <sstream>
 
+#include "base/logical_node.hpp"
+#include "base/mark_file.hpp"
 #include "snapshot/files/recording/bare_entries.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/kept_folder.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/renewals.hpp"
-#include "snapshot/image/memory_map.hpp"
-#include "snapshot/image/proc.hpp"
+#include "snapshot/image/exempt_paths.hpp"
+#include "snapshot/tracer/held_files.hpp"
+#include "snapshot/tracer/process_variables.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -36,66 +38,21 @@ std::multimap<std::uint64_t, std::string> files_mapped_shared(pid_t process) {
   return files;
 }
 
-// Code is left out, since it has a check of its own, and so are the system's own files.
-std::set<std::string> data_mapped_by(pid_t process) {
-  std::set<std::string> paths;
-  std::set<std::string> code;
-  image::LineReader lines(fmt::format("/proc/{}/maps", process).c_str());
-  while (const auto line = lines.next()) {
-    const image::MapsLine mapping = image::parse_maps_line(*line);
-    ((mapping.region.protection & PROT_EXEC) != 0 ? code : paths).emplace(mapping.name);
-  }
-  std::erase_if(paths, [&](const std::string& path) {
-    return code.contains(path) || image::is_system_file(path);
-  });
-  return paths;
-}
-
-// To open a named pipe would let a waiting writer go on.
-Descriptor open_to_sample(const std::string& path) {
-  const std::optional<Status> status = reachable_status_of(path);
-  if (status && S_ISFIFO(status->attributes.mode)) return {};
-  return Descriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-}
-
 int flags_of(pid_t process, const std::string& descriptor) {
   const std::string fdinfo = "fdinfo" + descriptor.substr(descriptor.rfind('/'));
   return static_cast<int>(std::strtol(proc_field(process, fdinfo, "flags").c_str(), nullptr, 8));
 }
 
-bool is_agents(const std::string& path) {
-  return std::ranges::any_of(descriptors_of(::getppid()),
-                             [&](const std::string& link) { return read_link(link) == path; });
-}
-
-// The working folders, and the open or mapped files, that a restore would have to find. Standard
-// input is the new agent's to give, unless the job has redirected it.
-std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests) {
+// Those that another host must have too, if it is to take over the processes.
+std::vector<std::string> paths_to_find(std::span<const HeldFile> held) {
   std::set<std::string> paths;
-  const auto add = [&](const std::string& path) {
-    if (!path.starts_with('/') || is_kernel_interface(path)) return;
-    const std::optional<Status> status = reachable_status_of(path);
+  for (const HeldFile& file : held) {
+    if (file.is_executable || (file.is_mapped && image::is_system_file(file.path))) continue;
+    const std::optional<Status> status = reachable_status_of(file.path);
     if (status && (status->is_regular() || status->is_folder() || status->is_pipe()))
-      paths.insert(path);
-  };
-  for (const pid_t process : processes) {
-    std::vector<std::string> links = descriptors_of(process);
-    links.push_back(fmt::format("/proc/{}/cwd", process));
-    for (const std::string& link : links) {
-      const std::optional<std::string> path = read_link(link);
-      if (path && !(link.ends_with("/fd/0") && is_agents(*path))) add(*path);
-    }
-    std::ranges::for_each(data_mapped_by(process), add);
+      paths.insert(file.path);
   }
-  std::vector<HeldPath> held;
-  held.reserve(paths.size());
-  for (const std::string& path : paths) {
-    const Descriptor file = open_to_sample(path);
-    image::LocalFileSample sample = image::LocalFileSample::of(file.get());
-    if (sample.place != 0) sample.digest = digests.of(path_through(file.get()));
-    held.push_back({path, sample});
-  }
-  return held;
+  return {paths.begin(), paths.end()};
 }
 
 }  // namespace
@@ -104,6 +61,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                      const std::function<void(const Report&)>& report)
     : report_(report),
       job_(settings.job),
+      host_(settings.host),
       has_other_hosts_(settings.host_count > 1),
       nameless_(offsets, settings.host),
       journals_(settings,
@@ -111,47 +69,97 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                   outputs_.states().on_new_journal(made);
                   report(made);
                 }),
-      inputs_(journals_),
-      digests_(journals_),
+      exemptions_(journals_, settings),
+      residents_(journals_.home(), settings.job, settings.host),
+      owned_(residents_, exemptions_, std::bind_front(&NodeFiles::held_files, this)),
+      inputs_(journals_, exemptions_, residents_, owned_),
       outputs_(journals_, settings),
-      scratch_files_(journals_, settings.job),
-      recorder_(journals_,
-                [this](const Journal& journal, const std::string& path) {
-                  inputs_.on_changed_by_job(path);
-                  digests_.on_changed_by_job(path);
-                  tracer_.on_changed_by_job(path);
-                  outputs_.on_change(journal, path);
-                }),
+      recorder_(journals_, std::bind_front(&NodeFiles::on_change, this)),
       name_locks_(settings.job),
       tracer_(recorder_, name_locks_, settings, std::move(offsets),
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,
-               .on_opened = [this](const std::string& path) { inputs_.on_opened(path); },
-               .before_recording =
-                   [this](const change::Change& change, pid_t thread) {
-                     outputs_.before_recording(change);
-                     if (has_other_hosts_)
-                       scratch_files_.before(change, [&] { return origin_of(thread); });
-                   },
+               .before_recording = std::bind_front(&NodeFiles::before_recording, this),
                .after_recording =
                    [this](const change::Change& change, pid_t thread) {
                      outputs_.after_recording(change,
                                               [&] { return tracer_.families().first_of(thread); });
                    },
                .on_call_succeeded = [this] { outputs_.on_call_succeeded(); },
-               .digest_of = std::bind_front(&InputDigests::of, &digests_),
-               .handle_of_input = std::bind_front(&InputDigests::handle_of, &digests_),
                .may_be_undone =
                    [this](const std::string& path) {
                      return !forecast_ || forecast_->may_change(path);
                    }}) {
   journals_.home().on_commit(std::bind_front(&OutputStates::on_home_commit, &outputs_.states()));
+  start_afresh({});
 }
 
-// A family that is being restored opens its files before it has told where it is from.
-std::string NodeFiles::origin_of(pid_t thread) const {
-  return tracer_.families().first_host_of(thread, quiesced_version_ == 0);
+void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
+  caller_ = thread;
+  outputs_.before_recording(change);
+  if (std::holds_alternative<change::Write>(change)) return;
+  if (const std::optional<NodeId> node = node_of(thread)) {
+    owned_.before(change, *node);
+    inputs_.before(change, *node);
+  }
+}
+
+void NodeFiles::on_change(const Journal& journal, const std::string& path) {
+  const bool may_move = has_other_hosts_ || outputs_.is_durable();
+  if (const auto node = may_move && caller_ != 0 ? node_of(caller_) : std::nullopt)
+    owned_.on_change(path, *node);
+  inputs_.on_changed_by_job(path);
+  outputs_.on_change(journal, path);
+}
+
+std::optional<NodeId> NodeFiles::node_of(pid_t thread) {
+  if (quiesced_version_ != 0) {
+    const std::optional<NodeId> node = tracer_.families().node_of(thread);
+    return node && residents_.first_disks().contains(*node) ? node : std::nullopt;
+  }
+  if (blocks_.size() == 1) return blocks_.front().node;
+  // The loader's first open comes before the program can clear its variables.
+  const auto [family, is_new] = new_families_.try_emplace(tracer_.families().first_of(thread));
+  if (is_new) family->second = node_of_new_family(family->first);
+  return family->second;
+}
+
+NodeId NodeFiles::node_of_new_family(pid_t first) const {
+  const std::optional<std::uint32_t> rank = number_in_variable(first, "TOCSIN_RANK");
+  const std::optional<std::uint32_t> spawned_on = number_in_variable(first, logical_node_variable);
+  NodeId node = blocks_.front().node;
+  for (const Quiesce::Block& block : blocks_) {
+    if (rank ? block.first_rank <= *rank : index_of(block.node) == spawned_on) node = block.node;
+  }
+  return node;
+}
+
+// A restore then brings the nodes' records. A host that has no ranks stands for itself.
+void NodeFiles::start_afresh(std::vector<Quiesce::Block> blocks) {
+  blocks_ = blocks.empty() ? std::vector<Quiesce::Block>{{host_}} : std::move(blocks);
+  new_families_.clear();
+  std::vector<NodeRecord> records;
+  if (quiesced_version_ == 0) {
+    for (const Quiesce::Block& block : blocks_)
+      records.push_back(residents_.first_record_of(block.node));
+  }
+  take_up(records);
+}
+
+std::vector<HeldFile> NodeFiles::held_files() {
+  std::vector<HeldFile> held;
+  for (const pid_t process : tracer_.processes()) {
+    if (const std::optional<NodeId> node = node_of(process))
+      add_files_held_by(process, *node, held);
+  }
+  return held;
+}
+
+void NodeFiles::take_up(std::span<const NodeRecord> records) {
+  residents_.reset(records);
+  owned_.restore(records);
+  inputs_.restore(quiesced_version_, records);
 }
 
 bool NodeFiles::can_serve(const Request& request) const {
@@ -179,19 +187,24 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
   if (cut.precedes_departure) journals_.open_listed();
-  inputs_.start_version(cut.version);
-  digests_.start_version(cut.version);
-  scratch_files_.start_version(cut.version);
+  caller_ = 0;
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
-  return {.answer = {.manifest = note_manifest(cut.version),
-                     .outputs = save_outputs(cut),
-                     .bare_entries = outputs_.bare_entries(journals_.home().writer()),
-                     .shared_nameless_file =
-                         has_other_hosts_
-                             ? nameless_.find_shared(cut.version, tracer_.processes(), journals_)
-                             : std::nullopt,
-                     .held_paths = cut.is_leaving ? paths_held_by(tracer_.processes(), digests_)
-                                                  : std::vector<HeldPath>()}};
+  const std::vector<HeldFile> held = held_files();
+  inputs_.cut(cut.version, held);
+  owned_.prune();
+  records_.clear();
+  for (const auto& [node, disks] : residents_.first_disks())
+    owned_.save(records_.emplace_back(NodeRecord{node, disks, residents_.disks()}));
+  is_leaving_ = cut.is_leaving;
+  return {
+      .answer = {.manifest = note_manifest(cut.version),
+                 .outputs = save_outputs(cut),
+                 .bare_entries = outputs_.bare_entries(journals_.home().writer()),
+                 .shared_nameless_file =
+                     has_other_hosts_
+                         ? nameless_.find_shared(cut.version, tracer_.processes(), journals_)
+                         : std::nullopt,
+                 .held_paths = cut.is_leaving ? paths_to_find(held) : std::vector<std::string>()}};
 }
 
 Bytes NodeFiles::note_manifest(std::uint64_t version) {
@@ -215,13 +228,13 @@ NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
 }
 
 NodeFiles::Work NodeFiles::on(const CheckArrival& check) {
-  for (const auto& [path, sample] : check.held_paths) {
+  for (const std::string& path : check.held_paths) {
     if (!reachable_status_of(path))
       throw Error(fmt::format("its ranks use {}, which another node lacks", path));
-    if (!image::is_system_file(path) && !journals_.is_ignored(path) &&
-        sample.is_namesake(open_to_sample(path).get()))
-      throw Error(fmt::format("its ranks use {}, which is another file on another node", path));
   }
+  const InputChecks checks(journals_, exemptions_, residents_.disks(), check.records, false, {});
+  if (const std::optional<std::string> path = checks.find_namesake())
+    throw Error(fmt::format("its ranks use {}, which is another file on another node", *path));
   for (const BareEntry& entry : check.bare_entries) {
     if (!Journal::is_signed_by(entry.journal, entry.writer) && is_something_else_at(entry))
       throw Error(fmt::format("its ranks have made {}, which is something else on another node",
@@ -254,7 +267,6 @@ void NodeFiles::carry_over(pid_t process,
                            const std::set<FileId>& locked) {
   for (const std::string& descriptor : descriptors_of(process)) {
     if (const std::optional<std::string> path = read_link(descriptor)) {
-      inputs_.on_opened(*path);
       if (outputs_.is_only_synced(*path) && (flags_of(process, descriptor) & O_ACCMODE) != O_RDONLY)
         outputs_.sync_if_ignored(*path);
     }
@@ -272,6 +284,12 @@ void NodeFiles::carry_over(pid_t process,
   for (const auto& [inode, file] : mapped) {
     if (!shared.contains(inode)) continue;
     contents().before_mapping({path_through(file.handle.get()), file.is_writable});
+    const std::optional<Status> status =
+        file.is_writable ? cached_status_of(file.handle.get()) : std::nullopt;
+    if (status && marked_mappings_.insert(status->id).second) {
+      if (const Journal* journal = journals_.find_on(status->id.device))
+        std::ignore = leave_mark(journal->path(), mapping_mark(inode));
+    }
   }
 }
 
@@ -284,26 +302,69 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
   return {.rest = [unsynced = std::exchange(unsynced_, {})] { unsynced.sync(); }};
 }
 
+// The checkpoint is confirmed only afterwards, so a large input is read over several. But a host
+// that is leaving has no later one.
+NodeFiles::Work NodeFiles::on(const ReadInputs&) {
+  constexpr std::uint64_t bytes_per_checkpoint = 1 << 30;
+  readings_ = inputs_.unread();
+  if (readings_.empty()) return {};
+  return {.rest = [this, budget = is_leaving_ ? UINT64_MAX : bytes_per_checkpoint] {
+    read_inputs(readings_, budget);
+  }};
+}
+
+NodeFiles::Work NodeFiles::on(const TakeRecords&) {
+  inputs_.on_read(std::exchange(readings_, {}));
+  for (NodeRecord& record : records_) inputs_.save(record);
+  return {.answer = {.records = std::exchange(records_, {})}};
+}
+
+NodeFiles::Work NodeFiles::on(const Expect& expect) {
+  std::set<std::string> outputs;
+  if (expect.resumed) outputs = OutputStates::paths_of(*expect.resumed);
+  outputs.insert(expect.moved_folders.begin(), expect.moved_folders.end());
+  checks_.emplace(journals_, exemptions_, residents_.disks(), expect.records,
+                  expect.resumed.has_value(), outputs);
+  if (expect.resumed) return {};
+  // This only learns which of them the job has changed, while the journals still tell.
+  Forecast forecast(journals_, job_, quiesced_version_, {});
+  std::ignore = checks_->check_ahead(std::bind_front(&Forecast::may_change, &forecast));
+  return {};
+}
+
+NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
+  const std::optional<InputChecks::Objection> objection =
+      check.is_before_undo
+          ? checks_->check_ahead(std::bind_front(&Forecast::may_change, &*forecast_))
+          : checks_->check(tracer_.renewals());
+  if (objection)
+    return {.answer = {.error = objection->reason, .is_host_unfit = objection->is_about_host}};
+  if (check.is_before_undo) return {};
+  take_up(checks_->records());
+  checks_.reset();
+  return {};
+}
+
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   tracer_.on_ranks_gone();
-  scratch_files_.on_rollback(quiesce.version);
   contents().end_all();
   recorder_.end_version();
   journals_.start_logs(quiesce.version);
   quiesced_version_ = quiesce.version;
   Work work;
-  for (const std::string& path : inputs_.take_changed(quiesce.version)) {
-    work.answer.warnings.push_back(
-        fmt::format("somebody else has changed {} since the job opened it, and the job will now "
-                    "read it as it is",
-                    path));
+  if (const std::optional<std::string> path = inputs_.find_changed_since(quiesce.version)) {
+    work.answer.error = fmt::format(
+        "somebody else has changed {} since the job read it, and the job would now read it again\n"
+        "  If it may go on with a file that has been edited, name it with --same-files.",
+        *path);
   }
   // Another host may have come back with an empty disk.
   if (!std::exchange(has_quiesced_, true) && outputs_.is_durable() && !journals_.is_home_shared()) {
     work.answer.entries = journals_.listing().entries();
   }
   if (quiesce.version == 0) outputs_.states().on_run_begun();
-  inputs_.start_version(quiesce.version);
+  // If a further fault makes the agent drop this answer, the next has to fail too.
+  if (work.answer.error.empty()) start_afresh(quiesce.blocks);
   name_locks_.suspend(true);
   return work;
 }
@@ -370,8 +431,6 @@ NodeFiles::Work NodeFiles::on(const UseJournal& use) {
 }
 
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
-  inputs_.forget_before(forget.version);
-  digests_.forget_before(forget.version);
   outputs_.forget_before(forget.version);
   while (manifests_.size() > 1 && std::next(manifests_.begin())->first <= forget.version)
     manifests_.erase(manifests_.begin());

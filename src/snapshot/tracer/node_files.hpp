@@ -1,9 +1,8 @@
 #pragma once
 
-#include "snapshot/files/recording/input_digests.hpp"
+#include "snapshot/files/recording/input_checks.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/outputs.hpp"
-#include "snapshot/files/recording/scratch_files.hpp"
 #include "snapshot/files/undo/forecast.hpp"
 #include "snapshot/files/undo/undo.hpp"
 #include "snapshot/tracer/nameless_files.hpp"
@@ -41,6 +40,10 @@ class NodeFiles {
   Work on(const CheckDeparture& check);
   Work on(const CheckArrival& check);
   Work on(const Sync& sync);
+  Work on(const ReadInputs& request);
+  Work on(const TakeRecords& request);
+  Work on(const Expect& expect);
+  Work on(const CheckInputs& check);
   Work on(const Quiesce& quiesce);
   Work on(const Foresee& foresee);
   Work on(const Undo& request);
@@ -52,8 +55,14 @@ class NodeFiles {
   Work on(const ListKept& list);
   Work on(const Finish& finish);
 
-  // See ScratchFiles::FindOrigin.
-  [[nodiscard]] std::string origin_of(pid_t thread) const;
+  void before_recording(const change::Change& change, pid_t thread);
+  void on_change(const Journal& journal, const std::string& path);
+  // Empty for a process that is still being restored.
+  [[nodiscard]] std::optional<NodeId> node_of(pid_t thread);
+  [[nodiscard]] NodeId node_of_new_family(pid_t first) const;
+  void start_afresh(std::vector<Quiesce::Block> blocks);
+  [[nodiscard]] std::vector<HeldFile> held_files();
+  void take_up(std::span<const NodeRecord> records);
   void for_each_to_undo(const Undo& request, const std::function<decltype(rehearse_undo)>& action);
   // Returns it. The files are now as that version has them.
   Bytes note_manifest(std::uint64_t version);
@@ -63,18 +72,28 @@ class NodeFiles {
 
   std::function<void(const Report&)> report_;
   JobId job_;
+  NodeId host_;
   bool has_other_hosts_;
   NamelessFiles nameless_;
   Journals journals_;
+  Exemptions exemptions_;
+  Residents residents_;
+  OwnedPaths owned_;
   Inputs inputs_;
-  InputDigests digests_;
   Outputs outputs_;
-  ScratchFiles scratch_files_;
   Recorder recorder_;
   NameLocks name_locks_;
   Tracer tracer_;
   std::optional<Forecast> forecast_;
+  std::optional<InputChecks> checks_;   // During a restore.
+  std::vector<NodeRecord> records_;     // Of the last cut, as yet without their inputs.
+  std::vector<InputReading> readings_;  // Only the worker's thread touches them during ReadInputs.
+  pid_t caller_ = 0;                    // The thread whose call is being recorded.
   std::map<std::uint64_t, Bytes> manifests_;  // Each from that version on.
+  bool is_leaving_ = false;                   // At the last cut.
+  std::set<FileId> marked_mappings_;          // See `mapping_mark`.
+  std::vector<Quiesce::Block> blocks_;
+  std::map<pid_t, NodeId> new_families_;  // By first process. They began from the job's start.
   bool has_cut_ = false;
   bool has_quiesced_ = false;
   std::uint64_t quiesced_version_ = 0;

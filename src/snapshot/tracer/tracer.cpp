@@ -11,7 +11,6 @@
 #include "base/unwatched.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/files/journal/aside_folders.hpp"
-#include "snapshot/image/input_edition.hpp"
 #include "snapshot/image/inspection.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/true_name.hpp"
@@ -73,11 +72,6 @@ bool is_ignored(pid_t thread, int signal) {
   const bool by_default =
       signal == SIGCHLD || signal == SIGWINCH || signal == SIGURG || signal == SIGCONT;
   return by_default ? !is_in("SigCgt") : is_in("SigIgn");
-}
-
-bool may_read(const change::Open& open) {
-  return (open.flags & O_ACCMODE) != O_WRONLY &&
-         (open.flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0;
 }
 
 }  // namespace
@@ -178,14 +172,6 @@ void Tracer::on_trap(pid_t thread) {
       answer_name_query(thread, r.rsi, recorder_.journals());
       return resume(thread);
     }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::DigestQuery::address) {
-      answer_digest_query(thread, r.rsi);
-      return resume(thread);
-    }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::EditionQuery::address) {
-      answer_edition_query(thread, r.rsi);
-      return resume(thread);
-    }
     if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::RenewalQuery::address) {
       answer_renewal_query(thread, r.rsi);
       return resume(thread);
@@ -215,21 +201,6 @@ void Tracer::on_trap(pid_t thread) {
     release_names(thread);
   }
   if (!calls_.contains(thread)) offsets_.end_write(thread);
-}
-
-void Tracer::answer_digest_query(pid_t thread, std::uint64_t address) const {
-  auto query = family::read_remote<image::DigestQuery>(thread, address);
-  if (!query) return;
-  query->digest = handlers_.digest_of(Tracee(thread, {}).descriptor(query->descriptor));
-  family::write_remote(thread, address, &*query, sizeof *query);
-}
-
-void Tracer::answer_edition_query(pid_t thread, std::uint64_t address) const {
-  auto query = family::read_remote<image::EditionQuery>(thread, address);
-  if (!query) return;
-  query->descriptor = handlers_.handle_of_input({query->device, query->inode});
-  if (query->descriptor >= 0) query->holder = ::getpid();
-  family::write_remote(thread, address, &*query, sizeof *query);
 }
 
 void Tracer::answer_renewal_query(pid_t thread, std::uint64_t address) const {
@@ -263,16 +234,11 @@ void Tracer::on_watched_call(pid_t thread,
 
 void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
   const auto* open = std::get_if<change::Open>(&change);
-  if (open != nullptr && may_read(*open) && !recorder_.journals().is_ignored(open->file))
-    families_.before_open(thread, open->file);
   if (auto* write = std::get_if<change::Write>(&change))
     write->pushed_by = offsets_.begin_write(thread, write->size);
   handlers_.before_recording(change, thread);
   Recorder::Call call = recorder_.before(change);
   handlers_.after_recording(change, thread);
-  if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
-    handlers_.on_opened(open->file);
-  }
   const bool may_need_room = room_waits_.on_call(thread, change);
   if (call.is_empty() && !has_locks) {
     const bool has_kept_link = open != nullptr && link_counts_.on_open(thread, open->file);

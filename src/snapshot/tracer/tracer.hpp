@@ -7,7 +7,6 @@
 #include "snapshot/files/missing_names.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/image/fatal_signals.hpp"
-#include "snapshot/image/local_file_sample.hpp"
 #include "snapshot/image/renewals.hpp"
 #include "snapshot/tracer/change_times.hpp"
 #include "snapshot/tracer/families/families.hpp"
@@ -31,15 +30,11 @@ class Tracer {
     std::function<void(const Refusal&)> on_refusal;
     std::function<void(const JobControl&)> on_job_control;
     std::function<void(const Exit&)> on_exit;
-    // For a file that is opened with no change to it.
-    std::function<void(const std::string& path)> on_opened;
     // For each call that is to run. The first may throw Error.
     std::function<void(const change::Change&, pid_t thread)> before_recording;
     std::function<void(const change::Change&, pid_t thread)> after_recording;
     // For a recorded call by path.
     std::function<void()> on_call_succeeded;
-    std::function<image::InputDigest(const std::string& link)> digest_of;
-    std::function<int(FileId)> handle_of_input;
     std::function<bool(const std::string& path)> may_be_undone;
   };
 
@@ -64,7 +59,6 @@ class Tracer {
   // Looks again at every call that waits, as when a journal has become usable.
   void retry_waiting();
 
-  void on_changed_by_job(const std::string& path) { families_.on_changed_by_job(path); }
   // Before a rollback.
   void on_ranks_gone() { offsets_.on_ranks_gone(); }
   // What the processes that are about to be restored will ask for.
@@ -72,6 +66,7 @@ class Tracer {
     change_times_ = ChangeTimes(renewals);
     renewals_ = std::move(renewals);
   }
+  [[nodiscard]] std::span<const image::Renewal> renewals() const { return renewals_; }
   [[nodiscard]] RoomWaits& room_waits() { return room_waits_; }
   [[nodiscard]] Journals& journals() { return recorder_.journals(); }
   [[nodiscard]] MissingNames& missing_names() { return missing_names_; }
@@ -86,8 +81,6 @@ class Tracer {
   void begin_round();
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
-  void answer_digest_query(pid_t thread, std::uint64_t address) const;
-  void answer_edition_query(pid_t thread, std::uint64_t address) const;
   void answer_change_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);

@@ -50,10 +50,46 @@ def test_a_rank_that_has_moved_does_not_open_a_namesake(job, making):
     (OWN_PART, "0:cat own/part >result", []),
     (OWN_PART, "1:cat own/part >result", []),
     (OWN_PART, "2:echo new >own/part; cat own/part >result", []),
+    (OWN_PART, "2:cat own/part >result", ["--same-files", "own/part"]),
     (OWN_PART, "2:cat own/part >result", ["--protect-ignore", "own"]),
-], ids=["copy", "rank 0 stayed", "rank 1 stayed", "written anew", "ignored"])
+], ids=["copy", "rank 0 stayed", "rank 1 stayed", "written anew", "vouched for", "ignored"])
 def test_any_other_use_of_such_a_path_goes_on(job, making, then, flags):
     assert move_rank_2(job, making, then, flags) == 0
+
+
+@pytest.mark.parametrize("name, before", [("late", "true"), (".late", "true"), ("late.sh", "cat own/late.sh"), ("late", "cat own/late own/[1-9]*")],
+                         ids=["never read", "hidden", "a script", "among many"])
+def test_a_rank_that_has_moved_reads_no_file_of_its_new_host_without_proof(job, name, before):
+    job.plan(STEPS, f"2:{before} >/dev/null", "@a", f"2:cat own/{name} >result", ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=on_own_disk(f"echo $0 >own/{name}; (cd own; touch $(seq 300))", node))
+    save_at(job, "a")
+    kill_nodes(job, 2)
+    (job.folder / "a").touch()
+    assert job.wait() != 0 and f"own/{name} here is" in job.stderr and "--same-files" in job.stderr
+
+
+def test_nor_does_one_that_has_resumed_on_another_host(new_job):
+    def run_on(host):
+        return next_run(new_job).start(STEPS, "@a", "0:cat own/part >result", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"],
+                                       under=on_own_disk(OWN_PART, host))
+
+    save_at(job := run_on("first"), "a", "--stop")
+    assert job.wait() == SAVED
+    (job.folder / "a").touch()
+    refused = run_on("second")
+    assert refused.wait() != 0 and "own/part here is on another disk" in refused.stderr
+
+
+def test_a_rank_that_has_moved_does_not_overwrite_what_another_has_open(job):
+    job.plan("sh", "-c", '[ $TOCSIN_RANK = 2 ] || exec 7<own/part; exec "$@"', "sh", STEPS, "@a", "2:echo new >own/part",
+             ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=on_own_disk(OWN_PART, node))
+    save_at(job, "a")
+    kill_nodes(job, 2)
+    (job.folder / "a").touch()
+    assert job.wait() != 0 and f"using {job.folder}/own/part" in job.stderr
 
 
 def next_run(new_job):
@@ -84,10 +120,10 @@ def test_later_checkpoints_remember_the_input_of_the_first_host(new_job):
     assert run_on("first").wait() == 0 and (job.folder / "result").read_text() == "first\nfirst\n"
 
 
-def test_an_input_may_be_edited_between_two_runs_on_one_host(new_job):
-    def run():
+def test_an_input_may_be_edited_between_two_runs_on_one_host_on_the_users_word(new_job):
+    def run(*flags):
         return next_run(new_job).start(STEPS, "0:cat case/part >result", "@a", "0:cat case/part >>result",
-                                       flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
+                                       flags=[*ON_DEMAND, "--checkpoint-dir", "saved", *flags])
 
     folder = new_job().folder
     subprocess.run("mkdir case; echo old >case/part", shell=True, cwd=folder, check=True)
@@ -95,4 +131,6 @@ def test_an_input_may_be_edited_between_two_runs_on_one_host(new_job):
     save_at(job, "a", "--stop")
     assert job.wait() == SAVED
     subprocess.run("mv case old; mkdir case; echo newer >case/part; touch a", shell=True, cwd=folder, check=True)
-    assert run().wait() == 0 and (folder / "result").read_text() == "old\nnewer\n"
+    refused = run()
+    assert refused.wait() != 0 and f"has replaced {folder}/case/part, which the run has read" in refused.stderr
+    assert run("--same-files", "case").wait() == 0 and (folder / "result").read_text() == "old\nnewer\n"

@@ -205,9 +205,9 @@ def test_a_file_that_a_rollback_has_brought_back_keeps_its_host(job):
 NAMED_HOST = ["unshare", "--uts", "sh", "-c", 'hostname "host-$$" && exec "$@"', "host", *OWN_DISK]
 
 
-def run_on_one_host(job, before, after):
+def run_on_one_host(job, before, after, *flags):
     """Rank 2 joins rank 0 between the two lists of steps."""
-    start_hosts(job, *before, "@a", *after, flags=ON_DEMAND, prefix=NAMED_HOST)
+    start_hosts(job, *before, "@a", *after, flags=[*ON_DEMAND, *flags], prefix=NAMED_HOST)
     job.wait_for_output("^at a")
     await_rollback(job, lambda: tocsin(job, "drain", 2))
     (job.folder / "a").touch()
@@ -217,16 +217,21 @@ def run_on_one_host(job, before, after):
 @pytest.mark.parametrize("before, after", [
     ([], ["2:echo 2 > own/block", "0:echo 0 > own/block", "2:cp own/block result"]),
     (["0:echo 0 > own/block"], ["2:rm -f own/block; echo 2 > own/block", "0:cp own/block result"]),
-], ids=["the newcomer's", "the heir's"])
+    ([], ["0>own/block", "2>own/block", "2:cp own/block result"]),
+    ([], ["0:echo 0 >> own/block", "2:echo 2 >> own/block", "2:cp own/block result"]),
+    ([], ["0:echo 0 > own/block", "2:echo 2 > own/new; mv own/new own/block", "0:cp own/block result"]),
+    ([], ["0:(flock 3; echo 0 >&3) 3<> own/block", "2:(flock 3; echo 2 >&3) 3<> own/block", "0:cp own/block result"]),
+], ids=["the newcomer's", "the heir's", "kept open", "appended to", "renamed into place", "locked"])
 def test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own(job, before, after):
     assert run_on_one_host(job, before, after) == 1
-    assert f"opening {job.folder}/own/block again" in job.stderr and not (job.folder / "result").exists()
+    assert f"using {job.folder}/own/block, but so does" in job.stderr and not (job.folder / "result").exists()
 
 
 @pytest.mark.parametrize("is_saved", [False, True])
-def test_a_rollback_forgets_a_taken_name_only_if_it_undoes_that(job, is_saved):
-    start_hosts(job, "@a", "2:echo 2 > own/block", "@b", "2:cp own/block result", "0:echo 0 > own/block", "@c",
-                *["2:cp own/block result"] * is_saved, flags=ON_DEMAND, prefix=NAMED_HOST)
+def test_a_rollback_forgets_who_owns_a_name_only_if_it_undoes_that(job, is_saved):
+    """Rank 2 takes the name only the first time round."""
+    start_hosts(job, "@a", "@b", "2:test -e again || echo 2 > own/block", "@c", "0:echo 0 > own/block; cp own/block result",
+                flags=ON_DEMAND, prefix=NAMED_HOST)
     job.wait_for_output("^at a")
     await_rollback(job, lambda: tocsin(job, "drain", 2))
     go_on(job, "a", "b")
@@ -234,20 +239,49 @@ def test_a_rollback_forgets_a_taken_name_only_if_it_undoes_that(job, is_saved):
     go_on(job, "b", "c")
     if is_saved:
         save_at(job, "c")
+    (job.folder / "again").touch()
     kill_rank(job, 1)
     (job.folder / "c").touch()
-    assert (job.wait(), f"opening {job.folder}/own/block again" in job.stderr) == (int(is_saved), is_saved)
-    assert (job.folder / "result").read_text() == "2\n"
+    assert (job.wait(), f"using {job.folder}/own/block" in job.stderr) == (int(is_saved), is_saved)
+    assert (job.folder / "result").exists() != is_saved
 
 
-def test_ranks_of_two_hosts_may_share_a_name_where_that_does_no_harm(job):
+def test_ranks_of_two_hosts_do_not_share_a_name_after_a_rollback_to_the_start(job):
+    start_hosts(job, "@a", *(f"{rank}>own/block" for rank in range(3)), flags=ON_DEMAND, prefix=NAMED_HOST)
+    job.wait_for_output("^at a")
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.stdout.count("at a") == 2, "the job to start again")
+    (job.folder / "a").touch()
+    assert job.wait() == 1 and f"using {job.folder}/own/block" in job.stderr
+
+
+def test_ranks_of_two_hosts_take_turns_at_a_file_on_a_local_disk_that_both_had(job):
+    turns = [f"{rank}:echo $(($(cat own/sum || echo 0) + 1)) > own/sum" for rank in (0, 2, 0, 2, 1, 2)]
+    with lasting_disks(job.folder, 1) as (disk,):
+        start_hosts(job, "@a", *turns, "2:cp own/sum result", flags=ON_DEMAND, prefix=[*disk, *NAMED_HOST[:-len(OWN_DISK)]])
+        save_at(job, "a")
+        await_rollback(job, lambda: job.kill_nodes(2))
+        (job.folder / "a").touch()
+        job.wait()
+    assert (job.folder / "result").read_text() == "6\n"
+
+
+def test_ranks_of_two_hosts_keep_files_of_their_own_on_one_disk(job):
+    steps = [f"{rank}:{command.format(rank=rank)}" for command in (
+        "mkdir -p own/work; echo {rank} > own/work/{rank}", "mv own/work/{rank} own/{rank}; grep -q {rank} own/{rank}",
+        "echo {rank} > own/turns; grep -q {rank} own/turns; rm own/turns", "mkdir own/d{rank}; echo {rank} > own/d{rank}/f",
+        "mv own/d{rank} own/e{rank}; grep -q {rank} own/e{rank}/f", "echo {rank} > shared", "cat shared") for rank in (0, 2)]
+    assert run_on_one_host(job, [], steps) == 0
+
+
+def test_ranks_of_two_hosts_may_share_a_name_on_the_users_word(job):
     def both(*commands):
         return [f"{rank}:{command.format(rank=rank)}" for command in commands for rank in (0, 2)]
 
     steps = both("echo {rank} > own/turns; grep -q {rank} own/turns", "echo {rank} >> own/log", "cat own/log",
                  "echo same > own/copy", "cat own/copy", "echo {rank} > own/new; mv own/new own/cache", "cat own/cache",
                  "(flock 3; echo {rank} >&3) 3<> own/lock", "cat own/lock", "echo {rank} > shared", "cat shared")
-    assert run_on_one_host(job, [], steps) == 0
+    assert run_on_one_host(job, [], steps, "--same-files", "own") == 0
 
 
 @pytest.mark.parametrize("older", ["mkdir own/older", "echo one > own/older"], ids=["folder", "file"])

@@ -8,9 +8,9 @@ from test_protect_resuming import next_run  # noqa: F401
 pytestmark = [needs_images, needs_root]
 
 
-def start(job, *steps):
+def start(job, *steps, flags=()):
     """Each host has a lasting disk of its own at `own`."""
-    job.plan(STEPS, *steps, ranks=3, nodes=3, flags=ON_DISK)
+    job.plan(STEPS, *steps, ranks=3, nodes=3, flags=[*ON_DISK, *flags])
     for node in range(3):
         mounting = f'mkdir -p own disk{node} && mount --bind disk{node} own && exec "$@"'
         job.start_node(node, prefix=["unshare", "--mount", "sh", "-c", mounting, "host"])
@@ -44,8 +44,9 @@ def test_each_rank_goes_on_with_the_files_on_its_own_hosts_disk(next_run, is_beg
 @pytest.mark.parametrize("use", ["1>own/log", "1:echo one >> own/log"], ids=["open", "closed"])
 def test_a_rank_does_not_go_home_without_what_it_has_written_on_the_other_host(next_run, use, goes_back_again):
     steps = "@a", "0:echo one >> own/log", use, "0:echo one >> own/log", "2:echo one >> own/log", "@b", "1:echo two >> own/log"
-    save_without_a_host(start(next_run(), *steps), goes_back_again)
-    refused = start(next_run(), *steps)
+    sharing = ["--same-files", "own/log"]
+    save_without_a_host(start(next_run(), *steps, flags=sharing), goes_back_again)
+    refused = start(next_run(), *steps, flags=sharing)
     assert refused.wait() == 1 and f"{refused.folder}/own/log has gone" in refused.stderr
 
 

@@ -745,7 +745,7 @@ def test_a_namesake_is_noticed_between_hosts_of_one_name_and_one_device(job, ope
 
 
 @needs_root
-@pytest.mark.parametrize("change, refusal", [("cp clone $device", "own/part here is another file"), ("stage edited", "has overwritten"),
+@pytest.mark.parametrize("change, refusal", [("cp clone $device", "own/part, which the job was reading"), ("stage edited", "has overwritten"),
                                              ("stage 'own\nmore'", None)], ids=["clone", "edit-after-reboot", "addition-after-reboot"])
 def test_a_namesake_is_noticed_between_clones_of_one_disk(job, change, refusal):
     """Both runs have one host name and one device, and kernels that seem to differ."""
@@ -763,7 +763,6 @@ def test_a_namesake_is_noticed_between_clones_of_one_disk(job, change, refusal):
     job.launch("unshare", "--mount", "sh", "-c", script, "sh", tool("mpiexec"), "--events", "events.jsonl", *ON_DISK)
     save_at(job, "a", "--stop")
     assert (job.wait() != 0) == bool(refusal) and (refusal or "") in job.stderr
-    assert ("own/part here is another file" in job.stderr) == ("clone" in change)
 
 
 @needs_root
@@ -954,8 +953,7 @@ def test_a_rollback_does_not_splice_two_editions_of_an_input(job):
 
 
 @pytest.mark.parametrize("byte", [b"a", b"b"], ids=["copy", "edition"])
-def test_a_rollback_compares_the_part_of_a_huge_input_that_has_no_checksum_yet(job, byte):
-    """No tracer reads that far within one checkpoint."""
+def test_a_rollback_compares_all_of_a_huge_input(job, byte):
     for name, value in ("forcing", b"a"), ("new", byte):
         with (job.folder / name).open("wb") as file:
             file.truncate(1 << 40)
@@ -972,7 +970,7 @@ def test_a_rollback_compares_the_part_of_a_huge_input_that_has_no_checksum_yet(j
             (job.folder / name).unlink(missing_ok=True)
 
 
-def test_a_huge_input_that_the_job_has_removed_is_let_go_with_the_next_checkpoint(job):
+def test_a_huge_input_that_the_job_has_removed_is_not_held_open_for_it(job):
     """Its space may be needed for the results."""
     with (job.folder / "forcing").open("wb") as file:
         file.truncate(1 << 40)
@@ -985,11 +983,9 @@ def test_a_huge_input_that_the_job_has_removed_is_let_go_with_the_next_checkpoin
 
     job.wait_until(lambda: holders() == 1, "the reader")
     save_at(job, "a")
-    job.wait_until(lambda: holders() == 2, "the tracer to hold it too")
+    assert holders() == 1
     go_on(job, "a", to="b")
-    job.wait_until(lambda: holders() == 1, "the reader to end")
-    save_at(job, "b")
-    job.wait_until(lambda: holders() == 0, "the tracer to let go")
+    job.wait_until(lambda: holders() == 0, "the reader to end")
     (job.folder / "b").touch()
     assert job.wait() == 0
 
@@ -1001,7 +997,7 @@ def test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place
     stop_at(job.start("bash", name, STEPS, "@a", flags=ON_DISK), "a")
     (job.folder / name).write_text("# Check\n" + body + "# Done.\n" * 2)
     later = next_run().start("bash", name, STEPS, "@a", flags=ON_DISK)
-    assert later.wait() != 0 and f"has replaced {job.folder}/{name}" in later.stderr
+    assert later.wait() != 0 and f"has overwritten {job.folder}/{name}" in later.stderr
 
 
 @pytest.mark.parametrize("value", [b"@old", b"@new"], ids=["copied", "patched"])

@@ -117,23 +117,22 @@ def test_changes_that_a_rollback_does_not_touch_are_left_alone(new_cluster, fold
     assert (folder / "notes").read_text() == "theirs"
 
 
-@pytest.mark.parametrize("opened", ["before the cut", "after the cut"])
-def test_a_changed_input_is_named_once(new_cluster, folder, opened):
+@pytest.mark.parametrize("text", ["new\n", "old\ntheirs\n"], ids=["edited", "grown"])
+def test_a_changed_input_that_would_be_read_again_is_named(new_cluster, folder, text):
     (folder / "input").write_text("old\n")
     (folder / "passed").write_text("old\n")
     cluster = new_cluster(2)
     reader = cluster[0].worker()
-    if opened == "after the cut":
-        cluster.cut(1)
-    reader("held[0] = open('input', 'r+'), open('passed')")
-    if opened == "before the cut":
-        cluster.cut(1)
-    cluster[1].shell("echo ours >> passed")
-    append(folder / "input")
-    (warning,) = cluster.roll_back(1)
-    assert f"somebody else has changed {folder}/input " in warning
-    assert (folder / "input").read_text() == "old\ntheirs\n"
-    assert cluster.roll_back(1) == []
+    cluster.cut(1)
+    reader("held[0] = open('passed'), open('input', 'r+')")
+    cluster[1].shell("echo ours > passed")
+    (folder / "input").write_text(text)
+    if text.startswith("old"):
+        assert cluster.roll_back(1) == []
+    else:
+        with pytest.raises(Refused, match=f"somebody else has changed {folder}/input since"):
+            cluster.roll_back(1)
+    assert (folder / "input").read_text() == text
 
 
 def check_named(cluster, folder, name):

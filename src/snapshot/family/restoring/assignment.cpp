@@ -53,7 +53,7 @@ std::string dynamic_linker_of(int executable) {
 Descriptor open_executable(const Member& member, const image::Description& image) {
   for (const image::MappedFile& file : image.mapped_files) {
     if (image.text(file.path) != member.executable) continue;
-    return image::open_unchanged(member.executable, file.identity);
+    return image::open_unchanged(member.executable, file.code);
   }
   return {};
 }

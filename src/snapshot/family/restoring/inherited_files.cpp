@@ -14,6 +14,7 @@
 #include "base/inherited_description.hpp"
 #include "base/time.hpp"
 #include "snapshot/family/exchange.hpp"
+#include "snapshot/image/exempt_paths.hpp"
 #include "snapshot/image/offset_use.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_descriptors.hpp"

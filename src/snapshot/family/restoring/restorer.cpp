@@ -68,7 +68,6 @@ void inspect_family(const board::CheckpointChannel& orders,
     images.push_back(member.wait_status ? image::Description{}
                                         : image::Description::read(shard, member.offset));
   }
-  if (!manifest.inputs.empty()) Exchange{.file = shard}.ask(Exchange::Kind::restoring);
   image::note_start();
   const InheritedFiles inherited(images, order);
   std::vector<OpenedFile> opened = open_shared_files(manifest, images, shard);

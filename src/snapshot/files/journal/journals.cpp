@@ -31,16 +31,6 @@ bool is_shared_pointer(const std::string& path) {
          status_of(parent_of(path));
 }
 
-// Absolute, with no link in the part that exists, and no slash at its end.
-std::string resolve(const std::string& path) {
-  std::error_code error;
-  const std::filesystem::path absolute = std::filesystem::absolute(path, error);
-  std::string resolved = std::filesystem::weakly_canonical(absolute, error);
-  if (error) resolved = absolute.lexically_normal();
-  if (resolved.size() > 1 && resolved.ends_with('/')) resolved.pop_back();
-  return resolved;
-}
-
 // The rest of a path that starts with /proc/TID/root.
 std::optional<std::string> path_behind_root(const std::string& path) {
   constexpr std::string_view proc = "/proc/";
@@ -61,7 +51,7 @@ std::uint64_t mount_of(const std::string& folder) {
 
 std::string run_mark_of(const Settings& settings) {
   if (!settings.durable) return "";
-  return run_mark_prefix(resolve(parent_of(settings.journal)), resolve(".")) +
+  return run_mark_prefix(resolve_path(parent_of(settings.journal)), resolve_path(".")) +
          job_name(settings.job);
 }
 
@@ -81,7 +71,7 @@ Journals::Journals(const Settings& settings, std::function<void(const NewJournal
       durable_(settings.durable),
       run_mark_(run_mark_of(settings)),
       home_(&open_home(settings)) {
-  std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve);
+  std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve_path);
   open_file(home_->path(std::string(home_prefix) + writer_), O_RDONLY | O_CREAT).reset();
   if (durable_) sync_path(home_->path());
 }

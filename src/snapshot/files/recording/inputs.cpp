@@ -1,37 +1,241 @@
 #include "snapshot/files/recording/inputs.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <ranges>
 
+#include "base/build_id.hpp"
+#include "base/overloaded.hpp"
 #include "snapshot/files/undo/audit.hpp"
+#include "snapshot/image/host_services.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
-// Updates change these all the time, and the program's libraries have a check of their own.
-bool belongs_to_system(const std::string& path) {
-  return is_at_or_under(path, "/etc") || is_at_or_under(path, "/usr") || path.starts_with("/lib");
+using image::FileEdition;
+using Use = Input::Use;
+using Verdict = FileEdition::Verdict;
+
+// The program waits while a file that it opens is read for its checksum. A small file always is. Of
+// larger ones, so many bytes are in each version, and the rest waits for the next checkpoint.
+constexpr std::uint64_t small_size = 64 << 10;
+constexpr std::uint64_t bytes_per_version = 64 << 20;
+
+bool may_read(const change::Open& open) {
+  return (open.flags & O_ACCMODE) != O_WRONLY && (open.flags & (O_TRUNC | O_EXCL)) == 0;
+}
+
+bool is_code(const std::string& path) { return is_elf_file(open_to_read(path).get()); }
+
+// DIR/NAME.py for DIR/__pycache__/NAME.TAG.pyc, and otherwise empty.
+std::string source_of_bytecode(const std::string& path) {
+  const std::string folder = parent_of(path);
+  if (!path.ends_with(".pyc") || !folder.ends_with("/__pycache__")) return "";
+  const std::string name = path.substr(folder.size() + 1);
+  return join(parent_of(folder), name.substr(0, name.find('.')) + ".py");
+}
+
+// The path of a file whose bytes the call keeps, so that they become the caller's. Otherwise empty.
+std::string taken_over_by(const change::Change& change) {
+  const auto find =
+      Overloaded{[](const change::Open& open) {
+                   return (open.flags & (O_TRUNC | O_EXCL)) == 0 ? open.file : "";
+                 },
+                 [](const change::Truncate& cut) { return cut.size > 0 ? cut.file : ""; },
+                 [](const change::Create& link) { return link.source; },
+                 [](const change::Rename& rename) { return rename.path; },
+                 [](const change::SetAttributes& set) { return set.file; },
+                 [](const change::SetTimes& set) { return set.file; },
+                 [](const change::SetExtendedAttribute& set) { return set.file; },
+                 [](const auto&) { return std::string(); }};
+  return std::visit(find, change);
 }
 
 }  // namespace
 
-void Inputs::on_opened(const std::string& path) {
-  const auto found = by_path_.find(path);
-  if (found != by_path_.end() && found->second.version == version_) return;
-  if (belongs_to_system(path) || journals_.is_ignored(path) || !cached_status_of(path)) return;
-  const std::optional<Status> status = status_of(path);
-  if (status && status->is_regular()) by_path_[path] = {status->stamp, version_};
+void Inputs::before(const change::Change& change, NodeId node) {
+  const auto* open = std::get_if<change::Open>(&change);
+  if (open != nullptr && may_read(*open)) return before_reading(open->file, node);
+  if (residents_.has_guests()) check_guest(taken_over_by(change), node);
+  const auto* rename = std::get_if<change::Rename>(&change);
+  if (rename == nullptr || !cached_status_of(rename->path).value_or(Status{}).is_folder()) return;
+  for (const std::string& folder : {rename->path, rename->to}) {
+    forget_at_or_under(folder);
+    moved_folders_.insert(folder);
+  }
 }
 
-void Inputs::forget_before(std::uint64_t version) {
-  std::erase_if(by_path_, [&](const auto& entry) { return entry.second.version < version; });
+void Inputs::before_reading(const std::string& path, NodeId node) {
+  // Python takes a module's bytecode in place of its source, at which it only looks.
+  if (const std::string source = source_of_bytecode(path); !source.empty())
+    return before_reading(source, node);
+  if (exemptions_.covers(path)) return;
+  check_guest(path, node);
+  if (!changed_.contains(path)) note_opened(path, node);
 }
 
-std::vector<std::string> Inputs::take_changed(std::uint64_t version) {
+void Inputs::check_guest(const std::string& path, NodeId node) const {
+  if (!residents_.is_guest(node, path) || owned_.belongs_to(path, node) || exemptions_.covers(path))
+    return;
+  const auto refuse = [&](std::string_view what) {
+    throw Error(fmt::format(
+        "{} here {}\n  If the hosts have the same file there, name it with --same-files.", path,
+        what));
+  };
+  // Any node that began on the same disk may have read it there.
+  bool was_read = false;
+  for (auto entry = entries_.lower_bound({path, NodeId{}});
+       entry != entries_.end() && entry->first.first == path; ++entry) {
+    if (residents_.are_apart(node, entry->first.second, path)) continue;
+    const Entry& known = entry->second;
+    if (known.is_of_this_disk ||
+        known.input.edition.compare(open_to_read(path).get()) == Verdict::same)
+      return;
+    was_read = true;
+  }
+  if (was_read)
+    refuse("is another file than the one that it has read on its first host, or may be");
+  if (edition_at(path) && !is_installed(path) && !is_code(path))
+    refuse("is on another disk than it was on the rank's first host, where the rank never read it");
+}
+
+void Inputs::note_opened(const std::string& path, NodeId node) {
+  const std::optional<Status> status = cached_status_of(path);
+  std::optional<FileEdition> edition =
+      status && status->is_regular() ? edition_at(path) : std::nullopt;
+  if (!edition) return;
+  const auto [found, is_new] = entries_.try_emplace({path, node});
+  Entry& entry = found->second;
+  entry.opened_in = version_;
+  entry.is_of_this_disk = true;
+  const FileEdition old = entry.input.edition;
+  if (!is_new && old.has_stamp_of(*edition) && (old.is_settled != 0 || old.checksum == 0)) return;
+
+  const Descriptor file = open_to_read(path);
+  entry.is_code = is_elf_file(file.get());
+  const bool is_small = edition->size <= small_size;
+  if (!entry.is_code && (is_small || edition->size <= budget_)) {
+    edition->checksum = image::FileChecksum::of(file.get(), edition->size);
+    if (!is_small) budget_ -= edition->size;
+  }
+  const bool has_other_bytes =
+      old.size != edition->size ||
+      (old.checksum != 0 && edition->checksum != 0 && old.checksum != edition->checksum);
+  entry.input = {.path = path,
+                 .edition = *edition,
+                 .is_live = entry.input.is_live || (!is_new && has_other_bytes)};
+  entry.progress = {};
+}
+
+void Inputs::on_changed_by_job(const std::string& path) {
+  if (!changed_.insert(path).second) return;
+  auto entry = entries_.lower_bound({path, NodeId{}});
+  while (entry != entries_.end() && entry->first.first == path) entry = entries_.erase(entry);
+}
+
+void Inputs::forget_at_or_under(const std::string& path) {
+  auto entry = entries_.lower_bound({path, NodeId{}});
+  while (entry != entries_.end() && entry->first.first.starts_with(path))
+    entry = is_at_or_under(entry->first.first, path) ? entries_.erase(entry) : std::next(entry);
+}
+
+void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held) {
+  version_ = version;
+  budget_ = bytes_per_version;
+  std::erase_if(entries_, [](const auto& entry) { return entry.second.input.use == Use::updated; });
+  for (Entry& entry : entries_ | std::views::values) entry.input.use = Use::closed;
+  std::set<std::string> still_changing;
+  for (const HeldFile& file : held) {
+    if (file.may_write && changed_.contains(file.path)) still_changing.insert(file.path);
+  }
+  changed_ = std::move(still_changing);
+  // Most processes map the same libraries, so each is looked at once.
+  std::map<std::string, bool> is_library;
+  for (const HeldFile& file : held) {
+    if (file.is_executable && !is_library.contains(file.path))
+      is_library[file.path] = is_code(file.path);
+    if (!file.is_executable || !is_library[file.path]) note_held(file);
+  }
+  std::erase_if(moved_folders_,
+                [](const std::string& folder) { return !cached_status_of(folder); });
+  at_cut_ = entries_;
+}
+
+// An image leaves out the pages of a mapped file, so even one of the system's has to be the same.
+void Inputs::note_held(const HeldFile& held) {
+  const std::string& path = held.path;
+  const bool is_exempt =
+      held.is_mapped && !held.may_write
+          ? exemptions_.is_vouched_for(path) || image::is_cache_of_host_service(path)
+          : exemptions_.covers(path);
+  if (!held.may_read || is_exempt) return;
+  const Use use = changed_.contains(path) ? Use::updated : held.is_mapped ? Use::mapped : Use::open;
+  auto found = entries_.find({path, held.node});
+  if (found != entries_.end() && found->second.input.use != Use::closed) {
+    found->second.input.use = std::max(found->second.input.use, use);
+    return;
+  }
+  const std::optional<FileEdition> edition = edition_at(path);
+  if (!edition) return;
+  Entry& entry = entries_[{path, held.node}];
+  const FileEdition& old = entry.input.edition;
+  if (!old.has_stamp_of(*edition) || old.is_settled == 0) {
+    entry.input.edition = *edition;
+    entry.progress = {};
+  }
+  entry.input.path = path;
+  entry.input.use = use;
+  entry.input.may_be_ahead = false;
+  entry.is_of_this_disk = true;
+}
+
+std::vector<InputReading> Inputs::unread() const {
+  std::vector<InputReading> readings;
+  for (const auto& [key, entry] : at_cut_) {
+    const Input& input = entry.input;
+    const bool is_saved = !entry.is_code || input.use != Use::closed;
+    if (is_saved && entry.is_of_this_disk && input.use != Use::updated &&
+        input.edition.checksum == 0)
+      readings.push_back({key.second, input, entry.progress});
+  }
+  return readings;
+}
+
+void Inputs::on_read(std::span<const InputReading> readings) {
+  for (const InputReading& reading : readings) {
+    const Key key{reading.input.path, reading.node};
+    Entry& saved = at_cut_.at(key);
+    // The program has run meanwhile, and may have opened a newer edition.
+    const auto present = entries_.find(key);
+    if (present != entries_.end() && present->second.input.edition.checksum == 0 &&
+        present->second.input.edition.has_stamp_of(saved.input.edition)) {
+      present->second.input.edition = reading.input.edition;
+      present->second.progress = reading.progress;
+    }
+    saved.input = reading.input;
+  }
+}
+
+void Inputs::save(NodeRecord& record) const {
+  for (const auto& [key, entry] : at_cut_) {
+    if (key.second == record.node && (!entry.is_code || entry.input.use != Use::closed))
+      record.inputs.push_back(entry.input);
+  }
+  record.moved_folders.assign(moved_folders_.begin(), moved_folders_.end());
+}
+
+std::optional<std::string> Inputs::find_changed_since(std::uint64_t version) {
   std::vector<std::string> changed;
-  for (const auto& [path, input] : std::exchange(by_path_, {})) {
-    if (input.version < version) continue;
-    const std::optional<Status> status = status_of(path);
-    if (!status || status->stamp != input.stamp) changed.push_back(path);
+  for (const Entry& entry : entries_ | std::views::values) {
+    const Input& input = entry.input;
+    if (!entry.opened_in || *entry.opened_in < version || entry.is_code || input.is_live) continue;
+    // An edit in the very tick of the open is one that the first reading could have met too.
+    const std::optional<FileEdition> found = edition_at(input.path);
+    if (!found || found->has_stamp_of(input.edition)) continue;
+    const Verdict verdict = input.edition.compare(open_to_read(input.path).get());
+    if (verdict != Verdict::same && verdict != Verdict::grown) changed.push_back(input.path);
   }
   if (!changed.empty()) journals_.open_listed();
   for (const Journal& journal : journals_.opened() | std::views::values) {
@@ -39,7 +243,28 @@ std::vector<std::string> Inputs::take_changed(std::uint64_t version) {
     const History history = read_history(journal, version);
     std::erase_if(changed, [&](const auto& path) { return is_changed_by_job(history, path); });
   }
-  return changed;
+  return changed.empty() ? std::nullopt : std::optional(changed.front());
+}
+
+void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records) {
+  version_ = version;
+  budget_ = bytes_per_version;
+  entries_.clear();
+  changed_.clear();
+  moved_folders_.clear();
+  for (const NodeRecord& record : records) {
+    moved_folders_.insert(record.moved_folders.begin(), record.moved_folders.end());
+    for (const Input& input : record.inputs) {
+      if (input.use == Use::updated) {
+        changed_.insert(input.path);
+      } else {
+        entries_[{input.path, record.node}] = {
+            .input = input,
+            .is_of_this_disk =
+                input.use != Use::closed || !residents_.is_guest(record.node, input.path)};
+      }
+    }
+  }
 }
 
 }  // namespace tocsin::snapshot::files

@@ -1,33 +1,76 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <span>
 
-#include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/recording/exemptions.hpp"
+#include "snapshot/files/recording/held_file.hpp"
+#include "snapshot/files/recording/input_reading.hpp"
+#include "snapshot/files/recording/owned_paths.hpp"
 
 namespace tocsin::snapshot::files {
 
-// The files that this node reads and does not change. After a rollback it reads them again, and
-// should say so if they are no longer the same.
+// Notes the edition of each file that this host's logical nodes read, for their checkpoints.
+// input_checks.hpp compares the notes at a restore. Two checks are made here, since they need what
+// has happened since the last checkpoint:
+//
+//   at a rollback   A file that was opened since the checkpoint will be read again. It has to be
+//                   the same, unless the job has changed it, or has seen it change before.
+//   at an open      On a disk where a node is a guest (disks.hpp), it may read only a file that
+//                   it has made, or a copy of one that it has read before it moved.
+//
+// Programs and libraries are left out, since they have checks of their own.
 class Inputs {
  public:
-  explicit Inputs(Journals& journals) : journals_(journals) {}
+  Inputs(Journals& journals, const Exemptions& exemptions, const Residents& residents,
+         const OwnedPaths& owned)
+      : journals_(journals), exemptions_(exemptions), residents_(residents), owned_(owned) {}
 
-  void start_version(std::uint64_t version) { version_ = version; }
-  void on_opened(const std::string& path);
-  void on_changed_by_job(const std::string& path) { by_path_.erase(path); }
-  void forget_before(std::uint64_t version);
-  // Those used since `version` that somebody else has changed. Each is given once. Throws Error.
-  [[nodiscard]] std::vector<std::string> take_changed(std::uint64_t version);
+  // For each call of `node` that has yet to run. Throws Error if it must not.
+  void before(const change::Change& change, NodeId node);
+  void on_changed_by_job(const std::string& path);
+
+  // A checkpoint takes these steps in order. Only the first needs the processes to be parked.
+  void cut(std::uint64_t version, std::span<const HeldFile> held);
+  // The inputs that lack a checksum. Reading them is left to another thread.
+  [[nodiscard]] std::vector<InputReading> unread() const;
+  void on_read(std::span<const InputReading> readings);
+  void save(NodeRecord& record) const;
+
+  // Before a rollback to `version`: a file that fails the first check above, if any. Throws Error.
+  [[nodiscard]] std::optional<std::string> find_changed_since(std::uint64_t version);
+  // Replaces all that is known. The open inputs have been checked.
+  void restore(std::uint64_t version, std::span<const NodeRecord> records);
 
  private:
-  struct Input {
-    Stamp stamp;
-    std::uint64_t version = 0;  // The last in which it was open.
+  struct Entry {
+    Input input;
+    image::FileChecksum progress;            // Towards the checksum of a large file.
+    std::optional<std::uint64_t> opened_in;  // The newest version after which a process opened it.
+    bool is_code = false;
+    bool is_of_this_disk = true;  // False while a guest has yet to open it on this host.
   };
+  using Key = std::pair<std::string, NodeId>;
+
+  void before_reading(const std::string& path, NodeId node);
+  void check_guest(const std::string& path, NodeId node) const;
+  void note_opened(const std::string& path, NodeId node);
+  void note_held(const HeldFile& held);
+  void forget_at_or_under(const std::string& path);
 
   Journals& journals_;
+  const Exemptions& exemptions_;
+  const Residents& residents_;
+  const OwnedPaths& owned_;
   std::uint64_t version_ = 0;
-  std::map<std::string, Input> by_path_;
+  std::uint64_t budget_ = 0;  // The bytes that `note_opened` may still read in this version.
+  std::map<Key, Entry> entries_;
+  std::map<Key, Entry> at_cut_;  // As the checkpoint that is being taken will have them.
+  // The paths that this host has changed in this version, or earlier if it has held them since.
+  std::set<std::string> changed_;
+  std::set<std::string> moved_folders_;
 };
 
 }  // namespace tocsin::snapshot::files

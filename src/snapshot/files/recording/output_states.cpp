@@ -391,6 +391,12 @@ void OutputStates::check_no_lost_run(const Bytes& saved, std::uint64_t version) 
   }
 }
 
+std::set<std::string> OutputStates::paths_of(const Refresh& refresh) {
+  std::set<std::string> paths;
+  for (OutputState& state : states_in(refresh).first) paths.insert(std::move(state.path));
+  return paths;
+}
+
 std::set<std::string> OutputStates::journals_of(const Refresh& refresh) {
   std::set<std::string> journals;
   for (const auto* parts : {&refresh.outputs, &refresh.other_outputs}) {

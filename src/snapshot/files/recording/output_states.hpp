@@ -102,6 +102,8 @@ class OutputStates {
   void on_run_begun();
   // Before the job resumes from `version`, which holds this. Throws Error, as told above.
   void check_no_lost_run(const Bytes& saved, std::uint64_t version);
+  // Of all hosts' outputs. Throws Error.
+  [[nodiscard]] static std::set<std::string> paths_of(const Refresh& refresh);
   // The journals that the outputs were written under. Throws Error.
   [[nodiscard]] static std::set<std::string> journals_of(const Refresh& refresh);
   // Before the undo. Throws Error for an output that `restore` is sure to refuse.

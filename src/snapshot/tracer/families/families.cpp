@@ -16,6 +16,7 @@
 #include "snapshot/image/id_query.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/tracer/families/signal_descriptors.hpp"
+#include "snapshot/tracer/process_variables.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -23,15 +24,6 @@ namespace {
 pid_t status_field(pid_t thread, std::string_view key) {
   const image::ShortText path("/proc/{}/status", thread);
   return static_cast<pid_t>(image::read_field(path.c_str(), key).value_or(0));
-}
-
-std::optional<NodeId> logical_node_of(pid_t process) {
-  const std::string prefix = std::string(logical_node_variable) + '=';
-  std::ifstream variables(image::ShortText("/proc/{}/environ", process).c_str());
-  for (std::string each; std::getline(variables, each, '\0');) {
-    if (each.starts_with(prefix)) return node_at(std::strtoul(&each[prefix.size()], nullptr, 10));
-  }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -68,9 +60,9 @@ void Families::on_executed(pid_t process) {
   family->on_executed(process);
   if (restored_.empty() || process != family->first() || family->known_ids()) return;
   // A process that is spawned beside restored ranks shares their host, and so its old name.
-  const std::optional<NodeId> node = logical_node_of(process);
+  const std::optional<std::uint32_t> node = number_in_variable(process, logical_node_variable);
   for (const auto& neighbor : restored_) {
-    if (neighbor->known_ids()->node() == node) family->take_host_name_of(*neighbor);
+    if (index_of(neighbor->known_ids()->node()) == node) family->settle_beside(*neighbor);
   }
 }
 
@@ -245,12 +237,6 @@ std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status
   return Ending{family->first(), is_fault};
 }
 
-void Families::before_open(pid_t thread, const std::string& path) {
-  if (!samples_.is_local_input(path)) return;
-  const pid_t process = processes_.contains(thread) ? thread : status_field(thread, "Tgid:");
-  if (Family* family = find(process)) family->before_open(process, path);
-}
-
 bool Families::on_call(pid_t thread, user_regs_struct& registers) {
   if (!restored_.empty()) named_pids_.translate(thread, registers, [&] { return view_of(thread); });
   if (registers.orig_rax == SYS_write && static_cast<int>(registers.rdi) == image::IdQuery::address)
@@ -334,9 +320,9 @@ pid_t Families::first_of(pid_t thread) const {
   return family != nullptr ? family->first() : 0;
 }
 
-std::string Families::first_host_of(pid_t thread, bool may_be_new) const {
+std::optional<NodeId> Families::node_of(pid_t thread) const {
   const Family* family = find(processes_.contains(thread) ? thread : status_field(thread, "Tgid:"));
-  return family != nullptr ? family->first_host(may_be_new) : "";
+  return family != nullptr ? family->node() : std::nullopt;
 }
 
 Family* Families::find(pid_t process) const {

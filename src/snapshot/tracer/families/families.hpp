@@ -20,9 +20,7 @@ class Families {
   // See Family::on_asked_to_end for `grace`.
   explicit Families(Duration grace) : grace_(grace) {}
 
-  void on_attached(pid_t first) {
-    processes_[first] = {std::make_shared<Family>(first, grace_, samples_)};
-  }
+  void on_attached(pid_t first) { processes_[first] = {std::make_shared<Family>(first, grace_)}; }
   // The two stops of a fork, which come in either order. The first is the parent's.
   void on_forked(pid_t thread, pid_t child);
   void on_started(pid_t process);
@@ -60,13 +58,10 @@ class Families {
   // Empty for a thread, and for the first of a family, whose end the agent sees for itself.
   [[nodiscard]] std::optional<Ending> on_ended(pid_t thread, int wait_status);
 
-  // For a file that `thread` is about to open, and may read. Throws Error if it must not.
-  void before_open(pid_t thread, const std::string& path);
-  void on_changed_by_job(const std::string& path) { samples_.on_changed_by_job(path); }
   // Of the family that `thread` is in. Zero if it has gone.
   [[nodiscard]] pid_t first_of(pid_t thread) const;
-  // See Family::first_host. Empty also if it has gone.
-  [[nodiscard]] std::string first_host_of(pid_t thread, bool may_be_new) const;
+  // See Family::node. Empty also if `thread` has gone.
+  [[nodiscard]] std::optional<NodeId> node_of(pid_t thread) const;
 
   // For a seccomp stop, whose arguments it may change. True if the call is an exchange. The thread
   // is then continued from here.
@@ -110,7 +105,6 @@ class Families {
   };
 
   Duration grace_;
-  LocalSamples samples_;
   std::map<pid_t, Process> processes_;
   std::set<std::shared_ptr<Family>> restored_;  // Until the last of their processes has ended.
   NamedPids named_pids_;

@@ -75,11 +75,6 @@ void Family::on_asked_to_end(pid_t process, int signal) {
 }
 
 // A process that has given itself another name, in a namespace of its own, keeps that.
-std::string Family::first_host(bool may_be_new) const {
-  if (old_host_name_) return old_host_name_->data();
-  return may_be_new ? real_host_name().data() : "";
-}
-
 void Family::show_old_host_name(pid_t thread, std::uint64_t address) const {
   address += offsetof(utsname, nodename);
   if (old_host_name_ && read_remote<HostName>(thread, address) == real_host_name()) {
@@ -96,20 +91,6 @@ std::string Family::old_host_name_for(pid_t thread) const {
   return is_shown ? old_host_name_->data() : "";
 }
 
-void Family::before_open(pid_t process, const std::string& path) {
-  if (!is_being_saved(process)) inputs_.before_open(path);
-}
-
-void Family::begin_restoring(pid_t process, int file) {
-  const std::string path = fmt::format("/proc/{}/fd/{}", process, file);
-  try {
-    saved_inputs_ =
-        Manifest::read(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get()).inputs;
-  } catch (const Error&) {
-    // The restorer has just read it, so it must have been killed.
-  }
-}
-
 void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
   const Caller caller{thread, address};
   const std::optional<Exchange> exchange = read_remote<Exchange>(thread, address);
@@ -123,13 +104,10 @@ void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
       release();
       return answer(caller, std::nullopt);
     case Kind::restored:
-      inputs_.restore(std::exchange(saved_inputs_, {}));
+      node_ = exchange->node;
       known_ids_.emplace(exchange->node);
       old_host_name_ = exchange->briefing.host_name;
       for (const pid_t member : processes_ | std::views::keys) known_ids_->add(member);
-      return answer(caller, std::nullopt);
-    case Kind::restoring:
-      begin_restoring(process, exchange->file);
       return answer(caller, std::nullopt);
     case Kind::inherited:
       for (const Endowment::Given& given : exchange->briefing.endowment.descriptors.all()) {
@@ -255,7 +233,6 @@ void Family::begin_saving(Caller rank, int file) {
     saving.shard.reset(checked(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "open " + path));
     const auto pids = processes_ | std::views::keys;
     saving.manifest = survey_members({pids.begin(), pids.end()}, first_, rank_);
-    saving.manifest.inputs = inputs_.save();
     saving.briefing = {.endowment = endowment_.value_or(Endowment{}),
                        .host_name = old_host_name_.value_or(real_host_name()),
                        .end = Manifest::first_offset};

@@ -10,17 +10,13 @@
 #include "snapshot/family/manifest.hpp"
 #include "snapshot/tracer/families/injection.hpp"
 #include "snapshot/tracer/families/known_ids.hpp"
-#include "snapshot/tracer/families/local_inputs.hpp"
 
 namespace tocsin::snapshot::family {
 
 // The tracer's record of one family. It parks and saves the relatives when the rank asks.
 class Family {
  public:
-  Family(pid_t first, Duration grace, LocalSamples& samples)
-      : first_(first), grace_(grace), inputs_(samples) {
-    add(first);
-  }
+  Family(pid_t first, Duration grace) : first_(first), grace_(grace) { add(first); }
 
   void add(pid_t process) { processes_.try_emplace(process); }
   void on_executed(pid_t process);
@@ -42,12 +38,13 @@ class Family {
     return process == rank_ || processes_.at(process).stage == Process::Stage::saving;
   }
 
-  // See LocalInputs::before_open.
-  void before_open(pid_t process, const std::string& path);
-
-  void take_host_name_of(const Family& neighbor) { old_host_name_ = neighbor.old_host_name_; }
-  // The name of the host on which it began. Empty if it has no old one, and cannot be new.
-  [[nodiscard]] std::string first_host(bool may_be_new) const;
+  // For a family that is spawned beside a restored one, on the same logical node.
+  void settle_beside(const Family& neighbor) {
+    old_host_name_ = neighbor.old_host_name_;
+    node_ = neighbor.node_;
+  }
+  // Its logical node. Empty unless it has been restored, or spawned beside one that has.
+  [[nodiscard]] std::optional<NodeId> node() const { return node_; }
   // For a call of uname that has filled the struct at `address`.
   void show_old_host_name(pid_t thread, std::uint64_t address) const;
   // Empty if the host has that name still, or the thread has a namespace of its own.
@@ -97,7 +94,6 @@ class Family {
 
   [[nodiscard]] std::optional<Hindrance> park();
   [[nodiscard]] std::optional<Hindrance> await_requested_ends() const;
-  void begin_restoring(pid_t process, int file);
   void begin_saving(Caller rank, int file);
   void save_next();
   void on_report(pid_t pid, Caller caller, const Exchange& report);
@@ -112,8 +108,7 @@ class Family {
   pid_t first_;     // The agent's child.
   pid_t rank_ = 0;  // From its first request to park until it releases the others.
   Duration grace_;
-  LocalInputs inputs_;
-  std::vector<LocalInput> saved_inputs_;  // Until the restore, which opens files too, is over.
+  std::optional<NodeId> node_;
   std::optional<KnownIds> known_ids_;
   std::optional<HostName> old_host_name_;  // Programs name files after it.
   std::optional<Endowment> endowment_;

@@ -1,0 +1,45 @@
+#include "snapshot/files/recording/exemptions.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "snapshot/image/exempt_paths.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+// Programs renew these by themselves, and the job's results do not depend on the edition.
+bool is_cache_or_credential(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return path.find("/__pycache__/") != path.npos || path.find("/.cache/") != path.npos ||
+         path.find("/.tocsin") != path.npos || name.starts_with("krb5cc_") ||
+         name.starts_with("x509up_");
+}
+
+}  // namespace
+
+Exemptions::Exemptions(const Journals& journals, const Settings& settings) : journals_(journals) {
+  std::ranges::transform(settings.same, std::back_inserter(vouched_for_), resolve_path);
+  if (const char* home = std::getenv("HOME")) hidden_in_home_ = join(resolve_path(home), ".");
+}
+
+bool Exemptions::is_vouched_for(const std::string& path) const {
+  return std::ranges::any_of(vouched_for_,
+                             [&](const std::string& place) { return is_at_or_under(path, place); });
+}
+
+bool Exemptions::covers(const std::string& path) const {
+  return is_vouched_for(path) || journals_.is_ignored(path) || is_cache_or_credential(path) ||
+         (!hidden_in_home_.empty() && path.starts_with(hidden_in_home_)) ||
+         image::is_system_file(path);
+}
+
+bool is_installed(const std::string& path) {
+  const std::optional<Status> status = cached_status_of(path);
+  return (status && status->attributes.owner == 0 && ::geteuid() != 0) ||
+         path.find("/lib/python") != path.npos || path.find("/lib64/python") != path.npos;
+}
+
+}  // namespace tocsin::snapshot::files

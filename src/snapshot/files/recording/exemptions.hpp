@@ -1,0 +1,28 @@
+#pragma once
+
+#include "snapshot/files/journal/journals.hpp"
+
+namespace tocsin::snapshot::files {
+
+// The paths at which a file need not be the same after a restore.
+class Exemptions {
+ public:
+  Exemptions(const Journals& journals, const Settings& settings);
+
+  // By --same-files.
+  [[nodiscard]] bool is_vouched_for(const std::string& path) const;
+  // Those, and what is not the job's data: ignored paths, the system's files, and the caches,
+  // settings and credentials that libraries keep for the user.
+  [[nodiscard]] bool covers(const std::string& path) const;
+
+ private:
+  const Journals& journals_;
+  std::vector<std::string> vouched_for_;
+  std::string hidden_in_home_;  // The user's home folder, and "/.". Empty if that is not known.
+};
+
+// Whether the file at `path` is installed software, which all hosts are taken to have alike: it is
+// root's and the user is not root, or it is part of a Python installation.
+[[nodiscard]] bool is_installed(const std::string& path);
+
+}  // namespace tocsin::snapshot::files

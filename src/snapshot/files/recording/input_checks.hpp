@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "snapshot/files/recording/exemptions.hpp"
+#include "snapshot/files/recording/node_record.hpp"
+#include "snapshot/image/renewals.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Compares the inputs that a checkpoint has noted with the files that are there at its restore. One
+// that is not proved to be the same (image/file_edition.hpp) keeps the processes from being
+// restored:
+//
+//                     at a rollback               at a resume
+//   open or mapped    has to be the same          has to be the same
+//   closed            see inputs.hpp              has to be the same, or gone
+//
+// A file may have grown. A closed one is not compared if the job itself has written it, has seen it
+// change, or is now a guest on its disk; inputs.hpp checks the last kind when it is opened.
+class InputChecks {
+ public:
+  struct Objection {
+    std::string reason;
+    bool is_about_host = false;  // Another host's disk may have the right file.
+  };
+  using MayBeUndone = std::function<bool(const std::string& path)>;
+
+  // `outputs` has the paths that any host's ranks had changed by then, or their folders.
+  InputChecks(Journals& journals, const Exemptions& exemptions, const Disks& disks,
+              std::vector<NodeRecord> records, bool resumes, const std::set<std::string>& outputs);
+
+  // Before the undo. A file that the undo may change is left for afterwards.
+  [[nodiscard]] std::optional<Objection> check_ahead(const MayBeUndone& may_be_undone);
+  // After it. `renewals` lists the files that it has touched, up to a limit.
+  [[nodiscard]] std::optional<Objection> check(std::span<const image::Renewal> renewals);
+  // For a host that is about to leave: an open input that this host has no copy of, if any.
+  [[nodiscard]] std::optional<std::string> find_namesake() const;
+
+  // Without the inputs that no longer matter.
+  [[nodiscard]] const std::vector<NodeRecord>& records() const { return records_; }
+
+ private:
+  using Excuse = std::function<bool(const Input&, const image::FileEdition& found)>;
+
+  [[nodiscard]] std::optional<Objection> find_objection(const Excuse& is_excused);
+  [[nodiscard]] bool is_as_undo_left_it(const Input& input, const image::FileEdition& found) const;
+
+  Journals& journals_;
+  const Disks& disks_;
+  std::vector<NodeRecord> records_;
+  bool resumes_;
+  std::set<std::string> undone_;  // The paths that `check_ahead` has left for afterwards.
+};
+
+// A store through a shared mapping need not move the file's ctime, so another node's checksum of
+// that file may be stale. A node that has one at a cut leaves this mark in the file's journal.
+[[nodiscard]] std::string mapping_mark(std::uint64_t inode);
+
+}  // namespace tocsin::snapshot::files

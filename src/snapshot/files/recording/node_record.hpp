@@ -1,0 +1,61 @@
+// What a checkpoint keeps of the files that one logical node has read, and of those that it owns on
+// its host's own disks. The record goes wherever the node's ranks go.
+#pragma once
+
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "snapshot/files/recording/disks.hpp"
+#include "snapshot/image/file_edition.hpp"
+
+namespace tocsin::snapshot::files {
+
+// A file that a logical node has read, as it was when the node last opened it or had it open.
+struct Input {
+  enum class Use : std::uint8_t {
+    closed,
+    open,
+    mapped,
+    updated,  // It is open for writing too, and this host has written to it.
+  };
+
+  std::string path;
+  Use use = Use::closed;
+  image::FileEdition edition;
+  // The node has opened it again after somebody changed it, as it does a steering file or a log.
+  bool is_live = false;
+  // It changed after the cut, while it was being noted. So `edition` may hold the job's later
+  // writes.
+  bool may_be_ahead = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.use, self.edition, self.is_live, self.may_be_ahead);
+  }
+};
+
+// A path on a host's own disk that a logical node has changed.
+struct OwnedPath {
+  std::string path;
+  bool was_there = false;  // The node has changed or removed a file that was on the disk before it.
+
+  static auto fields(auto& self) { return std::tie(self.path, self.was_there); }
+};
+
+struct NodeRecord {
+  NodeId node{};
+  Disks first_disks;    // Of the host on which the node began.
+  Disks present_disks;  // Of the one that ran it at the checkpoint. The owned paths are on these.
+  std::vector<Input> inputs;
+  std::vector<OwnedPath> owned;
+  // The names that the job has given to folders. What is read there may be new by the job's doing.
+  std::vector<std::string> moved_folders;
+
+  static auto fields(auto& self) {
+    return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.owned,
+                    self.moved_folders);
+  }
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+
+#include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/recording/exemptions.hpp"
+#include "snapshot/files/recording/held_file.hpp"
+#include "snapshot/files/recording/residents.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Which logical node owns each file that the job has changed on this host's own disks.
+//
+// Say that the ranks of hosts A and B each keep a scratch file /tmp/block, and that B's ranks move
+// to A. The two files are now one. The node that changes it first owns it until it removes it, and
+// any use by the other ends the job. Nodes that began on one disk share their files as they always
+// did.
+class OwnedPaths {
+ public:
+  using ListHeld = std::function<std::vector<HeldFile>()>;
+
+  OwnedPaths(const Residents& residents, const Exemptions& exemptions, ListHeld list_held)
+      : residents_(residents), exemptions_(exemptions), list_held_(std::move(list_held)) {}
+
+  // For each call of `node` that has yet to run. Throws Error if it must not.
+  void before(const change::Change& change, NodeId node);
+  // That call is about to change whatever is at `path`. Throws Error if it must not.
+  void on_change(const std::string& path, NodeId node);
+  // Whether `node`, or another that began on its disk, owns `path`.
+  [[nodiscard]] bool belongs_to(const std::string& path, NodeId node) const;
+
+  // At a cut: forgets the files that their owners have made and removed.
+  void prune();
+  void save(NodeRecord& record) const;
+  // Replaces all that is known. Paths that were on another host's disk are left out.
+  void restore(std::span<const NodeRecord> records);
+
+ private:
+  struct Owner {
+    NodeId node{};
+    bool was_there = false;  // See OwnedPath.
+  };
+
+  void check_use(const std::string& path, NodeId node, bool may_create) const;
+  void check_not_held(const std::string& path, NodeId node) const;
+  void before_rename(const change::Rename& rename, NodeId node);
+
+  const Residents& residents_;
+  const Exemptions& exemptions_;
+  ListHeld list_held_;
+  std::map<std::string, Owner> owners_;
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/recording/node_record.hpp"
+
+namespace tocsin::snapshot::files {
+
+// The logical nodes that run on this host, and the disks that each would have had without a move.
+class Residents {
+ public:
+  // Leaves a list of this host's disks in `home`, for a rollback that has no checkpoint to tell.
+  Residents(const Journal& home, JobId job, NodeId host);
+
+  // The record of a node that starts from the job's beginning. If this host cannot see the list of
+  // the node's own host, it takes the node for one of its own.
+  [[nodiscard]] NodeRecord first_record_of(NodeId node) const;
+  void reset(std::span<const NodeRecord> records);
+
+  [[nodiscard]] const Disks& disks() const { return disks_; }
+  [[nodiscard]] const std::map<NodeId, Disks>& first_disks() const { return first_disks_; }
+  [[nodiscard]] bool has_guests() const { return has_guests_; }
+  // Whether `path` leads to another disk here than on the host where `node` began.
+  [[nodiscard]] bool is_guest(NodeId node, const std::string& path) const {
+    return has_guests_ && first_disks_.at(node).differ_at(path, disks_);
+  }
+  // Whether `path` would have led these two nodes to two different files.
+  [[nodiscard]] bool are_apart(NodeId one, NodeId other, const std::string& path) const {
+    return has_guests_ && first_disks_.at(one).differ_at(path, first_disks_.at(other));
+  }
+
+ private:
+  [[nodiscard]] std::string list_of(NodeId host) const;
+
+  const Journal& home_;
+  JobId job_;
+  Disks disks_ = Disks::of_this_host();
+  std::map<NodeId, Disks> first_disks_;
+  bool has_guests_ = false;
+};
+
+}  // namespace tocsin::snapshot::files
