@@ -82,12 +82,13 @@ void set_initial_errhandler() {
   }
 }
 
-// Does nothing if the library is running. There is no barrier: no rank waits for one that is slow
-// to start, or that dies before MPI_Init.
-void start_library(int level) {
+// Starts the library unless it is running, and calls `on_running` before any checkpoint can save a
+// library that this has started. There is no barrier: no rank waits for one that is slow to start,
+// or that dies before MPI_Init.
+void start_library(int level, void (*on_running)()) {
   static std::mutex starting;
   const std::scoped_lock lock(starting);
-  if (phase == Phase::running) return;
+  if (phase == Phase::running) return on_running();
   thread_level = level;
   main_thread = std::this_thread::get_id();
   // Standard output is a pipe, which is fully buffered: a killed rank would lose its last lines.
@@ -104,6 +105,7 @@ void start_library(int level) {
 
   if (thread_level == MPI_THREAD_MULTIPLE) engine().allow_threads();
   phase = Phase::running;
+  on_running();
   const bool is_protected = agent_client.startup_info().is_protected;
   if (!is_protected && agent_client.startup_info().node_count > 1)
     messaging::Resender::start_thread(engine());
@@ -140,7 +142,7 @@ std::unique_lock<messaging::Engine> begin_session() {
   if (phase == Phase::finalized)
     reject(MPI_ERR_OTHER, "MPI_Finalize has ended the library; begin the session before that call");
   // The level cannot be raised later, for another session or for MPI_Init_thread.
-  start_library(MPI_THREAD_MULTIPLE);
+  start_library(MPI_THREAD_MULTIPLE, [] {});
   std::unique_lock lock(engine());
   static bool ends_at_exit = false;
   if (!std::exchange(ends_at_exit, true)) end_library_at_exit();
@@ -157,10 +159,11 @@ void init(int* argc, char*** argv) {
 
 void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
   if (world_phase != Phase::before_init) reject(MPI_ERR_OTHER, "MPI has already been initialized");
-  start_library(std::clamp(required, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE));
-  main_thread = std::this_thread::get_id();
+  start_library(std::clamp(required, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE), [] {
+    main_thread = std::this_thread::get_id();
+    world_phase = Phase::running;
+  });
   provided = thread_level;
-  world_phase = Phase::running;
 }
 
 Result finalize() {
