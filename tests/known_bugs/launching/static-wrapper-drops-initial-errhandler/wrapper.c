@@ -1,1 +1,1 @@
-../static-wrapper-runs-other-mpi/wrapper.c
+../../support/clean_environment.c
