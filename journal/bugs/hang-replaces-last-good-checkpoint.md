@@ -13,7 +13,7 @@ A rank sets one word on the board when it goes to sleep. Processor time tells of
 | The record of long waits, which the board already had | It begins after 500 ms. At an interval of 10 s, one deadlock in twenty would still be saved |
 | Skipping while any rank stays outside MPI, as the warning counts idleness | A master that waits while its workers compute for hours would never be saved |
 
-**Open.** A rank that loops outside MPI, or polls with `MPI_Test`, cannot be told from one that works. Nor can a deadlock of some ranks while others still run.
+**Open.** A rank that loops outside MPI, or polls with `MPI_Test`, cannot be told from one that works. Nor can a deadlock of some ranks while others still run ([test](../../tests/known_bugs/store/polling-hang-replaces-last-good-checkpoint)).
 
 Counting a rank whose tests all fail as blocked would be a guess: a master that computes between its `MPI_Iprobe`s looks the same, and would never be saved. It could be proved only by the share of the
 rank's processor time that is spent inside those calls, which nothing measures, and a plain busy loop would still pass.

@@ -1,0 +1,1 @@
+../../support/clean_environment.c
