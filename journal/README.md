@@ -55,6 +55,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [api-table](api-table.md) | Generating the MPI entry points from one table |
 | [fortran](fortran.md) | Three Fortran interfaces over the same functions |
 | [open-mpi](open-mpi.md) | Running binaries that were built for Open MPI |
+| [mpi-4-and-the-standard-abi](mpi-4-and-the-standard-abi.md) | The rest of MPI 4.1 from the table, and MPI 5's ABI from Open MPI's front end |
 | [one-sided](one-sided.md) | Windows: progress at a target that computes, and what a death does to them |
 | [file-io](file-io.md) | How collective file access and the shared pointer work, and why not as in ROMIO |
 
@@ -79,6 +80,8 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [departures](departures.md) | Nodes that leave in turns, while the newest version stays whole |
 | [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
 | [wrappers](wrappers.md) | Saving a wrapper script, and all that it has started, with its rank |
+| [full-disks](full-disks.md) | Making a protected job wait for room, since few programs check their writes |
+| [proving-whose-bytes](proving-whose-bytes.md) | Hashing each write, so that an undo destroys only the job's own bytes |
 | [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |
 | [undo-log](undo-log.md) | Where undo records live, one order for all nodes, and fencing a writer that may wake |
 | [flood-model](flood-model.md) | An example that is bitwise reproducible on any number of ranks |
