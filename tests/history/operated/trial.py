@@ -6,6 +6,7 @@ from collections import Counter
 
 from harness import Job, Network, tool
 from protected.checks import same_files
+from protected.records import paths_in
 from trial import TrialResult
 
 from .actions import Actions
@@ -28,7 +29,7 @@ LOSSES_WITHOUT_PROOF = {"kill_nodes", "kill_three_nodes", "cut_off_node"}
 
 
 def read_files(work):
-    return {str(path.relative_to(work)): path.is_file() and path.read_bytes() for path in work.rglob("*")}
+    return {str(path.relative_to(work)): path.is_file() and path.read_bytes() for path in paths_in(work)}
 
 
 def run_reference(folder, ranks, command, steps):

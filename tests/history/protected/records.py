@@ -14,6 +14,17 @@ def read_steps(folder):
             for path in (folder / "records").glob("*.steps") for line in path.read_text().splitlines()]
 
 
+def paths_in(work):
+    """Leaves out what rollbacks have kept of the clients' mapped files, and the job has named.
+
+    The clients count in those, and nobody can tell their stores from somebody else's."""
+    excused = set()
+    for listing in work.glob("tocsin-kept-*/README"):
+        entries = [path for path in listing.parent.glob("mapped.*") if path.name in listing.read_text()]
+        excused |= {listing.parent, listing, *entries} if entries else set()
+    return [path for path in work.rglob("*") if path not in excused]
+
+
 def read_files(folder):
     def contents(path):
         if path.is_symlink():
@@ -24,7 +35,7 @@ def read_files(folder):
         return sorted(path.read_bytes().split(b"\n")) if path.suffix == ".unordered" else path.read_bytes()
 
     work = folder / "work"
-    return {str(path.relative_to(work)): (path.lstat().st_mode, contents(path)) for path in work.rglob("*")}
+    return {str(path.relative_to(work)): (path.lstat().st_mode, contents(path)) for path in paths_in(work)}
 
 
 def read_runs(folder):
