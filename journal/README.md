@@ -74,6 +74,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [disk-majorities](disk-majorities.md) | Keeping a disk that was left behind from passing its version off as the newest |
 | [memory-limits](memory-limits.md) | Leaving the ranks room to grow, and to come back in a rollback |
 | [run-identity](run-identity.md) | Which commands are the same run, and why a finished one is an error |
+| [undo-records-beside-files](undo-records-beside-files.md) | Why undo records left `--checkpoint-dir`, and how a resume knows that they fit its checkpoint |
 | [upgrades](upgrades.md) | Resuming a run after an upgrade, by handing over to a copy of the build that began it |
 | [folder-locks](folder-locks.md) | One job in a checkpoint folder, by a lock that does not outlast it |
 | [whole-job-checkpoints](whole-job-checkpoints.md) | Parking every rank without draining a link, and stopping, resuming and draining a job |

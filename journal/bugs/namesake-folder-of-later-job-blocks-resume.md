@@ -8,6 +8,8 @@ The first's resume then took its folder for a copy, and ended at a file that bot
 **Cause.** A job that begins afresh signs the registers of runs that have its two paths.
 
 **Open.** No fix was tried. Such a job cannot be told from the same one begun afresh on other hosts, after which the old checkpoint has to be doubted. To trust it would trade a
-refusal for a wrong answer. ([test](../../tests/known_bugs/undo/namesake-folder-of-later-job-blocks-resume))
+refusal for a wrong answer.
+
+**Since fixed.** What is said above to be open was cured when [the undo records have moved beside the files](../undo-records-beside-files.md). The test is `test_that_of_a_job_with_the_same_paths_on_other_hosts_stays`.
 
 Reproducers: namesake-folder-of-later-job-blocks-resume

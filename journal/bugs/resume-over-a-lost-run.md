@@ -31,8 +31,10 @@ One host lists the working folder, and the one that holds the checkpoint folder,
 | A run that finishes removes the register. If the checkpoint knows no output in the working folder, that looked like a folder that the site has emptied | A run that may have a second checkpoint folder leaves an extended attribute on the working folder (`snapshot/files/journal/finish_trace.hpp`). Where there are none, anything in that folder from before the checkpoint shows that it was not emptied | That attribute stays, with at most 512 bytes. Without attributes, a register that was removed by hand needs the user's word |
 
 **Left.** A folder without attributes that has only newer files may have been emptied and staged again, after which a job must resume unattended. So only the guards apply
-([test](../../tests/known_bugs/undo/finished-run-without-attributes)), as they do if the attribute cannot be set. Only a file could tell the two apart, and promise 14 allows none to stay.
+, as they do if the attribute cannot be set. Only a file could tell the two apart, and promise 14 allows none to stay.
 
 The register's marks are not synced, so a loss of power may hide that a backup lacks the last few seconds.
+
+**Since fixed.** What is said above to be open was cured when [the undo records have moved beside the files](../undo-records-beside-files.md). The test is `test_a_run_that_has_finished_from_a_copy_looks_like_a_working_folder_that_was_emptied`.
 
 Reproducers: backup-renames-later-runs-file, backup-repeats-in-file-that-was-empty, backup-sees-later-runs-files, restored-rank-reads-on-in-later-runs-file, fresh-run-between-repeats-records, chgrp-after-crash-blocks-resume, backup-put-back-in-place-passes-for-original, job-that-renamed-its-folder-cannot-resume, backup-put-back-by-differences, touch-against-purge-blocks-resume, finished-run-leaves-no-trace

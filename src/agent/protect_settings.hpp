@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "snapshot/files/journal/journal_state.hpp"
 
 namespace tocsin::agent {
 
@@ -17,6 +18,8 @@ inline constexpr const char* finished_mark = ".tocsin-finished";
 // This one says that the latest run has stopped at its last checkpoint, and so printed nothing
 // after it.
 inline constexpr const char* stopped_mark = ".tocsin-stopped";
+// Each file whose name begins so holds the path of a working folder of the run.
+inline constexpr const char* working_folder_prefix = ".tocsin-wdir.";
 
 // How `mpiexec --protect` checkpoints a job.
 struct ProtectSettings {
@@ -30,7 +33,14 @@ struct ProtectSettings {
   std::vector<std::string> case_marks;  // To leave there; see protect/case_marking.hpp.
   std::string variables_prefix;         // Likewise, a note of what the launcher has inherited.
   std::string variables;
+  std::string working_folder;  // Likewise, by its real path.
   std::set<std::string> markers_at_launch;
+  // The path of the home journal, and what the launcher has found there and in the folder. See
+  // protect/journal_verdict.hpp.
+  std::string journal;
+  snapshot::files::JournalState journal_state;
+  bool has_begun = false;
+  bool adopts_files = false;
   bool was_stopped = false;            // The folder had `stopped_mark` at the launch.
   std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.
 };

@@ -43,8 +43,12 @@ bool remove_mark(const std::string& folder, const std::string& name) {
          ::fsync(parent.get()) == 0;
 }
 
+std::string name_of_note(std::string_view prefix, const std::string& text) {
+  return std::string(prefix) + suffix_for(text);
+}
+
 bool leave_note(const std::string& folder, std::string_view prefix, const std::string& text) {
-  const std::string name = std::string(prefix) + suffix_for(text);
+  const std::string name = name_of_note(prefix, text);
   const bool is_there = !text.empty() && text_of(folder + '/' + name) == text;
   return leave_file(folder, name, is_there ? "" : text);
 }

@@ -15,6 +15,7 @@ namespace tocsin {
 // Like `leave_mark`, for a file that holds `text`. Its name is `prefix` and the text's checksum.
 [[nodiscard]] bool leave_note(const std::string& folder, std::string_view prefix,
                               const std::string& text);
+[[nodiscard]] std::string name_of_note(std::string_view prefix, const std::string& text);
 // The texts of those whose names begin with `prefix`, but for any that a crash has left unfinished.
 [[nodiscard]] std::vector<std::string> read_notes(const std::string& folder,
                                                   std::string_view prefix);

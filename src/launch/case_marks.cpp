@@ -123,13 +123,15 @@ std::string show_command(const RunOptions& options, Words program) {
   return text;
 }
 
-std::vector<CaseMark> case_marks(const RunOptions& options) {
-  // Images hold absolute paths, so a job that resumed in a copy would write to the original.
+std::filesystem::path real_working_folder(const RunOptions& options) {
   std::error_code ignored;
-  const std::string folder = std::filesystem::canonical(
-      options.working_folder.empty() ? "." : options.working_folder, ignored);
-  std::vector marks{make_mark("wdir", checksum_of(folder),
-                              "ran in another working folder, and would go on writing there")};
+  return std::filesystem::canonical(options.working_folder.empty() ? "." : options.working_folder,
+                                    ignored);
+}
+
+std::vector<CaseMark> case_marks(const RunOptions& options) {
+  std::error_code ignored;
+  std::vector<CaseMark> marks;
   // A bare name means another program after `module load`.
   const auto mark_program = [&](const std::string& name, const std::string& program) {
     if (const auto found = agent::search_path(program)) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -41,7 +42,8 @@ struct Inherited {
 // and its arguments. It is one line, quoted for a shell.
 [[nodiscard]] std::string show_command(const RunOptions& options, Words program);
 
-// Call it before entering the working folder.
+// Call these two before entering the working folder.
+[[nodiscard]] std::filesystem::path real_working_folder(const RunOptions& options);
 [[nodiscard]] std::vector<CaseMark> case_marks(const RunOptions& options);
 
 // It may wait a moment for a pipe to fill, and takes nothing out of it.

@@ -17,8 +17,9 @@
 #include "launch/files.hpp"
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
+#include "launch/run_journal.hpp"
 #include "launch/upgrades/hand_over.hpp"
-#include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/journal/run_marks.hpp"
 #include "store/files.hpp"
 #include "store/folder.hpp"
 #include "store/lock_files.hpp"
@@ -30,8 +31,9 @@ namespace fs = std::filesystem;
 
 // The folder may hold the user's files too, so the advice is not to remove it.
 constexpr std::string_view how_to_start_afresh =
-    "name another folder, or remove `.tocsin-*`, `undo` and `version-*.ranks-*` from that one";
+    "name another folder, or remove `.tocsin-*` and `version-*.ranks-*` from that one";
 constexpr const char* job_record = ".tocsin-job";
+constexpr std::string_view journal_line = "undo records ";  // In that record, after the label.
 // The job has finished, and its checkpoints have been removed.
 constexpr const char* cleared_mark = ".tocsin-cleared";
 constexpr std::string_view variables_prefix = ".tocsin-inherited.";
@@ -48,6 +50,26 @@ std::string describe(const RunOptions& options) {
   for (const std::string& word : words_of_programs(options.job)) text += " " + shell_word(word);
   return text + "\n";
 }
+
+struct JobRecord {
+  RuntimeLabel label;
+  std::string journal_name;  // Empty for release 0.2.0.
+  std::string description;   // See `describe`.
+
+  static JobRecord read(const fs::path& folder) {
+    JobRecord record{.description = read_file(folder / job_record)};
+    std::string& rest = record.description;
+    record.label = RuntimeLabel::take_from(rest);
+    if (!rest.starts_with(journal_line)) return record;
+    const std::size_t end = rest.find('\n');
+    record.journal_name = rest.substr(journal_line.size(), end - journal_line.size());
+    rest.erase(0, end + 1);
+    return record;
+  }
+  [[nodiscard]] std::string text() const {
+    return fmt::format("{}{}{}\n{}", label.text(), journal_line, journal_name, description);
+  }
+};
 
 std::size_t count_names(const std::string& folder, std::string_view prefix) {
   const store::OpenFolder opened = store::open_folder(folder, store::FolderUse::read);
@@ -98,11 +120,13 @@ class CheckedFolder {
   [[nodiscard]] int get() const { return handle_.get(); }
   [[nodiscard]] Descriptor release() { return std::move(handle_); }
   [[nodiscard]] fs::path route() const { return route_to(handle_); }
-  [[nodiscard]] const RuntimeLabel& label() const { return label_; }
+  [[nodiscard]] const RuntimeLabel& label() const { return record_.label; }
+  [[nodiscard]] const std::string& journal_name() const { return record_.journal_name; }
   [[nodiscard]] bool has(const std::string& name) const { return is_present(route() / name); }
 
   // Empty if the folder's case is this one.
   [[nodiscard]] std::string difference() const {
+    if (std::string text = difference_in_working_folder(); !text.empty()) return text;
     for (const CaseMark& mark : case_marks(options_)) {
       const bool is_found = has(mark.name) || (!mark.alias.empty() && has(mark.alias));
       if (!is_found && count_names(route(), mark.kind) > 0) return mark.difference;
@@ -119,8 +143,8 @@ class CheckedFolder {
   [[nodiscard]] ChangedVariables changed_variables() const {
     // Release 0.2.0 listed fewer variables, so one that its list lacks need not be new.
     const ComparedVariables compared =
-        label_.build.empty() ? std::max(options_.compared_variables, ComparedVariables::old)
-                             : options_.compared_variables;
+        record_.label.build.empty() ? std::max(options_.compared_variables, ComparedVariables::old)
+                                    : options_.compared_variables;
     const VariableNames named(options_.passed_variables.begin(), options_.passed_variables.end());
     ChangedVariables all;
     for (const std::string& list : variables_at_start()) {
@@ -133,6 +157,28 @@ class CheckedFolder {
   }
 
  private:
+  // Images hold absolute paths, so a job that resumed in a copy would write to the original. One
+  // that has been moved goes on if a symbolic link leads there from the old path.
+  [[nodiscard]] std::string difference_in_working_folder() const {
+    const std::vector<std::string> earlier = read_notes(route(), agent::working_folder_prefix);
+    const fs::path now = real_working_folder(options_);
+    const auto leads_here = [&](const std::string& path) {
+      std::error_code ignored;
+      return fs::equivalent(path, now, ignored);
+    };
+    if (std::ranges::any_of(earlier, leads_here)) return "";
+    if (earlier.empty()) {
+      // Release 0.2.0 left only the note's name.
+      const bool is_same = count_names(route(), agent::working_folder_prefix) == 0 ||
+                           has(name_of_note(agent::working_folder_prefix, now));
+      return is_same ? "" : "ran in another working folder";
+    }
+    return fmt::format(
+        "ran in another working folder, {0}, and would go on writing there\n"
+        "  If that has been renamed to this one, leave a link in its place: `ln -s {1} {0}`.",
+        shell_word(earlier.front()), shell_word(now.string()));
+  }
+
   [[nodiscard]] std::string difference_in_variables() const {
     const VariableNames changed = changed_variables().refused;
     if (changed.empty()) return "";
@@ -150,9 +196,7 @@ class CheckedFolder {
   // The record is made before all else, so another host may have made both since the first look.
   void check_record() {
     const std::vector<store::Flush> flushes = store::flushes_in(get());
-    const std::string clash = has("undo")       ? "undo"
-                              : flushes.empty() ? ""
-                                                : store::name_of(flushes[0]);
+    const std::string clash = flushes.empty() ? "" : store::name_of(flushes[0]);
     if (!has(job_record)) {
       check_not_of_older_release();
       if (clash.empty()) return;
@@ -161,16 +205,15 @@ class CheckedFolder {
                       "would be removed\n  Name another folder.",
                       name_, clash));
     }
-    std::string theirs = read_file(route() / job_record);
-    label_ = RuntimeLabel::take_from(theirs);
+    record_ = JobRecord::read(route());
     // Of a run that has finished only the marks are left, which every release writes alike.
-    if (!label_.has_own_formats() && !has(agent::finished_mark))
-      throw Error(describe_other_release(name_, label_));
-    if (theirs == describe(options_)) return;
+    if (!record_.label.has_own_formats() && !has(agent::finished_mark))
+      throw Error(describe_other_release(name_, record_.label));
+    if (record_.description == describe(options_)) return;
     throw Error(
         fmt::format("the --checkpoint-dir {} belongs to another job\n"
                     "  It holds    {}  and this is {}  To start afresh, {}.",
-                    name_, theirs, describe(options_), how_to_start_afresh));
+                    name_, record_.description, describe(options_), how_to_start_afresh));
   }
 
   // Its record had this name, which a file of the user's may have too.
@@ -190,7 +233,7 @@ class CheckedFolder {
   const RunOptions& options_;
   std::string name_;
   Descriptor handle_;
-  RuntimeLabel label_;
+  JobRecord record_;
 };
 
 // Hosts that share the folder write the same text, each by way of a file of its own. Of two jobs
@@ -199,7 +242,8 @@ bool write_record(const CheckedFolder& folder, const RunOptions& options, std::s
   const std::string action = "write to " + options.job.protect->folder;
   std::string draft = folder.route() / fmt::format("{}.{}.XXXXXX", job_record, first_node);
   const Descriptor file(checked(::mkostemp(draft.data(), O_CLOEXEC), action));
-  const std::string text = RuntimeLabel::own().text() + describe(options);
+  const std::string job = describe(options);
+  const std::string text = JobRecord{RuntimeLabel::own(), name_journal(options, job), job}.text();
   const std::string record = folder.route() / job_record;
   errno = 0;
   const bool is_written =
@@ -214,39 +258,26 @@ bool write_record(const CheckedFolder& folder, const RunOptions& options, std::s
   return error != EEXIST;
 }
 
-// With a folder on each host, the job may have been begun again without this host. Such a run keeps
-// its undo records in or above the working folder, until it has finished too.
+// With a folder on each host, the job may have been begun again without this host. Such a run has
+// a journal of the same name, until it has finished too.
 void check_no_later_run(const CheckedFolder& folder, const RunOptions& options) {
-  std::error_code error;
-  const auto finished = fs::last_write_time(folder.route() / agent::finished_mark, error);
-  const fs::path working =
-      fs::canonical(options.working_folder.empty() ? "." : options.working_folder, error);
-  const std::string& name = options.job.protect->folder;
-  const std::string mark = snapshot::files::run_mark_prefix(fs::canonical(name, error), working);
-  const auto entries_of = [&](const fs::path& parent, std::string_view prefix) {
-    std::vector<fs::path> found;
-    for (fs::directory_iterator entry(parent, error), end; !error && entry != end;
-         entry.increment(error)) {
-      if (entry->path().filename().string().starts_with(prefix)) found.push_back(entry->path());
-    }
-    return found;
-  };
-  fs::path above;
-  for (const fs::path& step : working) {
-    for (const fs::path& journal : entries_of(above /= step, snapshot::files::journal_prefix)) {
-      for (const fs::path& run : entries_of(journal, mark)) {
-        if (struct stat status{}; ::lstat(run.c_str(), &status) < 0 ||
-                                  status.st_uid != ::geteuid() ||
-                                  fs::last_write_time(run, error) <= finished)
-          continue;
-        throw Error(fmt::format(
-            "the job in {0} had finished, but has since been begun again on other hosts, and has "
-            "not finished there\n  To go on with that run, remove {0} on this host. Its undo "
-            "records are in {1}.",
-            name, journal.string()));
-      }
-    }
-  }
+  using namespace snapshot::files;
+  if (folder.journal_name().empty()) return;
+  const std::string journal = locate_journal(options, folder.journal_name());
+  const std::optional<Status> finished = status_of(folder.route() / agent::finished_mark);
+  if (!finished || inspect_journal(journal).last_saved_ns <= finished->stamp.modified_ns) return;
+  throw Error(fmt::format(
+      "the job in {0} had finished, but has since been begun again on other hosts, and has "
+      "not finished there\n  To go on with that run, remove {0} on this host. Its undo "
+      "records are in {1}.",
+      options.job.protect->folder, journal));
+}
+
+void note_journal(const CheckedFolder& folder, RunOptions& options) {
+  agent::ProtectSettings& settings = *options.job.protect;
+  settings.journal = locate_journal(options, folder.journal_name());
+  settings.journal_state = snapshot::files::inspect_journal(settings.journal);
+  settings.has_begun = folder.has(snapshot::files::list_copy_name);
 }
 
 // Unpacking a backup sets the results back, but leaves the marks that the backup does not have. It
@@ -272,8 +303,7 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
   if (!folder || !is_present(route / job_record) || is_present(route / agent::finished_mark))
     return;
   check_owner(folder.get(), name);
-  std::string record = read_file(route / job_record);
-  hand_over(route, RuntimeLabel::take_from(record), options, words);
+  hand_over(route, JobRecord::read(route).label, options, words);
 }
 
 agent::InputDigest recorded_input(const RunOptions& options) {
@@ -305,9 +335,8 @@ void take_blocks_of_run(RunOptions& options) {
   const fs::path record = fs::path(options.job.protect->folder) / job_record;
   std::error_code ignored;
   if (!options.follows_slots || !fs::is_regular_file(record, ignored)) return;
-  std::string description = read_file(record);
-  std::ignore = RuntimeLabel::take_from(description);
-  take_blocks_from(description, options.job, options.node_count());
+  take_blocks_from(JobRecord::read(record.parent_path()).description, options.job,
+                   options.node_count());
 }
 
 bool has_finished(const RunOptions& options) {
@@ -397,6 +426,8 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
     for (const agent::InputDigest& digest : options.inherited.input_digests)
       options.job.protect->case_marks.push_back(agent::InputRecord::name_of(digest));
   }
+  note_journal(folder, options);
+  options.job.protect->working_folder = real_working_folder(options);
   options.job.protect->variables_prefix = variables_prefix_of(options);
   // A resume that was allowed other variables leaves the list as the start made it.
   const std::vector<std::string> at_start = folder.variables_at_start();

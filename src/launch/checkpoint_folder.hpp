@@ -1,9 +1,10 @@
 // The folder of --checkpoint-dir, which passes a protected job from one run to the next:
 //
-//   .tocsin-job         The format and the build, then the shape, the variables of -x and the
-//                       command. Another job is refused.
+//   .tocsin-job         The format and the build, the name of the journal, and then the shape, the
+//                       variables of -x and the command. Another job is refused.
 //   .tocsin-runtime     A copy of the build that began the run (upgrades/runtime.hpp).
-//   .tocsin-wdir.HASH   The working folder, and likewise other marks of the case (case_marks.hpp).
+//   .tocsin-wdir.HASH   The working folder's path.
+//   .tocsin-id.HASH     The --run-id, and likewise other marks of the case (case_marks.hpp).
 //   .tocsin-inherited.  The launcher's variables (case_variables.hpp).
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
 //   .tocsin-stream...   The standard input of rank 0 (agent/children/input_record.hpp).
@@ -11,7 +12,8 @@
 //   .tocsin-finished    The job has succeeded.
 //   .tocsin-lock...     Held by each node that runs (store/lock_files.hpp).
 //   version-...         Checkpoints (store/folder.hpp).
-//   undo                How to take the program's files back to them (snapshot/files/journal).
+//   .tocsin-undo-list   Where the undo records are (snapshot/files/journal/listing.hpp). They lie
+//                       beside the files, so a copy of this folder cannot miss any.
 //
 // Anything else there is the user's. Hosts may share the folder, or each have their own. These
 // functions throw Error.

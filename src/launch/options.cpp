@@ -198,6 +198,11 @@ std::vector<Flag> flags_for(Given& given) {
        given.needs_folder = "--compare-variables";
        options.compared_variables = parse_compared_variables(values[0]);
      }},
+    {{"--adopt-files"}, {}, "With --checkpoint-dir: the files belong to its checkpoint, though their undo records cannot show that",
+     [&](Words) {
+       given.needs_folder = "--adopt-files";
+       given.protection.adopts_files = true;
+     }},
     {{"--if-finished"}, {"error|skip"}, "With --checkpoint-dir: fail or succeed, if its run has already finished (error)",
      [&](Words values) {
        given.needs_folder = "--if-finished";

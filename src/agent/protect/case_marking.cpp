@@ -44,9 +44,11 @@ std::string mark_case(const ProtectSettings& settings, JobId job) {
   const auto leave = [&](const std::string& mark) { return leave_mark(folder, mark); };
   const bool has_all =
       std::ranges::all_of(settings.case_marks, is_present) &&
-      std::ranges::count(read_notes(folder, settings.variables_prefix), settings.variables) > 0;
+      std::ranges::count(read_notes(folder, settings.variables_prefix), settings.variables) > 0 &&
+      std::ranges::count(read_notes(folder, working_folder_prefix), settings.working_folder) > 0;
   if (has_all) return "";
   if (!leave(own) || !std::ranges::all_of(settings.case_marks, leave) ||
+      !leave_note(folder, working_folder_prefix, settings.working_folder) ||
       !leave_note(folder, settings.variables_prefix, settings.variables)) {
     throw_system_error("write there");
   }

@@ -4,41 +4,57 @@
 
 #include "agent/protect/host_vote.hpp"
 #include "agent/protect/image_store.hpp"
+#include "agent/protect/journal_verdict.hpp"
 #include "agent/protect/stamps.hpp"
 
 namespace tocsin::agent {
 
 // Finds what a job with --checkpoint-dir begins from: the newest version on any host's disk, and a
 // stamp for this run above all earlier ones. Hosts may have folders of their own, so they agree.
+// They also agree on whether the files can go back to that version.
 class DiskResumption {
  public:
   struct Outcome {
     store::Version version;  // Empty if there is none.
     std::uint64_t run = 0;
     std::string error;
-    bool lacks_disks = false;
+    bool drops_records = false;  // See JournalVerdict.
   };
   static constexpr AgreementKey key{checkpoint_group(0), AgreementSeries::library};
 
   DiskResumption(const AgentContext& context, ImageStore& store,
                  std::function<void(const Outcome&)> done)
-      : done_(std::move(done)) {
+      : settings_(*context.settings.protect), done_(std::move(done)) {
     store.use_folder(context.settings.protect->folder);
     store.load({.search = 1, .undoes_files = true}, lifetime_, [&](const store::Response& found) {
       outcome_ = {found.version, run_after(found.status.search_result.newest_stamp),
-                  found.failure_text, found.status.search_result.lacks_disks};
-      vote_as_host(context, key, {.notes = {wire::encode(outcome_.run)}});
+                  found.failure_text};
+      const Note note{outcome_.run, JournalFinding::of(settings_, found.version.stamp)};
+      vote_as_host(context, key, {.notes = {wire::encode(note)}});
     });
   }
 
   void on_decided(const Decision& decision) {
-    for (const Bytes& note : decision.notes) {
-      outcome_.run = std::max(outcome_.run, wire::decode<std::uint64_t>(note).value_or(0));
+    JournalFinding all_hosts;
+    for (const Bytes& encoded : decision.notes) {
+      const Note note = wire::decode<Note>(encoded).value_or(Note{});
+      outcome_.run = std::max(outcome_.run, note.run);
+      all_hosts.add(note.journal);
     }
+    const JournalVerdict verdict = judge_journals(all_hosts, outcome_.version.stamp, settings_);
+    if (outcome_.error.empty()) outcome_.error = verdict.refusal;
+    outcome_.drops_records = outcome_.error.empty() && verdict.drops_records;
     done_(outcome_);
   }
 
  private:
+  struct Note {
+    std::uint64_t run = 0;
+    JournalFinding journal;
+    static auto fields(auto& self) { return std::tie(self.run, self.journal); }
+  };
+
+  const ProtectSettings& settings_;
   std::function<void(const Outcome&)> done_;
   Outcome outcome_;
   Lifetime lifetime_;

@@ -22,7 +22,7 @@ files::Settings files_settings(const AgentSettings& settings) {
   std::error_code error;
   const std::filesystem::path folder = std::filesystem::current_path(error);
   if (error) throw Error("cannot find the working folder: " + error.message());
-  const std::filesystem::path kept = settings.protect->folder;
+  const std::string& kept = settings.protect->folder;
   const Bytes key = files::naming_key(settings.key);
   std::optional<std::int64_t> grace_ms;
   if (settings.stall_timeout) grace_ms = *settings.stall_timeout / 1ms;
@@ -30,7 +30,8 @@ files::Settings files_settings(const AgentSettings& settings) {
           .host = settings.self,
           .host_count = settings.nodes.size(),
           .journal = kept.empty() ? files::journal_in(folder, settings.job, key)
-                                  : (kept / "undo").string(),
+                                  : settings.protect->journal,
+          .checkpoint_folder = kept,
           .naming_key = key,
           .durable = !kept.empty(),
           .drops_sigterm = !kept.empty(),
@@ -140,7 +141,7 @@ void FileRollback::quiesce(std::uint64_t version, const protocol::Placement& pla
 
 void FileRollback::expect(const std::vector<NodeNotes>& notes, const protocol::Placement& placement,
                           const Lifetime& caller, Handler done) {
-  refresh_ = {.lacks_disks = lacks_disks_};
+  refresh_ = {};
   for (const protocol::Placement::Block& block : placement.blocks()) {
     if (block.host == context_.settings.self) refresh_.nodes.push_back(block.node);
   }
@@ -193,7 +194,9 @@ files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver)
   files::Undo undo{
       .version = plan.version, .round = plan.generation, .lost = lost_, .saver = saver};
   undo.discards = context_.settings.protect->discards;
-  if (refresh_.resumes && plan.version != 0) undo.outputs = refresh_.first_outputs();
+  undo.resumes = refresh_.resumes && plan.version != 0;
+  undo.adopts_files = is_starting_ && context_.settings.protect->adopts_files;
+  undo.drops_records = is_starting_ && drops_records_;
   if (plan.version != 0) undo.manifests = refresh_.manifests;
   return undo;
 }

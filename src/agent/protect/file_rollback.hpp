@@ -46,8 +46,10 @@ class FileRollback {
 
   void quiesce(std::uint64_t version, const protocol::Placement& placement, const Lifetime& caller,
                Handler done);
-  // The job begins without the disks of some hosts, and so without their lists of journals.
-  void note_missing_disks() { lacks_disks_ = true; }
+  // The job begins with the files as they are, whatever the journals hold (journal_verdict.hpp).
+  void drop_old_records() { drops_records_ = true; }
+  // From now on the journals hold this job's own changes.
+  void on_ranks_running() { is_starting_ = false; }
   // Of the version that is being restored. `refresh` and `check_inputs` check them.
   void expect(const std::vector<NodeNotes>& notes, const protocol::Placement& placement,
               const Lifetime& caller, Handler done);
@@ -76,7 +78,8 @@ class FileRollback {
   snapshot::files::Refresh refresh_;
   std::uint64_t forgotten_before_ = 0;
   bool ignores_answers_ = false;
-  bool lacks_disks_ = false;
+  bool is_starting_ = true;
+  bool drops_records_ = false;
   Lifetime lifetime_;
 };
 

@@ -84,7 +84,7 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
   resumption_.emplace(context_, store_, [this, done](const DiskResumption::Outcome& found) {
     run_ = found.run;
     settled_ = found.version;
-    if (found.lacks_disks) files_.note_missing_disks();
+    if (found.drops_records) files_.drop_old_records();
     if (!found.error.empty()) exits_.fail("the job cannot resume: " + found.error);
     done(found.version.stamp);
   });
@@ -160,6 +160,7 @@ ProtectServices Protection::services() {
 }
 
 void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
+  files_.on_ranks_running();
   if (current_->restore) {
     current_->restore->resume();
   } else {

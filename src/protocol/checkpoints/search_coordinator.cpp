@@ -226,7 +226,6 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     if (outcome == Outcome::failed) continue;
     result.version = flush.version;
     // A user who has removed the count has done so because disks are missing.
-    result.lacks_disks = found.parts_written == 0 || count_of(found.seats) < found.parts_written;
     if (found.is_committed) source = found;
     return true;
   }

@@ -132,13 +132,12 @@ struct SearchResult {
   // If not 0, `lost` was not read: of this many parts, too few are there to rule out a newer one.
   std::uint32_t parts_written = 0;
   ShardRanges parts_found;
-  bool lacks_disks = false;  // `version` was read without some of the parts that had been written.
 
   friend auto operator<=>(const SearchResult&, const SearchResult&) = default;
   static auto fields(auto& self) {
     return std::tie(self.search, self.version, self.holders, self.lost, self.lost_shards,
                     self.is_void, self.failure, self.newest_stamp, self.parts_written,
-                    self.parts_found, self.lacks_disks);
+                    self.parts_found);
   }
 };
 

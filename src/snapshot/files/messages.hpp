@@ -23,6 +23,7 @@ struct Settings {
   std::size_t host_count = 1;
   // The absolute path of the journal: the same folder on every node, if they share one.
   std::string journal;
+  std::string checkpoint_folder;     // Absolute, or empty.
   Bytes naming_key;                  // See journal/names.hpp.
   bool durable = false;              // The journal must survive a loss of power.
   bool drops_sigterm = false;        // From outside the job, since the job saves itself for that.
@@ -35,9 +36,9 @@ struct Settings {
       inherited;  // The descriptors of the regular files that mpiexec was started with.
 
   static auto fields(auto& self) {
-    return std::tie(self.job, self.host, self.host_count, self.journal, self.naming_key,
-                    self.durable, self.drops_sigterm, self.ignored, self.same, self.grace_ms,
-                    self.room_patience_ms, self.inherited);
+    return std::tie(self.job, self.host, self.host_count, self.journal, self.checkpoint_folder,
+                    self.naming_key, self.durable, self.drops_sigterm, self.ignored, self.same,
+                    self.grace_ms, self.room_patience_ms, self.inherited);
   }
 };
 
@@ -155,12 +156,15 @@ struct Undo {
   std::vector<Bytes> manifests;  // Of the hosts whose ranks now run here.
   JobId saver{};                 // Of the version.
   bool only_checks = false;      // That the journals reach back to it. No file changes.
-  Bytes outputs;  // If the version is an earlier job's: `first_outputs` of the Refresh to come.
-  bool discards = false;  // What is not proven to be the job's may be destroyed too.
+  bool discards = false;         // What is not proven to be the job's may be destroyed too.
+  bool resumes = false;          // The version is an earlier job's.
+  bool adopts_files = false;     // A journal that is missing is no error.
+  bool drops_records = false;    // The files stay as they are, and count as the version's.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.round, self.lost, self.manifests, self.saver,
-                    self.only_checks, self.outputs, self.discards);
+                    self.only_checks, self.discards, self.resumes, self.adopts_files,
+                    self.drops_records);
   }
 };
 
@@ -174,21 +178,16 @@ struct Refresh {
   std::vector<Bytes> manifests;         // Of the first, if the version is this job's.
   std::vector<BareEntry> bare_entries;  // Of the first.
   bool resumes = false;       // The version is an earlier job's, so its files are checked.
-  bool lacks_disks = false;   // Of the hosts that had saved the version that the job began from.
   std::vector<NodeId> nodes;  // The logical ones that now run here.
 
   [[nodiscard]] bool has_outputs() const { return !outputs.empty() || !other_outputs.empty(); }
   [[nodiscard]] bool runs_any_of(const std::vector<NodeId>& some) const {
     return std::ranges::find_first_of(nodes, some) != nodes.end();
   }
-  // They name the register of runs that this host is to use.
-  [[nodiscard]] const Bytes& first_outputs() const {
-    return (outputs.empty() ? other_outputs : outputs).front();
-  }
 
   static auto fields(auto& self) {
     return std::tie(self.outputs, self.other_outputs, self.manifests, self.bare_entries,
-                    self.resumes, self.lacks_disks, self.nodes);
+                    self.resumes, self.nodes);
   }
 };
 

@@ -64,11 +64,8 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
       host_(settings.host),
       has_other_hosts_(settings.host_count > 1),
       nameless_(offsets, settings.host),
-      journals_(settings,
-                [this, report](const NewJournal& made) {
-                  outputs_.states().on_new_journal(made);
-                  report(made);
-                }),
+      journals_(settings, report),
+      marks_(journals_.home()),
       exemptions_(journals_, settings),
       residents_(journals_.home(), settings.job, settings.host),
       owned_(residents_, exemptions_, std::bind_front(&NodeFiles::held_files, this)),
@@ -91,7 +88,6 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                    [this](const std::string& path) {
                      return !forecast_ || forecast_->may_change(path);
                    }}) {
-  journals_.home().on_commit(std::bind_front(&OutputStates::on_home_commit, &outputs_.states()));
   start_afresh({});
 }
 
@@ -99,6 +95,9 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
   caller_ = thread;
   outputs_.before_recording(change);
   if (std::holds_alternative<change::Write>(change)) return;
+  if (const auto* gone = std::get_if<change::Remove>(&change))
+    journals_.make_way(gone->path, false);
+  if (const auto* move = std::get_if<change::Rename>(&change)) journals_.make_way(move->path, true);
   if (const std::optional<NodeId> node = node_of(thread)) {
     owned_.before(change, *node);
     inputs_.before(change, *node);
@@ -186,6 +185,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   const std::set<FileId> locked = recorder_.end_version();
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
+  if (outputs_.is_durable()) unmarked_version_ = cut.version;
   if (cut.precedes_departure) journals_.open_listed();
   caller_ = 0;
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
@@ -299,7 +299,13 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
     contents().flush_open_bursts();
     unsynced_.merge(outputs_.take_unsynced());
   }
-  return {.rest = [unsynced = std::exchange(unsynced_, {})] { unsynced.sync(); }};
+  return {.rest = [this, unsynced = std::exchange(unsynced_, {}),
+                   version = std::exchange(unmarked_version_, {})] {
+    unsynced.sync();
+    if (!version) return;
+    if (journals_.is_checkpoint_folder_renamed()) marks_.set_folder_renamed(true);
+    marks_.add_version(*version);
+  }};
 }
 
 // The checkpoint is confirmed only afterwards, so a large input is read over several. But a host
@@ -359,10 +365,9 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
         *path);
   }
   // Another host may have come back with an empty disk.
-  if (!std::exchange(has_quiesced_, true) && outputs_.is_durable() && !journals_.is_home_shared()) {
-    work.answer.entries = journals_.listing().entries();
-  }
-  if (quiesce.version == 0) outputs_.states().on_run_begun();
+  if (!std::exchange(has_quiesced_, true) && outputs_.is_durable())
+    work.answer.entries = journals_.gather_entries();
+  unmarked_version_.reset();
   // If a further fault makes the agent drop this answer, the next has to fail too.
   if (work.answer.error.empty()) start_afresh(quiesce.blocks);
   name_locks_.suspend(true);
@@ -373,7 +378,7 @@ NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
   const auto& [request, refresh] = foresee;
   if (refresh.has_outputs()) for_each_to_undo(request, rehearse_undo);
   Forecast::Hints hints{.of_outputs = OutputStates::journals_of(refresh)};
-  if (refresh.has_outputs()) hints.later = OutputStates::journals_since(refresh.first_outputs());
+  hints.drops_records = request.drops_records;
   forecast_.emplace(journals_, request.saver, request.version, std::move(hints));
   outputs_.states().check_ahead(refresh, *forecast_);
   return {};
@@ -381,6 +386,8 @@ NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
 
 NodeFiles::Work NodeFiles::on(const Undo& request) {
   forecast_.reset();
+  if (outputs_.is_durable() && !request.only_checks)
+    request.drops_records ? marks_.forget_all() : marks_.forget_after(request.version);
   for_each_to_undo(request, [this](auto&&... given) {
     report_(Kept{.files = undo(given...), .is_at_end = false});
   });
@@ -389,15 +396,12 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
 
 void NodeFiles::for_each_to_undo(const Undo& request,
                                  const std::function<decltype(rehearse_undo)>& action) {
-  if (!request.outputs.empty()) {
-    outputs_.states().check_no_lost_run(request.outputs, request.version);
-    journals_.listing().add(OutputStates::journals_since(request.outputs));
-  }
+  if (request.adopts_files || request.drops_records) journals_.accept_losses();
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_for_undo(request.saver, request.version);
   for (Journal& journal : journals_.opened() | std::views::values) {
     action(journal, job_, request, std::bind_front(&Journals::is_ignored, &journals_),
-           !request.outputs.empty() && journal.has_run_unknown_to(journals_.home()));
+           request.resumes && journal.has_run_unknown_to(journals_.home()));
   }
 }
 
@@ -415,6 +419,13 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   Work work{.answer = {.warnings = outputs_.restore(refresh, quiesced_version_, journals_),
                        .shows_old_change_times = tracer_.shows_old_change_times()}};
   note_manifest(quiesced_version_);
+  if (outputs_.is_durable()) {
+    marks_.add_version(quiesced_version_);
+    if (!std::exchange(has_refreshed_, true)) {
+      journals_.copy_list();
+      marks_.set_folder_renamed(false);
+    }
+  }
   name_locks_.suspend(false);
   return work;
 }
@@ -438,7 +449,8 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
   for (const Journal& journal : journals_.opened() | std::views::values) {
     journals.emplace_back(&journal, journal.time());
   }
-  return {.answer = {.is_to_forget = true}, .rest = [journals, forget] {
+  return {.answer = {.is_to_forget = true}, .rest = [this, journals, forget] {
+            if (outputs_.is_durable()) marks_.forget_before(forget.version);
             for (const auto& [journal, time] : journals) {
               journal->forget_before(forget.version, time);
               KeptFolder(*journal).on_checkpoint(forget.version);
@@ -458,7 +470,6 @@ NodeFiles::Work NodeFiles::on(const ListKept& list) {
 }
 
 NodeFiles::Work NodeFiles::on(const Finish&) {
-  if (outputs_.is_durable()) outputs_.states().run_register().remove_unnoted();
   journals_.remove_all();
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "snapshot/files/journal/run_marks.hpp"
 #include "snapshot/files/recording/input_checks.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/outputs.hpp"
@@ -33,7 +34,10 @@ class NodeFiles {
   // Throws Error.
   [[nodiscard]] Work serve(const Request& request);
 
-  void mark_end() { journals_.mark_end(); }
+  void before_attaching() {
+    if (outputs_.is_durable()) marks_.before_first_process();
+  }
+  void mark_end() { marks_.on_end(); }
 
  private:
   Work on(const Cut& cut);
@@ -76,6 +80,8 @@ class NodeFiles {
   bool has_other_hosts_;
   NamelessFiles nameless_;
   Journals journals_;
+  RunMarks marks_;
+  std::optional<std::uint64_t> unmarked_version_;  // Of the last cut, until it is synced.
   Exemptions exemptions_;
   Residents residents_;
   OwnedPaths owned_;
@@ -96,6 +102,7 @@ class NodeFiles {
   std::map<pid_t, NodeId> new_families_;  // By first process. They began from the job's start.
   bool has_cut_ = false;
   bool has_quiesced_ = false;
+  bool has_refreshed_ = false;
   std::uint64_t quiesced_version_ = 0;
   Unsynced unsynced_;                                        // Changed before the last cut.
   std::map<std::string, std::set<std::string>> lists_seen_;  // For `refresh_paths`, by journal.

@@ -116,7 +116,9 @@ class TracerProcess {
   void enlist() {
     pid_t child = 0;
     const bool has_child = ::read(enlisting_watch_.get(), &child, sizeof child) == sizeof child;
-    if (has_child && files_) files_->tracer().attach(child);
+    if (!has_child || !files_) return;
+    refuse_on_error([this] { files_->before_attaching(); });
+    files_->tracer().attach(child);
   }
 
   void on_child_signal() {

@@ -113,7 +113,7 @@ def test_a_run_on_old_disks_that_is_refused_voids_nothing(start):
 
     swap("abc")
     job = start("abc")
-    assert job.wait() == 1 and "no longer has the records" in job.stderr
+    assert job.wait() == 1 and "no longer reach back" in job.stderr
     swap("bc")
     job = start("abc")
     check_files(job, 3, finish(job, 3))

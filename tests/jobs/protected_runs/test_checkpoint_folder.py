@@ -42,7 +42,7 @@ def next_run(new_job, job):
 
 @needs_images
 def test_the_users_own_files_in_the_folder_stay(job):
-    names = ["version-2.1/results", "version-notes", "job", "job.0", "lock.0", "finished"]
+    names = ["version-2.1/results", "version-notes", "job", "job.0", "lock.0", "finished", "undo"]
     job.folder.chmod(0o700)
     (job.folder / "version-2.1").mkdir()
     for name in names:
@@ -78,15 +78,6 @@ def test_a_backup_that_is_unpacked_over_a_finished_job_is_not_called_finished(jo
     assert [run_again(), run_again()] == [0, 0]
     subprocess.run(["tar", "xf", tmp_path / "backup.tar"], cwd=job.folder, check=True)
     assert run_again() == 1 and "has since been put back" in job.stderr
-
-
-def test_a_folder_with_an_undo_of_the_users_is_refused(run, tmp_path):
-    (tmp_path / "saved").mkdir(mode=0o700)
-    (tmp_path / "saved/undo").mkdir()
-    (tmp_path / "saved/undo/patch").write_text("precious")
-    job = run("true", flags=on_disk(tmp_path / "saved"))
-    assert job.status == 1 and "already holds `undo`" in job.stderr
-    assert [path.name for path in (tmp_path / "saved").rglob("*")] == ["undo", "patch"]
 
 
 @needs_images

@@ -1,87 +1,134 @@
-"""A job resumes from a checkpoint folder that has missed a later run."""
+"""The undo records lie beside the files, so a job can tell whether they still lead back to its checkpoint."""
 
+import os
+import re
 import subprocess
 
 import pytest
 from harness import tool
 from protecting import needs_images
-from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, insist, kill_all, needs_root, save_at, stop_at
+from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, asks_for_adoption, go_on, kill_all, needs_root, save_at, stop_at
 from test_protect_resuming import disk, next_run  # noqa: F401
 
 pytestmark = needs_images
 
 TAKE_FIRST_FREE_NAME = "0:if test -e part-1; then echo 1 > part-2; else echo 1 > part-1; fi"
+# If these are not undone before they are repeated, it shows.
+TELLTALES = "0+log", "0=one", "@a", "0=two", "0:echo two >> new; expr $(cat count) + 1 > next; mv next count", TAKE_FIRST_FREE_NAME, "@b"
+PUT_BACK = "echo one > log; echo 0 > count; rm new part-1"
+ADOPT = ["--adopt-files"]
 
 
 @pytest.fixture
 def start(next_run):
-    return lambda *steps: next_run().start(STEPS, *steps, ranks=2, nodes=2, flags=ON_DISK)
+    (next_run().folder / "count").write_text("0\n")
+    return lambda *steps, flags=(): next_run().start(STEPS, *steps or TELLTALES, ranks=2, nodes=2, flags=[*ON_DISK, *flags])
 
 
 def shell(job, script):
     subprocess.run(script, shell=True, cwd=job.folder, check=True)
 
 
-def lose_a_run(start, *steps):
-    """It has gone from gate a to gate b. Returns the job before it."""
-    job = start(*steps)
-    stop_at(job, "a")
-    shell(job, "cp -a saved backup")
-    stop_at(start(*steps), "b")
-    shell(job, "rm -r saved; sleep 0.1; cp -a backup saved")
+def results(job):
+    return {name: (job.folder / name).read_text() for name in ("log", "new", "count", "part-1", "part-2") if (job.folder / name).exists()}
+
+
+def ends_right(job):
+    (job.folder / "b").touch()
+    return (job.wait() == 0 and not list(job.folder.glob(".tocsin-*"))
+            and results(job) == {"log": "one\ntwo\n", "new": "two\n", "count": "1\n", "part-1": "1\n"})
+
+
+def stop_far_on(job):
+    """The records of the checkpoint at gate a go once a later one is on disk, and the next is confirmed."""
+    save_at(job, "b")
+    marks = set(job.folder.glob(".tocsin-undo-*/saved.*"))
+    save_at(job, "b")
+    job.wait_until(lambda: not all(mark.exists() for mark in marks), "the old records to go")
+    stop_at(job, "b")
+
+
+def crash_at_b(start, meanwhile="true"):
+    """The script runs just after the checkpoint, at gate a."""
+    job = start()
+    save_at(job, "a")
+    shell(job, meanwhile)
+    go_on(job, "a", to="b")
+    kill_all(job)
     return job
 
 
-def test_it_takes_the_users_word_and_that_only_once(start):
-    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
-    job = lose_a_run(start, *steps)
-    insist(start(*steps))
-    shell(job, "rm part-1 b; cp -a saved accepted")
-    stop_at(start(*steps), "b")
-    shell(job, "rm -r saved; mv accepted saved")
-    insist(start(*steps))
-    shell(job, "rm part-1")
-    assert start(*steps).wait() == 0 and not (job.folder / "part-2").exists()
+@pytest.mark.parametrize("copy", ["cp -a", "cp -r"])
+def test_a_backup_of_the_checkpoint_folder_that_was_made_while_the_job_ran_misses_nothing(start, copy):
+    job = crash_at_b(start, f"{copy} saved backup")
+    shell(job, "rm -r saved; mv backup saved")
+    assert ends_right(start())
 
 
-def test_so_does_a_backup_that_was_made_while_the_job_ran(start):
-    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
-    job = start(*steps)
-    save_at(job, "a")
-    shell(job, "sleep 0.1; cp -a saved backup")
-    go_on(job, "a", to="b")
-    kill_all(job)
-    shell(job, "rm -r saved; mv backup saved; touch b")
-    insist(start(*steps))
-
-
-@pytest.mark.parametrize("finishes", [False, True])
-def test_and_a_folder_that_was_away_while_the_job_began_afresh(start, finishes):
-    steps = "0:echo 1 > log", "@a", "0:echo 2 >> log", "@b"
-    job = start(*steps)
+def test_the_original_folder_takes_back_what_a_run_from_its_copy_has_done(start):
+    job = start()
     stop_at(job, "a")
-    shell(job, "mv saved away")
-    stop_at(start(*steps), "b")
-    assert not finishes or start(*steps).wait() == 0
+    shell(job, "mv saved original; cp -a original saved")
+    lost = start()
+    lost.wait_for_output("^at b")
+    kill_all(lost)
+    shell(job, "rm -r saved; mv original saved")
+    assert ends_right(start())
+
+
+@pytest.mark.parametrize("stand_in", ["cp -a away saved", "rm log"], ids=["copy", "afresh"])
+@pytest.mark.parametrize("finishes", [False, True])
+def test_a_checkpoint_that_the_files_have_left_behind_takes_the_users_word(start, stand_in, finishes):
+    job = start()
+    stop_at(job, "a")
+    shell(job, f"mv saved away; {stand_in}")
+    stop_far_on(start())
+    assert not finishes or ends_right(start())
     shell(job, "rm -r saved; mv away saved")
-    insist(start(*steps))
-    shell(job, "echo 1 > log")
-    assert start(*steps).wait() == 0 and (job.folder / "log").read_text() == "1\n2\n"
-    assert not list(job.folder.glob(".tocsin-*"))
+    before = results(job)
+    assert asks_for_adoption(start()) and asks_for_adoption(start()) and results(job) == before
+    shell(job, f"{PUT_BACK}; rm b")
+    adopted = start(flags=ADOPT)
+    adopted.wait_for_output("^at b")
+    kill_all(adopted)
+    assert ends_right(start())
 
 
-@pytest.mark.parametrize("first, later, result", [
-    ("echo 1 > out", "mv out day; echo 22 > out", "day"),
-    ("echo 1 > out", "ln -f out day; rm out; echo 22 > out", "day"),
-    (": > out", "echo 1 >> out", "out"),
-], ids=["renamed", "linked", "empty"])
-def test_even_then_it_does_not_build_on_an_output_of_that_run(start, first, later, result):
-    steps = f"0:{first}", "@a", f"0:{later}", "@b"
-    job = lose_a_run(start, *steps)
-    insist(start(*steps))
-    refused = start(*steps)
-    assert refused.wait() == 1 and f"{job.folder}/out has" in refused.stderr
-    assert (job.folder / result).read_text() == "1\n"
+def test_the_word_does_not_hold_for_a_second_time(start):
+    job = start()
+    stop_at(job, "a")
+    shell(job, "cp -a saved backup")
+    for flags in [], ADOPT:
+        stop_far_on(start(flags=flags))
+        shell(job, f"rm -r saved b; cp -a backup saved; {PUT_BACK}")
+        assert asks_for_adoption(start())
+
+
+def test_even_the_word_does_not_make_a_job_go_on_with_an_open_output_that_differs(start):
+    job = start()
+    stop_at(job, "a")
+    shell(job, "rm -r .tocsin-undo-*; echo 1.0 > log")
+    refused = start(flags=ADOPT)
+    assert refused.wait() == 1 and f"{job.folder}/log has been changed" in refused.stderr
+
+
+def test_a_job_does_not_resume_while_its_undo_records_are_away(start):
+    job = crash_at_b(start)
+    shell(job, "mkdir aside; mv .tocsin-undo-* aside")
+    before = results(job)
+    assert asks_for_adoption(start()) and results(job) == before
+    shell(job, "rm -r .tocsin-undo-*; mv aside/.tocsin-undo-* .; chmod g+r .tocsin-undo-*")
+    refused = start()
+    assert refused.wait() != 0 and "chmod" in refused.stderr
+    shell(job, "chmod g-r .tocsin-undo-*")
+    assert ends_right(start())
+
+
+def test_a_run_that_begins_afresh_undoes_nothing_of_the_last(start):
+    job = crash_at_b(start)
+    shell(job, "rm -r saved; touch b")
+    assert start().wait() == 0 and not list(job.folder.glob(".tocsin-*"))
+    assert results(job) == {"log": "one\ntwo\n" * 2, "new": "two\n" * 2, "count": "2\n", "part-1": "1\n", "part-2": "1\n"}
 
 
 def test_an_output_that_is_open_for_reading_must_not_change_either(next_run):
@@ -96,7 +143,7 @@ def test_an_output_that_is_open_for_reading_must_not_change_either(next_run):
 
 
 @pytest.mark.parametrize("ending", ["rm -r work", "mv work done"])
-def test_the_register_of_runs_does_not_keep_a_job_from_giving_up_its_working_folder(job, ending):
+def test_the_undo_records_do_not_keep_a_job_from_giving_up_its_working_folder(job, ending):
     (job.folder / "work").mkdir()
     job.start(STEPS, "0:echo 1 > out", "@../a", f"0:cd ..; {ending}", flags=[*ON_DISK, "--wdir", "work"])
     save_at(job, "../a")
@@ -104,15 +151,20 @@ def test_the_register_of_runs_does_not_keep_a_job_from_giving_up_its_working_fol
     assert job.wait() == 0 and not list(job.folder.rglob(".tocsin-undo-*"))
 
 
-@pytest.mark.parametrize("script", ["chgrp -R $(id -g) saved", "cp -al saved snapshot"])
-def test_the_folder_itself_needs_no_word_after_a_crash_whatever_has_touched_it(start, script):
+@pytest.mark.parametrize("script", ["chgrp -hR $(id -g) {}", "cp -al {} $(mktemp -d -p .)", "find {} | xargs touch -h"],
+                         ids=["chgrp", "hard links", "against a purge"])
+def test_the_records_themselves_need_no_word_after_a_crash_whatever_has_touched_them(start, script):
     steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
     job = start(*steps)
     save_at(job, "a")
     go_on(job, "a", to="b")
-    kill_all(job)
-    shell(job, f"sleep 0.1; {script}; touch b")
-    assert start(*steps).wait() == 0 and not (job.folder / "part-2").exists()
+    for _ in range(2):
+        kill_all(job)
+        shell(job, "sleep 0.1; " + script.format("saved .tocsin-undo-*"))
+        job = start(*steps)
+        job.wait_for_output("^at b")
+    shell(job, "touch b")
+    assert job.wait() == 0 and not (job.folder / "part-2").exists()
 
 
 def test_nor_does_a_job_that_has_made_its_working_folder_anew(next_run):
@@ -129,97 +181,131 @@ def test_nor_does_a_job_that_has_made_its_working_folder_anew(next_run):
     assert start().wait() == 0
 
 
-@pytest.mark.parametrize("clearing", ["saved/undo/*", ""], ids=["emptied", "overwritten"])
-def test_a_backup_that_is_copied_into_the_folder_itself_does_need_it(start, clearing):
-    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
-    job = start(*steps)
-    save_at(job, "a")
-    shell(job, "cp -a saved backup")
-    go_on(job, "a", to="b")
-    kill_all(job)
-    shell(job, f"sleep 0.1; rm -r saved/undo/[0-9]* {clearing} -f; cp -r backup/. saved; touch b")
-    insist(start(*steps))
-
-
-@pytest.mark.parametrize("earlier", ["0:true", "0:echo 1 > early"], ids=["first-records", "later-records"])
 @pytest.mark.parametrize("restoring", [
-    "rm -r saved/undo/[0-9]*; cp -a backup/saved/undo/clock backup/saved/undo/[0-9]* saved/undo",
+    "rm -r .tocsin-undo-*; cp -a backup/. .",
     "cp -a backup/. .",
-], ids=["by-differences", "over-the-register"])
-def test_and_so_does_one_that_touches_no_mark(start, earlier, restoring):
-    steps = "0:echo 0 > log", "@a", earlier, "@b", TAKE_FIRST_FREE_NAME, "@c"
+    "cp -r backup/. .",
+    "cd .tocsin-undo-*; rm -r [0-9]* clock; cp -a ../backup/.tocsin-undo-*/clock ../backup/.tocsin-undo-*/[0-9]* .",
+], ids=["in its place", "over it", "over it with new times", "by differences"])
+def test_a_copy_of_them_that_was_made_while_the_job_ran_does_need_it(start, restoring):
+    steps = "@a", "0:echo 1 > early", "@b", TAKE_FIRST_FREE_NAME, "@c"
     job = start(*steps)
     save_at(job, "a")
     go_on(job, "a", to="b")
     shell(job, "mkdir backup; cp -a saved .tocsin-undo-* backup")
     go_on(job, "b", to="c")
     kill_all(job)
-    shell(job, restoring)
-    insist(start(*steps))
-    shell(job, "rm -f part-1 early")
-    accepted = start(*steps)
-    accepted.wait_for_output("^at c")
-    kill_all(accepted)
+    shell(job, f"sleep 0.1; {restoring}")
+    assert asks_for_adoption(start(*steps))
+    shell(job, "rm -f part-1")
+    adopted = start(*steps, flags=ADOPT)
+    adopted.wait_for_output("^at c")
+    kill_all(adopted)
     shell(job, "touch c")
     assert start(*steps).wait() == 0 and not (job.folder / "part-2").exists()
 
 
-def test_files_that_were_touched_to_keep_them_from_a_purge_are_no_backup(start):
-    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
-    job = start(*steps)
-    save_at(job, "a")
-    go_on(job, "a", to="b")
-    for _ in range(2):
-        kill_all(job)
-        shell(job, "sleep 0.1; find saved .tocsin-undo-* -exec touch -h {} +")
-        job = start(*steps)
-        job.wait_for_output("^at b")
-    shell(job, "touch b")
-    assert job.wait() == 0 and not (job.folder / "part-2").exists()
+def test_one_that_was_made_after_a_clean_stop_does_not_even_if_a_spare_was_lost(next_run):
+    def start():
+        return next_run().start(STEPS, *TELLTALES, ranks=2, nodes=3, flags=[*ON_DISK, "--spare-nodes", 1])
 
-
-@pytest.mark.parametrize("stand_in", ["cp -a away saved", "true"], ids=["copy", "afresh"])
-def test_a_run_that_has_finished_with_another_folder_is_noticed_without_any_output(start, stand_in):
-    steps = "@a", TAKE_FIRST_FREE_NAME
-    job = start(*steps)
+    (next_run().folder / "count").write_text("0\n")
+    job = start()
+    job.wait_for_output("^at a")
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("eviction"), "the spare's eviction")
     stop_at(job, "a")
-    shell(job, f"mv saved away; sleep 0.1; {stand_in}")
-    assert start(*steps).wait() == 0 and not list(job.folder.glob(".tocsin-*"))
-    shell(job, "rm -r saved; mv away saved")
-    insist(start(*steps))
-    shell(job, "rm part-1")
-    assert start(*steps).wait() == 0 and not (job.folder / "part-2").exists()
+    shell(job, "mkdir backup; mv saved .tocsin-undo-* log count backup; cp -a backup/. .")
+    assert ends_right(start())
 
 
 @pytest.mark.parametrize("file_system", [None, pytest.param("ramfs", marks=needs_root)], ids=["with-attributes", "without"])
 @pytest.mark.parametrize("is_emptied", [False, True])
-def test_that_is_told_from_a_working_folder_that_the_site_has_emptied(job, file_system, is_emptied):
+def test_a_run_that_has_finished_from_a_copy_looks_like_a_working_folder_that_was_emptied(job, file_system, is_emptied):
     script = f"""
         {f"mount -t {file_system} disk work" if file_system else ""}
         run() {{ "$@" --wdir work {STEPS} @../a "$STEP"; }}
-        touch work/input
         run "$@"; touch a
         if {str(is_emptied).lower()}; then
-          find work -mindepth 1 -delete; sleep 0.1; touch work/input
+          find work -mindepth 1 -delete
         else
-          mv saved away; sleep 0.1; cp -a away saved; run "$@"; rm -r saved; mv away saved
+          mv saved away; cp -a away saved; run "$@"; rm -r saved; mv away saved
         fi
-        run "$@"
+        run "$@" || echo refused $(ls work)
+        rm -f work/part-1; run "$@" --adopt-files && echo adopted $(ls -A work)
     """
     (job.folder / "work").mkdir()
     job.launch(*(["unshare", "--mount"] if file_system else []), "env", f"STEP={TAKE_FIRST_FREE_NAME}", "sh", "-c", script, "sh",
                tool("mpiexec"), "--events", "events.jsonl", *ON_DISK)
     save_at(job, "../a", "--stop")
-    assert (job.wait() == 0) == is_emptied and ("has no records of that" in job.stderr) != is_emptied
+    assert job.wait() == 0 and "add --adopt-files" in job.stderr
+    assert ("refused\n" if is_emptied else "refused part-1\n") in job.stdout and "adopted part-1\n" in job.stdout
+
+
+@needs_root
+def test_files_on_another_disk_go_back_though_the_working_folder_has_been_emptied(next_run, disk):
+    def start(*flags):
+        return next_run().start(STEPS, "@../a", f"0:echo once >> {disk.folder}/log", "@../b",
+                                flags=[*ON_DISK, "--wdir", "work", *flags], under=disk.enter(top))
+
+    top = next_run().folder
+    (top / "work").mkdir()
+    job = start()
+    save_at(job, "../a")
+    go_on(job, "a", to="../b")
+    kill_all(job)
+    shell(job, "find work -mindepth 1 -delete; touch b")
+    assert asks_for_adoption(start())
+    assert start(*ADOPT).wait() == 0 and (disk.view / "log").read_text() == "once\n"
+
+
+@pytest.mark.parametrize("tidy", ["find . -type f -empty -delete", "chmod -R g+rX ."])
+def test_a_job_may_tidy_a_working_folder_that_holds_its_checkpoints(start, tidy):
+    job = start("@a", f"0:{tidy}")
+    save_at(job, "a")
+    (job.folder / "a").write_text("go")
+    assert job.wait() == 0 and (job.folder / "saved/.tocsin-finished").exists()
+
+
+def test_a_run_whose_checkpoint_folder_was_renamed_under_it_does_not_begin_afresh(start):
+    job = start()
+    job.wait_for_output("^at a")
+    os.rename(job.folder / "saved", job.folder / "renamed")
+    stop_at(job, "a")
+    refused = start()
+    assert refused.wait() == 1 and "was renamed while the job ran" in refused.stderr
+    assert ends_right(start(flags=["--checkpoint-dir", "renamed"]))
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_run_whose_working_folder_was_renamed_goes_on_behind_a_link(next_run, is_running):
+    def start(folder):
+        return next_run().start(STEPS, "0+log", "0=one", f"@{top}/a", "0=two", "0:echo two >> new", f"@{top}/b", flags=[*ON_DISK, "--wdir", folder])
+
+    top = next_run().folder
+    (top / "work").mkdir()
+    job = start("work")
+    job.wait_for_output(f"^at {top}/a")
+    if is_running:
+        os.rename(top / "work", top / "renamed")
+    save_at(job, top / "a")
+    go_on(job, top / "a", to=top / "b")
+    kill_all(job)
+    shell(job, "touch b; test -e renamed || mv work renamed")
+    refused = start("renamed")
+    assert refused.wait() == 1
+    shell(job, re.search("`(ln -s .*)`", refused.stderr)[1])
+    assert start("renamed").wait() == 0
+    assert [(top / "renamed" / name).read_text() for name in ("log", "new")] == ["one\ntwo\n", "two\n"]
 
 
 @pytest.mark.parametrize("copying", ["tar c work | tar x -C backup", "cp -a work backup"], ids=["tar", "cp"])
 @pytest.mark.parametrize("is_edited", [False, True])
 def test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive(next_run, copying, is_edited):
-    def start():
+    def start(*flags):
         return next_run().start(STEPS, "0:head -c 4096 /dev/zero > table; echo one > old", "0*table", "0+log", "0=one", "@../a",
                                 "0:mv old older; echo two > closed", "0!", "0=two", "@../b",
-                                flags=[*ON_DEMAND, "--wdir", work, "--checkpoint-dir", work / "saved"])
+                                flags=[*ON_DEMAND, "--wdir", work, "--checkpoint-dir", work / "saved", *flags])
 
     work = next_run().folder / "work"
     work.mkdir()
@@ -228,21 +314,21 @@ def test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive(next_run, cop
     go_on(job, "a", to="../b")
     kill_all(job)
     shell(job, f"sleep 0.1; mkdir backup; {copying}; rm -r work; mv backup/work .; touch b")
-    insist(start())
+    assert asks_for_adoption(start())
     if is_edited:
         shell(job, "sed -i s/two/six/ work/closed; touch -d '1 minute' work/closed")
-        refused = start()
+        refused = start(*ADOPT)
         assert refused.wait() == 1 and f"somebody else has changed {work}/closed" in refused.stderr
     else:
-        assert start().wait() == 0
+        assert start(*ADOPT).wait() == 0
         assert (work / "log").read_text() == "one\ntwo\n" and (work / "table").read_bytes()[0] == 1
 
 
 @needs_root
 def test_a_file_from_an_archive_may_get_its_old_inode_number(next_run, disk):
-    def start():
+    def start(*flags):
         return next_run().start(STEPS, "0+log", "0=one", f"@{outside}/a", "0=two", "0:sleep 0.5", f"@{outside}/b",
-                                flags=[*ON_DEMAND, "--wdir", work, "--checkpoint-dir", work / "saved"], under=disk.enter(outside))
+                                flags=[*ON_DEMAND, "--wdir", work, "--checkpoint-dir", work / "saved", *flags], under=disk.enter(outside))
 
     outside, work = next_run().folder, disk.folder / "work"
     (disk.view / "work").mkdir()
@@ -258,5 +344,5 @@ def test_a_file_from_an_archive_may_get_its_old_inode_number(next_run, disk):
     if (disk.view / "work/log").stat().st_ino != inode:
         pytest.skip("the number was not used again")
     (outside / "b").touch()
-    insist(start(), under=disk.enter("/"))
-    assert start().wait() == 0 and (disk.view / "work/log").read_text() == "one\ntwo\n"
+    assert asks_for_adoption(start())
+    assert start(*ADOPT).wait() == 0 and (disk.view / "work/log").read_text() == "one\ntwo\n"

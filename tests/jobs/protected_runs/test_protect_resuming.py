@@ -61,10 +61,9 @@ def kill_all(job):
     job.close()
 
 
-def insist(refused, under=()):
-    """Gives the user's word that the files are as the checkpoint left them."""
-    assert refused.wait() == 1 and "has no records of that" in refused.stderr
-    subprocess.run([*under, *re.search("`(.*)`", refused.stderr)[1].split()], check=True)
+def asks_for_adoption(job):
+    """Whether the job has refused to resume without the user's word that the files are its checkpoint's."""
+    return job.wait() == 1 and "add --adopt-files" in job.stderr and "resuming" not in job.stderr
 
 
 def start_hosts(job, *steps, count=3, flags=ON_DISK, own_flags=lambda node: [], prefix=()):
@@ -129,7 +128,7 @@ def test_a_host_that_missed_a_new_run_does_not_call_the_job_finished(next_run):
 
 
 @pytest.mark.parametrize("failure", [PoweredDisk.fail, PoweredDisk.turn_read_only])
-def test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself(job, disk, failure):
+def test_a_host_whose_checkpoint_disk_has_failed_stays_in_the_job(job, disk, failure):
     def folder_of(node):
         return ["--checkpoint-dir", disk.folder / "saved"] if node == 2 else own_folder(node)
 
@@ -141,7 +140,7 @@ def test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself(job, disk, fa
     kill_rank(job, 1)
     (job.folder / "b").touch()
     job.wait()
-    assert [launcher.returncode for launcher in job.launchers] == [0, 0, 1, 0] and "its disk has failed" in job.stderr
+    assert [launcher.returncode for launcher in job.launchers] == [0, 0, 0, 0]
     assert (job.folder / "log").read_text() == "one\ntwo\nthree\n"
 
 
@@ -280,7 +279,6 @@ def test_a_checkpoint_folder_that_has_moved_to_another_disk_brings_removed_files
     kill_all(job)
     subprocess.run(["mv", job.folder / "saved", disk.view], check=True)
     (job.folder / "b").touch()
-    insist(start(disk.folder / "saved"), disk.enter("/"))
     assert start(disk.folder / "saved").wait() == 0
     assert (found / "latest").is_symlink() and (found / "latest").read_text() == "one\n"
     assert (found / "state").stat().st_mode & 0o777 == 0o640
@@ -413,57 +411,6 @@ def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
     assert (job.folder / "log").read_text() == "one\nresumed\ntwo\n"
 
 
-@pytest.mark.parametrize("copy", ["cp -a", "cp -r"])
-@pytest.mark.parametrize("first, later, before", [(["0+log", "0=one"], "0=two", ""), ([], "0:echo two >> log", ""),
-                                                  ([], "0:echo two >> log", "one\n"),
-                                                  ([], "0:{ cat >/dev/null; echo two >&0; } <>log", "one\n")],
-                         ids=["open", "new", "older", "at its end"])
-def test_a_backup_does_not_repeat_what_a_later_run_has_appended(next_run, copy, first, later, before):
-    def start():
-        job = next_run()
-        if before and not (job.folder / "log").exists():
-            (job.folder / "log").write_text(before)
-        return job.start(STEPS, *first, "@a", later, "@b", flags=ON_DISK)
-
-    job = start()
-    stop_at(job, "a")
-    right = processes.text_of(job.folder / "log")
-    assert job.launch("sh", "-c", "cp -a saved backup").wait() == 0
-    stop_at(start(), "b")
-    assert job.launch("sh", "-c", f"rm -r saved; sleep 0.1; {copy} backup saved").wait() == 0
-    insist(start())
-    refused = start()
-    assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr and "is a copy" in refused.stderr
-    os.truncate(job.folder / "log", len(right))
-    assert job.launch(*re.search("`(.*)`", refused.stderr)[1].split(), "log").wait() == 0
-    assert start().wait() == 0
-    assert (job.folder / "log").read_text() == right + "two\n"
-
-
-@pytest.mark.parametrize("first, later", [(["0+log", "0=one"], "0=two"), ([], "0:echo two >> log")], ids=["open", "new"])
-@pytest.mark.parametrize("end", [lambda job: stop_at(job, "b"), lambda job: (job.wait_for_output("^at b"), kill_all(job)),
-                                 lambda job: ((job.folder / "b").touch(), job.wait())], ids=["stopped", "killed", "finished"])
-def test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_appended(next_run, first, later, end):
-    def start():
-        return next_run().start(STEPS, *first, "@a", later, "@b", flags=ON_DISK)
-
-    job = start()
-    stop_at(job, "a")
-    right = processes.text_of(job.folder / "log")
-    assert job.launch("sh", "-c", "mv saved original; cp -a original saved").wait() == 0
-    end(start())
-    assert job.launch("sh", "-c", "rm -r saved; sleep 0.1; mv original saved; touch b").wait() == 0
-    insist(start())
-    for _ in range(2):
-        refused = start()
-        assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr and "a later run" in refused.stderr
-    os.truncate(job.folder / "log", len(right))
-    assert job.launch(*re.search("`(.*)`", refused.stderr)[1].split(), "log").wait() == 0
-    assert start().wait() == 0
-    assert (job.folder / "log").read_text() == right + "two\n"
-    assert not list(job.folder.glob(".tocsin-*"))
-
-
 @pytest.mark.parametrize("is_elsewhere", [False, True])
 def test_a_log_may_be_added_to_between_any_runs_on_one_folder(next_run, disk, is_elsewhere):
     def start():
@@ -505,77 +452,6 @@ def test_an_old_mark_does_not_finish_a_new_run_that_writes_to_another_disk(next_
     assert refused.wait() == 1 and "begun again" in refused.stderr
 
 
-def test_one_more_stop_does_not_make_a_job_forget_that_it_came_from_a_backup(next_run):
-    def start():
-        return next_run().start(STEPS, "@a", "@b", "0:echo one >> log", "@c", flags=ON_DISK)
-
-    job = start()
-    stop_at(job, "a")
-    assert job.launch("sh", "-c", "cp -a saved backup; touch b").wait() == 0
-    stop_at(start(), "c")
-    assert job.launch("sh", "-c", "rm -r saved b; sleep 0.1; cp -a backup saved").wait() == 0
-    insist(start())
-    stop_at(start(), "b")
-    refused = start()
-    assert refused.wait() == 1 and "is a copy" in refused.stderr
-    assert (job.folder / "log").read_text() == "one\n"
-
-
-def test_a_file_that_is_open_across_that_stop_is_checked_at_its_first_write(next_run):
-    def start():
-        return next_run().start(STEPS, "@a", "0>log", "@b", "0=one", "@c", flags=ON_DISK)
-
-    job = start()
-    stop_at(job, "a")
-    assert job.launch("sh", "-c", "cp -a saved backup; touch b").wait() == 0
-    stop_at(start(), "c")
-    assert job.launch("sh", "-c", "rm -r saved b; sleep 0.1; cp -a backup saved").wait() == 0
-    insist(start())
-    stop_at(start(), "b")
-    refused = start()
-    assert refused.wait() == 1 and f"{job.folder}/log has been written" in refused.stderr
-
-
-@pytest.mark.parametrize("update", ["cp next count", "mv next count", "rm count; cp next count"])
-def test_without_its_undo_records_a_job_does_not_update_a_file_twice(next_run, update):
-    def start():
-        return next_run().start(STEPS, "@a", "0:expr $(cat count) + 1 > next", "@b", f"0:{update}", "@c", flags=ON_DISK)
-
-    folder = next_run().folder
-    (folder / "count").write_text("0\n")
-    stop_at(start(), "a")
-    (folder / "b").touch()
-    lost = start()
-    lost.wait_for_output("^at c")
-    kill_all(lost)
-    shutil.rmtree(folder / "saved" / "undo")
-    (folder / "b").unlink()
-    (folder / "c").touch()
-    insist(start())
-    stop_at(start(), "b")
-    refused = start()
-    assert refused.wait() == 1 and f"{folder}/count has been written" in refused.stderr
-    assert (folder / "count").read_text() == "1\n"
-
-
-def test_a_job_whose_undo_records_are_gone_does_not_repeat_what_it_has_appended(next_run):
-    def start():
-        return next_run().start(STEPS, "@a", "0:echo one >> log", "@b", flags=ON_DISK)
-
-    job = start()
-    stop_at(job, "a")
-    assert job.launch("cp", "-a", "saved", "backup").wait() == 0
-    stop_at(start(), "b")
-    assert job.launch("sh", "-c", "rm -r saved; sleep 0.1; mv backup saved; chmod g+r saved/undo").wait() == 0
-    refused = start()
-    assert refused.wait() != 0 and "chmod" in refused.stderr
-    assert job.launch("rm", "-r", "saved/undo").wait() == 0
-    insist(start())
-    refused = start()
-    assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr
-    assert (job.folder / "log").read_text() == "one\n"
-
-
 def test_a_job_resumes_from_an_archive_of_all_its_files(next_run):
     def start():
         return next_run().start(STEPS, "0+log", "0=one", "@a", "0:echo new >> table", flags=ON_DISK)
@@ -583,7 +459,7 @@ def test_a_job_resumes_from_an_archive_of_all_its_files(next_run):
     job = next_run()
     (job.folder / "table").write_text("old\n")
     stop_at(start(), "a")
-    assert job.launch("sh", "-c", "sleep 0.1; mkdir kept; mv saved table log kept; cp -a kept/. .").wait() == 0
+    assert job.launch("sh", "-c", "sleep 0.1; mkdir kept; mv saved .tocsin-undo-* table log kept; cp -a kept/. .").wait() == 0
     assert start().wait() == 0 and (job.folder / "table").read_text() == "old\nnew\n"
 
 

@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from protecting import await_rollback, needs_images
+from protecting import await_rollback, kill_rank, needs_images
 from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, own_folder, save_at, start_hosts, stop_at
 from test_protect_resuming import disk, next_run  # noqa: F401
 
@@ -55,11 +55,11 @@ def test_nothing_is_appended_twice_where_the_hosts_share_no_working_folder_eithe
         return [*own_folder(node), "--wdir", f"work.{node}"]
 
     job = resume_on_the_lost_disk(next_run, disk, own_flags=own_folders)
-    assert job.wait() == 1 and "log has been written since the checkpoint" in job.stderr
+    assert job.wait() == 1 and "has changes of an earlier job" in job.stderr
     assert (disk.view / "log").read_text() == "two\n"
 
 
-def test_a_register_that_only_a_lost_host_knew_of_goes_when_the_job_finishes(next_run):
+def test_the_journal_of_a_run_that_was_given_up_goes_when_the_job_finishes(next_run):
     def start():
         return start_hosts(next_run(), "@a",
                            prefix=["unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o mode=700 own saved && exec "$@"', "host"])
@@ -79,7 +79,9 @@ def test_a_register_that_only_a_lost_host_knew_of_goes_when_the_job_finishes(nex
     assert not list(job.folder.glob(".tocsin-*"))
 
 
-def test_that_of_a_job_with_the_same_paths_on_other_hosts_stays(next_run):
+@pytest.mark.parametrize("order", ["before", "after"])
+def test_that_of_a_job_with_the_same_paths_on_other_hosts_stays(next_run, order):
+    """Job a starts before or after job b has been stopped."""
     def start(name):
         mount = f'mkdir -p -m 700 {name}$0 saved && mount --bind {name}$0 saved && exec "$@"'
         job = next_run().plan(STEPS, f"@{name}", f"0:echo {name} >> summary", ranks=2, nodes=2, flags=ON_DISK)
@@ -89,11 +91,35 @@ def test_that_of_a_job_with_the_same_paths_on_other_hosts_stays(next_run):
 
     if os.geteuid() != 0:
         pytest.skip("mounting needs root")
-    first = start("a")
-    first.wait_for_output("^at a")
-    second = start("b")
-    second.wait_for_output("^at b")
-    stop_at(second, "b")
+    early = start("a") if order == "before" else None
+    assert not early or early.wait_for_output("^at a")
+    stop_at(start("b"), "b")
+    first = early or start("a")
     (first.folder / "a").touch()
     assert first.wait() == 0
     assert start("b").wait() == 0 and (first.folder / "summary").read_text() == "a\nb\n"
+
+
+@pytest.mark.parametrize("variables", [{}, {"LOADEDMODULES": "new/1", "NEW_ROOT": "/opt/new"}], ids=["same journal", "another journal"])
+def test_a_new_host_and_the_old_ones_undo_each_others_changes_in_order(next_run, variables):
+    """With other variables, the new host's empty folder leads it to a journal of another name."""
+    def start(*disks, env=None):
+        turns = [f"{rank}:echo {rank} >> log" for rank in (2, 0, 2, 1)]
+        job = next_run().plan(STEPS, *turns, "@a", *turns, "@b", ranks=3, nodes=3, flags=[*ON_DISK, "--compare-variables", "old"])
+        for node, name in enumerate(disks):
+            mount = f'mkdir -p -m 700 {name} saved && mount --bind {name} saved && exec "$@"'
+            job.start_node(node, [], ["unshare", "--mount", "sh", "-c", mount, "host"], env=env)
+        return job
+
+    if os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    job = start("p", "q", "r")
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    kill_all(job)
+    job = start("p", "q", "s", env=variables)
+    job.wait_for_output("^at b")
+    kill_rank(job, 1)
+    (job.folder / "b").touch()
+    assert job.wait() == 0 and (job.folder / "log").read_text().split() == ["2", "0", "2", "1"] * 2
+    assert not list(job.folder.glob(".tocsin-*"))

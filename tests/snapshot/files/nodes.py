@@ -36,8 +36,7 @@ def tree(folder, times=False):
     found, first_names = {}, {}
     for path in sorted(Path(folder).rglob("*")):
         name = str(path.relative_to(folder))
-        is_in_register = Path(name.partition("/")[0]).match(".tocsin-undo-*.runs")
-        if name.startswith(JOURNAL) or is_in_register or path.name.startswith(".fuse_hidden"):
+        if name.startswith(JOURNAL) or path.name.startswith(".fuse_hidden"):
             continue
         status = path.lstat()
         found[name] = {"mode": oct(status.st_mode), "group": status.st_gid}

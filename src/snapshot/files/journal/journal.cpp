@@ -8,7 +8,6 @@
 #include <charconv>
 #include <cstdio>
 
-#include "base/checksum.hpp"
 #include "base/mark_file.hpp"
 #include "snapshot/files/room.hpp"
 
@@ -19,7 +18,6 @@ constexpr std::array one_byte{std::byte{1}};
 constexpr std::string_view writer_prefix = "writer.";
 constexpr std::string_view absent_prefix = "absent.";
 constexpr std::string_view oldest_prefix = "oldest.";
-constexpr std::int64_t time_slack_ns = 20'000'000;
 
 std::optional<std::uint64_t> number_after(std::string_view prefix, std::string_view name) {
   std::uint64_t number = 0;
@@ -94,13 +92,6 @@ void Journal::commit() {
   commit(*log_);
   if (size_note_)
     write_log_size(size_note_.get(), log_->committed(), sibling_of(log_->path(), "size"));
-  if (on_commit_) on_commit_({version_, time_});
-}
-
-// An undo empties a version's folder, but does not remove it.
-bool Journal::has_reached(Reach reach) const {
-  return look_up(path("clock")).value_or(Status()).stamp.size >= reach.time &&
-         (look_up(path(std::to_string(reach.version))) || has_forgotten(reach.version));
 }
 
 // A node that undoes sets the fence and then reads the logs. This node writes its log and then
@@ -285,39 +276,9 @@ std::string Journal::writer_of(std::string_view path) {
   return std::string(name.substr(first, name.rfind('.') - first));
 }
 
-// Nothing touches these marks once they are made. A copy gives them a new time, or a new ctime if
-// it keeps the old one. One that only brings back what has changed still has to make the second.
-bool Journal::is_copy(const std::string& folder, const std::string& writer,
-                      std::int64_t changed_ns) {
-  const std::optional<Status> home = status_of(join(folder, "home." + writer));
-  if (!home) return true;
-  const auto was_set_back = [](const std::string& path) {
-    const std::optional<Status> mark = status_of(path);
-    return mark && mark->changed_ns > mark->stamp.modified_ns + time_slack_ns;
-  };
-  return home->changed_ns > changed_ns + time_slack_ns ||
-         std::ranges::any_of(files_in(folder, oldest_prefix), was_set_back);
-}
-
-std::uint64_t Journal::identity(const std::string& writer) const {
-  std::vector<std::uint64_t> traits;
-  for (const std::string& each : {path(), path("home." + writer)}) {
-    const Descriptor handle(::open(each.c_str(), O_PATH | O_CLOEXEC));
-    const std::optional<Status> status = status_of(handle.get());
-    traits.push_back(status ? generation_of(handle.get(), *status) : 0);
-    if (traits.back() == 0) return 0;
-  }
-  return checksum(wire::encode(traits));
-}
-
-// A backup may also have been put back into the folder, which makes its marks anew.
-bool Journal::is_original(const std::string& writer, std::uint64_t earlier_identity) const {
-  const auto was_put_back = [](const std::string& path) {
-    const std::optional<Status> mark = status_of(path);
-    return mark && mark->born_ns > mark->stamp.modified_ns + time_slack_ns;
-  };
-  return earlier_identity != 0 && earlier_identity == identity(writer) &&
-         std::ranges::none_of(files_in(path(), oldest_prefix), was_put_back);
+bool Journal::is_fenced_in(const std::string& folder, const std::string& writer) {
+  const std::optional<Status> fence = status_of(join(folder, std::string(writer_prefix) + writer));
+  return fence && fence->stamp.size > 0;
 }
 
 bool Journal::has_writer(const std::string& folder, const std::string& writer) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "base/error.hpp"
@@ -20,13 +19,9 @@ namespace tocsin::snapshot::files {
 //   writer.WRITER            Empty until that node is fenced.
 //                            If durable and local, it is locked while that node's tracer lives.
 //   place.WRITER             If durable, the name that this folder had for that node.
-//   run.FOLDERS.JOB          That job has used this journal, and has yet to finish (names.hpp).
 //   home.WRITER              This is that node's home journal.
-//   ended.WRITER             In a durable home journal: that node's tracer has ended in good order.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
-//   reached.WRITER.VERSION.TIME  In a register of runs: how far that node's records go.
-//   register.KEY             In a home journal, leads to a register of runs (run_register.hpp).
-//   accepted.KEY             In a home journal that may be incomplete: the job is to resume anyway.
+//   saved.*, origin.*, active.*, renamed  In a durable home journal (run_marks.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
 //   VERSION/writes.WRITER.N  The hashes of what it has written (write_log.hpp).
 //   VERSION/size.WRITER.N    How much of its log has been synced.
@@ -50,12 +45,6 @@ namespace tocsin::snapshot::files {
 // No tracer ever blocks on another, since that one may be frozen.
 class Journal {
  public:
-  // How far a node's records go: the version that the last comes after, and its time.
-  struct Reach {
-    std::uint64_t version = 0;
-    std::uint64_t time = 0;
-  };
-
   Journal(JournalFolder folder, std::string writer, bool durable);
 
   // These are JournalFolder's. Paths that other members return are under `path()`.
@@ -64,6 +53,7 @@ class Journal {
   [[nodiscard]] std::string path(std::string_view entry) const { return folder_.path(entry); }
   [[nodiscard]] std::string reach(const std::string& named) const { return folder_.reach(named); }
   [[nodiscard]] std::string name_of(const std::string& path) const { return folder_.name_of(path); }
+  [[nodiscard]] bool is_at(const std::string& place) const { return folder_.is_at(place); }
   void remove() const { folder_.remove(); }
 
   [[nodiscard]] const std::string& writer() const { return writer_; }
@@ -82,10 +72,6 @@ class Journal {
   // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
-  // It is called after each such commit, and before the changes.
-  void on_commit(std::function<void(Reach)> handler) { on_commit_ = std::move(handler); }
-  // False if this is a backup, made before those records.
-  [[nodiscard]] bool has_reached(Reach reach) const;
   // Records are undone on the assumption that all changes by path before the last one happened. So
   // a durable journal syncs this folder before its next commit.
   void on_folder_changed(std::string folder);
@@ -102,7 +88,7 @@ class Journal {
   void fence(const std::string& writer) const;
   // For a writer of an earlier job, which may only have been frozen when that ended.
   [[nodiscard]] bool is_known_to_live(const std::string& writer) const;
-  // A checkpoint folder may be moved between two jobs.
+  // A home journal may be moved between two jobs.
   [[nodiscard]] std::string folder_as_named_by(const std::string& writer) const;
 
   // Takes the versions before `version` out of the journal. `time` is one that has passed. It may
@@ -126,17 +112,7 @@ class Journal {
   [[nodiscard]] static std::string sibling_of(const std::string& path, std::string_view kind);
   // The writer of the log at `path`.
   [[nodiscard]] static std::string writer_of(std::string_view path);
-  // Whether the home journal at `folder` has been copied since `writer` changed a file at that
-  // time. A copy may be a backup, which lacks the records of later runs. So does a journal
-  // that has been made anew.
-  [[nodiscard]] static bool is_copy(const std::string& folder, const std::string& writer,
-                                    std::int64_t changed_ns);
-  // Tells this home journal from any copy, even one of hard links, and the mark of `writer` from
-  // one that has been copied into it. Zero if the file system cannot.
-  [[nodiscard]] std::uint64_t identity(const std::string& writer) const;
-  // For one that `is_copy` doubts: whether its files are still the ones that had that identity.
-  // They may have been touched, or overwritten in place.
-  [[nodiscard]] bool is_original(const std::string& writer, std::uint64_t earlier_identity) const;
+  [[nodiscard]] static bool is_fenced_in(const std::string& folder, const std::string& writer);
   // Whether that writer has opened the journal at `folder`, or has been fenced in it.
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);
   // Only the first, which shows that its host and this one share that disk.
@@ -159,7 +135,6 @@ class Journal {
   Descriptor size_note_;
   Descriptor sign_of_life_;
   std::set<std::string> unsynced_;
-  std::function<void(Reach)> on_commit_;
 };
 
 }  // namespace tocsin::snapshot::files

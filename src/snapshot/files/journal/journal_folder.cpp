@@ -19,10 +19,10 @@ constexpr std::string_view label_prefix = "name.";
 // journal.hpp says what these are.
 bool belongs_to_journal(std::string_view entry) {
   constexpr auto kinds = std::to_array<std::string_view>(
-      {"absent",  "accepted", "aside",   "claim", "clock",  "ctimes", "disks",
-       "draft",   "ended",    "home",    "locks", "mapped", "name",   "nameless",
-       "oldest",  "orders",   "other",   "paths", "place",  "probe",  "progress",
-       "reached", "register", "removed", "run",   "used",   "waived", "writer"});
+      {"absent",  "active",  "aside", "claim",  "clock",  "ctimes",   "disks",
+       "draft",   "home",    "locks", "mapped", "name",   "nameless", "oldest",
+       "orders",  "origin",  "other", "paths",  "place",  "probe",    "progress",
+       "removed", "renamed", "saved", "used",   "waived", "writer"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
          entry.find_first_not_of("0123456789") == entry.npos;
 }
@@ -88,6 +88,11 @@ std::string JournalFolder::label() const {
 }
 
 bool JournalFolder::has_label() const { return look_up(path(label())).has_value(); }
+
+bool JournalFolder::is_at(const std::string& place) const {
+  const std::optional<Status> there = status_of(place);
+  return there && there->id == status_of(handle_.get()).value_or(Status{}).id;
+}
 
 std::string JournalFolder::reach(const std::string& named) const {
   return is_at_or_under(named, name_) ? path() + named.substr(name_.size()) : named;

@@ -22,6 +22,8 @@ class JournalFolder {
   // Leads to the folder itself, or to an entry. It means nothing to another process.
   [[nodiscard]] std::string path() const { return path_through(handle_.get()); }
   [[nodiscard]] std::string path(std::string_view entry) const { return join(path(), entry); }
+  // Whether the path `place` leads to this very folder now.
+  [[nodiscard]] bool is_at(const std::string& place) const;
   // From a path under `name()` to one under `path()`, and back. Other paths stay as they are.
   [[nodiscard]] std::string reach(const std::string& named) const;
   [[nodiscard]] std::string name_of(const std::string& reached) const;

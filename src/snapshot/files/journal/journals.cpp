@@ -8,15 +8,12 @@
 #include <fstream>
 #include <ranges>
 
-#include "base/mark_file.hpp"
 #include "base/shared_pointer_file.hpp"
-#include "snapshot/files/journal/run_register.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::string_view home_prefix = "home.";
-constexpr std::string_view end_prefix = "ended.";
 constexpr std::uint32_t naming_attempts_max = 16;
 
 // LLVM's and Intel's OpenMP make this as they start, to notice a second copy of themselves in the
@@ -49,10 +46,24 @@ std::uint64_t mount_of(const std::string& folder) {
   return mount;
 }
 
-std::string run_mark_of(const Settings& settings) {
-  if (!settings.durable) return "";
-  return run_mark_prefix(resolve_path(parent_of(settings.journal)), resolve_path(".")) +
-         job_name(settings.job);
+// A checkpoint disk that has failed costs only its checkpoints.
+std::optional<JournalFolder> open_list_copy(const std::string& checkpoint_folder,
+                                            decltype(JournalFolder::open)& open) {
+  try {
+    return checkpoint_folder.empty() ? std::nullopt : open(join(checkpoint_folder, list_copy_name));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// The names of the jobs that have had the journal at `folder` as a home.
+std::set<std::string> jobs_at_home_in(const std::string& folder) {
+  std::set<std::string> jobs;
+  for (const std::string& mark : Journal::files_in(folder, home_prefix)) {
+    const std::string writer = mark.substr(mark.rfind('.') + 1);
+    jobs.insert(writer.substr(0, writer.find('-')));
+  }
+  return jobs;
 }
 
 }  // namespace
@@ -69,25 +80,13 @@ Journals::Journals(const Settings& settings, std::function<void(const NewJournal
       naming_key_(settings.naming_key),
       writer_(writer_name(settings.job, settings.host)),
       durable_(settings.durable),
-      run_mark_(run_mark_of(settings)),
+      working_folder_(resolve_path(".")),
+      checkpoint_folder_(settings.checkpoint_folder),
+      list_copy_(open_list_copy(checkpoint_folder_, JournalFolder::open)),
       home_(&open_home(settings)) {
   std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve_path);
   open_file(home_->path(std::string(home_prefix) + writer_), O_RDONLY | O_CREAT).reset();
   if (durable_) sync_path(home_->path());
-}
-
-// If a loss of power takes the mark, a copy of the folder is only doubted.
-void Journals::mark_end() const {
-  if (!durable_ || is_removed_) return;
-  const std::string mark = home_->path(std::string(end_prefix) + writer_);
-  const Descriptor made(::open(mark.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR));
-}
-
-bool Journals::have_earlier_runs_ended() const {
-  return std::ranges::all_of(home_->writers(), [this](const std::string& writer) {
-    return writer.starts_with(job_name(job_)) || home_->is_fenced(writer) ||
-           status_of(home_->path(std::string(end_prefix) + writer));
-  });
 }
 
 bool Journals::is_home_shared() const {
@@ -115,18 +114,14 @@ Journal& Journals::open_home(const Settings& settings) {
   }
   throw Error(
       fmt::format("{} is in the way of the job's undo records\n"
-                  "  Move it, or name another --checkpoint-dir.",
+                  "  Move it, and run the same command again.",
                   settings.journal));
 }
 
 Journal& Journals::adopt(JournalFolder folder) {
   const std::string name = folder.name();
   const auto [entry, is_new] = by_folder_.try_emplace(name, std::move(folder), writer_, durable_);
-  if (!is_new) return entry->second;
-  entry->second.start_log(version_);
-  // It is for a launcher that has another disk. A full disk must not stop an undo.
-  if (durable_ && !name.ends_with("/undo"))
-    std::ignore = leave_mark(entry->second.path(), run_mark_);
+  if (is_new) entry->second.start_log(version_);
   return entry->second;
 }
 
@@ -227,6 +222,7 @@ Journal& Journals::find_or_make(const std::string& root, const std::string& high
       Journal* journal = status_of(folder) && disk_of(folder) == disk ? open(folder) : nullptr;
       if (journal != nullptr) return *journal;
     }
+    check_none_missed_in(highest);
     return make_in(highest);
   }
   // Another host may have a disk of its own at the same place, with other folders on it.
@@ -237,6 +233,24 @@ Journal& Journals::find_or_make(const std::string& root, const std::string& high
     if (Journal* journal = can_write ? make(agreed) : nullptr) return *journal;
   }
   return home_serves ? *home_ : make_in(highest);
+}
+
+// Hosts that share neither a working folder nor a checkpoint folder may all have been lost before
+// the others made a journal there. The resume has then not undone it.
+void Journals::check_none_missed_in(const std::string& parent) {
+  if (!resumed_ || ::access(parent.c_str(), R_OK) != 0) return;
+  for (const std::string& folder : Journal::files_in(parent, journal_prefix)) {
+    const std::optional<JournalFolder> missed = JournalFolder::open(folder);
+    if (!missed || Journal::files_in(missed->path(), "writer." + job_name(*resumed_)).empty() ||
+        !jobs_at_home_in(missed->path()).empty() || by_folder_.contains(folder)) {
+      continue;
+    }
+    listing().add_journal(folder);
+    throw Error(
+        fmt::format("{} has changes of an earlier job that this one knew nothing of\n"
+                    "  Run the same command again, which takes them back first.",
+                    folder));
+  }
 }
 
 // The look at its status is for a cache that remembers that there was no such folder.
@@ -270,6 +284,7 @@ Journal* Journals::find_on(std::uint64_t device) {
 }
 
 void Journals::open_for_undo(JobId saver, std::uint64_t version) {
+  if (version != 0 && saver != job_) resumed_ = saver;
   for (const std::string& folder : listing().journals())
     open_unless_removed(folder, saver, version);
 }
@@ -292,13 +307,74 @@ void Journals::leave() {
 
 void Journals::remove_all() {
   start_logs(version_);  // NFS cannot remove a file that is open.
-  is_removed_ = true;
-  RunRegister::remove_all(*home_);
+  // A lost host cannot remove its own.
+  if (durable_) std::ranges::for_each(neighboring_homes(), &JournalFolder::remove);
   for (const std::string& folder : listing().journals()) {
     if (by_folder_.contains(folder) || !status_of(folder)) continue;
     if (const std::optional<JournalFolder> other = JournalFolder::open(folder)) other->remove();
   }
   for (const Journal& journal : by_folder_ | std::views::values) journal.remove();
+  if (list_copy_) list_copy_->remove();
+}
+
+std::vector<JournalFolder> Journals::neighboring_homes() const {
+  std::vector<JournalFolder> homes;
+  const std::string parent = parent_of(home_->folder());
+  if (is_home_shared() || ::access(parent.c_str(), R_OK) != 0) return homes;
+  const std::set<std::string> jobs = jobs_at_home_in(home_->path());
+  for (const std::string& name : Journal::files_in(parent, journal_prefix)) {
+    std::optional<JournalFolder> other =
+        name == home_->folder() ? std::nullopt : JournalFolder::open(name);
+    const auto is_ours = [&](const std::string& job) { return jobs.contains(job); };
+    if (other && std::ranges::any_of(jobs_at_home_in(other->path()), is_ours))
+      homes.push_back(std::move(*other));
+  }
+  return homes;
+}
+
+std::vector<ListEntry> Journals::gather_entries() {
+  if (list_copy_) listing().add(entries_in(list_copy_->path()));
+  if (is_home_shared()) return {};
+  // A host that an earlier job had lost has heard of no journal that was made after that.
+  for (const JournalFolder& other : neighboring_homes()) listing().add(entries_in(other.path()));
+  // If earlier jobs shared this home, it has records. All hosts must then go on using it for its
+  // file system, since the records of two journals could not be put in order.
+  if (!home_->versions(0).empty()) listing().add_journal(home_->folder());
+  return listing().entries();
+}
+
+void Journals::accept_losses() {
+  for (const std::string& folder : listing().journals()) {
+    if (open_afresh(folder) == nullptr) listing().forget_uses(folder);
+  }
+}
+
+void Journals::copy_list() {
+  if (!list_copy_) list_copy_ = open_list_copy(checkpoint_folder_, JournalFolder::make);
+  if (!list_copy_) return;
+  list_copy_place_ = read_link(list_copy_->path());
+  listing().add(listing().entries());
+  // If this disk has failed, the first flush says so.
+  std::ignore = ::fsync(Descriptor(::open(checkpoint_folder_.c_str(), O_RDONLY | O_CLOEXEC)).get());
+}
+
+void Journals::make_way(const std::string& folder, bool is_moved) const {
+  if (!durable_ || !is_at_or_under(working_folder_, folder)) return;
+  const std::string name = home_->folder().substr(home_->folder().rfind('/') + 1);
+  const auto is_hidden = [](const std::string& entry) { return entry.starts_with(journal_prefix); };
+  if (!is_moved && !std::ranges::all_of(list_folder(folder), is_hidden)) return;
+  for (const std::string& place : places_of_home(working_folder_, checkpoint_folder_, name)) {
+    if (!is_at_or_under(place, folder) || !home_->is_at(place)) continue;
+    // If this fails, so will the job's own call, which needs the same rights.
+    if (::rename(place.c_str(), join(parent_of(folder), name).c_str()) == 0)
+      sync_path(parent_of(folder));
+  }
+}
+
+// It asks only this host's kernel, since a stalled checkpoint disk must hold up nothing.
+bool Journals::is_checkpoint_folder_renamed() const {
+  const std::optional<std::string> now = list_copy_ ? read_link(list_copy_->path()) : std::nullopt;
+  return now && now != list_copy_place_ && !now->ends_with(" (deleted)");
 }
 
 }  // namespace tocsin::snapshot::files

@@ -35,8 +35,9 @@ class Journals {
   [[nodiscard]] bool is_ignored(const std::string& path) const;
   [[nodiscard]] Journal& home() { return *home_; }
   [[nodiscard]] const Journal& home() const { return *home_; }
-  [[nodiscard]] const std::string& run_mark() const { return run_mark_; }
-  [[nodiscard]] Listing listing() const { return {*home_, durable_}; }
+  [[nodiscard]] Listing listing() const {
+    return {*home_, durable_, list_copy_ ? &*list_copy_ : nullptr};
+  }
   // As far as can be told now: a host that has yet to start does not count as sharing it.
   [[nodiscard]] bool is_home_shared() const;
   [[nodiscard]] std::map<std::string, Journal>& opened() { return by_folder_; }
@@ -59,10 +60,20 @@ class Journals {
   // Fences this node. The last to leave removes the journals, unless they are durable.
   void leave();
   void remove_all();
-  // The tracer is about to exit, and takes all processes with it.
-  void mark_end() const;
-  // False for a copy of the home journal that was made while a run went on, or after its crash.
-  [[nodiscard]] bool have_earlier_runs_ended() const;
+
+  // The rest is for a job with --checkpoint-dir.
+
+  // Returns the entries that hosts with other homes must learn before an undo.
+  [[nodiscard]] std::vector<ListEntry> gather_entries();
+  // The user has said that the files beside a journal that is missing need not go back.
+  void accept_losses();
+  // Leaves the copy of the list in the checkpoint folder, which also says that the run has begun.
+  void copy_list();
+  // Moves the home journal out of `folder`, if it would keep the job from removing that, or would
+  // be moved with it to where no later job looks.
+  void make_way(const std::string& folder, bool is_moved) const;
+  // Since `copy_list`. It may run on another thread, beside anything but that.
+  [[nodiscard]] bool is_checkpoint_folder_renamed() const;
 
  private:
   // Where hosts have folders of their own, one mount of a device may be shared and another not.
@@ -82,6 +93,9 @@ class Journals {
   Journal& open_home(const Settings& settings);
   Journal& choose_for(const std::string& path, const std::string& folder, const Disk& disk);
   Journal& find_or_make(const std::string& root, const std::string& highest, const Disk& disk);
+  void check_none_missed_in(const std::string& parent);
+  // The homes of this run's other hosts, where these lie beside this one.
+  [[nodiscard]] std::vector<JournalFolder> neighboring_homes() const;
   [[nodiscard]] std::optional<Disk> disk_of(const std::string& folder) const;
 
   std::function<void(const NewJournal&)> on_new_;
@@ -90,8 +104,11 @@ class Journals {
   Bytes naming_key_;
   std::string writer_;
   bool durable_;
-  bool is_removed_ = false;
-  std::string run_mark_;  // Empty unless the journals are durable.
+  std::string working_folder_;     // As it was at the start.
+  std::string checkpoint_folder_;  // Empty if there is none.
+  std::optional<JournalFolder> list_copy_;
+  std::optional<std::string> list_copy_place_;  // Its real path when the job began.
+  std::optional<JobId> resumed_;  // The job that saved the checkpoint which this one began from.
   std::vector<std::string> ignored_;
   std::uint64_t version_ = 0;
   std::map<std::string, Journal> by_folder_;

@@ -57,8 +57,6 @@ std::vector<ListEntry> entries_in(const std::string& path, std::string_view pref
   return found;
 }
 
-}  // namespace
-
 void add_entries(const std::string& path, const std::string& folder_name,
                  const std::vector<ListEntry>& entries) {
   for (const ListEntry& entry : entries) {
@@ -71,6 +69,8 @@ void add_entries(const std::string& path, const std::string& folder_name,
     });
   }
 }
+
+}  // namespace
 
 std::vector<ListEntry> entries_in(const std::string& path) {
   std::vector<ListEntry> found = entries_in(path, journal_entry);
@@ -99,6 +99,24 @@ std::vector<ListEntry> Listing::note_use(const std::string& journal, JobId job,
 void Listing::add(const std::vector<ListEntry>& entries) const {
   add_entries(home_.path(), home_.folder(), entries);
   if (durable_) sync_path(home_.path());
+  if (copy_ == nullptr) return;
+  try {
+    add_entries(copy_->path(), copy_->name(), entries);
+    sync_path(copy_->path());
+  } catch (const Error&) {
+    // The job goes on without a checkpoint disk that has failed or is full.
+  }
+}
+
+void Listing::add_journal(const std::string& journal) const {
+  add({{entry_for(journal), journal}});
+}
+
+void Listing::forget_uses(const std::string& journal) const {
+  for (const ListEntry& use : entries_in(home_.path(), prefix_of_uses(journal))) {
+    ::unlink(home_.path(use.name).c_str());
+    if (copy_ != nullptr) ::unlink(copy_->path(use.name).c_str());
+  }
 }
 
 std::optional<std::string> Listing::read(const std::string& name) const {
@@ -127,7 +145,8 @@ std::optional<std::string> Listing::find_loss(const std::string& journal, JobId 
   return fmt::format(
       "{} has been removed or replaced, and without it the job's files beside it "
       "cannot go back\n"
-      "  Put it back, or name {} with --protect-ignore, or start the job afresh.",
+      "  Put it back, or name {} with --protect-ignore, or start the job afresh. If those files "
+      "are as they were at the checkpoint, resume with --adopt-files.",
       journal, parent_of(journal));
 }
 

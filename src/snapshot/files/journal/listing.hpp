@@ -5,6 +5,9 @@
 //   used.KEY.PLACE.JOB.VERSION
 //                     That job has used that journal from that version on, on the disk that PLACE
 //                     identifies. It leads to the first thing beside it that the job changed.
+//
+// A job with --checkpoint-dir keeps a *copy* of the list there. It leads to the records on other
+// file systems if the working folder has been emptied, or was on the disk of a host that has gone.
 #pragma once
 
 #include "snapshot/files/journal/journal.hpp"
@@ -12,21 +15,23 @@
 
 namespace tocsin::snapshot::files {
 
-// For a list in the folder that `path` leads to. They throw Error, and sync nothing.
-void add_entries(const std::string& path, const std::string& folder_name,
-                 const std::vector<ListEntry>& entries);
+// Of the list in the folder that `path` leads to. Throws Error.
 [[nodiscard]] std::vector<ListEntry> entries_in(const std::string& path);
 
 // Its members throw Error.
 class Listing {
  public:
-  Listing(const Journal& home, bool durable) : home_(home), durable_(durable) {}
+  // `copy` may be null.
+  Listing(const Journal& home, bool durable, const JournalFolder* copy)
+      : home_(home), durable_(durable), copy_(copy) {}
 
   // Returns the journal that was proposed first for the file system at `root`.
   [[nodiscard]] std::string agree(const std::string& root, const std::string& journal) const;
   // Before `journal` gets its first record, of the file at `path`. Returns its entries.
   std::vector<ListEntry> note_use(const std::string& journal, JobId job, std::uint64_t version,
                                   const std::string& path) const;
+  // For one that has records of an earlier job.
+  void add_journal(const std::string& journal) const;
   // Adds those of another host's list.
   void add(const std::vector<ListEntry>& entries) const;
 
@@ -37,12 +42,15 @@ class Listing {
   // files. Otherwise this gives a message.
   [[nodiscard]] std::optional<std::string> find_loss(const std::string& journal, JobId saver,
                                                      std::uint64_t version) const;
+  // Accepts that loss, if there is one.
+  void forget_uses(const std::string& journal) const;
 
  private:
   [[nodiscard]] std::optional<std::string> read(const std::string& name) const;
 
   const Journal& home_;
   bool durable_;
+  const JournalFolder* copy_;
 };
 
 }  // namespace tocsin::snapshot::files

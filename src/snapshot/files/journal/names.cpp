@@ -1,5 +1,4 @@
 #include "snapshot/files/journal/names.hpp"
-#include "base/checksum.hpp"
 
 #include <fmt/format.h>
 #include <sodium.h>
@@ -31,10 +30,16 @@ std::string writer_name(JobId job, NodeId host) {
   return fmt::format("{}-{}", job_name(job), index_of(host));
 }
 
-std::string run_mark_prefix(const std::string& checkpoint_folder,
-                            const std::string& working_folder) {
-  const Bytes folders = wire::encode(fmt::format("{}\n{}", checkpoint_folder, working_folder));
-  return fmt::format("run.{:016x}.", checksum(folders));
+std::vector<std::string> places_of_home(const std::string& working_folder,
+                                        const std::string& checkpoint_folder,
+                                        const std::string& name) {
+  std::vector<std::string> places;
+  for (std::string folder = working_folder; folder.starts_with('/'); folder = parent_of(folder)) {
+    places.push_back(join(folder, name));
+    if (folder == "/") break;
+  }
+  places.push_back(join(checkpoint_folder, name));
+  return places;
 }
 
 Bytes naming_key(ByteView job_key) {

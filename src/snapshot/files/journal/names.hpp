@@ -4,6 +4,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "base/wire.hpp"
@@ -11,15 +12,18 @@
 namespace tocsin::snapshot::files {
 
 inline constexpr std::string_view journal_prefix = ".tocsin-undo-";
+// In a checkpoint folder, the copy of the list of journals (listing.hpp). The prefix hides it too.
+inline constexpr const char* list_copy_name = ".tocsin-undo-list";
 
 // Name a job, and one of its hosts, in the names of a journal's files. The first starts the second.
 [[nodiscard]] std::string job_name(JobId job);
 [[nodiscard]] std::string writer_name(JobId job, NodeId host);
 
-// Starts the name of the mark that each run leaves in the journals beside its files. It stands for
-// the two folders that the runs of one job have in common, whichever hosts they have.
-[[nodiscard]] std::string run_mark_prefix(const std::string& checkpoint_folder,
-                                          const std::string& working_folder);
+// Where the home journal of a run with --checkpoint-dir may be, the likeliest first: in the working
+// folder, above it once the job has moved that away, or else in the checkpoint folder.
+[[nodiscard]] std::vector<std::string> places_of_home(const std::string& working_folder,
+                                                      const std::string& checkpoint_folder,
+                                                      const std::string& name);
 
 // Derived from the job's key, which the tracer is not given.
 [[nodiscard]] Bytes naming_key(ByteView job_key);

@@ -51,21 +51,6 @@ std::optional<FileId> id_if_last_name(const std::string& path) {
 void Outputs::before_recording(const change::Change& change) {
   changed_.clear();
   if (const auto* open = std::get_if<change::Open>(&change)) states_.before_open(*open);
-  if (const auto* write = std::get_if<change::Write>(&change)) states_.before_write(write->file);
-  const auto* map = std::get_if<change::Map>(&change);
-  if (map != nullptr && map->is_writable) states_.before_write(map->file);
-  if (const auto* cut = std::get_if<change::Truncate>(&change)) states_.before_replacing(cut->file);
-  if (const auto* link = std::get_if<change::Create>(&change)) states_.before_naming(link->source);
-  if (const auto* gone = std::get_if<change::Remove>(&change)) {
-    states_.before_replacing(gone->path);
-    if (durable_) states_.run_register().make_way(gone->path, false);
-  }
-  if (const auto* move = std::get_if<change::Rename>(&change)) {
-    states_.before_replacing(move->path);
-    states_.before_replacing(move->to);
-    states_.before_naming(move->path);
-    if (durable_) states_.run_register().make_way(move->path, true);
-  }
 }
 
 bool Outputs::is_only_synced(const std::string& path) const {

@@ -349,7 +349,7 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   const std::optional<Status> replaced = look_up(rename.to);
   if (!moved || (replaced ? replaced->id == moved->id : rename.exchanges)) return;
   for (const auto& [folder, journal] : journals_.opened()) {
-    if (!is_at_or_under(folder, rename.path)) continue;
+    if (!is_at_or_under(folder, rename.path) || !journal.is_at(folder)) continue;
     throw Error(fmt::format("it is renaming {}, which holds the job's undo records", rename.path));
   }
   // Between two file systems it can only fail.

@@ -47,16 +47,13 @@ bool Forecast::has_journal_for(const std::string& path) const {
 
 const std::vector<History>& Forecast::histories() {
   if (histories_) return *histories_;
-  journals_.listing().add(hints_.later);
   journals_.open_listed();
   if (lacks_list()) {
-    for (const std::string& folder : hints_.of_outputs) {
-      if (!folder.ends_with("/undo")) journals_.open(folder);  // That is another host's home.
-    }
+    for (const std::string& folder : hints_.of_outputs) journals_.open(folder);
   }
   std::vector<History> histories;
   for (const Journal& journal : journals_.opened() | std::views::values) {
-    if (has_waiver(journal, version_)) continue;
+    if (hints_.drops_records || has_waiver(journal, version_)) continue;
     histories.push_back(read_history(journal, version_));
     // This corrects the paths of the steps.
     std::ignore = Lineage(histories.back(), std::bind_front(&Journals::is_ignored, &journals_));

@@ -12,7 +12,7 @@ class Forecast {
   // What the checkpoint and the register of runs know of the journals.
   struct Hints {
     std::set<std::string> of_outputs;
-    std::vector<ListEntry> later;  // Those that the job has begun to use since.
+    bool drops_records = false;  // The undo will change nothing.
   };
 
   Forecast(Journals& journals, JobId saver, std::uint64_t version, Hints hints)

@@ -151,7 +151,8 @@ bool has_waiver(const Journal& journal, std::uint64_t version) {
 
 void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
                    bool has_strangers) {
-  const bool is_waived = check_reach(journal, request.version, has_strangers);
+  const bool is_waived =
+      request.drops_records || check_reach(journal, request.version, has_strangers);
   if (is_waived || !claim(journal, job, request.round, ".rehearsal")) return;
   const std::set<std::string> may_wake = fence(journal, job, request.lost);
   History history = read_history(journal, request.version);
@@ -164,7 +165,8 @@ void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgn
 
 std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
                            const IsIgnored& is_ignored, bool has_strangers) {
-  const bool is_waived = check_reach(journal, request.version, has_strangers);
+  const bool is_waived =
+      request.drops_records || check_reach(journal, request.version, has_strangers);
   if (request.only_checks || !claim(journal, job, request.round)) return {};
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);

@@ -1,0 +1,59 @@
+#include "agent/protect/journal_verdict.hpp"
+
+#include <fmt/format.h>
+
+namespace tocsin::agent {
+
+JournalFinding JournalFinding::of(const ProtectSettings& settings, std::uint64_t version) {
+  return {.has_begun = settings.has_begun,
+          .has_journal = !settings.journal_state.versions.empty(),
+          .reaches_version = settings.journal_state.versions.contains(version),
+          .is_unclean_copy = settings.journal_state.is_unclean_copy,
+          .is_folder_renamed = settings.journal_state.is_folder_renamed};
+}
+
+void JournalFinding::add(const JournalFinding& other) {
+  has_begun |= other.has_begun;
+  has_journal |= other.has_journal;
+  reaches_version |= other.reaches_version;
+  is_unclean_copy |= other.is_unclean_copy;
+  is_folder_renamed |= other.is_folder_renamed;
+}
+
+JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t version,
+                              const ProtectSettings& settings) {
+  if (version == 0 && !all_hosts.has_begun) {
+    if (!all_hosts.is_folder_renamed || settings.adopts_files) return {.drops_records = true};
+    return {
+        fmt::format("{} was renamed while the job ran, and its checkpoints with it\n"
+                    "Give its new name to --checkpoint-dir. To start afresh, add --adopt-files.",
+                    settings.folder)};
+  }
+  const bool has_gone_on = all_hosts.has_journal && !all_hosts.reaches_version;
+  if (settings.adopts_files) return {.drops_records = has_gone_on};
+
+  const auto refuse = [&](std::string_view state, std::string_view cure) {
+    return JournalVerdict{fmt::format(
+        "its undo records, in {}, {}\n{} If the files are as they were at {}, add --adopt-files.",
+        settings.journal, state, cure, version != 0 ? "the checkpoint" : "the run's start")};
+  };
+  if (has_gone_on) {
+    return refuse("no longer reach back that far, since the run has gone on or has begun afresh",
+                  "Use the --checkpoint-dir that it last ran with.");
+  }
+  if (all_hosts.is_unclean_copy) {
+    return {fmt::format(
+        "its undo records, in {}, are a copy that was made before the job had stopped cleanly\n"
+        "If they and the files were copied together while no job ran, as after a crash, add "
+        "--adopt-files.",
+        settings.journal)};
+  }
+  if (version != 0 && !all_hosts.has_journal) {
+    return refuse(
+        "are missing, as they are once the run has finished from another --checkpoint-dir",
+        "If they have been moved, put them back in place of what is there.");
+  }
+  return {};
+}
+
+}  // namespace tocsin::agent

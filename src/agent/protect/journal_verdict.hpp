@@ -1,0 +1,50 @@
+// Decides whether the files can be taken back to the checkpoint that a job has found on disk, from
+// what each host's launcher saw of the run's journal (snapshot/files/journal/run_marks.hpp). Hosts
+// may have working folders of their own, and a new host's is empty, so one journal speaks for all.
+//
+//   the hosts have                              the job              with --adopt-files
+//   no checkpoint, and no job has run           drops old records    the same
+//   the same, as the folder has been renamed    is refused           drops old records
+//   no checkpoint                               undoes to the start  the same
+//   a journal that reaches back to it           undoes               the same
+//   the same, but an unclean copy of it         is refused           undoes what the copy has
+//   a journal that does not reach back to it    is refused           drops the records
+//   no journal                                  is refused           undoes on other file systems
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tuple>
+
+#include "agent/protect_settings.hpp"
+
+namespace tocsin::agent {
+
+// One host's vote.
+struct JournalFinding {
+  bool has_begun = false;  // An earlier job has run with this host's checkpoint folder.
+  bool has_journal = false;
+  bool reaches_version = false;
+  bool is_unclean_copy = false;
+  bool is_folder_renamed = false;
+
+  [[nodiscard]] static JournalFinding of(const ProtectSettings& settings, std::uint64_t version);
+  // Each of these holds for the job if it holds for any host.
+  void add(const JournalFinding& other);
+
+  static auto fields(auto& self) {
+    return std::tie(self.has_begun, self.has_journal, self.reaches_version, self.is_unclean_copy,
+                    self.is_folder_renamed);
+  }
+};
+
+struct JournalVerdict {
+  std::string refusal;
+  bool drops_records = false;  // The files stay as they are, and count as the version's.
+};
+
+// `version` is zero if no checkpoint was found.
+[[nodiscard]] JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t version,
+                                            const ProtectSettings& settings);
+
+}  // namespace tocsin::agent

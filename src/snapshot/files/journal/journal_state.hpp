@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+
+namespace tocsin::snapshot::files {
+
+// What a job learns from the marks in its home journal (run_marks.hpp) before it starts.
+struct JournalState {
+  std::set<std::uint64_t> versions;  // Empty if there is no journal, or no job has run with it.
+  bool is_unclean_copy = false;
+  bool is_folder_renamed = false;
+  std::int64_t last_saved_ns = 0;  // When the newest of `versions` was marked.
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,127 @@
+#include "snapshot/files/journal/run_marks.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/mark_file.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr std::string_view saved_prefix = "saved.";
+constexpr std::string_view origin_prefix = "origin.";
+constexpr std::string_view active_prefix = "active.";
+constexpr const char* renamed_mark = "renamed";
+// A file's birth and its first modification are two readings of a coarse clock.
+constexpr std::int64_t time_slack_ns = 20'000'000;
+
+std::uint64_t version_in(const std::string& mark) {
+  return std::strtoull(&mark[mark.rfind('.') + 1], nullptr, 10);
+}
+
+// The mark that goes with the `origin` link as it is now. `touch`, `chmod` and a rename of the
+// journal leave the link's identity alone, unless the file system has only a ctime to give.
+std::string active_mark_for(const std::string& folder, const std::string& writer) {
+  const std::string origin = join(folder, std::string(origin_prefix) + writer);
+  const Descriptor link(::open(origin.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  const Status status = (link ? status_of(link.get()) : std::nullopt).value_or(Status{});
+  const std::uint64_t generation = generation_of(link.get(), status);
+  return fmt::format("{}{}.{:x}", active_prefix, writer,
+                     generation != 0 ? generation : static_cast<std::uint64_t>(status.changed_ns));
+}
+
+// rsync leaves the links alone, and replaces only what differs. What it puts back is born later
+// than it was last modified, which no original is. An entry from before `since_ns` is as the job
+// found it.
+bool has_entry_from_backup(const std::string& folder, std::int64_t since_ns) {
+  return std::ranges::any_of(list_folder(folder), [&](const std::string& name) {
+    const std::optional<Status> status = status_of(join(folder, name));
+    return status && status->born_ns > since_ns &&
+           status->born_ns > status->stamp.modified_ns + time_slack_ns;
+  });
+}
+
+bool is_unclean_copy(const std::string& folder) {
+  std::optional<std::int64_t> active_since_ns;
+  for (const std::string& mark : Journal::files_in(folder, active_prefix)) {
+    const std::string writer = Journal::writer_of(mark);
+    // A node is fenced only by a later undo, which had all of its records.
+    if (Journal::is_fenced_in(folder, writer)) continue;
+    if (mark != join(folder, active_mark_for(folder, writer))) return true;
+    const Status origin =
+        status_of(join(folder, std::string(origin_prefix) + writer)).value_or(Status{});
+    active_since_ns = std::min(active_since_ns.value_or(origin.born_ns), origin.born_ns);
+  }
+  return active_since_ns && has_entry_from_backup(folder, *active_since_ns);
+}
+
+}  // namespace
+
+JournalState inspect_journal(const std::string& folder) {
+  const std::optional<JournalFolder> journal = JournalFolder::open(folder);
+  if (!journal) return {};
+  JournalState state{.is_unclean_copy = is_unclean_copy(journal->path()),
+                     .is_folder_renamed = status_of(journal->path(renamed_mark)).has_value()};
+  for (const std::string& mark : Journal::files_in(journal->path(), saved_prefix)) {
+    state.versions.insert(version_in(mark));
+    state.last_saved_ns =
+        std::max(state.last_saved_ns, status_of(mark).value_or(Status{}).stamp.modified_ns);
+  }
+  return state;
+}
+
+// Of the nodes that share the journal, the one that makes the mark also syncs it.
+void RunMarks::add_version(std::uint64_t version) const {
+  const std::string name = fmt::format("{}{}", saved_prefix, version);
+  if (!cached_status_of(home_.path(name)) && !leave_mark(home_.path(), name))
+    throw_system_error("write in " + home_.folder());
+}
+
+void RunMarks::set_folder_renamed(bool is_renamed) const {
+  if (!is_renamed) {
+    ::unlink(home_.path(renamed_mark).c_str());
+  } else if (!leave_mark(home_.path(), renamed_mark)) {
+    throw_system_error("write in " + home_.folder());
+  }
+}
+
+void RunMarks::forget_before(std::uint64_t version) const {
+  forget_if([version](std::uint64_t each) { return each < version; });
+}
+
+void RunMarks::forget_after(std::uint64_t version) const {
+  forget_if([version](std::uint64_t each) { return each > version; });
+}
+
+void RunMarks::forget_all() const {
+  forget_if([](std::uint64_t) { return true; });
+}
+
+void RunMarks::forget_if(const std::function<bool(std::uint64_t)>& is_gone) const {
+  home_.check_fence();
+  for (const std::string& mark : Journal::files_in(home_.path(), saved_prefix)) {
+    if (is_gone(version_in(mark)) && !remove_mark(home_.path(), mark.substr(mark.rfind('/') + 1)))
+      throw_system_error("remove " + home_.name_of(mark));
+  }
+}
+
+void RunMarks::before_first_process() {
+  if (!active_mark_.empty()) return;
+  const std::string origin = home_.path(std::string(origin_prefix) + home_.writer());
+  if (::symlink(("writer." + home_.writer()).c_str(), origin.c_str()) != 0 && errno != EEXIST)
+    throw_system_error("make " + home_.name_of(origin));
+  const std::string mark = active_mark_for(home_.path(), home_.writer());
+  if (!leave_mark(home_.path(), mark)) throw_system_error("write in " + home_.folder());
+  active_mark_ = mark;
+}
+
+// If a loss of power brings the mark back, a copy of the journal is only doubted.
+void RunMarks::on_end() const {
+  if (active_mark_.empty()) return;
+  ::unlink(home_.path(active_mark_).c_str());
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,53 @@
+// A job with --checkpoint-dir keeps its home journal in the working folder, beside the files, and
+// every job of one run uses the same. So the journal sees all that the run does to its files,
+// whichever copy of the checkpoint folder a job was given. These marks in it say which checkpoints
+// it can take the files back to, and whether it is itself a copy:
+//
+//   saved.VERSION           The records reach back to that checkpoint.
+//   origin.WRITER           A symbolic link, which every program that copies files makes anew.
+//   active.WRITER.IDENTITY  That node has started a process, and its tracer has yet to end.
+//                           IDENTITY is that of its `origin` link.
+//   renamed                 The checkpoint folder has been renamed while the latest job ran.
+//
+// A copy that was made while a node was active may lack the records of changes that it has, or the
+// other way round. One that was made after a clean stop is as good as the original.
+// See journal/undo-records-beside-files.md.
+#pragma once
+
+#include <functional>
+
+#include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/journal/journal_state.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Changes nothing. Throws Error.
+[[nodiscard]] JournalState inspect_journal(const std::string& folder);
+
+// One node's part in keeping the marks. Members throw Error.
+class RunMarks {
+ public:
+  explicit RunMarks(const Journal& home) : home_(home) {}
+
+  // A checkpoint must not be confirmed before this has returned. This and the next two may run on
+  // another thread.
+  void add_version(std::uint64_t version) const;
+  void set_folder_renamed(bool is_renamed) const;
+  void forget_before(std::uint64_t version) const;
+  // Before an undo to `version` changes any file, since no later checkpoint fits them after that.
+  void forget_after(std::uint64_t version) const;
+  // For when the records are dropped.
+  void forget_all() const;
+
+  void before_first_process();
+  // The tracer is about to exit, and takes all processes with it. It does not throw.
+  void on_end() const;
+
+ private:
+  void forget_if(const std::function<bool(std::uint64_t)>& is_gone) const;
+
+  const Journal& home_;
+  std::string active_mark_;  // Empty until it has been left.
+};
+
+}  // namespace tocsin::snapshot::files
