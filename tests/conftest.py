@@ -14,6 +14,7 @@ os.environ["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":intercept_tl
 
 def pytest_addoption(parser):
     parser.addoption("--full", action="store_true", help="run the long tests at their full size")
+    parser.addoption("--guests", action="store_true", help="run the tests that boot emulated machines too")
     parser.addoption("--every", type=int, default=1, metavar="N", help="run only every Nth test")
     parser.addoption("--speed", choices=["quick", "slow"], help="run only the tests that slow.txt leaves out, or lists")
 

@@ -17,7 +17,7 @@ import contextlib
 import signal
 
 import pytest
-from harness import HANG_LIMIT, Job, Network, Site, program
+from harness import HANG_LIMIT, Guests, Job, Network, Site, program
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -80,6 +80,17 @@ def new_site(new_network, tmp_path):
         pytest.skip(reason)
     with contextlib.ExitStack() as sites:
         yield lambda size: sites.enter_context(Site(tmp_path / "site", new_network(size + 1)))
+
+
+@pytest.fixture
+def new_guests(request, tmp_path):
+    """Boots `size` emulated machines, which share the folders of this test's jobs."""
+    if not request.config.getoption("--guests"):
+        pytest.skip("each guest keeps a core busy: pass --guests")
+    if reason := Guests.unavailable():
+        pytest.skip(reason)
+    with contextlib.ExitStack() as guests:
+        yield lambda size: guests.enter_context(Guests(tmp_path, size))
 
 
 @pytest.hookimpl(hookwrapper=True)
