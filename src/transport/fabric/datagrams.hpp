@@ -44,14 +44,16 @@ class Datagrams {
   [[nodiscard]] virtual Bytes name() const = 0;
   [[nodiscard]] virtual std::optional<Address> resolve(ByteView name) = 0;
 
-  // Copies the datagram, or returns false if the provider is full, is still connecting or cannot
-  // reach the peer.
+  // Copies the datagram, or returns false if the provider is full or is still connecting. Any
+  // other error is reported to `Handler::on_sent`.
   [[nodiscard]] virtual bool send(Address peer, ByteView datagram, SendId send_id) = 0;
   // Reports one batch of completions. Returns whether there were any.
   virtual bool poll(Handler& handler) = 0;
 
   // Becomes readable when `poll` has work. It is -1 if the provider has no wait descriptor.
   [[nodiscard]] virtual int descriptor() const = 0;
+  // If this is false, `descriptor` may miss some work, so a sleeper must wake often and poll.
+  [[nodiscard]] virtual bool signals_arrivals() const { return descriptor() >= 0; }
   // Returns false if `poll` has work already.
   [[nodiscard]] virtual bool prepare_to_sleep() = 0;
 };

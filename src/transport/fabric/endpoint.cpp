@@ -6,15 +6,16 @@
 #include <algorithm>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "base/copy_bytes.hpp"
 #include "transport/fabric/packet.hpp"
+#include "transport/fabric/provider.hpp"
 
 namespace tocsin::transport {
 namespace {
 
-constexpr std::size_t receive_buffer_count = 64;
-constexpr std::size_t send_buffers_per_slab = 32;
+constexpr int receive_slab_count = 2;
 constexpr std::size_t name_max = 256;
 constexpr int port_tries_max = 100;
 
@@ -52,14 +53,15 @@ FabricEndpoint::FabricEndpoint(FabricPointer<fi_info> provider) : provider_(std:
     enabled = open_endpoint();
   }
   check_fabric(enabled, "start an endpoint");
-  add_buffers(free_to_receive_, receive_buffer_count, true);
-  add_buffers(free_to_send_, send_buffers_per_slab, false);
+  signals_arrivals_ = descriptor_ >= 0 && is_known_to_signal_arrivals(*provider_);
+  for (int slab = 0; slab < receive_slab_count; ++slab) add_slab(free_to_receive_, true);
+  add_slab(free_to_send_, false);
   post_receives();
 }
 
 FabricEndpoint::~FabricEndpoint() {
   if (close_endpoint(std::move(endpoint_), std::move(regions_))) return;
-  for (std::unique_ptr<Buffer[]>& slab : slabs_) std::ignore = slab.release();
+  for (std::unique_ptr<Slab>& slab : slabs_) std::ignore = slab.release();
 }
 
 int FabricEndpoint::open_endpoint() {
@@ -84,16 +86,15 @@ void FabricEndpoint::open_queue() {
   queue_.reset(queue);
 }
 
-void FabricEndpoint::add_buffers(std::vector<Buffer*>& pool, std::size_t count, bool receives) {
-  auto slab = std::make_unique_for_overwrite<Buffer[]>(count);
-  auto region =
-      create<fid_mr>("register memory (see `ulimit -l`)", fi_mr_reg, domain_.get(), slab.get(),
-                     count * sizeof(Buffer), FI_SEND | FI_RECV, 0, slabs_.size(), 0);
+void FabricEndpoint::add_slab(std::vector<Buffer*>& pool, bool receives) {
+  auto slab = std::make_unique_for_overwrite<Slab>();
+  auto region = create<fid_mr>("register memory (see `ulimit -l`)", fi_mr_reg, domain_.get(),
+                               slab.get(), sizeof(Slab), FI_SEND | FI_RECV, 0, slabs_.size(), 0);
   if ((provider_->domain_attr->mr_mode & FI_MR_ENDPOINT) != 0) {
     check_fabric(fi_mr_bind(region.get(), &endpoint_->fid, 0), "bind memory");
     check_fabric(fi_mr_enable(region.get()), "enable memory");
   }
-  for (Buffer& buffer : std::span(slab.get(), count)) {
+  for (Buffer& buffer : slab->buffers) {
     buffer.registration = fi_mr_desc(region.get());
     buffer.receives = receives;
     pool.push_back(&buffer);
@@ -122,15 +123,18 @@ std::optional<Datagrams::Address> FabricEndpoint::resolve(ByteView name) {
 
 bool FabricEndpoint::send(Address peer, ByteView datagram, SendId send_id) {
   // The pool grows, so that sends stuck on the way to one peer never block those to another.
-  if (free_to_send_.empty()) add_buffers(free_to_send_, send_buffers_per_slab, false);
+  if (free_to_send_.empty()) add_slab(free_to_send_, false);
   Buffer& buffer = *free_to_send_.back();
   copy_bytes(datagram, buffer.bytes.data());
   buffer.send_id = send_id;
-  if (fi_send(endpoint_.get(), buffer.bytes.data(), datagram.size(), buffer.registration, peer,
-              &buffer.context) != 0) {
-    return false;
+  const ssize_t result = fi_send(endpoint_.get(), buffer.bytes.data(), datagram.size(),
+                                 buffer.registration, peer, &buffer.context);
+  if (result == -FI_EAGAIN) return false;
+  if (result == 0) {
+    free_to_send_.pop_back();
+  } else {
+    refused_sends_.push_back(send_id);
   }
-  free_to_send_.pop_back();
   return true;
 }
 
@@ -147,6 +151,8 @@ void FabricEndpoint::post_receives() {
 }
 
 bool FabricEndpoint::poll(Handler& handler) {
+  const std::vector<SendId> refused = std::exchange(refused_sends_, {});
+  for (const SendId send_id : refused) handler.on_sent(send_id, false);
   std::array<fi_cq_msg_entry, 32> entries;
   const ssize_t count = fi_cq_read(queue_.get(), entries.data(), entries.size());
   for (const fi_cq_msg_entry& entry : std::span(entries).first(std::max<ssize_t>(count, 0))) {
@@ -156,7 +162,7 @@ bool FabricEndpoint::poll(Handler& handler) {
   const bool failed = count == -FI_EAVAIL && fi_cq_readerr(queue_.get(), &failure, 0) == 1;
   if (failed) finish(failure.op_context, 0, false, handler);
   post_receives();
-  return count > 0 || failed;
+  return count > 0 || failed || !refused.empty();
 }
 
 void FabricEndpoint::finish(void* context, std::size_t size, bool succeeded, Handler& handler) {
@@ -172,6 +178,7 @@ void FabricEndpoint::finish(void* context, std::size_t size, bool succeeded, Han
 }
 
 bool FabricEndpoint::prepare_to_sleep() {
+  if (!refused_sends_.empty()) return false;
   fid* queue = &queue_->fid;
   return descriptor_ < 0 || fi_trywait(fabric_.get(), &queue, 1) != -FI_EAGAIN;
 }

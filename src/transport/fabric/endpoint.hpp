@@ -34,6 +34,7 @@ class FabricEndpoint final : public Datagrams {
   [[nodiscard]] bool send(Address peer, ByteView datagram, SendId send_id) override;
   bool poll(Handler& handler) override;
   [[nodiscard]] int descriptor() const override { return descriptor_; }
+  [[nodiscard]] bool signals_arrivals() const override { return signals_arrivals_; }
   [[nodiscard]] bool prepare_to_sleep() override;
 
  private:
@@ -44,11 +45,16 @@ class FabricEndpoint final : public Datagrams {
     SendId send_id;
     alignas(64) std::array<std::byte, datagram_max> bytes;
   };
+  // Whole pages, since a provider that is safe for forks withholds the pages that it has registered
+  // from a child process. Anything else that shared one would be missing there.
+  struct alignas(4096) Slab {
+    std::array<Buffer, 32> buffers;
+  };
 
   // Returns the result of `fi_enable`.
   [[nodiscard]] int open_endpoint();
   void open_queue();
-  void add_buffers(std::vector<Buffer*>& pool, std::size_t count, bool receives);
+  void add_slab(std::vector<Buffer*>& pool, bool receives);
   void post_receives();
   void finish(void* context, std::size_t size, bool succeeded, Handler& handler);
 
@@ -57,13 +63,15 @@ class FabricEndpoint final : public Datagrams {
   FabricPointer<fid_domain> domain_;
   FabricPointer<fid_av> addresses_;
   FabricPointer<fid_cq> queue_;
-  std::vector<std::unique_ptr<Buffer[]>> slabs_;
+  std::vector<std::unique_ptr<Slab>> slabs_;
   std::vector<FabricPointer<fid_mr>> regions_;  // One for each slab.
   FabricPointer<fid_ep> endpoint_;
   int descriptor_ = -1;
+  bool signals_arrivals_ = false;
 
   std::vector<Buffer*> free_to_send_;
   std::vector<Buffer*> free_to_receive_;
+  std::vector<SendId> refused_sends_;  // The next `poll` reports them as failed.
 };
 
 }  // namespace tocsin::transport

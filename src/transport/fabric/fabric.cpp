@@ -1,5 +1,6 @@
 #include "transport/fabric/fabric.hpp"
 
+#include <malloc.h>
 #include <sys/random.h>
 
 #include <algorithm>
@@ -52,6 +53,8 @@ void Fabric::on_idle_tick() {
 void Fabric::close() {
   const Bytes name = datagrams_->name();
   close_with_leaked_sockets(name, [this] { datagrams_.reset(); });
+  malloc_trim(
+      0);  // Otherwise the image would hold the provider's freed buffers: tens of MiB on verbs.
   for (const auto& [number, registration] : links_) registration.link->on_endpoint_closed();
 }
 
@@ -72,7 +75,7 @@ Duration Fabric::prepare_to_sleep() {
   if (is_held_) return Duration::max();
   if (!datagrams_->prepare_to_sleep()) return 0s;
   const bool must_retry = std::ranges::any_of(active_links_, &FabricLink::is_blocked_on_fabric);
-  return must_retry || datagrams_->descriptor() < 0 ? nap : Duration::max();
+  return must_retry || !datagrams_->signals_arrivals() ? nap : Duration::max();
 }
 
 LinkToken Fabric::register_link(FabricLink& link) {

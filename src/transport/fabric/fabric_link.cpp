@@ -113,7 +113,8 @@ bool FabricLink::signal_by_fabric(PacketKind kind, std::uint64_t number) {
 
 void FabricLink::on_sent(std::uint64_t number, bool succeeded) {
   --in_provider_;
-  if (!succeeded) return fall_back_to_socket();
+  // The interval goes on growing, since a probe may pass where data fails.
+  if (!succeeded) return fall_back_to_socket(probe_interval_);
   if (number < queue_.acknowledged() || number >= queue_.pushed()) return;
   queue_[number].sent_by_fabric = true;
 }

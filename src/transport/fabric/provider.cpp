@@ -6,14 +6,19 @@
 #include <array>
 #include <cstdlib>
 #include <cstring>
+#include <initializer_list>
+#include <string_view>
 #include <utility>
 
 #include "base/error.hpp"
+#include "transport/fabric/datagrams.hpp"
 
 namespace tocsin::transport {
 namespace {
 
 constexpr std::uint32_t interface_version = FI_VERSION(1, 9);
+// RxM's completion queue has 128 entries for each peer, and a Mellanox card allows 4 million.
+constexpr std::size_t universe_size_max = 16'384;
 
 // Providers are configured only through the environment. The user's own settings take precedence.
 void set_provider_defaults(std::size_t rank_count) {
@@ -26,8 +31,29 @@ void set_provider_defaults(std::size_t rank_count) {
       // We register our own buffers once, so libfabric need not patch the program's allocator.
       std::pair{"FI_MR_CACHE_MONITOR", "disabled"}};
   for (const auto& [name, value] : settings) setenv(name, value, 0);
-  // Completion queues are sized for 1,024 peers, and take 12 MiB once they have wrapped around.
-  if (rank_count < 1024) setenv("FI_UNIVERSE_SIZE", std::to_string(rank_count).c_str(), 0);
+  // Completion queues are sized for 1,024 peers otherwise. That wastes 12 MiB in a small job, and
+  // in a large one an overrun disables the endpoint.
+  setenv("FI_UNIVERSE_SIZE", std::to_string(std::min(rank_count, universe_size_max)).c_str(), 0);
+  // When RxM closes a connection, it posts the buffers of unread messages to that connection again,
+  // and crashes. A receive queue that all connections share outlives each of them. At its default
+  // size that queue would take 68 MiB.
+  if (std::getenv("FI_OFI_RXM_USE_SRX") == nullptr) {
+    setenv("FI_OFI_RXM_USE_SRX", "1", 0);
+    setenv("FI_OFI_RXM_MSG_RX_SIZE", "512", 0);
+  }
+  // Between nodes that share a host, PSM3 would use segments in /dev/shm, and leave them mapped
+  // when its endpoint is closed. Without those, it reaches such nodes only if its card loops
+  // packets back.
+  if (std::getenv("PSM3_DEVICES") == nullptr) {
+    setenv("PSM3_DEVICES", "self,nic", 0);
+    setenv("PSM3_NIC_LOOPBACK", "1", 0);
+  }
+  // Before Linux 5.13, the EFA provider otherwise aborts a process that forks. But it refuses to be
+  // safe for forks if the user has asked for huge pages.
+  if (std::getenv("FI_EFA_USE_HUGE_PAGE") == nullptr &&
+      std::getenv("RDMAV_HUGEPAGES_SAFE") == nullptr) {
+    setenv("FI_EFA_FORK_SAFE", "1", 0);
+  }
 }
 
 // We require few capabilities and accept every mode, to suit as many providers as possible. Even
@@ -38,6 +64,8 @@ FabricPointer<fi_info> make_hints() {
   hints->caps = FI_MSG | FI_REMOTE_COMM;
   hints->mode = FI_CONTEXT | FI_CONTEXT2;
   hints->ep_attr->type = FI_EP_RDM;
+  // This passes over `efa-direct`, whose messages end at about 8 KiB, for `efa`.
+  hints->ep_attr->max_msg_size = datagram_max;
   hints->domain_attr->threading = FI_THREAD_DOMAIN;
   hints->domain_attr->resource_mgmt = FI_RM_ENABLED;
   hints->domain_attr->mr_mode =
@@ -54,6 +82,24 @@ FabricPointer<fi_info> offers_for(const fi_info& hints, const char* host) {
   return FabricPointer<fi_info>(offers);
 }
 
+// `core_providers` are compared with the first part of a name such as "tcp;ofi_rxm".
+bool is_one_of(const fi_info& provider, std::initializer_list<std::string_view> core_providers) {
+  const std::string_view layers = provider.fabric_attr->prov_name;
+  return std::ranges::count(core_providers, layers.substr(0, layers.find(';'))) > 0;
+}
+
+// PSM3 calls abort() if a peer does not answer its request for a connection, so one fault would
+// cause others. It comes first among libfabric's offers, even on plain Ethernet. This takes it only
+// if there is no other, as under FI_PROVIDER=psm3.
+FabricPointer<fi_info> prefer_others_to_psm3(FabricPointer<fi_info> offers) {
+  const fi_info* offer = offers.get();
+  while (offer != nullptr && is_one_of(*offer, {"psm3"})) offer = offer->next;
+  if (offer == nullptr || offer == offers.get()) return offers;
+  FabricPointer<fi_info> copy(fabric_library().copy_info(offer));
+  if (!copy) throw std::bad_alloc();
+  return copy;
+}
+
 bool has_internet_addresses(const fi_info& offer) {
   return offer.addr_format == FI_SOCKADDR || offer.addr_format == FI_SOCKADDR_IN ||
          offer.addr_format == FI_SOCKADDR_IN6;
@@ -64,7 +110,7 @@ bool has_internet_addresses(const fi_info& offer) {
 FabricPointer<fi_info> choose_provider(const std::string& host, std::size_t rank_count) {
   set_provider_defaults(rank_count);
   const FabricPointer<fi_info> hints = make_hints();
-  FabricPointer<fi_info> best = offers_for(*hints, nullptr);
+  FabricPointer<fi_info> best = prefer_others_to_psm3(offers_for(*hints, nullptr));
   if (!best) {
     const char* wanted = std::getenv("FI_PROVIDER");
     throw Error(fmt::format(
@@ -81,13 +127,15 @@ FabricPointer<fi_info> choose_provider(const std::string& host, std::size_t rank
 }
 
 bool is_fit_for_use(const fi_info& provider) {
-  constexpr std::array<std::string_view, 4> emulations{"net", "sockets", "tcp", "udp"};
-  const std::string_view layers = provider.fabric_attr->prov_name;  // Such as "tcp;ofi_rxm".
   // TOCSIN_EMULATED_FABRIC lets the fabric's code be tested without hardware, and gains a user
   // nothing: 8 B took 16 us against 7.6 over our own TCP. It is off since a corrupt header can
   // crash such a provider. Set it only in tests. See journal/libfabric.md.
-  return std::ranges::count(emulations, layers.substr(0, layers.find(';'))) == 0 ||
+  return !is_one_of(provider, {"net", "sockets", "tcp", "udp"}) ||
          std::getenv("TOCSIN_EMULATED_FABRIC") != nullptr;
+}
+
+bool is_known_to_signal_arrivals(const fi_info& provider) {
+  return is_one_of(provider, {"net", "tcp", "verbs"});
 }
 
 }  // namespace tocsin::transport

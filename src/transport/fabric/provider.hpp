@@ -17,4 +17,9 @@ namespace tocsin::transport {
 // so a corrupt or forged one crashes the process. Our own TCP takes the same route, and is faster.
 [[nodiscard]] bool is_fit_for_use(const fi_info& provider);
 
+// Whether an arriving message makes the provider's wait descriptor readable while nobody calls the
+// provider. PSM3 offers a descriptor that does not, so only providers that were seen to are
+// trusted.
+[[nodiscard]] bool is_known_to_signal_arrivals(const fi_info& provider);
+
 }  // namespace tocsin::transport
