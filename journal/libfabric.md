@@ -93,4 +93,6 @@ violation in 729 faults and 347,437 calls. That is far less than our own TCP has
   it. Until then that pair stays on its socket.
 - Dead peers are not removed from the address table, and sends to them that never end keep their
   buffers: at most 1 MiB for each.
-- A provider with no descriptor to sleep on is polled each millisecond.
+- A provider that is not known to signal its descriptor is polled each millisecond.
+
+[fabric-checkpoints](fabric-checkpoints.md) has what the first real verbs device showed.

@@ -8,7 +8,7 @@ namespace tocsin::board {
 namespace {
 
 // Raise it with any change to the board's layout or the channel's messages.
-constexpr std::uint64_t board_version = 13;
+constexpr std::uint64_t board_version = 14;
 
 }  // namespace
 

@@ -69,6 +69,12 @@ struct RecordCorrupted {
   static auto fields(auto& self) { return std::tie(self.node, self.by_fabric); }
 };
 
+// The job has asked for libfabric, but TCP carries some or all of the process's messages.
+struct FellBackToTcp {
+  std::string reason;  // For the user.
+  static auto fields(auto& self) { return std::tie(self.reason); }
+};
+
 // Until CreationEnded, the process may come to use a context id that it does not know yet.
 struct CreationBegan {
   std::uint64_t request_id = 0;  // From 1: a spawned process starts inside creation 0.
@@ -213,7 +219,7 @@ using AgentRequest =
                  RecordCorrupted, CreationBegan, CreationEnded, AllocateContextId, ReleaseContextId,
                  Agree, HandlesErrors, Spawn, Finalizing, Abort, OpenStore, TemporaryFile, LogEvent,
                  CodeLoaded, OpenCheckpointChannel, PlaceRegions, ToldOfDeaths, ShareMemory,
-                 Executing>;
+                 Executing, FellBackToTcp>;
 
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
 struct RankBlock {

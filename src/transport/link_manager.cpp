@@ -1,15 +1,21 @@
 #include "transport/link_manager.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
+#include <iterator>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "base/coarse_clock.hpp"
+#include "base/error.hpp"
 #include "transport/fabric/endpoint.hpp"
 #include "transport/fabric/fabric.hpp"
 #include "transport/fabric/no_datagrams.hpp"
 #include "transport/fabric/provider.hpp"
+#include "transport/fabric/provider_devices.hpp"
 #include "transport/shared_memory/shared_memory_link.hpp"
 #include "transport/tcp/tcp_link.hpp"
 
@@ -61,8 +67,7 @@ class NativeLinkManager final : public LinkManager {
             return make_tcp_link(peer, packets, &time_lost);
           },
           FabricLink::Handlers{
-              .report_route = [this,
-                               peer](bool works) { agent_client_.send(route_event(peer, works)); },
+              .report_route = [this, peer](bool works) { report_route(peer, works); },
               .report_corruption =
                   [this, peer] {
                     agent_client_.send(
@@ -140,18 +145,32 @@ class NativeLinkManager final : public LinkManager {
   }
 
   void suspend() override {
-    if (fabric_) fabric_->close();
+    if (!fabric_) return;
+    fabric_->close();
+    devices_.forget_closed();
   }
 
+  // A rank may be restored on a host whose fabric is missing or broken. TCP then serves until the
+  // next checkpoint, which tries again.
   void resume() override {
-    if (fabric_) fabric_->reopen(open_endpoint());
+    if (!fabric_) return;
+    try {
+      fabric_->reopen(open_endpoint());
+    } catch (const Error& error) {
+      fabric_->reopen(do_without_fabric(error.what()));
+    }
   }
 
   std::vector<int> descriptors() const override {
     std::vector<int> descriptors{poller_.descriptor()};
     for (const SharedMemoryLink& link : memory_links_) link.list_descriptors(descriptors);
     for (const TcpLink& link : tcp_links_) link.list_descriptors(descriptors);
+    std::ranges::copy(devices_.descriptors(), std::back_inserter(descriptors));
     return descriptors;
+  }
+
+  std::vector<std::span<const std::byte>> device_mappings() const override {
+    return devices_.mappings();
   }
 
   void renew_identity() override {
@@ -165,7 +184,9 @@ class NativeLinkManager final : public LinkManager {
     next_tick_ = {};
     for (SharedMemoryLink& link : memory_links_) link.reconnect();
     for (TcpLink& link : tcp_links_) link.reconnect();
-    if (fabric_) fabric_->renew_tokens();
+    if (!fabric_) return;
+    fabric_->renew_tokens();
+    devices_.discard_with_library();
   }
 
   bool resend() override {
@@ -184,12 +205,32 @@ class NativeLinkManager final : public LinkManager {
 
  private:
   std::unique_ptr<Datagrams> open_endpoint() {
+    const ProviderDevices::Opening opening(devices_);
     FabricPointer<fi_info> provider = choose_provider(*agent_client_.startup_info().fabric_host,
                                                       agent_client_.first_processes().size());
-    if (!is_fit_for_use(*provider)) return std::make_unique<NoDatagrams>();
+    if (!is_fit_for_use(*provider)) {
+      return do_without_fabric(fmt::format(
+          "libfabric's best provider is `{}`, which only emulates a fabric\n"
+          "  `fi_info -t FI_EP_RDM` lists those that work here. Name one in FI_PROVIDER.",
+          provider->fabric_attr->prov_name));
+    }
     auto endpoint = std::make_unique<FabricEndpoint>(std::move(provider));
     if (endpoint->descriptor() >= 0) poller_.add_eventfd(endpoint->descriptor());
     return endpoint;
+  }
+
+  std::unique_ptr<Datagrams> do_without_fabric(std::string reason) {
+    agent_client_.send(board::FellBackToTcp{std::move(reason)});
+    return std::make_unique<NoDatagrams>();
+  }
+
+  void report_route(ProcessId peer, bool fabric_works) {
+    agent_client_.send(route_event(peer, fabric_works));
+    if (fabric_works) return;
+    agent_client_.send(board::FellBackToTcp{
+        "a peer has answered by TCP for 5 s, but not by the fabric\n"
+        "  The fabric is used again once it works. --events logs every case, and "
+        "FI_LOG_LEVEL=warn makes libfabric say more."});
   }
 
   void watch_doorbells() {
@@ -240,6 +281,7 @@ class NativeLinkManager final : public LinkManager {
   IntrusiveList<SharedMemoryLink> memory_links_;
   IntrusiveList<TcpLink> tcp_links_;
   Poller poller_;
+  ProviderDevices devices_;
   std::optional<Fabric> fabric_;
   Instant next_tick_;
   bool is_held_ = false;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/time.hpp"
@@ -41,6 +43,10 @@ class LinkManager {
   virtual void resume() = 0;
   // The descriptors that an image of the process must leave out.
   [[nodiscard]] virtual std::vector<int> descriptors() const = 0;
+  // The memory of network devices, which the image must leave out too.
+  [[nodiscard]] virtual std::vector<std::span<const std::byte>> device_mappings() const {
+    return {};
+  }
   // A restored process takes these steps in turn. The first does not allocate, and comes before any
   // peer runs. The second follows `AgentClient::reattach`.
   virtual void renew_identity() = 0;

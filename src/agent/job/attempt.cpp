@@ -187,6 +187,11 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
         node.report_stalled_link(now, host, now - std::chrono::milliseconds(link.milliseconds));
       },
       [&](const board::RecordCorrupted& record) { on_corrupt_record(process, record); },
+      [&](const board::FellBackToTcp& fallback) {
+        if (std::exchange(has_warned_of_tcp_, true)) return;
+        context_.print(fmt::format("{} has fallen back to TCP: {}",
+                                   context_.describe(context_.settings.self), fallback.reason));
+      },
       [&](const board::CreationBegan& began) {
         node.on_creation_began(id, began.request_id);
         // While this request was queued, the process may have begun to wait in its new group.

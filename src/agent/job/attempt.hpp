@@ -133,6 +133,7 @@ class Attempt final : Process::Observer {
   enum class Search : std::uint8_t { not_begun, running, done };
   Search wrapper_search_ = Search::not_begun;
   bool has_warned_of_corruption_ = false;
+  bool has_warned_of_tcp_ = false;
   RequestFilter filter_;
   std::optional<std::vector<ProcessLink>> held_links_;
   // How many processes had been forwarded when the last flush began, and when it ended.

@@ -25,6 +25,8 @@ class SafePoint final : private Observer {
   [[nodiscard]] std::vector<board::RegionPlace> place_regions();
   // The library's descriptors, which the image must leave out.
   [[nodiscard]] std::vector<int> descriptors() const;
+  // The memory of network devices, which the image must leave out too.
+  [[nodiscard]] auto device_mappings() const { return engine_.links_->device_mappings(); }
 
   // Roughly when a thread was last in the engine.
   [[nodiscard]] Instant last_activity() const { return engine_.last_tick_; }

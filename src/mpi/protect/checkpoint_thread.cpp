@@ -76,6 +76,7 @@ class Checkpoint {
         descriptors_(safe_point_.descriptors()),
         omitted_{range_of(engine.agent_client().board().memory())} {
     descriptors_.push_back(orders.descriptor());
+    for (const auto mapping : safe_point_.device_mappings()) omitted_.push_back(range_of(mapping));
     auto place = places_.begin();
     for (const SharedRegion& region : SharedRegion::all()) {
       ((place++)->is_saved_here ? as_private_ : omitted_).push_back(range_of(region.bytes()));

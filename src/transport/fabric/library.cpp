@@ -4,17 +4,33 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <cstdlib>
+#include <functional>
 #include <map>
+#include <optional>
 
 #include "base/error.hpp"
+#include "transport/fabric/unloading.hpp"
 
 namespace tocsin::transport {
 namespace {
 
+struct LoadedLibrary {
+  void* handle;
+  FabricLibrary functions;
+};
+
+constexpr const char* library_name = "libfabric.so.1";
+std::optional<LoadedLibrary> loaded;
+bool is_stale = false;  // It could not be unloaded, and describes devices that are gone.
+
 // The PSM libraries, which libfabric links, install handlers for fatal signals as they load, and
 // then sleep. Those would turn a crash into an ordinary exit and a backtrace file. The agent asks
 // them not to, for the sake of other threads, but a wrapper may have cleared the environment.
-void* open_leaving_signals_alone(const char* name) {
+// Once they have been asked, the actions are not put back: in a restored rank the program is
+// running meanwhile, and that would undo its own calls of sigaction.
+void leaving_signals_alone(const std::function<void()>& load_or_unload) {
+  if (std::getenv("IPATH_NO_BACKTRACE") != nullptr) return load_or_unload();
   std::map<int, struct sigaction> actions;
   sigset_t held;
   sigemptyset(&held);
@@ -24,10 +40,9 @@ void* open_leaving_signals_alone(const char* name) {
   }
   sigset_t mask;
   pthread_sigmask(SIG_BLOCK, &held, &mask);
-  void* handle = dlopen(name, RTLD_NOW | RTLD_LOCAL);
+  load_or_unload();
   for (const auto& [number, action] : actions) sigaction(number, &action, nullptr);
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
-  return handle;
 }
 
 [[noreturn]] void throw_unloadable() {
@@ -44,8 +59,9 @@ void find(void* handle, Function& function, const char* name, const char* versio
   if (function == nullptr) throw_unloadable();
 }
 
-FabricLibrary load() {
-  void* handle = open_leaving_signals_alone("libfabric.so.1");
+LoadedLibrary load() {
+  void* handle = nullptr;
+  leaving_signals_alone([&] { handle = dlopen(library_name, RTLD_NOW | RTLD_LOCAL); });
   if (handle == nullptr) throw_unloadable();
   FabricLibrary library{};
   find(handle, library.get_info, "fi_getinfo", "FABRIC_1.3");
@@ -53,14 +69,28 @@ FabricLibrary load() {
   find(handle, library.free_info, "fi_freeinfo", "FABRIC_1.3");
   find(handle, library.open_fabric, "fi_fabric", "FABRIC_1.1");
   find(handle, library.error_text, "fi_strerror", "FABRIC_1.0");
-  return library;
+  return {handle, library};
 }
 
 }  // namespace
 
 const FabricLibrary& fabric_library() {
-  static const FabricLibrary library = load();
-  return library;
+  if (is_stale) {
+    throw Error(
+        "a restored rank must load libfabric afresh, but the program keeps it or libibverbs "
+        "loaded\n"
+        "  To keep the fabric after a rollback, build the program without those libraries.");
+  }
+  if (!loaded) loaded = load();
+  return loaded->functions;
+}
+
+bool unload_fabric_library() {
+  if (is_stale) return false;
+  if (loaded) leaving_signals_alone([handle = loaded->handle] { dlclose(handle); });
+  loaded.reset();
+  is_stale = is_loaded(library_name) || !unload_verbs();
+  return !is_stale;
 }
 
 void check_fabric(long result, std::string_view action) {

@@ -17,8 +17,12 @@ struct FabricLibrary {
   decltype(&fi_strerror) error_text;
 };
 
-// The first call loads the library, which is never unloaded. Throws Error.
+// Loads the library if need be. Throws Error.
 [[nodiscard]] const FabricLibrary& fabric_library();
+
+// Makes the next `fabric_library` start afresh. Close every object first. Returns false if the
+// program has itself loaded libfabric or libibverbs. `fabric_library` then throws from now on.
+[[nodiscard]] bool unload_fabric_library();
 
 // Throws "libfabric cannot <action>: <why>" unless `result` is zero.
 void check_fabric(long result, std::string_view action);

@@ -1,0 +1,100 @@
+#include "transport/fabric/provider_devices.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/error.hpp"
+#include "base/pipe.hpp"
+#include "transport/fabric/library.hpp"
+
+namespace tocsin::transport {
+namespace {
+
+// `name` is as /proc shows it.
+bool is_network_device(std::string_view name) {
+  constexpr std::array<std::string_view, 4> prefixes{
+      "/dev/infiniband/", "anon_inode:[infinibandevent]",  // InfiniBand, RoCE, iWARP and EFA.
+      "/dev/cxi",                                          // Slingshot.
+      "/dev/hfi1"};                                        // Omni-Path.
+  return std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
+}
+
+std::set<int> open_network_devices() {
+  std::set<int> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end;
+       !error && entry != end; entry.increment(error)) {
+    std::error_code closed_meanwhile;
+    if (is_network_device(std::filesystem::read_symlink(*entry, closed_meanwhile).native()))
+      numbers.insert(std::atoi(entry->path().filename().c_str()));
+  }
+  return numbers;
+}
+
+std::pair<dev_t, ino_t> inode_of(int descriptor) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  return {status.st_dev, status.st_ino};
+}
+
+}  // namespace
+
+ProviderDevices::Opening::Opening(ProviderDevices& devices)
+    : devices_(devices), open_before_(open_network_devices()) {}
+
+ProviderDevices::Opening::~Opening() {
+  for (const int number : open_network_devices()) {
+    if (!open_before_.contains(number)) devices_.descriptors_.insert(number);
+  }
+}
+
+void ProviderDevices::forget_closed() {
+  if (descriptors_.empty()) return;
+  const std::set<int> open = open_network_devices();
+  std::erase_if(descriptors_, [&](int number) { return !open.contains(number); });
+}
+
+// A driver maps pages at any time, so these are not noted as they appear. If any were the
+// program's, it would have a descriptor of the device too, for which the checkpoint is refused.
+std::vector<std::span<const std::byte>> ProviderDevices::mappings() const {
+  std::vector<std::span<const std::byte>> found;
+  if (descriptors_.empty()) return found;
+  std::ifstream maps("/proc/self/maps");
+  // A line is like "7f3a1000-7f3a2000 -w-s 00000000 00:05 412   /dev/infiniband/uverbs0".
+  for (std::string line; std::getline(maps, line);) {
+    const std::size_t name = line.find('/');
+    if (name == std::string::npos || !is_network_device(line.substr(name))) continue;
+    const std::uintptr_t start = std::stoull(line, nullptr, 16);
+    const std::uintptr_t end = std::stoull(line.substr(line.find('-') + 1), nullptr, 16);
+    found.emplace_back(reinterpret_cast<const std::byte*>(start), end - start);
+  }
+  return found;
+}
+
+// As it unloads, a provider may send commands to its devices and close them, and another thread may
+// then reuse their numbers. So each placeholder becomes the reading end of one pipe. A command
+// written to that fails, and its inode tells afterwards which numbers are still to be closed.
+void ProviderDevices::discard_with_library() {
+  const Pipe marker = make_pipe();
+  const std::set<int> placeholders = std::exchange(descriptors_, {});
+  for (const int number : placeholders)
+    checked(::dup3(marker.reading.get(), number, O_CLOEXEC), "replace a network device");
+  // A library that stays loaded still holds the numbers, and must never find a file under one.
+  if (!unload_fabric_library()) return;
+  for (const int number : placeholders) {
+    if (inode_of(number) == inode_of(marker.reading.get())) ::close(number);
+  }
+}
+
+}  // namespace tocsin::transport
