@@ -339,6 +339,7 @@ NodeFiles::Work NodeFiles::on(const Expect& expect) {
 }
 
 NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
+  if (!checks_) return {};  // A host that gets no ranks has had no Expect.
   const std::optional<InputChecks::Objection> objection =
       check.is_before_undo
           ? checks_->check_ahead(std::bind_front(&Forecast::may_change, &*forecast_))
@@ -357,6 +358,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   recorder_.end_version();
   journals_.start_logs(quiesce.version);
   quiesced_version_ = quiesce.version;
+  checks_.reset();
   Work work;
   if (const std::optional<std::string> path = inputs_.find_changed_since(quiesce.version)) {
     work.answer.error = fmt::format(
