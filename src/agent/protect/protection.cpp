@@ -212,8 +212,13 @@ void Protection::log_resumption(const protocol::Plan& plan) const {
 void Protection::on_confirmed(const store::Version& version, Instant taken) {
   covered_until_ = taken;
   const bool uses_disk = has_checkpoint_folder(context_.settings);
-  const store::Version oldest = uses_disk ? store_.newest_on_disk() : version;
-  if (oldest) files_.forget_before(oldest.stamp);
+  // The records of the checkpoint before this one stay even if this one's flush has already
+  // finished, so that how far back a backup or a stale disk can resume does not depend on timing.
+  const store::Stamp previous =
+      std::max(std::exchange(last_confirmed_, version.stamp), settled_.stamp);
+  const store::Stamp oldest =
+      uses_disk ? std::min(store_.newest_on_disk().stamp, previous) : version.stamp;
+  if (oldest != 0) files_.forget_before(oldest);
   // Flushes skip versions and pause, unless one is awaited.
   const bool is_awaited =
       current_->checkpointer->halted_at() ||

@@ -84,6 +84,7 @@ class Protection final : public Rollback {
   Commands commands_{context_, store_, exits_.demands()};
   LastFlush last_flush_{context_, store_};
   std::optional<DiskResumption> resumption_;
+  store::Stamp last_confirmed_ = 0;
   std::optional<std::uint64_t> run_;  // Set at the first freeze.
   store::Version settled_;            // What the store gave at the last freeze.
   std::optional<std::uint32_t> view_of_last_retry_;

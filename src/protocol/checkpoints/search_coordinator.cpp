@@ -225,7 +225,6 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     if (outcome == Outcome::pending) return false;
     if (outcome == Outcome::failed) continue;
     result.version = flush.version;
-    // A user who has removed the count has done so because disks are missing.
     if (found.is_committed) source = found;
     return true;
   }
