@@ -296,6 +296,41 @@ def test_an_undo_that_is_killed_again_and_again_is_completed(new_node, folder, s
     assert tree(folder, times=True) == before
 
 
+WAITS_BEFORE_REMOVING = """
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void gate(const char* path) {
+  if (strstr(path, "/result") && syscall(SYS_unlink, "../armed") == 0)
+    while (access("../open", F_OK) != 0) usleep(1000);
+}
+int remove(const char* path) { return gate(path), syscall(SYS_unlink, path); }
+int rename(const char* from, const char* to) { return gate(from), syscall(SYS_rename, from, to); }
+"""
+
+
+def test_a_node_that_is_lost_as_its_undo_removes_a_file_ends_no_job_and_removes_no_later_one(new_node, folder, tmp_path):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "waits.so"], input=WAITS_BEFORE_REMOVING, text=True, check=True)
+    waits = ["env", f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0", f"LD_PRELOAD={tmp_path}/waits.so"]
+    undoer = new_node(folder, 1, enter=waits)
+    cluster = Cluster([new_node(folder, 0), undoer])
+    cluster[0].shell("echo first > result")
+    cluster.quiesce(0)
+    (tmp_path / "armed").touch()
+    undoer.send("undo", **cluster.undo_request(0))
+    wait_until(lambda: not (tmp_path / "armed").exists())
+    try:
+        cluster.evict(undoer, may_wake=True)
+        cluster.roll_back(0)
+        assert tree(folder) == {}
+        cluster[0].shell("echo again > result")
+    finally:
+        (tmp_path / "open").touch()
+    with pytest.raises(Refused, match="fenced"):
+        undoer.receive()
+    assert (folder / "result").read_text() == "again\n" and cluster.end_run() == {}
+
+
 @pytest.mark.parametrize("torn_bytes", [1, 20])
 def test_a_later_job_undoes_a_durable_journal_whose_tail_is_torn(new_node, folder, torn_bytes):
     operations.populate(folder)

@@ -144,8 +144,10 @@ void WriteHashes::log_result(Handle handle, const Call& call, std::uint64_t coun
 // Only for bytes that no earlier look can show, such as those that `splice` takes from a pipe.
 void WriteHashes::read_back(Handle handle, const Written& write) {
   const Descriptor file = open_to_read(handle.descriptor);
-  if (!file || log(handle, write, {bytes_of_file(file.get(), write.offset)}) != write.size)
-    is_exact_ = false;
+  const auto read = [&](std::uint64_t from, std::span<std::byte> out) {
+    return std::max<ssize_t>(::pread(file.get(), out.data(), out.size(), write.offset + from), 0);
+  };
+  if (log(handle, write, {read}) != write.size) is_exact_ = false;
 }
 
 void WriteHashes::before_unseen_changes(Handle handle) {

@@ -3,11 +3,10 @@
 //
 //   The job's         A piece of one of its writes has that hash (journal/pieces.hpp). Or the undo
 //                     leaves the byte as it is, or it is a zero beyond the file's old size.
-//   Somebody else's   Not the job's, though every change that the job made to the file is on
-//   record. Unknown           Not the job's by the records, but those may be incomplete: the job
-//   has had the
-//                     file mapped, a node was lost in a write or with its cache, writes have raced,
-//                     or an earlier undo was interrupted in the file.
+//   Somebody else's   Not the job's, though every change by the job to that file is on record.
+//   Unknown           Not the job's by the records, but those may be incomplete: the job has had
+//                     the file mapped, a node was lost in a write or with its cache, writes have
+//                     raced, or an earlier undo was interrupted in the file.
 //
 // Times never make a byte the job's. They can only turn "somebody else's" into "unknown".
 #pragma once

@@ -130,12 +130,7 @@ void Pass::undo(const Step& step) {
                  [&](const OldBytes&) { undo_bytes(step); },
                  [&](const OldOrder& order) { renewals_.on_listed(order); },
                  [&](const Locked& locked) { free_lock(step, locked); },
-                 [&](const Created& created) {
-                   check_as_audited(created.path);
-                   rescue_.before_removal(step, created.path);
-                   undo_by_path(step, created);
-                   renewals_.on_removed(created.path);
-                 },
+                 [&](const Created& created) { undo_creation(step, created); },
                  [&](const OldTime& old) { undo_time(step, old); },
                  [&](const Removed& removed) { undo_removal(step, removed); },
                  [&](const Renamed& renamed) { undo_rename(step, renamed); },
@@ -152,6 +147,26 @@ void Pass::undo_burst(const Step& step, const BurstStart& burst) {
   undo_contents(step, journal_.reach(burst.path), burst.before.size,
                 [&](int file) { reverse(burst, file); });
   renewals_.on_touched(burst.path, burst.seen());
+}
+
+// A removal through the bin needs no CallStart, since it does no harm if this node is lost.
+void Pass::undo_creation(const Step& step, const Created& created) {
+  check_as_audited(created.path);
+  rescue_.before_removal(step, created.path);
+  const Place place(created.path);
+  const std::optional<Sighting> folder = folder_without(step, created.path, created.folder);
+  log_progress();
+  journal_.commit(*progress_);
+  if (bin_.take(place)) {
+    restore_folder(created.path, folder);
+    if (folder && step.folders_left_ns)
+      renewals_.on_call_in(parent_of(created.path), *step.folders_left_ns);
+    unsynced_.insert(parent_of(created.path));
+    predecessors_.clear();
+  } else {
+    undo_by_path(step, created);
+  }
+  renewals_.on_removed(created.path);
 }
 
 void Pass::undo_bytes(const Step& step) {

@@ -5,6 +5,7 @@
 
 #include "snapshot/files/undo/history.hpp"
 #include "snapshot/files/undo/place.hpp"
+#include "snapshot/files/undo/removal_bin.hpp"
 #include "snapshot/files/undo/renewals.hpp"
 #include "snapshot/files/undo/rescue.hpp"
 
@@ -31,6 +32,7 @@ class Pass {
  private:
   void undo(const History::Step& step);
   void undo_burst(const History::Step& step, const BurstStart& burst);
+  void undo_creation(const History::Step& step, const Created& created);
   void undo_bytes(const History::Step& step);
   void undo_time(const History::Step& step, OldTime old);
   void undo_removal(const History::Step& step, Removed removed);
@@ -73,6 +75,7 @@ class Pass {
   std::set<FileId> kept_by_others_;
   std::string progress_path_;
   std::optional<LogWriter> progress_;
+  RemovalBin bin_{journal_};
   std::map<std::size_t, std::uint64_t> remainders_;  // By log. Those that are not logged yet.
   std::set<std::string> unsynced_;
   std::set<FileId> copies_;

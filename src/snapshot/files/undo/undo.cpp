@@ -41,6 +41,7 @@ std::set<std::string> fence(const Journal& journal, JobId job, const std::vector
     journal.fence(writer);
     if (journal.is_known_to_live(writer)) may_wake.insert(writer);
   }
+  for (const std::string& writer : may_wake) RemovalBin::close(journal, writer);
   return may_wake;
 }
 

@@ -1,0 +1,31 @@
+// A node may freeze in the midst of its undo, and wake after another has finished that and the job
+// has made its files again. An `unlink` that it had begun would then remove a new file, and no
+// fence can stop that. So an undo removes a file by renaming it into a folder of its own in the
+// journal, its *bin*. Whoever fences the node removes the bin, and a late `rename` fails, even if
+// it has already looked the folder up.
+#pragma once
+
+#include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/undo/place.hpp"
+
+namespace tocsin::snapshot::files {
+
+class RemovalBin {
+ public:
+  // Check the fence after this, and before `take`: the bin must never be made again behind it.
+  explicit RemovalBin(const Journal& journal);
+  RemovalBin(const RemovalBin&) = delete;
+  ~RemovalBin();
+
+  // Removes what is at `place`, unless that is a folder. False if it is still there, as when it
+  // lies on another mount than the journal.
+  [[nodiscard]] bool take(const Place& place) const;
+
+  // For a writer that has been fenced. Throws Error.
+  static void close(const Journal& journal, const std::string& writer);
+
+ private:
+  std::string path_;
+};
+
+}  // namespace tocsin::snapshot::files
