@@ -35,8 +35,9 @@ void RemovalBin::close(const Journal& journal, const std::string& writer) {
   const std::string bin = bin_of(journal, writer);
   for (int tries = 0; look_up(bin); ++tries) {
     if (tries == 2) {
-      throw Error(fmt::format("a node was lost in the midst of a rollback, and {} cannot be removed",
-                              journal.name_of(bin)));
+      throw Error(
+          fmt::format("a node was lost in the midst of a rollback, and {} cannot be removed",
+                      journal.name_of(bin)));
     }
     remove_folder(bin);
   }
