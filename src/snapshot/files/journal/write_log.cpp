@@ -91,6 +91,7 @@ bool WriteLog::fold(FileKey file, int opened, bool keeps_moved) {
     std::vector<Written> writes;
     std::vector<const Written*> pointers;
     writes.reserve(state.offsets.size());
+    pointers.reserve(state.offsets.size());
     for (const std::uint64_t offset : state.offsets)
       pointers.push_back(&writes.emplace_back(std::get<Written>(reader.record_at(offset).entry)));
     folded = PieceMatcher(opened, pointers).fold(keeps_moved);

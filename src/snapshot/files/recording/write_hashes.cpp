@@ -103,15 +103,15 @@ WriteHashes::Call WriteHashes::before(Handle handle, const change::Truncate& tru
 void WriteHashes::after(Handle handle, const Call& call, std::optional<long> result,
                         const InodeState& left) {
   --under_way_;
-  if (!result ||
-      (*result < 0 && call.change.effect == Effect::copies && handle.journal.is_networked())) {
-    is_exact_ = false;  // It may have written any part.
-  } else if (*result > 0 && call.change.effect == Effect::copies) {
-    log_result(handle, call, *result, left);
-  } else if (*result == 0 && call.clones_into_empty_file) {
+  const Effect effect = call.change.effect;
+  const bool may_have_written_part =
+      !result || (*result < 0 && effect == Effect::copies && handle.journal.is_networked());
+  if (result == 0 && call.clones_into_empty_file) {
     read_back(handle, {.file = file_, .time_ns = wall_clock_ns(), .size = left.stamp.size});
-  } else if (*result == 0 && call.change.effect == Effect::shifts) {
+  } else if (may_have_written_part || (result == 0 && effect == Effect::shifts)) {
     is_exact_ = false;
+  } else if (result > 0 && effect == Effect::copies) {
+    log_result(handle, call, result.value(), left);
   }
   if (under_way_ > 0) return;
   handle.journal.writes().add(WritesDone{.file = file_, .is_exact = is_exact_, .left = left});
