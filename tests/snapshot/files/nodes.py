@@ -213,6 +213,13 @@ class Cluster:
         self.nodes.remove(node)
         self.lost.append([node.host, may_wake])
 
+    def lose_in_a_write(self, node, folder):
+        """As if it had fallen silent before its last write returned, so that this may yet land."""
+        node.kill()
+        for hashes in folder.glob(f"{JOURNAL}/*/writes.*-{node.host}.*"):
+            os.truncate(hashes, hashes.stat().st_size - 1)
+        self.evict(node, may_wake=True)
+
     def quiesce(self, version):
         for node in self.nodes:
             node.kill_children()

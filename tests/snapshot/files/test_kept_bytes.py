@@ -119,8 +119,7 @@ def test_a_file_that_a_copy_has_replaced_is_kept_if_somebody_writes_to_it(new_cl
     (folder / "log").write_text("old\n")
     cluster = new_cluster(2)
     cluster[1].shell("echo ours >> log")
-    cluster[1].kill()
-    cluster.evict(cluster[1], may_wake=True)
+    cluster.lose_in_a_write(cluster[1], folder)
     with (folder / "log").open() as old:  # The undo sees no writer, as if that were on another host.
         cluster.roll_back(0)
         with open(f"/proc/self/fd/{old.fileno()}", "a") as theirs:
@@ -135,8 +134,8 @@ def test_a_file_that_is_replaced_again_and_again_is_kept_once(new_node, folder):
     for host in range(1, 4):
         lost = new_node(folder, host)
         lost.shell("echo ours >> log")
-        lost.kill()
-        cluster.lost.append([host, True])
+        cluster.nodes.append(lost)
+        cluster.lose_in_a_write(lost, folder)
         cluster.roll_back(0)
     assert len(list((folder / JOURNAL / "kept").glob("log.*"))) == 1
 

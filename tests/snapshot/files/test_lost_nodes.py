@@ -125,6 +125,24 @@ def test_a_frozen_writer_that_wakes_changes_nothing(new_cluster, folder):
     assert tree(folder, times=True) == before
 
 
+@pytest.mark.parametrize("durable", [False, True])
+@pytest.mark.parametrize("late", ["os.write(file, b'late')", "os.ftruncate(file, 1)", "mmap.mmap(file, 0)[:] = b'bad'"])
+def test_a_node_that_froze_between_two_writes_is_fenced_without_a_copy(new_cluster, folder, late, durable):
+    (folder / "data").write_text("old")
+    inode = (folder / "data").stat().st_ino
+    cluster = new_cluster(2, durable=durable)
+    frozen = cluster[1]
+    writer = frozen.worker()
+    writer("file = os.open('data', os.O_RDWR); os.write(file, b'new')")
+    freeze(frozen)
+    cluster.evict(frozen, may_wake=True)
+    cluster.roll_back(0)
+    writer.send(late)
+    frozen.signal(signal.SIGCONT)
+    assert "fenced" in wait_until(lambda: frozen.refusals)[0]
+    assert (folder / "data").read_text() == "old" and (folder / "data").stat().st_ino == inode
+
+
 @pytest.mark.parametrize("versions", [[0], [1, 0]], ids=["at once", "in two rollbacks"])
 def test_a_removed_file_that_a_lost_node_wrote_in_a_later_version_comes_back(new_cluster, folder, versions):
     (folder / "data").write_text("old")
@@ -133,8 +151,7 @@ def test_a_removed_file_that_a_lost_node_wrote_in_a_later_version_comes_back(new
     writer("file = os.open('data', os.O_WRONLY); os.unlink('data')")
     cluster.cut(1)
     writer("os.write(file, b'new')")
-    cluster[1].kill()
-    cluster.evict(cluster[1], may_wake=True)
+    cluster.lose_in_a_write(cluster[1], folder)
     for version in versions:
         cluster.roll_back(version)
     assert (folder / "data").read_text() == "old" and cluster.end_run() == {}
@@ -420,8 +437,7 @@ def test_a_copy_that_fails_is_not_left_behind(new_node, folder):
     (folder / "history").write_bytes(bytes(2 << 20))
     cluster = Cluster([new_node(folder, 0, enter=["prlimit", f"--fsize={1 << 20}"]), new_node(folder, 1)])
     cluster[1].shell("echo record >> history")
-    cluster[1].kill()
-    cluster.evict(cluster[1], may_wake=True)
+    cluster.lose_in_a_write(cluster[1], folder)
     with pytest.raises(Refused, match="File too large"):
         cluster.roll_back(0)
     assert set(tree(folder)) == {"history"}
@@ -438,7 +454,6 @@ def test_what_an_undo_makes_inherits_no_access_control_list(new_cluster, folder)
         pytest.skip("this file system has no access control lists")
     cluster = new_cluster(2)
     cluster[1].shell("rmdir removed; echo more >> private")
-    cluster[1].kill()
-    cluster.evict(cluster[1], may_wake=True)
+    cluster.lose_in_a_write(cluster[1], folder)
     cluster.roll_back(0)
     assert not [name for path in ("private", "removed") for name in os.listxattr(folder / path) if "acl" in name]

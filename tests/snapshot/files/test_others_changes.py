@@ -283,8 +283,7 @@ def test_a_file_is_not_replaced_under_another_writer(new_cluster, folder):
     with (folder / "log").open("a") as theirs:
         cluster = new_cluster(2)
         cluster[1].shell("echo ours >> log")
-        cluster[1].kill()
-        cluster.evict(cluster[1], may_wake=True)
+        cluster.lose_in_a_write(cluster[1], folder)
         with pytest.raises(Refused, match=f"{folder}/log has to be replaced .* process {os.getpid()} "):
             cluster.roll_back(0)
         theirs.write("theirs")
@@ -296,8 +295,7 @@ def test_a_file_is_not_replaced_under_another_protected_job(new_cluster, new_nod
     theirs("log = open('log', 'a')")
     cluster = new_cluster(2)
     cluster[1].shell("echo ours >> log")
-    cluster[1].kill()
-    cluster.evict(cluster[1], may_wake=True)
+    cluster.lose_in_a_write(cluster[1], folder)
     with pytest.raises(Refused, match=f"{folder}/log has to be replaced .* process {theirs.pid} "):
         cluster.roll_back(0)
 

@@ -20,9 +20,10 @@ Descriptor open_to_read(int handle) {
 }
 
 // An undo fences this node and then reads its log. So once the record is there and no fence is,
-// either the undo knows of the write or the write never starts.
+// either the undo knows of the write or the write never starts. On a local disk the record is there
+// at once, synced or not.
 void commit(Journal& journal) {
-  if (journal.writes().commit_if_due()) journal.check_fence();
+  if (journal.writes().commit_if_due() || !journal.is_networked()) journal.check_fence();
 }
 
 }  // namespace
@@ -154,6 +155,7 @@ void WriteHashes::before_unseen_changes(Handle handle) {
   is_exact_ = false;
   handle.journal.writes().add(WritesDone{file_});
   handle.journal.writes().commit();
+  handle.journal.check_fence();
 }
 
 void WriteHashes::on_brought_in(Handle handle, const InodeState& state) {

@@ -118,6 +118,15 @@ std::vector<const Written*> Authorship::writes_to(const File& file) const {
   return writes;
 }
 
+bool Authorship::is_between_writes(const Step& step) const {
+  if (step.is_cached || history_.is_networked) return false;
+  const auto [first, last] = by_inode_.equal_range(step.seen.inode);
+  return std::any_of(first, last, [&](const auto& each) {
+    const Logged& logged = each.second;
+    return logged.log == step.log && logged.born_ns == step.seen.born_ns && logged.writes.is_exact;
+  });
+}
+
 bool Authorship::is_being_restored(const Status& status) const {
   return std::ranges::any_of(history_.interruptions, [&](const History::Interruption& undo) {
     return undo.restoring.contains(status.id.inode);

@@ -40,6 +40,9 @@ class Authorship {
   // Whether the job has found `file`, or `status` shows it, with a size that it cannot have caused.
   [[nodiscard]] bool was_resized_by_others(const File& file,
                                            const std::optional<Status>& status) const;
+  // For a step of a burst: whether its node's write log shows no write that is under way or cached,
+  // and no mapping. Once fenced, that node cannot change the file any more.
+  [[nodiscard]] bool is_between_writes(const History::Step& step) const;
   // All of the job's writes to the file. Those of a lost node may yet arrive.
   [[nodiscard]] std::vector<const Written*> writes_to(const File& file) const;
 

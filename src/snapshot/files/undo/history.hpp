@@ -32,7 +32,8 @@ struct History {
     bool may_have_new_owner = false;  // Since then.
     bool is_cached = false;
     bool may_have_written = true;
-    std::uint64_t size_left = 0;  // Only if it has an end.
+    bool is_stopped_by_fence = false;  // It has no end, but its node can write no more.
+    std::uint64_t size_left = 0;       // Only if it has an end.
   };
 
   // An undo that did not finish.

@@ -296,8 +296,8 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
 void Pass::replace_if_exposed(const Step& step, const std::string& path,
                               std::uint64_t size_needed) {
   const auto may_wake = [this](const std::string& writer) { return may_wake_.contains(writer); };
-  const bool writer_may_wake =
-      may_wake(history_.writer_of(step)) || std::ranges::any_of(predecessors_, may_wake);
+  const bool writer_may_wake = (may_wake(history_.writer_of(step)) && !step.is_stopped_by_fence) ||
+                               std::ranges::any_of(predecessors_, may_wake);
   // The node that undoes may be the file server, and see the folder as local.
   const bool may_be_cached = journal_.is_networked() || step.is_cached;
   if ((!writer_may_wake && !may_be_cached) || is_copy(path)) return;

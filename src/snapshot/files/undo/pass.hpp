@@ -15,10 +15,10 @@ namespace tocsin::snapshot::files {
 // progress: a step by path must not be repeated once an older one has been undone. A run of steps
 // on contents can be.
 //
-// A lost node may still write to the files that it had open, when it wakes or from its cache. Each
-// of those is replaced by a copy, which leaves the node writing to a file in the kept folder. So is
-// each that it had locked exclusively, or still has a shared lock on. A named pipe that it had open
-// is made anew.
+// A lost node may still change the files that it was in the midst of writing, or had mapped, when
+// it wakes or from its cache. Each of those is replaced by a copy, which leaves the node writing to
+// a file in the kept folder. So is each that it had locked exclusively, or still has a shared lock
+// on. A named pipe that it had open is made anew.
 class Pass {
  public:
   // `may_wake` has the writers that are lost, but not known to be dead.

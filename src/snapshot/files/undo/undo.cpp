@@ -183,6 +183,10 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
       audit(journal, history, lineage, authorship, request.version, has_strangers);
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);
+  for (History::Step& step : history.steps) {
+    step.is_stopped_by_fence =
+        step.outcome == History::Outcome::unknown && authorship.is_between_writes(step);
+  }
   Rescue rescue(journal, authorship, request.discards);
   Pass(journal, history, rescue, request.version, request.round, std::move(may_wake),
        std::move(stamps), find_kept_by_others(journal, lineage))
