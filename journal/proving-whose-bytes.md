@@ -56,7 +56,44 @@ A hook inside the process can make the same records later: they need only the bu
 
 - **Stores through a mapping** have no call. `inotify` and a lease could show that nobody else had the file open, but only on one host, and not while its tracer is dead. Dropping the bytes once the job
   has stored anything there would lose an outsider's correction of one of the job's values. So they are kept until they are the same again, and a mapped counter stays kept.
+  The next step is that proof for a local disk. `inotify` names no process and merges equal events, so the tracer has to match them with the job's opens, its own, and those of other nodes on the host.
+  A read lease at the undo then shows that no writer is left.
 - **A file that a copy replaces** may be open on another host. It keeps a name until the job's end, with hashes of what it held and of the lost node's writes that had yet to land. Only the last such file of each path is kept, if the earlier are unchanged.
 - **A buffer that changes while it is written** has wrong hashes. So a mismatch ends the job only if the inode also shows a change that the job did not make.
 - **A resume that is refused after its undo** has destroyed bytes that were provably the job's, and that nothing will write again. When the check before the undo is in doubt about an output, the undo
   holds copies of those too, until the next checkpoint.
+
+## A lost writer without a copy
+
+A silent node's open files were all replaced by copies, which takes each file's room and time again. On a local disk each write now looks for the fence. So if the node's write log shows no call under way
+and no mapping, it can change the file no more, and nothing is copied. That does not help a file server's client, whose cache may be flushed at any later time: files that it wrote in its last second are still copied.
+A cure there needs the client to say what it has flushed, or the server to fence it.
+
+## Evidence
+
+`test_random_outsider.py --full` ran 500 jobs of three nodes, each with up to four rollbacks in the midst of a busy log, half of them with a node killed.
+
+| Jobs | Outcome |
+|---|---|
+| 250 that nobody disturbed, and that map nothing | Every tree was right, and nothing was left kept |
+| 250 with an outsider who appends, overwrites, stores, rewrites or replaces, and often puts the time back | No byte was lost. Of 484 edits, 292 stayed in place because the job ended, 115 stayed while it went on, and 77 were kept |
+
+The first run failed in two jobs, from [an older bug](bugs/removed-file-comes-back-with-later-writes.md). Real NFS and Lustre were not tried.
+
+## Cost
+
+One rank on ext4, three runs each in turns, on a machine with a load of 80 on 32 cores. Trust the tracer's CPU time more than the rest.
+
+| | Tracer's CPU, before | After | Rollback, before | After | Journal, after |
+|---|--:|--:|--:|--:|--:|
+| 20,000 appends of 50 bytes | 47-53 µs each | 64-87 µs | 0.02 s | 0.04-0.05 s | 0.6 MiB |
+| 20,000 overwrites of 8 bytes | 59-80 µs each | 88-155 µs | 0.02-0.03 s | 0.04-0.06 s | 0.8 MiB |
+| 1 GiB in writes of 4 MiB | 0.03-0.10 s | 0.23-0.42 s | 0.09-0.13 s | 0.41-0.46 s | 2.4 MiB |
+
+So one tracer hashes about 3 GiB/s, which now bounds what all of a node's ranks can write. A hook inside the process would lift that. On a file server, a write into existing bytes also costs an `open` and a read.
+
+## Wrong guesses
+
+- **That a replaced file's hashes and the job's own could be matched in any order.** Taking back a write that had already landed spoilt the hashes of the whole file, and every replaced file stayed kept. Only writes that the file does not show are noted now.
+- **That the inode would always show an outsider.** Nodes that take turns at a log stop looking at it, so an outsider's line was kept where it could have stayed in place. Such files are now always read.
+- **That a mapped file would come out the same again.** Both of the suite's own random programs count in one.
