@@ -86,6 +86,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [proving-whose-bytes](proving-whose-bytes.md) | Hashing each write, so that an undo destroys only the job's own bytes |
 | [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |
 | [undo-log](undo-log.md) | Where undo records live, one order for all nodes, and fencing a writer that may wake |
+| [same-files](same-files.md) | Proving that an input is the one that the job has read, and who owns a file on a host's own disk |
 | [flood-model](flood-model.md) | An example that is bitwise reproducible on any number of ranks |
 
 ## Running a job

@@ -11,7 +11,7 @@ Two checks had needed all lists before the checkpoint was confirmed:
   Vetoing the commit afterwards was the other design; the store gives out no shard of a version before that is confirmed.
 - Whether the ranks of a host that is drained can go on elsewhere. That now has a vote of its own, after the confirmation.
 
-**Cost.** One more shard for each logical node. With `--checkpoint-dir`, each cut makes one `statx` for every output that the node has written and that is still there, where it stopped at the cap.
+**Cost.** One more shard for each logical node. It holds a state for each output, and for each older one that the node has removed.
 A resume still reads the notes of all nodes on every host, since any host may be the next to open an output that somebody has changed.
 
 Tests: `tests/jobs/protected_runs/test_protect_many_files.py`.

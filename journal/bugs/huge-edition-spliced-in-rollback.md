@@ -13,7 +13,9 @@
 
 **Cost.** Up to 64 descriptors in each tracer. Such a file keeps its space [until the next checkpoint is confirmed](removed-huge-input-keeps-its-space.md), whoever removes it. Each process that finds a copy in its place reads both.
 
-**Left.** In a later job, on another host or on a file server, nobody has the old edition ([test](../../tests/known_bugs/undo/huge-edition-with-old-time-is-spliced)). Its unread bytes are then recorded nowhere, so nothing can tell
+**Left.** In a later job, on another host or on a file server, nobody has the old edition. Its unread bytes are then recorded nowhere, so nothing can tell
 a copy from an edition. To refuse both would stop every job whose large input is staged anew for each run, and to read all of it first could outlast the scheduler's warning.
 
 Reproducers: huge-edition-with-old-time-is-spliced
+
+**Since fixed.** [One rule](../same-files.md) has replaced the code that this page describes, and closes the case that was left. Tests: `test_protect_same_inputs.py`, `test_protect_local_inputs.py` and `test_protect_own_disks.py`.

@@ -17,3 +17,5 @@ image's format have changed.
 **Left** A file over 8 GiB is known by its size and time until all of it has been read.
 
 Reproducers: huge-mapped-file-is-known-by-its-time
+
+**Since fixed.** [One rule](../same-files.md) has replaced the code that this page describes, and closes the case that was left. Tests: `test_protect_same_inputs.py`, `test_protect_local_inputs.py` and `test_protect_own_disks.py`.

@@ -14,7 +14,9 @@ These records hold no contents, so the undo neither puts the old bytes back nor 
 
 **Cost.** None.
 
-**Left.** A new mode, time or extended attribute still waives the check ([test](../../tests/known_bugs/undo/chmod-hides-overwritten-input)). The same answer tells whether the undo may make the file readable again,
+**Left.** A new mode, time or extended attribute still waives the check. The same answer tells whether the undo may make the file readable again,
 or give it its old time, so those records have to count. A cure needs a second question, which was not tried.
 
 Reproducers: input-opened-for-writing-is-spliced, chmod-hides-overwritten-input
+
+**Since fixed.** [One rule](../same-files.md) has replaced the code that this page describes, and closes the case that was left. Tests: `test_protect_same_inputs.py`, `test_protect_local_inputs.py` and `test_protect_own_disks.py`.

@@ -9,6 +9,8 @@
 **Fix.** None. Each host's folders pass through an agreement while the ranks are parked, so that list cannot simply grow. To look for files in a crowded folder such as `/tmp` would find
 other programs' too. The two fixes stay, since without them a job that does need such a folder or file exits with 0 and a wrong result.
 
-**Test.** [`many-empty-folders-pin-their-host`](../../tests/known_bugs/undo/many-empty-folders-pin-their-host), which is expected to fail.
+**Test.** `many-empty-folders-pin-their-host`, which is expected to fail.
 
 Reproducers: the test.
+
+**Since fixed.** The caps went when [the notes left the votes](checkpoint-notes-exceed-message-limit.md). Test: `test_protect_many_files.py`.

@@ -16,8 +16,10 @@ and names the file. Ranks may still take turns at a name, add to one log, write 
 **Cost.** In a job of several nodes, each open for writing takes a look-up among up to 8,192 paths. A job ends where either host's edition would have done, if the two differ or are
 written at the same time, until `--protect-ignore` names the file. An open with `O_RDWR`, as all of Fortran's are, counts as one to read.
 
-**Left.** Ranks that keep the file open ([test](../../tests/known_bugs/undo/moved-rank-shares-heirs-scratch-file)). The tracer does not stop at a read, and to end the job at the second open would also end those
+**Left.** Ranks that keep the file open. The tracer does not stop at a read, and to end the job at the second open would also end those
 that only write a log or take a lock. Nor does it notice the harmless uses above when they do harm, a hidden name, a folder, a disk that two nodes share, or a start from the beginning on fewer hosts.
 A right result would take a private view of the disk for each logical node.
 
 Reproducers: moved-rank-shares-heirs-scratch-file
+
+**Since fixed.** [One rule](../same-files.md) has replaced the code that this page describes, and closes the case that was left. Tests: `test_protect_same_inputs.py`, `test_protect_local_inputs.py` and `test_protect_own_disks.py`.

@@ -20,6 +20,8 @@ Such a file is now compared whole too, unless the undo has made it.
 
 **Cost.** Each checkpoint reads up to 32 KiB of each such file on a file server. A restore reads an open input whole if it finds a copy in its place. A rollback ends a job that used to get a warning. The format of images has changed.
 
-**Left.** An edition is missed if it has the old inode's number where no time of birth is kept, or has the old time and differs only between the pieces, in a part of which the tracer has no checksum and [no longer has the old one](huge-edition-spliced-in-rollback.md) ([test](../../tests/known_bugs/undo/huge-edition-with-old-time-is-spliced)). On a file server, a copy of the old one needs its time too, as from `cp -p`, if it is over 64 MiB: each node reads smaller ones once, for their checksum. A longer edition is compared only by the pieces there. One on a file server is also missed if the old had changed in the minute before the checkpoint, since a client's view of it may be stale.
+**Left.** An edition is missed if it has the old inode's number where no time of birth is kept, or has the old time and differs only between the pieces, in a part of which the tracer has no checksum and [no longer has the old one](huge-edition-spliced-in-rollback.md). On a file server, a copy of the old one needs its time too, as from `cp -p`, if it is over 64 MiB: each node reads smaller ones once, for their checksum. A longer edition is compared only by the pieces there. One on a file server is also missed if the old had changed in the minute before the checkpoint, since a client's view of it may be stale.
 
 Reproducers: replaced-input-mixed-on-resume, replaced-input-with-reused-inode-is-spliced, edited-script-resumed-at-old-offset, edited-script-without-suffix-skips-a-command, same-input-staged-again-blocks-resume, restaged-identical-namelist-blocks-resume, edition-with-old-time-is-spliced
+
+**Since fixed.** [One rule](../same-files.md) has replaced the code that this page describes, and closes the case that was left. Tests: `test_protect_same_inputs.py`, `test_protect_local_inputs.py` and `test_protect_own_disks.py`.

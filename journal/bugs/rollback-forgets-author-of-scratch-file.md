@@ -9,6 +9,8 @@ Both then read the same file, and the job exited with 0 and a wrong sum. Without
 
 **Fix.** None has been tried. A rollback would have to put back each note as it was at the checkpoint.
 
-**Test.** [`rollback-forgets-author-of-scratch-file`](../../tests/known_bugs/undo/rollback-forgets-author-of-scratch-file), which is expected to fail.
+**Test.** `rollback-forgets-author-of-scratch-file`, which is expected to fail.
 
 Reproducers: the test.
+
+**Since fixed.** [One rule](../same-files.md) has replaced the code that this page describes, and closes the case that was left. Tests: `test_protect_same_inputs.py`, `test_protect_local_inputs.py` and `test_protect_own_disks.py`.

@@ -11,6 +11,8 @@ So it takes an heir that is the others' file server, or hosts that are container
 
 **Fix.** None has been tried. The other nodes would have to be asked whether they see that disk. To undo the fix would bring back a wrong answer, which is worse.
 
-**Test.** [`shared-disk-taken-for-own-ends-job`](../../tests/known_bugs/undo/shared-disk-taken-for-own-ends-job), which is expected to fail.
+**Test.** `shared-disk-taken-for-own-ends-job`, which is expected to fail.
 
 Reproducers: the test.
+
+**Since fixed.** [One rule](../same-files.md) has replaced the code that this page describes, and closes the case that was left. Tests: `test_protect_same_inputs.py`, `test_protect_local_inputs.py` and `test_protect_own_disks.py`.

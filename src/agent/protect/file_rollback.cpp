@@ -148,7 +148,7 @@ void FileRollback::expect(const std::vector<NodeNotes>& notes, const protocol::P
   files::Expect expect;
   std::set<NodeId> hosts_taken_over;
   for (const NodeNotes& each : notes) {
-    std::ranges::copy(each.record.moved_folders, std::back_inserter(expect.moved_folders));
+    std::ranges::copy(each.record.made_names, std::back_inserter(expect.made_names));
     if (!refresh_.runs_any_of({each.record.node})) continue;
     hosts_taken_over.insert(each.host);
     expect.records.push_back(each.record);

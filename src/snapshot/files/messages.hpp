@@ -204,13 +204,11 @@ struct Foresee {
 // logical nodes that now run here.
 struct Expect {
   std::vector<NodeRecord> records;
-  // At a resume: the Refresh to come, and the `moved_folders` of all nodes' records.
+  // At a resume: the Refresh to come, and the `made_names` of all nodes' records.
   std::optional<Refresh> resumed;
-  std::vector<std::string> moved_folders;
+  std::vector<std::string> made_names;
 
-  static auto fields(auto& self) {
-    return std::tie(self.records, self.resumed, self.moved_folders);
-  }
+  static auto fields(auto& self) { return std::tie(self.records, self.resumed, self.made_names); }
 };
 
 // Fails, naming an input, if the processes must not go on with the files that are there now

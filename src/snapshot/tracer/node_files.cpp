@@ -328,7 +328,7 @@ NodeFiles::Work NodeFiles::on(const TakeRecords&) {
 NodeFiles::Work NodeFiles::on(const Expect& expect) {
   std::set<std::string> outputs;
   if (expect.resumed) outputs = OutputStates::paths_of(*expect.resumed);
-  outputs.insert(expect.moved_folders.begin(), expect.moved_folders.end());
+  outputs.insert(expect.made_names.begin(), expect.made_names.end());
   checks_.emplace(journals_, exemptions_, residents_.disks(), expect.records,
                   expect.resumed.has_value(), outputs);
   if (expect.resumed) return {};

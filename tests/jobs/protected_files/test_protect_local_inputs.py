@@ -92,6 +92,18 @@ def test_a_rank_that_has_moved_does_not_overwrite_what_another_has_open(job):
     assert job.wait() != 0 and f"using {job.folder}/own/part" in job.stderr
 
 
+def test_nor_does_it_read_on_in_a_copy_that_another_may_overwrite(job):
+    job.plan("sh", "-c", '[ $TOCSIN_RANK = 2 ] && exec 7<own/part || echo same >own/part; exec "$@"', "sh", STEPS, "@a",
+             ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=on_own_disk("echo same >own/part", node))
+    save_at(job, "a")
+    kill_nodes(job, 2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (job.folder / "a").touch()
+    assert job.wait() != 0 and f"using {job.folder}/own/part" in job.stderr
+
+
 def next_run(new_job):
     job = new_job()
     job.folder = new_job.jobs[0].folder

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from harness.shared_folder import Mount
-from protecting import await_rollback, kill_rank, needs_images, pid_of
+from protecting import await_rollback, kill_rank, needs_images, pid_of, tocsin
 from test_protect_refusals import shell
 from test_protect_resuming import MAPS_IT, ON_DEMAND, ON_DISK, READS_ON, STEPS, go_on, kill_all, save_at, stop_at
 from test_protect_resuming import next_run  # noqa: F401
@@ -92,7 +92,8 @@ def test_a_rollback_does_not_read_an_edited_input_again(job, is_saved):
 
 
 @pytest.mark.parametrize("when", ["between the runs", "before the checkpoint"])
-@pytest.mark.parametrize("edit", ["echo year=2 >case/0", "sed -i '$adt=2' case/0"], ids=["in place", "a line added by an editor"])
+@pytest.mark.parametrize("edit", ["echo year=2 >case/0", "echo year=2 >>case/0", "sed -i '$adt=2' case/0"],
+                         ids=["in place", "a line added", "by an editor"])
 def test_a_resume_is_refused_for_a_closed_input_that_holds_other_bytes(next_run, when, edit):
     """It is the first of many that the run has read."""
     def start():
@@ -109,6 +110,60 @@ def test_a_resume_is_refused_for_a_closed_input_that_holds_other_bytes(next_run,
     assert refused.wait() != 0 and f"{job.folder}/case/0, which the run has read" in refused.stderr
     shell(job, "echo year=1 >case/0")
     assert start().wait() == 0
+
+
+@pytest.mark.parametrize("reading", ["cat now/forcing", "exec 5<now/forcing"], ids=["closed", "open"])
+@pytest.mark.parametrize("relinking", ["ln -sfn 2001 now", "ln -sfn ../2001/data 1901/forcing"], ids=["folder", "file"])
+def test_a_resume_is_refused_if_a_link_now_leads_to_another_input(next_run, reading, relinking):
+    def start(*flags):
+        return next_run().start("sh", "-c", f'{reading}; exec "$@"', "sh", STEPS, "@a", flags=[*ON_DISK, *flags])
+
+    job = next_run()
+    shell(job, "for year in 1901 2001; do mkdir $year; echo $year >$year/data; ln -s data $year/forcing; done; ln -s 1901 now")
+    stop_at(start(), "a")
+    shell(job, relinking)
+    refused = start()
+    assert refused.wait() != 0 and f"now leads to {job.folder}/2001/data" in refused.stderr
+    assert start("--same-files", "now/forcing").wait() == 0
+
+
+def test_a_rollback_does_not_follow_a_link_that_somebody_has_changed(job):
+    shell(job, "echo 1901 >1901; echo 2001 >2001; ln -s 1901 forcing")
+    job.start(STEPS, "0:cat forcing >result", "@a", flags=ON_DEMAND).wait_for_output("^at a")
+    shell(job, "ln -sfn 2001 forcing")
+    os.kill(pid_of(job, 0), signal.SIGKILL)
+    assert job.wait() == 1 and f"has changed {job.folder}/forcing since the job read it" in job.stderr
+
+
+@pytest.mark.parametrize("resumes", [False, True], ids=["rollback", "resume"])
+def test_the_job_may_itself_change_the_links_that_it_reads_by(next_run, resumes):
+    def start():
+        return next_run().start(STEPS, "0:cat before after", "1:ln -sfn 2001 before", "@a", "0:cat after", "1:rm after; ln -s 2001 after",
+                                "@b", ranks=2, nodes=2, flags=ON_DISK)
+
+    shell(next_run(), "echo 1901 >1901; echo 2001 >2001; ln -s 1901 before; ln -s 1901 after")
+    save_at(job := start(), "a")
+    go_on(job, "a", "b")
+    if resumes:
+        kill_all(job)
+        job = start()
+    else:
+        await_rollback(job, lambda: kill_rank(job, 0))
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+
+
+def test_what_each_submission_renews_is_no_input(next_run):
+    def start(name):
+        renewing = f'mkdir -p .git; echo localhost slots={name} | tee hosts >.git/HEAD; export PBS_NODEFILE=hosts; exec >log; echo {name}; exec "$@"'
+        return next_run().start(STEPS, "0:cat hosts log .git/HEAD >/dev/null; touch read", "@a", flags=[*ON_DISK],
+                                ranks=1, under=["sh", "-c", renewing, "sh"])
+
+    job = start(1)
+    job.wait_until((job.folder / "read").exists, "the reads")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
+    (job.folder / "a").touch()
+    assert start(2).wait() == 0
 
 
 def test_a_resume_is_refused_for_a_module_that_python_took_from_its_bytecode(next_run):

@@ -127,11 +127,8 @@ def test_a_changed_input_that_would_be_read_again_is_named(new_cluster, folder, 
     reader("held[0] = open('passed'), open('input', 'r+')")
     cluster[1].shell("echo ours > passed")
     (folder / "input").write_text(text)
-    if text.startswith("old"):
-        assert cluster.roll_back(1) == []
-    else:
-        with pytest.raises(Refused, match=f"somebody else has changed {folder}/input since"):
-            cluster.roll_back(1)
+    with pytest.raises(Refused, match=f"somebody else has changed {folder}/input since"):
+        cluster.roll_back(1)
     assert (folder / "input").read_text() == text
 
 

@@ -78,6 +78,8 @@ struct Lock {
 struct Open {
   std::string file;
   int flags = 0;
+  // The absolute path that the program gave, with its symbolic links. It may take a read of /proc.
+  std::function<std::string()> as_given;
 };
 
 // Makes a folder, a link or a special file.

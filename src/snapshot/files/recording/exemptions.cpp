@@ -14,8 +14,8 @@ namespace {
 bool is_cache_or_credential(std::string_view path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
   return path.find("/__pycache__/") != path.npos || path.find("/.cache/") != path.npos ||
-         path.find("/.tocsin") != path.npos || name.starts_with("krb5cc_") ||
-         name.starts_with("x509up_");
+         path.find("/.git/") != path.npos || path.find("/.tocsin") != path.npos ||
+         name.starts_with("krb5cc_") || name.starts_with("x509up_");
 }
 
 }  // namespace
@@ -23,6 +23,22 @@ bool is_cache_or_credential(std::string_view path) {
 Exemptions::Exemptions(const Journals& journals, const Settings& settings) : journals_(journals) {
   std::ranges::transform(settings.same, std::back_inserter(vouched_for_), resolve_path);
   if (const char* home = std::getenv("HOME")) hidden_in_home_ = join(resolve_path(home), ".");
+  // The tracer has mpiexec's standard output and error.
+  for (const int number : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (const std::optional<std::string> path = read_link(path_through(number)))
+      of_this_run_.insert(*path);
+  }
+  for (const char* variable : {"COBALT_NODEFILE", "LSB_DJOB_HOSTFILE", "LSB_DJOB_RANKFILE",
+                               "OAR_NODEFILE", "PBS_NODEFILE", "PE_HOSTFILE", "SLURM_HOSTFILE"}) {
+    if (const char* path = std::getenv(variable)) of_this_run_.insert(resolve_path(path));
+  }
+}
+
+// The system's folders lie on the way to many a user's file, so only links and the end count.
+bool Exemptions::covers_any(const std::vector<std::string>& passed) const {
+  return std::ranges::any_of(passed, [&](const std::string& entry) {
+    return (entry == passed.back() || read_link(entry)) && covers(entry);
+  });
 }
 
 bool Exemptions::is_vouched_for(const std::string& path) const {
@@ -32,6 +48,7 @@ bool Exemptions::is_vouched_for(const std::string& path) const {
 
 bool Exemptions::covers(const std::string& path) const {
   return is_vouched_for(path) || journals_.is_ignored(path) || is_cache_or_credential(path) ||
+         of_this_run_.contains(path) ||
          (!hidden_in_home_.empty() && path.starts_with(hidden_in_home_)) ||
          image::is_system_file(path);
 }

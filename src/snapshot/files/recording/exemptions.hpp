@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "snapshot/files/journal/journals.hpp"
 
 namespace tocsin::snapshot::files {
@@ -11,13 +13,17 @@ class Exemptions {
 
   // By --same-files.
   [[nodiscard]] bool is_vouched_for(const std::string& path) const;
-  // Those, and what is not the job's data: ignored paths, the system's files, and the caches,
-  // settings and credentials that libraries keep for the user.
+  // Those, and what is not the job's data: ignored paths, the system's files, the caches, settings
+  // and credentials that tools keep for the user, and the files that mpiexec was started with as
+  // its output or its list of hosts.
   [[nodiscard]] bool covers(const std::string& path) const;
+  // For the entries that a look-up passes (path_walk.hpp).
+  [[nodiscard]] bool covers_any(const std::vector<std::string>& passed) const;
 
  private:
   const Journals& journals_;
   std::vector<std::string> vouched_for_;
+  std::set<std::string> of_this_run_;  // mpiexec's output and lists of hosts.
   std::string hidden_in_home_;  // The user's home folder, and "/.". Empty if that is not known.
 };
 

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "snapshot/files/recording/input_reading.hpp"
+#include "snapshot/files/recording/path_walk.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -41,7 +43,10 @@ std::string describe(const Input& input, const FileEdition& found, Verdict verdi
   return fmt::format(
       "somebody else has {} {}, which {}\n"
       "  Put the old contents back, or name it with --same-files to go on with the new.",
-      found.handle == input.edition.handle ? "overwritten" : "replaced", input.path, use);
+      verdict == Verdict::grown              ? "added to"
+      : found.handle == input.edition.handle ? "overwritten"
+                                             : "replaced",
+      input.path, use);
 }
 
 }  // namespace
@@ -56,7 +61,41 @@ InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const
     return exemptions.covers(input.path) ||
            (resumes && input.use == Use::closed && is_at_or_under_any(input.path, outputs));
   };
-  for (NodeRecord& record : records_) std::erase_if(record.inputs, is_left_out);
+  const auto is_jobs_own = [&](const Alias& alias) {
+    const std::vector<std::string> passed = walk_path(alias.path);
+    return exemptions.covers_any(passed) ||
+           std::ranges::any_of(passed, [&](const auto& entry) { return outputs.contains(entry); });
+  };
+  for (NodeRecord& record : records_) {
+    std::erase_if(record.inputs, is_left_out);
+    if (resumes) std::erase_if(record.aliases, is_jobs_own);
+  }
+}
+
+std::optional<InputChecks::Objection> InputChecks::find_relinked(
+    const MayBeUndone& may_be_undone) const {
+  if (!resumes_) return std::nullopt;
+  for (const NodeRecord& record : records_) {
+    std::map<std::string_view, const Input*> inputs;
+    for (const Input& input : record.inputs) inputs[input.path] = &input;
+    for (const Alias& alias : record.aliases) {
+      const auto input = inputs.find(alias.input);
+      if (alias.is_live || input == inputs.end() ||
+          record.first_disks.differ_at(alias.input, disks_))
+        continue;
+      const std::vector<std::string> passed = walk_path(alias.path);
+      const std::string& found = passed.back();
+      if (found == alias.input || !edition_at(found) ||
+          input->second->edition.compare(open_to_read(found).get()) == Verdict::same ||
+          std::ranges::any_of(passed, may_be_undone))
+        continue;
+      return Objection{fmt::format(
+          "{} led to {} when the run read it, and now leads to {}\n"
+          "  Put the old link back, or name it with --same-files to go on with the new.",
+          alias.path, alias.input, found)};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<InputChecks::Objection> InputChecks::find_objection(const Excuse& is_excused) {
@@ -76,9 +115,7 @@ std::optional<InputChecks::Objection> InputChecks::find_objection(const Excuse& 
         input.edition = input.edition.has_stamp_of(*found) ? input.edition : *found;
         input.edition.checksum = checksum;
       }
-      if (verdict == Verdict::same || verdict == Verdict::grown || is_excused(input, *found) ||
-          objection)
-        continue;
+      if (input.allows(verdict) || is_excused(input, *found) || objection) continue;
       objection = {describe(input, *found, verdict)};
       if (!record.present_disks.differ_at(input.path, disks_)) continue;
       objection = {fmt::format("{} here is another file than the one that the job was reading, or "
@@ -91,6 +128,7 @@ std::optional<InputChecks::Objection> InputChecks::find_objection(const Excuse& 
 }
 
 std::optional<InputChecks::Objection> InputChecks::check_ahead(const MayBeUndone& may_be_undone) {
+  if (std::optional<Objection> relinked = find_relinked(may_be_undone)) return relinked;
   return find_objection([&](const Input& input, const FileEdition&) {
     if (may_be_undone(input.path)) undone_.insert(input.path);
     return undone_.contains(input.path);
@@ -98,6 +136,8 @@ std::optional<InputChecks::Objection> InputChecks::check_ahead(const MayBeUndone
 }
 
 std::optional<InputChecks::Objection> InputChecks::check(std::span<const image::Renewal> renewals) {
+  if (std::optional<Objection> relinked = find_relinked([](const std::string&) { return false; }))
+    return relinked;
   return find_objection([&](const Input& input, const FileEdition& found) {
     const auto has_left_it = [&](const image::Renewal& renewal) {
       return renewal.after.number == found.inode && renewal.changed_after_ns == found.changed_ns;

@@ -17,8 +17,10 @@ namespace tocsin::snapshot::files {
 //   open or mapped    has to be the same          has to be the same
 //   closed            see inputs.hpp              has to be the same, or gone
 //
-// A file may have grown. A closed one is not compared if the job itself has written it, has seen it
-// change, or is now a guest on its disk; inputs.hpp checks the last kind when it is opened.
+// An open file may have grown. At a resume, the symbolic links by which the node has opened them
+// must still lead to them, or to copies, unless the job has made those links. A closed one is not
+// compared if the job itself has written it, has seen it change, or is now a guest on its disk;
+// inputs.hpp checks the last kind when it is opened.
 class InputChecks {
  public:
   struct Objection {
@@ -45,6 +47,7 @@ class InputChecks {
   using Excuse = std::function<bool(const Input&, const image::FileEdition& found)>;
 
   [[nodiscard]] std::optional<Objection> find_objection(const Excuse& is_excused);
+  [[nodiscard]] std::optional<Objection> find_relinked(const MayBeUndone& may_be_undone) const;
   [[nodiscard]] bool is_as_undo_left_it(const Input& input, const image::FileEdition& found) const;
 
   Journals& journals_;

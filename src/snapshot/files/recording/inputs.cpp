@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <ranges>
 
 #include "base/build_id.hpp"
 #include "base/overloaded.hpp"
+#include "snapshot/files/recording/path_walk.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/image/host_services.hpp"
 
@@ -57,13 +59,36 @@ std::string taken_over_by(const change::Change& change) {
 
 void Inputs::before(const change::Change& change, NodeId node) {
   const auto* open = std::get_if<change::Open>(&change);
-  if (open != nullptr && may_read(*open)) return before_reading(open->file, node);
+  if (open != nullptr && may_read(*open)) {
+    before_reading(open->file, node);
+    return note_alias(*open, node);
+  }
   if (residents_.has_guests()) check_guest(taken_over_by(change), node);
+  note_made_name(change);
+}
+
+void Inputs::note_alias(const change::Open& open, NodeId node) {
+  if (!entries_.contains({open.file, node})) return;
+  const std::string path = open.as_given();
+  if (!path.starts_with('/') || is_kernel_interface(path) ||
+      std::filesystem::path(path).lexically_normal() == open.file)
+    return;
+  AliasEntry& entry =
+      aliases_.try_emplace({path, node}, AliasEntry{{path, open.file}}).first->second;
+  entry.alias.is_live |= std::exchange(entry.alias.input, open.file) != open.file;
+  entry.opened_in = version_;
+}
+
+void Inputs::note_made_name(const change::Change& change) {
+  const auto* create = std::get_if<change::Create>(&change);
+  if (create != nullptr && create->source.empty() && !create->folder_mode)
+    new_names_.insert(create->path);
   const auto* rename = std::get_if<change::Rename>(&change);
-  if (rename == nullptr || !cached_status_of(rename->path).value_or(Status{}).is_folder()) return;
-  for (const std::string& folder : {rename->path, rename->to}) {
-    forget_at_or_under(folder);
-    moved_folders_.insert(folder);
+  const std::optional<Status> moved = rename != nullptr ? status_of(rename->path) : std::nullopt;
+  if (!moved || moved->is_regular()) return;
+  for (const std::string& name : {rename->path, rename->to}) {
+    forget_at_or_under(name);
+    new_names_.insert(name);
   }
 }
 
@@ -158,8 +183,10 @@ void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held) {
       is_library[file.path] = is_code(file.path);
     if (!file.is_executable || !is_library[file.path]) note_held(file);
   }
-  std::erase_if(moved_folders_,
-                [](const std::string& folder) { return !cached_status_of(folder); });
+  for (const std::string& name : std::exchange(new_names_, {})) {
+    if (status_of(name)) made_names_.insert(name);
+  }
+  aliases_at_cut_ = aliases_;
   at_cut_ = entries_;
 }
 
@@ -223,25 +250,42 @@ void Inputs::save(NodeRecord& record) const {
     if (key.second == record.node && (!entry.is_code || entry.input.use != Use::closed))
       record.inputs.push_back(entry.input);
   }
-  record.moved_folders.assign(moved_folders_.begin(), moved_folders_.end());
+  for (const auto& [key, entry] : aliases_at_cut_) {
+    if (key.second == record.node) record.aliases.push_back(entry.alias);
+  }
+  record.made_names.assign(made_names_.begin(), made_names_.end());
 }
 
 std::optional<std::string> Inputs::find_changed_since(std::uint64_t version) {
   std::vector<std::string> changed;
-  for (const Entry& entry : entries_ | std::views::values) {
+  const auto compare = [&](const Entry& entry, const std::string& path) {
     const Input& input = entry.input;
-    if (!entry.opened_in || *entry.opened_in < version || entry.is_code || input.is_live) continue;
+    if (entry.is_code || input.is_live) return;
     // An edit in the very tick of the open is one that the first reading could have met too.
-    const std::optional<FileEdition> found = edition_at(input.path);
-    if (!found || found->has_stamp_of(input.edition)) continue;
-    const Verdict verdict = input.edition.compare(open_to_read(input.path).get());
-    if (verdict != Verdict::same && verdict != Verdict::grown) changed.push_back(input.path);
+    const std::optional<FileEdition> found = edition_at(path);
+    if (!found || found->has_stamp_of(input.edition)) return;
+    if (!input.allows(input.edition.compare(open_to_read(path).get()))) changed.push_back(path);
+  };
+  for (const Entry& entry : entries_ | std::views::values) {
+    if (entry.opened_in >= version) compare(entry, entry.input.path);
+  }
+  for (const auto& [key, each] : aliases_) {
+    const auto entry = entries_.find({each.alias.input, key.second});
+    if (each.opened_in >= version && !each.alias.is_live && entry != entries_.end() &&
+        !exemptions_.covers_any(walk_path(key.first)))
+      compare(entry->second, key.first);
   }
   if (!changed.empty()) journals_.open_listed();
   for (const Journal& journal : journals_.opened() | std::views::values) {
     if (changed.empty()) break;
     const History history = read_history(journal, version);
-    std::erase_if(changed, [&](const auto& path) { return is_changed_by_job(history, path); });
+    // A folder on the way counts only if it has been renamed, which shows at the path's end too.
+    std::erase_if(changed, [&](const std::string& path) {
+      const std::vector<std::string> passed = walk_path(path);
+      return std::ranges::any_of(passed, [&](const std::string& entry) {
+        return (entry == passed.back() || read_link(entry)) && is_changed_by_job(history, entry);
+      });
+    });
   }
   return changed.empty() ? std::nullopt : std::optional(changed.front());
 }
@@ -251,9 +295,12 @@ void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records)
   budget_ = bytes_per_version;
   entries_.clear();
   changed_.clear();
-  moved_folders_.clear();
+  aliases_.clear();
+  made_names_.clear();
+  new_names_.clear();
   for (const NodeRecord& record : records) {
-    moved_folders_.insert(record.moved_folders.begin(), record.moved_folders.end());
+    for (const Alias& alias : record.aliases) aliases_[{alias.path, record.node}] = {alias};
+    made_names_.insert(record.made_names.begin(), record.made_names.end());
     for (const Input& input : record.inputs) {
       if (input.use == Use::updated) {
         changed_.insert(input.path);

@@ -52,11 +52,17 @@ class Inputs {
     bool is_code = false;
     bool is_of_this_disk = true;  // False while a guest has yet to open it on this host.
   };
+  struct AliasEntry {
+    Alias alias;
+    std::optional<std::uint64_t> opened_in;
+  };
   using Key = std::pair<std::string, NodeId>;
 
   void before_reading(const std::string& path, NodeId node);
   void check_guest(const std::string& path, NodeId node) const;
   void note_opened(const std::string& path, NodeId node);
+  void note_alias(const change::Open& open, NodeId node);
+  void note_made_name(const change::Change& change);
   void note_held(const HeldFile& held);
   void forget_at_or_under(const std::string& path);
 
@@ -70,7 +76,10 @@ class Inputs {
   std::map<Key, Entry> at_cut_;  // As the checkpoint that is being taken will have them.
   // The paths that this host has changed in this version, or earlier if it has held them since.
   std::set<std::string> changed_;
-  std::set<std::string> moved_folders_;
+  std::map<Key, AliasEntry> aliases_;
+  std::map<Key, AliasEntry> aliases_at_cut_;
+  std::set<std::string> made_names_;  // See NodeRecord.
+  std::set<std::string> new_names_;   // Those of this version, which may have gone again.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -30,9 +30,25 @@ struct Input {
   // writes.
   bool may_be_ahead = false;
 
+  // A reader that has the file open may read on in what has been added. But a line that is added to
+  // a closed one, such as a setting, makes it another input.
+  [[nodiscard]] bool allows(image::FileEdition::Verdict verdict) const {
+    using enum image::FileEdition::Verdict;
+    return verdict == same || (verdict == grown && use != Use::closed);
+  }
+
   static auto fields(auto& self) {
     return std::tie(self.path, self.use, self.edition, self.is_live, self.may_be_ahead);
   }
+};
+
+// A path with a symbolic link in it, by which a logical node has opened an input.
+struct Alias {
+  std::string path;
+  std::string input;     // The real path that it led to.
+  bool is_live = false;  // The node has opened it again after it came to lead elsewhere.
+
+  static auto fields(auto& self) { return std::tie(self.path, self.input, self.is_live); }
 };
 
 // A path on a host's own disk that a logical node has changed.
@@ -48,13 +64,15 @@ struct NodeRecord {
   Disks first_disks;    // Of the host on which the node began.
   Disks present_disks;  // Of the one that ran it at the checkpoint. The owned paths are on these.
   std::vector<Input> inputs;
+  std::vector<Alias> aliases;
   std::vector<OwnedPath> owned;
-  // The names that the job has given to folders. What is read there may be new by the job's doing.
-  std::vector<std::string> moved_folders;
+  // The names that the job has given to folders and symbolic links. What is read there may be new
+  // by the job's doing.
+  std::vector<std::string> made_names;
 
   static auto fields(auto& self) {
-    return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.owned,
-                    self.moved_folders);
+    return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.aliases,
+                    self.owned, self.made_names);
   }
 };
 

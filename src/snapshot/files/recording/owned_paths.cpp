@@ -92,6 +92,12 @@ void OwnedPaths::restore(std::span<const NodeRecord> records) {
         owners_[path] = {record.node, was_there};
     }
   }
+  // A file that a guest has open may have the same bytes for now, but its owner may write again.
+  for (const NodeRecord& record : records) {
+    for (const Input& input : record.inputs) {
+      if (input.use != Input::Use::closed) check_use(input.path, record.node, false);
+    }
+  }
 }
 
 }  // namespace tocsin::snapshot::files

@@ -34,7 +34,8 @@ class OwnedPaths {
   // At a cut: forgets the files that their owners have made and removed.
   void prune();
   void save(NodeRecord& record) const;
-  // Replaces all that is known. Paths that were on another host's disk are left out.
+  // Replaces all that is known. Paths that were on another host's disk are left out. Throws Error
+  // if a node has a file open that another owns.
   void restore(std::span<const NodeRecord> records);
 
  private:

@@ -86,7 +86,7 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
   for (Step& step : history.steps) {
     if (step.outcome == Outcome::failed) continue;
     std::string folder = parent_of(history.logs[step.log]);
-    if (folder != folder_of_logs_) moved_folders_.clear();
+    if (folder != folder_of_logs_) made_names_.clear();
     folder_of_logs_ = std::move(folder);
     is_of_earlier_job_ = history.is_of_earlier_job(step);
     step_ = &step;
@@ -216,14 +216,14 @@ void Lineage::on_renamed(const Renamed& renamed) {
     }
   }
   if (is_ignored_(renamed.path)) names_.erase(renamed.path);
-  if (is_folder) moved_folders_[renamed.path] = renamed.to;
+  if (is_folder) made_names_[renamed.path] = renamed.to;
 }
 
 Lineage::File* Lineage::follow(std::string& path, const Sighting& seen) {
-  std::size_t moves_left = moved_folders_.size();
+  std::size_t moves_left = made_names_.size();
   for (std::string folder = parent_of(path);
        folder.starts_with('/') && folder != "/" && moves_left > 0;) {
-    if (const auto moved = moved_folders_.find(folder); moved != moved_folders_.end()) {
+    if (const auto moved = made_names_.find(folder); moved != made_names_.end()) {
       folder = path.replace(0, folder.size(), moved->second);
       --moves_left;
     }
@@ -286,9 +286,9 @@ void Lineage::give(const std::string& path, Name name) {
   name.file->names.insert(path);
   name.file->former_names.erase(path);
   // Whatever was moved away from here or from below is no longer meant by these paths.
-  moved_folders_.erase(path);
-  moved_folders_.erase(moved_folders_.lower_bound(path + '/'),
-                       moved_folders_.lower_bound(path + static_cast<char>('/' + 1)));
+  made_names_.erase(path);
+  made_names_.erase(made_names_.lower_bound(path + '/'),
+                    made_names_.lower_bound(path + static_cast<char>('/' + 1)));
 }
 
 std::map<std::string, Lineage::Name> Lineage::take(const std::string& folder) {

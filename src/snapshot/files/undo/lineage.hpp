@@ -74,7 +74,7 @@ class Lineage {
   std::deque<File> files_;
   std::map<std::string, Name> names_;
   std::map<std::uint64_t, File*> by_inode_;
-  std::map<std::string, std::string> moved_folders_;  // Until something else has the old name.
+  std::map<std::string, std::string> made_names_;  // Until something else has the old name.
   std::vector<std::pair<History::Step*, const File*>> removals_;  // Those that spare a twin.
   std::optional<std::string> surprise_;
   // These are about the step that is being replayed.
