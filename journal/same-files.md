@@ -33,7 +33,15 @@ Nothing here was built twice. The verdicts come from reading the old code and fr
 
 ## Cost
 
-COST
+One rank opened and closed 5,120 files of 4 KiB on ext4, twice. These are µs for each open in three alternating runs, on one core of a busy machine:
+
+| | ccb1789d | Now |
+|---|---|---|
+| The first open, which now reads the file | 54, 47, 57 | 58, 63, 77 |
+| A later one | 39, 38, 52 | 53, 60, 65 |
+
+On a file server each open of an input costs one more look at its attributes, and the first reads it whole, within the limits. That was not measured, nor was the pause, which now reads each process's `maps`.
+The notes take about 90 bytes and the path for each input of each logical node, in every checkpoint.
 
 ## Left
 
