@@ -4,9 +4,11 @@
 #include <filesystem>
 #include <set>
 
+#include "agent/protect/kept_bytes.hpp"
 #include "base/error.hpp"
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/undo/kept_folder.hpp"
 
 namespace tocsin::agent {
 
@@ -53,7 +55,11 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
 
 void remove_journals(const AgentSettings& settings) {
   try {
-    files::Journals(files_settings(settings), {}).remove_all();
+    files::Journals journals(files_settings(settings), {});
+    journals.open_listed();
+    for (const auto& [folder, journal] : journals.opened())
+      files::KeptFolder(journal).on_end({.is_final = true}, true, print_kept);
+    journals.remove_all();
   } catch (const Error&) {
     // Then the job could make none either, or its folder has gone.
   }

@@ -462,6 +462,10 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
 
 NodeFiles::Work NodeFiles::on(const Leave&) {
   journals_.leave();
+  // The last node to leave has removed the journals, all but what they have kept.
+  for (const Journal& journal : journals_.opened() | std::views::values) {
+    if (journal.writers().empty()) KeptFolder(journal).on_end({.is_final = true}, true, report_);
+  }
   return {};
 }
 

@@ -152,6 +152,17 @@ def test_bytes_that_a_stopped_run_has_kept_are_listed_and_the_next_run_drops_the
     assert second.end_run() == {}
 
 
+def test_the_last_node_to_leave_names_what_has_been_kept(new_cluster, folder):
+    (folder / "table").write_bytes(b"." * 8192)
+    cluster = new_cluster(2)
+    cluster[0].worker()(MAP)
+    cluster.roll_back(0)
+    for node in cluster.nodes:
+        node.request("leave")
+    (kept,) = folder.glob("tocsin-kept-*/table.*")
+    assert [entry["place"] for entry in cluster[1].kept] == [str(kept)] and not (folder / JOURNAL).exists()
+
+
 def test_without_room_to_keep_them_nothing_is_destroyed_until_the_user_says_so(new_node, folder):
     (folder / "table").write_bytes(b"." * (2 << 20))
     cluster = Cluster([new_node(folder, 0, enter=["prlimit", f"--fsize={1 << 20}"]), new_node(folder, 1)])
