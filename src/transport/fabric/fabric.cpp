@@ -53,8 +53,8 @@ void Fabric::on_idle_tick() {
 void Fabric::close() {
   const Bytes name = datagrams_->name();
   close_with_leaked_sockets(name, [this] { datagrams_.reset(); });
-  malloc_trim(
-      0);  // Otherwise the image would hold the provider's freed buffers: tens of MiB on verbs.
+  // Otherwise the image would hold the provider's freed buffers: tens of MiB on verbs.
+  malloc_trim(0);
   for (const auto& [number, registration] : links_) registration.link->on_endpoint_closed();
 }
 

@@ -99,3 +99,14 @@ def test_protect_loads_libfabric_afresh_and_does_without_a_fabric_that_has_gone(
     await_checkpoint(job)
     finish(job, 2)
     assert len(job.events("death")) == 1
+
+
+@pytest.mark.parametrize("library", ["libfabric.so.1", "libibverbs.so.1"])
+def test_protect_goes_on_by_tcp_if_the_program_keeps_a_library_loaded(job, library):
+    job.start("env", f"LD_PRELOAD={library}", ORDINARY, "messages", ranks=2, nodes=2,
+              flags=[*PROTECT, "--transport", "libfabric"], env={"FI_PROVIDER": "tcp"})
+    await_checkpoint(job)
+    kill_rank(job, 1)
+    job.wait_for_output("fallen back to TCP: a restored rank must load libfabric afresh", count=2)
+    await_checkpoint(job)
+    finish(job, 2)
