@@ -34,6 +34,8 @@ program's own use of verbs. The time alone would hide a GPU that another thread 
   With `FI_OFI_RXM_USE_SRX=1` the buffers go to a queue that outlives the connections, and no rank has died since.
 - **The second checkpoint of a node was 96 MiB,** against 6 for the first. RxM's freed pools had stayed in the heap, and the shared queue has 4,096 buffers by default.
   The queue now has 512, and the heap is trimmed when the endpoint has been closed. The two were not measured apart.
+- **The test in emulated machines is not sure on an overloaded host.** With about two busy processes for each core it passed three times, in 116 to 128 s. With three or four, a guest
+  stalled for over 3 s in one run of three, and was evicted. So it runs only with `--full`, and a stand-in provider covers the restore in every run.
 
 ## What it costs
 

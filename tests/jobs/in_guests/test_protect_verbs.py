@@ -12,7 +12,9 @@ ON_DEMAND = ["--transport", "libfabric", "--protect", "--checkpoint-every", "1h"
 
 
 @pytest.fixture(autouse=True)
-def verbs(monkeypatch):
+def verbs(monkeypatch, full):
+    if not full:
+        pytest.skip("it takes minutes, and on an overloaded machine a guest stalls until it is evicted: pass --full")
     monkeypatch.setenv("FI_PROVIDER", "verbs")
 
 
@@ -65,9 +67,7 @@ def test_rdma_goes_on_after_a_checkpoint_and_the_loss_of_a_node(job, new_guests)
     assert not job.events("death")
 
 
-def test_rdma_goes_on_after_kills_a_drain_and_a_resume(job, new_guests, full):
-    if not full:
-        pytest.skip("it takes minutes: pass --full")
+def test_rdma_goes_on_after_kills_a_drain_and_a_resume(job, new_guests):
     guests = new_guests(3).start_rdma()
     on_disk = ["--checkpoint-dir", guests.folder / "saved"]
     start(job, guests, *on_disk)
