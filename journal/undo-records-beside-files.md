@@ -33,7 +33,9 @@ Only a copy that was made while a node was active is in doubt. What shows a copy
 
 - **A mark's ctime** also moves with `chgrp -R`, `cp -al` and the `touch` that keeps files from a purge. It would refuse the original after a crash.
 - **The folder's inode** misses a backup that is copied over the folder.
-- **A symbolic link's file handle**, which was chosen. `cp` and `tar` make a link anew even where they overwrite files in place, and `touch` and `chgrp` do not.
+- **A symbolic link's file handle** came first. But FUSE numbers its handles anew for each mount, so after a power cut the original passed for a copy.
+- **A symbolic link's ctime, or else its birth time or handle**, which was chosen: either proves the original, and FUSE's handles are not used.
+  `cp` and `tar` make a link anew even where they overwrite files in place, and `touch` and `chgrp` do not.
   `rsync` leaves the link alone, but what it replaces is born later than it was modified.
 
 A node counts as active from its first process, so a spare that was lost no longer makes a clean stop look like a crash.

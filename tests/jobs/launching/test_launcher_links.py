@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -202,6 +203,8 @@ def test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts(new_site, job
     assert run_on(0, "h0,h1") == 0 and "already finished" in job.stderr
     (job.folder / "input").unlink()
     assert run_on(1, "h1,h2") == 1
+    assert run_on(0, "h0,h1,h2") == 1 and "begun again on other hosts" in job.stderr
+    shutil.rmtree(*job.folder.glob(".tocsin-undo-*"))  # Now only the hosts know of that run.
     assert run_on(0, "h0,h1,h2") == 1 and "holds an unfinished run" in job.stderr
 
 

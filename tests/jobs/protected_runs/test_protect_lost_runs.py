@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from harness import tool
+from harness.shared_folder import Mount
 from protecting import needs_images
 from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, asks_for_adoption, go_on, kill_all, needs_root, save_at, stop_at
 from test_protect_resuming import disk, next_run  # noqa: F401
@@ -165,6 +166,25 @@ def test_the_records_themselves_need_no_word_after_a_crash_whatever_has_touched_
         job.wait_for_output("^at b")
     shell(job, "touch b")
     assert job.wait() == 0 and not (job.folder / "part-2").exists()
+
+
+@needs_root
+def test_nor_after_their_file_system_has_been_mounted_again(next_run, tmp_path):
+    """FUSE gives its files other handles each time."""
+    def start(mount):
+        return next_run().start(STEPS, f"@{top}/a", "0:echo once >> log", f"@{top}/b", flags=[*ON_DISK, "--wdir", "served"], under=mount.enter(top))
+
+    top, server = next_run().folder, tmp_path / "server"
+    server.mkdir()
+    (top / "served").mkdir()
+    with Mount(server, top / "served", by_paths=True) as mount:
+        job = start(mount)
+        save_at(job, top / "a")
+        go_on(job, top / "a", to=top / "b")
+        kill_all(job)
+    (top / "b").touch()
+    with Mount(server, top / "served", by_paths=True) as mount:
+        assert start(mount).wait() == 0 and (server / "log").read_text() == "once\n"
 
 
 def test_nor_does_a_job_that_has_made_its_working_folder_anew(next_run):

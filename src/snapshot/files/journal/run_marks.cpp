@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,16 +23,39 @@ std::uint64_t version_in(const std::string& mark) {
   return std::strtoull(&mark[mark.rfind('.') + 1], nullptr, 10);
 }
 
-// The mark that goes with the `origin` link as it is now. `touch`, `chmod` and a rename of the
-// journal leave the link's identity alone, unless the file system has only a ctime to give.
-std::string active_mark_for(const std::string& folder, const std::string& writer) {
-  const std::string origin = join(folder, std::string(origin_prefix) + writer);
-  const Descriptor link(::open(origin.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  const Status status = (link ? status_of(link.get()) : std::nullopt).value_or(Status{});
-  const std::uint64_t generation = generation_of(link.get(), status);
-  return fmt::format("{}{}.{:x}", active_prefix, writer,
-                     generation != 0 ? generation : static_cast<std::uint64_t>(status.changed_ns));
-}
+// What tells a node's `origin` link from a copy of it. The link is the original if either value is
+// as the node noted it, and both survive a remount.
+struct Origin {
+  std::uint64_t changed_ns = 0;  // `touch`, `chgrp` and `cp -al` move this.
+  std::uint64_t identity = 0;    // Its birth time or its file handle. Zero if it has neither.
+
+  static Origin of(const std::string& folder, const std::string& writer) {
+    const std::string path = join(folder, std::string(origin_prefix) + writer);
+    const Status status = status_of(path).value_or(Status{});
+    Origin origin{static_cast<std::uint64_t>(status.changed_ns),
+                  static_cast<std::uint64_t>(status.born_ns)};
+    const Descriptor link(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    // FUSE numbers its handles anew for each mount.
+    constexpr long fuse_magic = 0x65735546;
+    struct statfs disk {};
+    if (origin.identity == 0 && ::fstatfs(link.get(), &disk) == 0 && disk.f_type != fuse_magic)
+      origin.identity = generation_of(link.get(), status);
+    return origin;
+  }
+
+  static Origin noted_in(const std::string& mark) {
+    return {std::strtoull(&mark[mark.rfind('.') + 1], nullptr, 10),
+            std::strtoull(&mark[mark.rfind('-') + 1], nullptr, 10)};
+  }
+
+  [[nodiscard]] std::string mark_for(const std::string& writer) const {
+    return fmt::format("{}{}.{}-{}", active_prefix, writer, changed_ns, identity);
+  }
+
+  [[nodiscard]] bool matches(const Origin& other) const {
+    return changed_ns == other.changed_ns || (identity != 0 && identity == other.identity);
+  }
+};
 
 // rsync leaves the links alone, and replaces only what differs. What it puts back is born later
 // than it was last modified, which no original is. An entry from before `since_ns` is as the job
@@ -50,7 +74,7 @@ bool is_unclean_copy(const std::string& folder) {
     const std::string writer = Journal::writer_of(mark);
     // A node is fenced only by a later undo, which had all of its records.
     if (Journal::is_fenced_in(folder, writer)) continue;
-    if (mark != join(folder, active_mark_for(folder, writer))) return true;
+    if (!Origin::noted_in(mark).matches(Origin::of(folder, writer))) return true;
     const Status origin =
         status_of(join(folder, std::string(origin_prefix) + writer)).value_or(Status{});
     active_since_ns = std::min(active_since_ns.value_or(origin.born_ns), origin.born_ns);
@@ -113,7 +137,7 @@ void RunMarks::before_first_process() {
   const std::string origin = home_.path(std::string(origin_prefix) + home_.writer());
   if (::symlink(("writer." + home_.writer()).c_str(), origin.c_str()) != 0 && errno != EEXIST)
     throw_system_error("make " + home_.name_of(origin));
-  const std::string mark = active_mark_for(home_.path(), home_.writer());
+  const std::string mark = Origin::of(home_.path(), home_.writer()).mark_for(home_.writer());
   if (!leave_mark(home_.path(), mark)) throw_system_error("write in " + home_.folder());
   active_mark_ = mark;
 }

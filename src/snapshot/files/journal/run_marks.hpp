@@ -5,8 +5,8 @@
 //
 //   saved.VERSION           The records reach back to that checkpoint.
 //   origin.WRITER           A symbolic link, which every program that copies files makes anew.
-//   active.WRITER.IDENTITY  That node has started a process, and its tracer has yet to end.
-//                           IDENTITY is that of its `origin` link.
+//   active.WRITER.CTIME-ID  That node has started a process, and its tracer has yet to end. The
+//                           last part is the ctime and the identity of its `origin` link.
 //   renamed                 The checkpoint folder has been renamed while the latest job ran.
 //
 // A copy that was made while a node was active may lack the records of changes that it has, or the
