@@ -13,7 +13,9 @@ So did that of a file which the first had written.
 
 **Cost.** After a rollback on a networked file system, one more request to the server for a call that fails on such a path. Each tracer keeps about 30 bytes for each such name.
 
-**Left.** Calls that are not watched, such as `chdir`, `stat`, `opendir` and `execve`, still miss it if they come first ([test](../../tests/known_bugs/undo/remade-folder-is-missing-on-caching-host)).
+**Left.** Calls that are not watched, such as `chdir`, `stat`, `opendir` and `execve`, still miss it if they come first.
 To open the folder again just after the look-up would cure only the tests' file system: an NFS client keeps an absence for as long as the folder seems unchanged. Nor would it do to leave out the look-up, since the node that undoes learns of the absence by its own removal.
+
+**Then.** Those calls now [stop for the tracer](../left-folders.md) after such a rollback, and get the same second look.
 
 Reproducers: write-in-remade-folder-fails-on-caching-host, remade-folder-is-missing-on-caching-host

@@ -7,7 +7,7 @@ If the other only has it as its working folder, it is removed and made anew, and
 
 **Cause.** The undo has to remove the folder, or the repeated `mkdir` would fail.
 
-**Fix.** An empty folder that is the working folder of a process outside the job is [set aside](../../src/snapshot/files/journal/aside_folders.hpp): it is renamed to `.tocsin-aside-NAME`, which the job's listings leave out.
+**Fix.** An empty folder that is the working folder of a process outside the job is set aside: it is renamed to `.tocsin-aside-NAME`, which the job's listings leave out.
 So is one that holds only such folders. When the job makes `NAME` again, the tracer renames that folder back in place of the call. The job thus sees exactly what it would after a removal, and the other process keeps its folder.
 If the job ends without having made it, an empty one is removed, and any other gets its name back, with a number if that is taken.
 
@@ -19,10 +19,12 @@ To end the job would do so for every user who watches from a shell.
 **Cost.** One more look-up for each `mkdir`. An undo that removes a folder reads `/proc` once.
 
 **Left.** Until the job has made the folder again, the other process cannot reach it by its full path, and `getcwd` gives the hidden name.
-Only this user's processes on the host that undoes are seen ([test](../../tests/known_bugs/undo/distant-siblings-working-folder-is-removed)).
-A folder that already holds somebody else's files still ends the job ([test](../../tests/known_bugs/undo/sibling-in-shared-folder-ends-job)), and a resume is refused before it has undone anything.
+Only this user's processes on the host that undoes are seen.
+A folder that already holds somebody else's files still ends the job, and a resume is refused before it has undone anything.
 To set that aside too was tried. The case then passed, but the other task failed and lost its result if it wrote before the repeated `mkdir`, since its path was gone. That is worse, and was dropped.
-If the job has made, removed and made the folder since its checkpoint, it repeats that removal on the one in which the other works ([test](../../tests/known_bugs/undo/twice-made-folder-is-removed-under-sibling)).
+If the job has made, removed and made the folder since its checkpoint, it repeats that removal on the one in which the other works.
 The other may be [a protected job too](sibling-in-aside-folder-appends-twice.md). The right cure for all of these leaves the folder in place, and hides it from this job alone, which needs every look-up to be traced.
+
+**Then.** Setting aside has been replaced by [leaving the folder in place](../left-folders.md), which cures all that was left.
 
 Reproducers: `sibling-job-in-shared-mkdir-ends-job`, `rollback-removes-siblings-working-folder`.

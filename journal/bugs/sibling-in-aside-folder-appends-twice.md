@@ -13,7 +13,9 @@ a rollback of that other task left those writes in place, so it repeated its lin
 
 **Cost.** Two look-ups for each such path, and none for any other.
 
-**Left.** While the folder is aside, the other task cannot go back to a checkpoint from before ([test](../../tests/known_bugs/undo/sibling-cannot-go-back-in-aside-folder)). To follow the name that way too was rejected:
+**Left.** While the folder is aside, the other task cannot go back to a checkpoint from before. To follow the name that way too was rejected:
 images are read before the undo, so the job that owns the folder could take the hidden one for an older folder of that name, which its undo is about to bring back.
+
+**Then.** [Nothing is set aside any more](../left-folders.md).
 
 Reproducers: sibling-in-aside-folder-appends-twice, sibling-cannot-go-back-in-aside-folder

@@ -4,10 +4,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/fs.h>
+#include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -178,6 +180,29 @@ void copy_flags(int from, int to) {
   const int wanted =
       (now & layout_flags) | (flags & ~(layout_flags | FS_APPEND_FL | FS_IMMUTABLE_FL));
   if (wanted != now) ::ioctl(to, FS_IOC_SETFLAGS, &wanted);
+}
+
+std::optional<std::string> extended_attribute(const std::string& path, const std::string& name) {
+  if (name == flags_attribute) return flags_of(ShortPath(path).c_str());
+  std::string value(XATTR_SIZE_MAX, '\0');
+  const ssize_t size =
+      ::lgetxattr(ShortPath(path).c_str(), name.c_str(), value.data(), value.size());
+  if (size < 0 && errno != ENODATA && errno != ENOTSUP && errno != ERANGE && !is_lasting(errno)) {
+    throw LookupError(path, errno);
+  }
+  if (size < 0) return std::nullopt;
+  value.resize(size);
+  return value;
+}
+
+std::vector<std::string> extended_attribute_names(const std::string& path) {
+  std::string list(XATTR_LIST_MAX, '\0');
+  const ssize_t size = ::llistxattr(ShortPath(path).c_str(), list.data(), list.size());
+  if (size < 0 && errno != ENOTSUP && !is_lasting(errno)) throw LookupError(path, errno);
+  std::vector<std::string> names;
+  for (ssize_t at = 0; at < size; at += std::ssize(names.back()) + 1) names.emplace_back(&list[at]);
+  if (flags_of(ShortPath(path).c_str()).value_or("0") != "0") names.emplace_back(flags_attribute);
+  return names;
 }
 
 bool is_networked(const std::string& path) {

@@ -105,6 +105,10 @@ inline constexpr std::string_view flags_attribute = "flags";
 void set_flags(const char* path, const std::string& flags);
 // To a file that is still empty, as Btrfs needs. Not those that would forbid filling it.
 void copy_flags(int from, int to);
+// Both count those flags as an attribute, and throw LookupError.
+[[nodiscard]] std::vector<std::string> extended_attribute_names(const std::string& path);
+[[nodiscard]] std::optional<std::string> extended_attribute(const std::string& path,
+                                                            const std::string& name);
 
 // Whether other hosts may have the file system of `path` too, each with a cache of its own.
 [[nodiscard]] bool is_networked(const std::string& path);

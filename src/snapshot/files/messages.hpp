@@ -265,6 +265,15 @@ struct SharedNamelessFile {
   static auto fields(auto& self) { return std::tie(self.key, self.reason); }
 };
 
+// The calls that have to stop for the tracer only after some rollbacks.
+struct ExtraTraps {
+  bool status = false;   // See tracer/change_times.hpp.
+  bool lookups = false;  // See image/lookup_calls.hpp.
+
+  friend auto operator<=>(const ExtraTraps&, const ExtraTraps&) = default;
+  static auto fields(auto& self) { return std::tie(self.status, self.lookups); }
+};
+
 struct Answer {
   std::string error;  // Empty on success. Otherwise the job cannot go on, and this says why.
   std::vector<std::string> warnings;
@@ -277,12 +286,12 @@ struct Answer {
   std::vector<NodeRecord> records;
   bool is_host_unfit = false;  // The error is about this host, and another may do.
   bool is_to_forget = false;
-  std::optional<bool> shows_old_change_times;  // To a Refresh. See tracing/change_times.hpp.
+  std::optional<ExtraTraps> extra_traps;  // To a Refresh.
 
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.bare_entries,
                     self.entries, self.shared_nameless_file, self.held_paths, self.records,
-                    self.is_host_unfit, self.is_to_forget, self.shows_old_change_times);
+                    self.is_host_unfit, self.is_to_forget, self.extra_traps);
   }
 };
 

@@ -2,12 +2,21 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "snapshot/files/file_system.hpp"
 
 namespace tocsin::snapshot::files {
 
 void MissingNames::add(std::string_view path) {
   hashes_.insert(std::hash<std::string_view>()(path.substr(path.rfind('/') + 1)));
+}
+
+bool MissingNames::is_any_in(std::string_view path) const {
+  return std::ranges::any_of(path | std::views::split('/'), [this](const auto& name) {
+    return hashes_.contains(std::hash<std::string_view>()({name.begin(), name.end()}));
+  });
 }
 
 // A folder's entries are up to date once it is opened.

@@ -12,6 +12,8 @@ namespace tocsin::snapshot::files {
 class MissingNames {
  public:
   void add(std::string_view path);
+  [[nodiscard]] bool is_empty() const { return hashes_.empty(); }
+  [[nodiscard]] bool is_any_in(std::string_view path) const;
   // For a path that seems to lead to nothing. Has the file server asked again for each such name in
   // it. False, with errno as it was, if there is none.
   [[nodiscard]] bool look_again(const std::string& path) const;

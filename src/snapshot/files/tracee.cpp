@@ -117,6 +117,10 @@ bool Tracee::resolves_as_we_do(int folder, const std::string& path) const {
          is_same_file(fmt::format("/proc/{}/ns/mnt", thread_), "/proc/self/ns/mnt");
 }
 
+bool Tracee::may_be_stale(const std::string& path) const {
+  return missing_ != nullptr && missing_->is_any_in(path);
+}
+
 bool Tracee::is_worth_retrying(const std::string& path) const {
   return errno == ENOENT && missing_ != nullptr && missing_->look_again(path);
 }

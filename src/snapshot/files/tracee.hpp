@@ -48,10 +48,13 @@ class Tracee {
   [[nodiscard]] Position position_of(int number) const;
   [[nodiscard]] bool has_shared_mapping(std::uint64_t address, std::uint64_t size) const;
 
- private:
-  [[nodiscard]] std::string from_outside(int folder, const std::string& path) const;
+  // Whether this node may wrongly believe that a part of `path` is missing.
+  [[nodiscard]] bool may_be_stale(const std::string& path) const;
   // Whether a look-up of `path` that has just failed may succeed now.
   [[nodiscard]] bool is_worth_retrying(const std::string& path) const;
+
+ private:
+  [[nodiscard]] std::string from_outside(int folder, const std::string& path) const;
   [[nodiscard]] bool resolves_as_we_do(int folder, const std::string& path) const;
 
   pid_t thread_;

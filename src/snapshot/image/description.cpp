@@ -7,7 +7,6 @@
 
 #include <algorithm>
 
-#include "base/aside_name.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::image {
@@ -117,14 +116,6 @@ void check_open_files(const Description& image) {
   }
 }
 
-// Slices may share their bytes, so the new path gets its own.
-void follow_path(Description& image, Slice& slice) {
-  const std::string path = follow_brought_back(image.text(slice));
-  if (path.size() == slice.size) return;
-  slice = {static_cast<std::uint32_t>(image.blob.size()), static_cast<std::uint32_t>(path.size())};
-  std::ranges::copy(std::as_bytes(std::span(path)), std::back_inserter(image.blob));
-}
-
 }  // namespace
 
 Description Description::read(int file, std::uint64_t offset) {
@@ -140,9 +131,6 @@ Description Description::read(int file, std::uint64_t offset) {
   check_clocks(image.header.clocks);
   check_memory(image);
   check_open_files(image);
-  follow_path(image, image.header.working_folder);
-  for (MappedFile& mapped : image.mapped_files) follow_path(image, mapped.path);
-  for (OpenFile& open_file : image.open_files) follow_path(image, open_file.path);
 
   image.contents_offset = cursor.offset();
   for (const OpenFile& open_file : image.open_files) cursor.skip(open_file.contents_size);

@@ -10,6 +10,7 @@
 #include "snapshot/image/call_filter.hpp"
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/image/old_change_times.hpp"
 #include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_inodes.hpp"
@@ -19,6 +20,7 @@
 #include "snapshot/image/priority_futex.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/processor_time.hpp"
+#include "snapshot/image/renewals.hpp"
 #include "snapshot/image/timers.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/translator.hpp"
@@ -270,6 +272,16 @@ void divert_uses_of(std::uint32_t descriptor) {
   install_call_filter({patterns.data(), count}, divert_flag);
 }
 
+// They only stop. Of two filters that stop a call the newer counts, so install this one first.
+void stop_lookups() {
+  std::array<CallPattern, lookup_calls.size()> patterns;
+  std::size_t count = 0;
+  for (const LookupCall& call : lookup_calls) {
+    if (!call.opens) patterns[count++] = {call.number};
+  }
+  install_call_filter({patterns.data(), count}, 0);
+}
+
 long make_signalfd(const SystemCall& call) {
   const long result = tocsin_system_call(&call);
   SignalDescriptors& numbers = signal_descriptors();
@@ -388,6 +400,7 @@ void divert_calls() {
   *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(),
               real_pid(),     as_argument(&pid_aliases()),    as_argument(&thread_aliases())};
 
+  if (must_stop_lookups()) stop_lookups();
   std::array<CallPattern, rules.size()> patterns;
   std::size_t count = 0;
   for (const Rule& rule : rules) {

@@ -28,8 +28,16 @@ struct RenewalQuery {
 
   std::size_t first = 0;
   std::size_t count = 0;
+  bool stops_lookups = false;  // The tracer has to see the calls of lookup_calls.hpp.
   std::array<Renewal, 64> renewals{};
 };
+
+[[nodiscard]] inline bool must_stop_lookups() {
+  static RenewalQuery query;
+  query = {.first = SIZE_MAX};
+  std::ignore = raw::write(RenewalQuery::address, &query, sizeof query);
+  return query.stops_lookups;
+}
 
 void for_each_renewal(const auto& action) {
   static RenewalQuery query;

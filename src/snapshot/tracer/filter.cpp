@@ -15,6 +15,7 @@
 
 #include "base/unwatched.hpp"
 #include "snapshot/image/call_timeout.hpp"
+#include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/image/offset_use.hpp"
 #include "snapshot/tracer/calls.hpp"
 #include "snapshot/tracer/change_times.hpp"
@@ -83,7 +84,7 @@ Code verdict(WatchedCall::When when) {
 
 }  // namespace
 
-Code seccomp_filter(std::span<const int> inherited, bool traps_status) {
+Code seccomp_filter(std::span<const int> inherited, ExtraTraps extra) {
   Code code{load(offsetof(seccomp_data, arch)), if_equal(AUDIT_ARCH_X86_64, 0, 2),
             load(offsetof(seccomp_data, nr)),
             BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, __X32_SYSCALL_BIT, 0, 1),
@@ -101,7 +102,10 @@ Code seccomp_filter(std::span<const int> inherited, bool traps_status) {
                                                image::epoll_pwait2_number}) {
     code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
-  if (traps_status) {
+  for (const image::LookupCall& call : image::lookup_calls) {
+    if (extra.lookups && !call.opens) code.insert(code.end(), {if_equal(call.number, 0, 1), trap});
+  }
+  if (extra.status) {
     for (const long number : status_calls) code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
   // Only with a timeout that is neither zero nor endless.

@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "snapshot/files/messages.hpp"
+
 namespace tocsin::snapshot::files {
 
 // The data of the trap for any call by a 32-bit interface, whose numbers mean other things.
@@ -13,8 +15,8 @@ inline constexpr std::uint16_t foreign_call = 1;
 
 // The seccomp filter that stops a thread for its tracer: at each of the `watched_calls`, as it
 // sends or takes a signal, as it makes a timer, at the start of the calls of woken_calls.hpp, and
-// as it uses one of the `inherited` descriptors. `traps_status` adds those of change_times.hpp.
+// as it uses one of the `inherited` descriptors.
 [[nodiscard]] std::vector<sock_filter> seccomp_filter(std::span<const int> inherited,
-                                                      bool traps_status);
+                                                      ExtraTraps extra);
 
 }  // namespace tocsin::snapshot::files

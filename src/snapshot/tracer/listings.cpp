@@ -6,9 +6,7 @@
 
 #include <cstring>
 
-#include "snapshot/files/journal/aside_folders.hpp"
-#include "snapshot/files/journal/names.hpp"
-#include "snapshot/files/recording/other_names.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/tracee.hpp"
 
 namespace tocsin::snapshot::files {
@@ -17,7 +15,7 @@ namespace {
 constexpr int call_instruction_size = 2;
 
 // Empty if the entries are malformed, as when another thread has written over them.
-std::optional<std::string> as_shown(std::string_view entries,
+std::optional<std::string> as_shown(const std::string& folder, std::string_view entries,
                                     const std::optional<family::IdView>& pids) {
   constexpr std::size_t name_offset = offsetof(dirent64, d_name);
   std::string shown;
@@ -28,7 +26,8 @@ std::optional<std::string> as_shown(std::string_view entries,
     if (size <= name_offset || size > entries.size()) return std::nullopt;
     const std::string_view name = entries.substr(name_offset, size - name_offset);
     if (!pids) {
-      if (!is_hidden_from_job(name.substr(0, name.find('\0')))) shown += entries.substr(0, size);
+      if (!is_hidden_from_job(folder, name.substr(0, name.find('\0'))))
+        shown += entries.substr(0, size);
     } else if (const auto other = pids->shown_name(name.substr(0, name.find('\0')))) {
       std::string entry = std::string(entries.substr(0, name_offset)) + *other;
       const decltype(size) new_size =
@@ -44,11 +43,6 @@ std::optional<std::string> as_shown(std::string_view entries,
 
 }  // namespace
 
-// FUSE may be keeping a removed file for another node's tracer.
-bool is_hidden_from_job(std::string_view name) {
-  return name.starts_with(journal_prefix) || is_set_aside(name) || is_hidden_by_fuse(name);
-}
-
 // The shortest entry has 24 bytes, and one with any pid at most 32.
 void leave_room_for_pids(pid_t thread, user_regs_struct registers) {
   registers.rdx = static_cast<unsigned>(registers.rdx) / 4 * 3UL;
@@ -60,7 +54,8 @@ void edit_listing(pid_t thread, user_regs_struct registers,
   if (static_cast<long>(registers.rax) <= 0) return;
   std::string entries(registers.rax, '\0');
   if (!Tracee(thread, {}).read(registers.rsi, std::as_writable_bytes(std::span(entries)))) return;
-  std::optional<std::string> shown = as_shown(entries, pids);
+  const std::string descriptor = Tracee(thread, {}).descriptor(static_cast<int>(registers.rdi));
+  std::optional<std::string> shown = as_shown(read_link(descriptor).value_or(""), entries, pids);
   if (!shown || shown == entries) return;
 
   const iovec local{shown->data(), shown->size()};

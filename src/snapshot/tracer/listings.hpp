@@ -7,11 +7,9 @@
 
 namespace tocsin::snapshot::files {
 
-[[nodiscard]] bool is_hidden_from_job(std::string_view name);
-
-// Takes the journals out of what getdents64 has just given `thread`, so that a program which lists,
-// copies or empties its folder does as it would unprotected. A listing of /proc gets the
-// old `pids`, if there are any. Throws Error.
+// Takes the journals and hidden folders out of what getdents64 has just given `thread`, so that a
+// program which lists, copies or empties its folder does as it would unprotected. A listing of
+// /proc gets the old `pids`, if there are any. Throws Error.
 void edit_listing(pid_t thread, user_regs_struct registers,
                   const std::optional<family::IdView>& pids);
 

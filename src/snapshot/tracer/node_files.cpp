@@ -11,6 +11,7 @@
 
 #include "base/logical_node.hpp"
 #include "base/mark_file.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/recording/bare_entries.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
@@ -186,6 +187,9 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
   if (outputs_.is_durable()) unmarked_version_ = cut.version;
+  for (const Journal& journal : journals_.opened() | std::views::values) {
+    if (!left_folders().is_empty()) left_folders().read_notes_of(journal);
+  }
   if (cut.precedes_departure) journals_.open_listed();
   caller_ = 0;
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
@@ -415,11 +419,12 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
       refresh_paths(journal, lists_seen_[folder], tracer_.missing_names());
     std::ranges::copy(read_renewals(journal, quiesced_version_), std::back_inserter(renewals));
     orders.add_those_of(journal);
+    left_folders().read_notes_of(journal);
   }
   recorder_.orders() = std::move(orders);
   tracer_.set_renewals(std::move(renewals));
   Work work{.answer = {.warnings = outputs_.restore(refresh, quiesced_version_, journals_),
-                       .shows_old_change_times = tracer_.shows_old_change_times()}};
+                       .extra_traps = tracer_.extra_traps()}};
   note_manifest(quiesced_version_);
   if (outputs_.is_durable()) {
     marks_.add_version(quiesced_version_);

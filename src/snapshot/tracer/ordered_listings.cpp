@@ -7,9 +7,9 @@
 #include <cstring>
 
 #include "snapshot/family/remote.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/tracer/detours.hpp"
-#include "snapshot/tracer/listings.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -80,7 +80,9 @@ bool OrderedListings::on_returned(pid_t thread) {
 std::uint64_t OrderedListings::take_snapshot(const std::string& descriptor, FileId folder) {
   std::vector<FolderEntry> entries = read_entries(descriptor);
   if (!orders_.arrange(folder.inode, entries)) return 0;
-  std::erase_if(entries, [](const FolderEntry& entry) { return is_hidden_from_job(entry.name); });
+  const std::string path = read_link(descriptor).value_or("");
+  std::erase_if(entries,
+                [&](const FolderEntry& entry) { return is_hidden_from_job(path, entry.name); });
   if (const auto newest = newest_.find(folder); newest != newest_.end()) {
     if (snapshots_.at(newest->second).entries == entries) return newest->second;
   }

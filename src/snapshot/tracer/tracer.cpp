@@ -10,7 +10,7 @@
 #include "base/interrupted_call.hpp"
 #include "base/unwatched.hpp"
 #include "snapshot/family/remote.hpp"
-#include "snapshot/files/journal/aside_folders.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/image/inspection.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/true_name.hpp"
@@ -143,6 +143,7 @@ void Tracer::on_trap(pid_t thread) {
     return resume_until_return(thread);
   if (may_have_seen_sigterm(thread)) return void(::kill(thread, SIGKILL));
   const std::optional<unsigned long> data = event_data_of(thread);
+  if (data && *data != foreign_call && extra_traps().lookups && fails_lookup(thread)) return;
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
@@ -203,11 +204,29 @@ void Tracer::on_trap(pid_t thread) {
   if (!calls_.contains(thread)) offsets_.end_write(thread);
 }
 
+ExtraTraps Tracer::extra_traps() const {
+  return {.status = !change_times_.is_empty(),
+          .lookups = !left_folders().is_empty() || !missing_names_.is_empty()};
+}
+
+// True if the call must not run.
+bool Tracer::fails_lookup(pid_t thread) {
+  const std::optional<user_regs_struct> r = registers_of(thread);
+  if (!r) return true;
+  const Tracee call(thread, {r->rdi, r->rsi, r->rdx, r->r10, r->r8, r->r9}, &missing_names_);
+  bool is_hidden = false;
+  if (!attempt(thread, [&] { is_hidden = looks_up_hidden_path(r->orig_rax, call); })) return true;
+  if (is_hidden) skip_call(thread, *r, -ENOENT);
+  return is_hidden;
+}
+
 void Tracer::answer_renewal_query(pid_t thread, std::uint64_t address) const {
   auto query = family::read_remote<image::RenewalQuery>(thread, address);
-  if (!query || query->first >= renewals_.size()) return;
-  query->count = std::min(renewals_.size() - query->first, query->renewals.size());
-  std::copy_n(&renewals_[query->first], query->count, query->renewals.begin());
+  if (!query) return;
+  const auto rest = std::span(renewals_).subspan(std::min(query->first, renewals_.size()));
+  query->count = std::min(rest.size(), query->renewals.size());
+  std::copy_n(rest.begin(), query->count, query->renewals.begin());
+  query->stops_lookups = extra_traps().lookups;
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 
@@ -224,31 +243,39 @@ void Tracer::on_watched_call(pid_t thread,
   // What a call means may change until its names are locked, so it is then decoded again.
   while (std::optional<change::Change> change = decode()) {
     if (recorder_.must_wait(*change)) return waiting_.push_back(thread);
-    const NameLocks::Claim claim = recorder_.claim_of(*change);
-    if (locks_.holds(thread, claim))
-      return start_change(thread, std::move(*change), claim.journal != nullptr);
-    if (!locks_.try_lock(thread, claim)) return waiting_.push_back(thread);
+    const std::optional<LeftFolderCall> left = find_left_folder_call(*change);
+    const NameLocks::Claim claim =
+        left ? NameLocks::Claim{journals().journal_for(left->path),
+                                {left->path},
+                                left->kind != LeftFolderCall::Kind::reveals}
+             : recorder_.claim_of(*change);
+    if (!locks_.holds(thread, claim)) {
+      if (!locks_.try_lock(thread, claim)) return waiting_.push_back(thread);
+    } else if (left && left->kind == LeftFolderCall::Kind::needs_way) {
+      left_folders().make_way(left->path);
+    } else {
+      return start_change(thread, std::move(*change), claim.journal != nullptr, left);
+    }
   }
   resume(thread);
 }
 
-void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
+void Tracer::start_change(pid_t thread, change::Change change, bool has_locks,
+                          const std::optional<LeftFolderCall>& stand_in) {
   const auto* open = std::get_if<change::Open>(&change);
   if (auto* write = std::get_if<change::Write>(&change))
     write->pushed_by = offsets_.begin_write(thread, write->size);
   handlers_.before_recording(change, thread);
   Recorder::Call call = recorder_.before(change);
   handlers_.after_recording(change, thread);
-  const bool may_need_room = room_waits_.on_call(thread, change);
-  if (call.is_empty() && !has_locks) {
+  const bool may_need_room = !stand_in && room_waits_.on_call(thread, change);
+  if (call.is_empty() && !has_locks && !stand_in) {
     const bool has_kept_link = open != nullptr && link_counts_.on_open(thread, open->file);
     return has_kept_link || may_need_room ? resume_until_return(thread) : resume(thread);
   }
-  const auto* create = call.may_create ? std::get_if<change::Create>(&change) : nullptr;
   calls_.emplace(thread, std::move(call));
-  if (create == nullptr || !create->folder_mode || !bring_back(create->path, *create->folder_mode))
-    return resume_until_return(thread);
-  room_waits_.forget(thread);
+  if (!stand_in) return resume_until_return(thread);
+  stand_in_for(*stand_in, thread);
   const std::optional<user_regs_struct> registers = registers_of(thread);
   if (complete_call(thread, 0) && registers) skip_call(thread, *registers, 0);
 }

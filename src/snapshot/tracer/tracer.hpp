@@ -11,6 +11,7 @@
 #include "snapshot/tracer/change_times.hpp"
 #include "snapshot/tracer/families/families.hpp"
 #include "snapshot/tracer/inherited_offsets.hpp"
+#include "snapshot/tracer/left_folder_calls.hpp"
 #include "snapshot/tracer/link_counts.hpp"
 #include "snapshot/tracer/ordered_listings.hpp"
 #include "snapshot/tracer/room_waits.hpp"
@@ -70,7 +71,7 @@ class Tracer {
   [[nodiscard]] RoomWaits& room_waits() { return room_waits_; }
   [[nodiscard]] Journals& journals() { return recorder_.journals(); }
   [[nodiscard]] MissingNames& missing_names() { return missing_names_; }
-  [[nodiscard]] bool shows_old_change_times() const { return !change_times_.is_empty(); }
+  [[nodiscard]] ExtraTraps extra_traps() const;
 
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
@@ -84,7 +85,9 @@ class Tracer {
   void answer_change_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
-  void start_change(pid_t thread, change::Change change, bool has_locks);
+  void start_change(pid_t thread, change::Change change, bool has_locks,
+                    const std::optional<LeftFolderCall>& stand_in);
+  bool fails_lookup(pid_t thread);
   void release_names(pid_t thread);
   void admit_waiting();
   void on_call_returned(pid_t thread);

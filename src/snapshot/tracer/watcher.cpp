@@ -41,10 +41,12 @@ pid_t spawn_tracer(JobId job, int channel, int enlisting_pipe, int offsets) {
 
 Watcher::Watcher(EventLoop& loop, const Settings& settings, const OffsetTable& offsets,
                  Handlers handlers)
-    : handlers_(std::move(handlers)),
-      filter_{seccomp_filter(settings.inherited, false)},
-      filter_with_status_{seccomp_filter(settings.inherited, true)},
-      handling_timer_(loop, [this] { receive(); }) {
+    : handlers_(std::move(handlers)), handling_timer_(loop, [this] { receive(); }) {
+  for (const bool status : {false, true}) {
+    for (const bool lookups : {false, true})
+      filters_.emplace(ExtraTraps{status, lookups},
+                       Filter{seccomp_filter(settings.inherited, {status, lookups})});
+  }
   auto [ours, theirs] = board::Channel::make_pair();
   Pipe pipe = make_pipe();
   // The tracer is the child of a thread of its own, so that the agent, which waits for and kills
@@ -104,8 +106,7 @@ void Watcher::close(Duration limit) {
 Enlistment Watcher::enlistment(bool is_restoring) const {
   return {.tracer = tracer_,
           .pipe = enlisting_pipe_.get(),
-          .filter =
-              &(shows_old_change_times_ && !is_restoring ? filter_with_status_ : filter_).program};
+          .filter = &filters_.at(is_restoring ? ExtraTraps() : extra_traps_).program};
 }
 
 void Watcher::request(const Request& request, AnswerHandler on_answer) {
@@ -150,8 +151,7 @@ void Watcher::receive() {
     const Report report = std::move(unhandled_.front());
     unhandled_.pop_front();
     std::visit(Overloaded{[this](const Answer& answer) {
-                            if (answer.shows_old_change_times)
-                              shows_old_change_times_ = *answer.shows_old_change_times;
+                            extra_traps_ = answer.extra_traps.value_or(extra_traps_);
                             auto& handlers =
                                 answer.is_to_forget ? unanswered_forgets_ : unanswered_;
                             const AnswerHandler on_answer = std::move(handlers.front());

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -67,9 +68,8 @@ class Watcher {
   IoWatcher channel_watch_;
   Descriptor enlisting_pipe_;
   pid_t tracer_ = 0;
-  bool shows_old_change_times_ = false;
-  Filter filter_;
-  Filter filter_with_status_;
+  ExtraTraps extra_traps_;
+  std::map<ExtraTraps, Filter> filters_;  // For each value that it can have.
   std::deque<AnswerHandler> unanswered_;
   std::deque<AnswerHandler> unanswered_forgets_;
   std::deque<Report> unhandled_;

@@ -15,7 +15,10 @@ pytestmark = needs_images
     ("mkdir results", "echo made >results/part", "results/part"),
     ("mkdir results results/one", "echo made >results/one/part", "results/one/part"),
     ("echo made >data/mesh", "read line <data/mesh && echo $line >copy", "copy"),
-], ids=["folder", "nested", "file"])
+    ("mkdir results", "cd results && echo made >part", "results/part"),
+    ("echo made >data/mesh", "test -r data/mesh && echo made >copy", "copy"),
+    ("echo 'echo made' >data/tool; chmod +x data/tool", "data/tool >copy", "copy"),
+], ids=["folder", "nested", "file", "chdir", "access", "execve"])
 def test_one_rank_makes_it_and_another_uses_it(job, maker, making, using, result):
     server, folder, a, b = (job.folder / name for name in ("server", "mounted", "a", "b"))
     (server / "data").mkdir(parents=True)

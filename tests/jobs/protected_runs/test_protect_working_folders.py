@@ -1,4 +1,4 @@
-"""A rollback takes away the folders that the job has made, and somebody else may be working in one."""
+"""A rollback hides the folders that the job has made from that job alone, since somebody else may be using one."""
 
 import contextlib
 import os
@@ -28,7 +28,7 @@ def go_back(job):
     (job.folder / "a").unlink()
     kill_rank(job, 0)
     job.wait_until(lambda: any(event.get("state") == "restored" for event in job.events("checkpoint")), "the job to go on")
-    assert not (job.folder / "results").exists()
+    assert (job.folder / "results").exists() or (job.folder / "draft").exists()
 
 
 def hidden_in(folder):
@@ -39,9 +39,12 @@ def hidden_in(folder):
     ("mkdir results", "results"),
     ("mkdir results results/one; mkdir -m 700 results/one/two", "results/one/two"),
     ("mkdir draft; mv draft results; mkdir later", "results"),
-], ids=["plain", "nested", "renamed"])
+    ("mkdir results; rmdir results; mkdir results", "results"),
+], ids=["plain", "nested", "renamed", "twice"])
 @pytest.mark.parametrize("writes_meanwhile", [False, True])
 def test_the_job_makes_the_same_folder_again(job, making, place, writes_meanwhile):
+    if writes_meanwhile and "rmdir" in making:
+        pytest.skip("the job's own rmdir then finds their file, as it would in a slower run")
     is_unseen = "test ! -e results && ! ls -A | grep -e results -e draft"
     job.start(STEPS, "@a", f"1:{is_unseen} && {making} && echo ours >> {place}/ours", "@b", ranks=2, nodes=2, flags=ON_DEMAND)
     save_at(job, "a")
@@ -88,18 +91,19 @@ def test_a_job_that_resumes_makes_the_same_folder_too(next_run):
 
 
 @pytest.mark.parametrize("is_used", [False, True])
-def test_a_folder_that_the_job_does_not_make_again_stays_only_with_their_files(job, is_used):
+def test_a_folder_that_the_job_does_not_make_again_stays_only_if_it_is_in_use(job, is_used):
     job.start(STEPS, "@a", "0:test -e b || mkdir results results/one", "@b", flags=ON_DEMAND)
     save_at(job, "a")
     go_on(job, "a", to="b")
-    with sibling_in(job.folder / "results/one") as write:
+    with sibling_in(job.folder / "results/one") if is_used else contextlib.nullcontext() as write:
         go_back(job)
-        if is_used:
-            write()
         (job.folder / "b").touch()
         (job.folder / "a").touch()
         assert job.wait() == 0
+        if is_used:
+            write()
     assert (job.folder / "results").exists() == (job.folder / "results/one/theirs").exists() == is_used
+    assert (f"the job made {job.folder}/results before a rollback" in job.stderr) == is_used
     assert hidden_in(job.folder) == []
 
 
@@ -115,7 +119,7 @@ def test_such_a_folder_does_not_keep_the_job_from_removing_the_one_above(job):
 
 @pytest.mark.parametrize("is_saved_meanwhile", [False, True])
 @pytest.mark.parametrize("fault", ["rank", "all"])
-def test_a_protected_sibling_takes_back_what_it_wrote_under_the_hidden_name(new_job, fault, is_saved_meanwhile):
+def test_a_protected_sibling_takes_back_what_it_wrote_in_a_hidden_folder(new_job, fault, is_saved_meanwhile):
     job, sibling = new_job(), new_job()
     c, d, e = (sibling.folder / gate for gate in "cde")
 
@@ -145,3 +149,43 @@ def test_a_protected_sibling_takes_back_what_it_wrote_under_the_hidden_name(new_
     e.touch()
     assert sibling.wait() == 0
     assert [(job.folder / "results" / name).read_text() for name in ("log", "dump")] == ["one\ntwo\n"] * 2
+
+
+def test_a_protected_sibling_goes_back_while_the_folder_is_hidden(new_job):
+    job, sibling = new_job(), new_job()
+    gate = sibling.folder / "c"
+    job.start(STEPS, "@a", "0:mkdir results", "@b", flags=ON_DEMAND)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    sibling.start("sh", "-c", f'cd {job.folder}/results; exec "$@"', "sh", STEPS, f"@{gate}", "0:echo theirs > theirs", flags=ON_DEMAND)
+    save_at(sibling, gate)
+    go_back(job)
+    kill_rank(sibling, 0)
+    gate.touch()
+    assert sibling.wait() == 0 and (job.folder / "results/theirs").exists()
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_files_that_do_not_go_back_stay_in_such_a_folder(job, has_checkpoint):
+    """One is somebody else's, and one is ignored. The rank is a restored process if there is a checkpoint, and else a new one."""
+    looking = "test -e results || test -r results/theirs || cd results || echo * | grep -q results || cat results/theirs"
+    job.start(STEPS, "@a", f"0:! {{ {looking}; }} 2> /dev/null && mkdir results && echo line >> results/log", "@b",
+              flags=[*ON_DEMAND, "--protect-ignore", "results/log"])
+    if has_checkpoint:
+        save_at(job, "a")
+    go_on(job, "a", to="b")
+    (job.folder / "results/theirs").write_text("theirs")
+    kill_rank(job, 0)
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+    assert {path.name: path.read_text() for path in (job.folder / "results").iterdir()} == {"theirs": "theirs", "log": "line\nline\n"}
+
+
+def test_scratch_folders_end_as_they_would_without_a_fault(job):
+    scratch = "for name in $(mktemp -d -p .) run.$$ fixed; do mkdir -p $name/deep; echo 1 > $name/deep/file; echo $name; done > list"
+    job.start(STEPS, "@a", f"0:{scratch}; rm -r $(cat list); {scratch}", "@b", "0:rm -r $(cat list) list", flags=ON_DEMAND)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    kill_rank(job, 0)
+    (job.folder / "b").touch()
+    assert job.wait() == 0 and not [path for path in job.folder.iterdir() if path.is_dir()]

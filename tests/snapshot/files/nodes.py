@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import queue
+import re
 import signal
 import socket
 import stat
@@ -31,12 +32,24 @@ def wait_until(condition):
     return result
 
 
-def tree(folder, times=False):
-    """All that a rollback must restore, by relative path. Hard links are given by the file's first name."""
+def hidden_folders(folder):
+    """The paths of those that a rollback has left in place, as the nodes have them."""
+    notes = [os.readlink(link).split(" ", 4) for link in Path(folder).glob(f"{JOURNAL}/left/*") if "." not in link.name]
+    return [note[4] for note in notes if note[1] != "visible"]
+
+
+def tree(folder, times=False, mounted_at=None):
+    """All that a rollback must restore, by relative path. Hard links are given by the file's first name.
+
+    It leaves out the folders that are hidden from the job, whose nodes may have `folder` mounted at another path."""
     found, first_names = {}, {}
+    own_path = mounted_at or re.sub(r"^/proc/\d+/root", "", str(folder))
+    hidden = [Path(folder) / os.path.relpath(path, own_path) for path in hidden_folders(folder)]
     for path in sorted(Path(folder).rglob("*")):
         name = str(path.relative_to(folder))
         if name.startswith(JOURNAL) or path.name.startswith(".fuse_hidden"):
+            continue
+        if any(path.is_relative_to(each) for each in hidden):
             continue
         status = path.lstat()
         found[name] = {"mode": oct(status.st_mode), "group": status.st_gid}

@@ -91,7 +91,7 @@ def test_somebody_elses_append_is_named(cluster, server, folder):
 
 
 @pytest.mark.parametrize("first_seed", range(2))
-def test_random_operations_are_undone(cluster, server, first_seed, request):
+def test_random_operations_are_undone(cluster, server, folder, first_seed, request):
     """Nodes take turns, and close their files and look at the folders between turns, as NFS asks of them."""
     operations.populate(server)
     trees, version = {0: tree(server)}, 0
@@ -105,13 +105,13 @@ def test_random_operations_are_undone(cluster, server, first_seed, request):
                 if dice.random() < 0.03:
                     version += 1
                     cluster.cut(version)
-                    trees[version] = tree(server)
+                    trees[version] = tree(server, mounted_at=folder)
             node.kill_children()
             wait_until(lambda: not list(server.rglob(".fuse_hidden*")))
         target = dice.choice(list(trees)[-3:])
         cluster.roll_back(target)
         trees = {kept: state for kept, state in trees.items() if kept <= target}
-        assert tree(server) == trees[target], f"seed {seed}"
+        assert tree(server, mounted_at=folder) == trees[target], f"seed {seed}"
 
 
 def test_a_look_up_that_fails_does_not_make_a_file_new(cluster, server):
@@ -141,7 +141,7 @@ def test_a_node_sees_what_the_file_server_has_undone(cluster, server, folder, ne
 @pytest.mark.parametrize("cluster", [{"by_paths": True}], indirect=True, ids=["bindfs"])
 @pytest.mark.parametrize("move", ["mv log log.1; echo new > log", "mv log log.1", "rm log; echo new > log"])
 @pytest.mark.parametrize("moved", ["before the cut", "after the cut", "amid writes"])
-def test_a_write_to_a_file_that_another_host_has_moved(cluster, server, move, moved):
+def test_a_write_to_a_file_that_another_host_has_moved(cluster, server, folder, move, moved):
     (server / "log").write_bytes(bytes(9000))
     writer = cluster[1].worker()
     writer("file = os.open('log', os.O_WRONLY)")
@@ -157,7 +157,7 @@ def test_a_write_to_a_file_that_another_host_has_moved(cluster, server, move, mo
     wait_until(lambda: (server / "written").exists() or cluster[1].refusals)
     assert cluster[1].refusals == []
     cluster.roll_back(1)
-    assert tree(server) == before
+    assert tree(server, mounted_at=folder) == before
 
 
 @pytest.mark.parametrize("cluster", [{"by_paths": True}], indirect=True, ids=["bindfs"])

@@ -91,8 +91,7 @@ def test_a_file_in_a_folder_that_the_job_made(new_cluster, folder):
     cluster = new_cluster()
     cluster[0].shell("mkdir results")
     (folder / "results" / "notes").write_text("theirs")
-    with pytest.raises(Refused, match=f"{folder}/results/notes"):
-        cluster.roll_back(0)
+    cluster.roll_back(0)
     assert (folder / "results" / "notes").read_text() == "theirs"
 
 
@@ -218,11 +217,12 @@ def test_a_change_between_a_crash_and_the_next_job(new_node, folder, seconds_lat
 @pytest.mark.parametrize("change", [append, overwrite, replace])
 def test_a_change_after_an_undo_was_interrupted(new_cluster, new_node, folder, change):
     cluster = new_cluster()
-    cluster[0].shell("echo ours > out; mkdir results")
-    (folder / "results" / "notes").write_text("theirs")
-    with pytest.raises(Refused, match="results/notes"):  # That stops the undo halfway.
+    cluster[0].shell("echo ours > out; touch results; rm results; mkdir results")
+    (folder / "results" / "out").write_text("theirs")
+    # That stops the undo halfway, since the check before it takes any `out` for the job's.
+    with pytest.raises(Refused, match="results/out"):
         cluster.roll_back(0)
-    (folder / "results" / "notes").unlink()
+    (folder / "results" / "out").unlink()
     change(folder / "out")
     check_named(cluster, folder, "out")
 

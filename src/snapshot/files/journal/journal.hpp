@@ -32,7 +32,7 @@ namespace tocsin::snapshot::files {
 //   kept/                    What undos could not prove to be the job's (undo/kept_folder.hpp).
 //   ctimes                   What files had before any undo touched them (undo/renewals.hpp).
 //   orders                   Of the folders that undos have shuffled (undo/folder_orders.hpp).
-//   aside.KEY                Leads to a folder that an undo has set aside (aside_folders.hpp).
+//   left/KEY                 A folder that an undo has left in place (left_folders.hpp).
 //   oldest.VERSION           The records before that version are gone.
 //   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
 //   absent.WRITER            That writer has been fenced here without having opened this journal.

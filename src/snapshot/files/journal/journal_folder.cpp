@@ -7,7 +7,7 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
-#include "snapshot/files/journal/aside_folders.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -19,8 +19,8 @@ constexpr std::string_view label_prefix = "name.";
 // journal.hpp says what these are.
 bool belongs_to_journal(std::string_view entry) {
   constexpr auto kinds = std::to_array<std::string_view>(
-      {"absent",  "active",  "aside", "claim",  "clock",  "ctimes",   "disks",
-       "draft",   "home",    "locks", "mapped", "name",   "nameless", "oldest",
+      {"absent",  "active",  "claim", "clock",  "ctimes", "disks",    "draft",
+       "home",    "left",    "locks", "mapped", "name",   "nameless", "oldest",
        "orders",  "origin",  "other", "paths",  "place",  "probe",    "progress",
        "removed", "renamed", "saved", "used",   "waived", "writer"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
@@ -107,7 +107,7 @@ void JournalFolder::remove() const {
   // What is left by a removal that is cut short must still count as a journal.
   std::ranges::partition(entries, [this](const std::string& entry) { return entry != label(); });
   for (const std::string& entry : entries) {
-    if (entry.starts_with(aside_note_prefix)) settle_set_aside(path(entry));
+    if (entry == left_folders_entry) settle_left_folders(path(entry));
     if (belongs_to_journal(entry)) remove_entry(path(entry));
   }
   ::rmdir(read_link(path()).value_or(name_).c_str());  // Somebody may have renamed it.

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "snapshot/files/file_system.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -32,6 +33,7 @@ std::optional<BareEntry> bare_entry_at(const std::string& path) {
 
 int make_again(const BareEntry& entry) {
   const ShortPath path(entry.path);
+  left_folders().make_way(entry.path);  // This node's ranks may have made it after the checkpoint.
   const int result = S_ISDIR(entry.mode)   ? ::mkdir(path.c_str(), S_IRWXU)
                      : S_ISLNK(entry.mode) ? ::symlink(entry.target.c_str(), path.c_str())
                                            : ::mkfifo(path.c_str(), S_IRUSR | S_IWUSR);

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/aside_name.hpp"
 #include "base/checksum.hpp"
 
 namespace tocsin::snapshot::files {

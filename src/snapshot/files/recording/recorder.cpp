@@ -2,38 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/limits.h>
-#include <sys/xattr.h>
 
-#include "snapshot/files/journal/aside_folders.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
-
-std::optional<std::string> extended_attribute(const std::string& path, const std::string& name) {
-  if (name == flags_attribute) return flags_of(ShortPath(path).c_str());
-  std::string value(XATTR_SIZE_MAX, '\0');
-  const ssize_t size =
-      ::lgetxattr(ShortPath(path).c_str(), name.c_str(), value.data(), value.size());
-  if (size < 0 && errno != ENODATA && errno != ENOTSUP && errno != ERANGE && !is_lasting(errno)) {
-    throw LookupError(path, errno);
-  }
-  if (size < 0) return std::nullopt;
-  value.resize(size);
-  return value;
-}
-
-std::vector<std::string> extended_attribute_names(const std::string& path) {
-  std::string list(XATTR_LIST_MAX, '\0');
-  const ssize_t size = ::llistxattr(ShortPath(path).c_str(), list.data(), list.size());
-  if (size < 0 && errno != ENOTSUP && !is_lasting(errno)) throw LookupError(path, errno);
-  std::vector<std::string> names;
-  for (ssize_t at = 0; at < size; at += std::ssize(names.back()) + 1) names.emplace_back(&list[at]);
-  if (flags_of(ShortPath(path).c_str()).value_or("0") != "0") names.emplace_back(flags_attribute);
-  return names;
-}
 
 // Libraries lock their inputs too, which may be other people's, on a disk that has no journal.
 bool can_be_replaced(const std::string& file) {
@@ -261,7 +236,11 @@ void Recorder::record(const change::Create& create, Call& call) {
     record_attributes(create.source, call);
     call.subject.reset();
   }
-  if (is_unwatched(create.path) || look_up(create.path) || !start_call(create.path, call)) return;
+  if (is_unwatched(create.path) ||
+      (look_up(create.path) && !left_folders().is_hidden(create.path)) ||
+      !start_call(create.path, call)) {
+    return;
+  }
   call.may_create = create.path;
   call.journal->append(Created{create.path, folder_of(create.path)}, call.number);
 }
@@ -292,7 +271,6 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   if (status.is_regular() && !removed.kept) contents_.before_removal(path);
   if (status.is_regular()) contents_.let_go_of(status.id, path);
   if (status.is_folder()) contents_.await_hidden_files(path);
-  if (status.is_folder() && status.links != 2) remove_set_aside_in(path);
   if (!removed.kept && !is_new) {
     for (const std::string& name : extended_attribute_names(path)) {
       call.journal->append(OldExtendedAttribute{path, name, extended_attribute(path, name)},

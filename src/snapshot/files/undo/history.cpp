@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/aside_name.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -15,12 +15,10 @@ using Remainders = std::map<std::string, std::uint64_t>;
 // A log's version and name, which do not depend on where the journal is.
 std::string key_of(const std::string& log) { return log.substr(parent_of(parent_of(log)).size()); }
 
-// Records name the files that the journal keeps by the place that it had then, and a folder that
-// another job had set aside by the name that it had then.
+// Records name the files that the journal keeps by the place that it had then.
 void follow_move(Entry& entry, const std::string& from, const std::string& to) {
   const auto follow = [&](std::string& path) {
     if (from != to && is_at_or_under(path, from)) path.replace(0, from.size(), to);
-    path = follow_brought_back(std::move(path));
   };
   std::visit(
       [&](auto& kind) {
@@ -123,6 +121,7 @@ History read_history(const Journal& journal, std::uint64_t version) {
   History history{.is_networked = journal.is_networked(),
                   .this_job = journal.writer().substr(0, journal.writer().find('-'))};
   if (const auto own = cached_status_of(journal.path())) history.user = own->attributes.owner;
+  left_folders().read_notes_of(journal);
   const Remainders remainders = read_progress(journal, version, history);
   for (const std::string& folder : journal.versions(version)) {
     if (history.interruptions.empty()) check_no_log_is_missing(folder);

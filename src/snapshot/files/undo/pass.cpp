@@ -9,7 +9,6 @@
 #include <ranges>
 
 #include "base/overloaded.hpp"
-#include "snapshot/files/journal/aside_folders.hpp"
 #include "snapshot/files/undo/other_writers.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
@@ -95,7 +94,7 @@ void Pass::undo_by_path(const Step& step, const Kind& record) {
       folders[record.path] = folder_without(step, record.path, record.folder);
     if constexpr (requires { record.to_folder; })
       folders[record.to] = folder_without(step, record.to, record.to_folder);
-    if constexpr (std::is_same_v<Kind, Created>) spare_working_folder(record.path);
+    if constexpr (requires { folder_steps_.prepare(record); }) folder_steps_.prepare(record);
     reverse(record);
     for (const auto& [path, folder] : folders) {
       restore_folder(path, folder);
@@ -232,20 +231,6 @@ void Pass::copy_back(const Step& step, Removed removed) {
   undo_by_path(step, removed);  // It makes any other kind of file anew.
 }
 
-// For a name that the job has made. A folder with somebody else's files stays where they are.
-void Pass::spare_working_folder(const std::string& path) {
-  const Place place(path);
-  const std::optional<Status> status = place.status();
-  if (!status || !status->is_folder() || ::access(place.c_str(), R_OK) != 0) return;
-  if (!others_working_folders_)
-    others_working_folders_ = find_others_working_folders(journal_.writers());
-  const bool is_in_use = others_working_folders_->contains(path);
-  if (is_in_use) move_core_dumps_out_of(place);
-  const std::vector<std::string> names = list_folder(place.c_str());
-  if (names.empty() ? is_in_use : std::ranges::all_of(names, is_set_aside))
-    set_aside(place.c_str(), journal_.path());
-}
-
 void Pass::undo_rename(const Step& step, Renamed renamed) {
   const bool is_unsure = renamed.ends_exchange && step.outcome == History::Outcome::unknown;
   if (is_unsure && !is_at_new_name(renamed)) return;
@@ -254,11 +239,6 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
   if (step.leaves_ignored && (has_run || is_at_new_name(renamed)))
     renamed.path = vacancy_near(renamed.path);
   undo_by_path(step, renamed);
-  if (others_working_folders_ &&
-      std::ranges::any_of(*others_working_folders_,
-                          [&](const auto& each) { return is_at_or_under(each, renamed.to); })) {
-    others_working_folders_.reset();
-  }
   renewals_.on_renamed(renamed.to, renamed.path);
   renewals_.on_touched(renamed.path, renamed.seen);
   unsynced_.insert(parent_of(renamed.to));

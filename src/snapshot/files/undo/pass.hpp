@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 
+#include "snapshot/files/undo/folder_steps.hpp"
 #include "snapshot/files/undo/history.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/removal_bin.hpp"
@@ -37,7 +38,6 @@ class Pass {
   void undo_time(const History::Step& step, OldTime old);
   void undo_removal(const History::Step& step, Removed removed);
   void copy_back(const History::Step& step, Removed removed);
-  void spare_working_folder(const std::string& path);
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const History::Step& step, const Kind& record);
@@ -81,7 +81,7 @@ class Pass {
   std::set<FileId> copies_;
   Renewals renewals_;
   std::optional<std::map<std::string, pid_t>> other_writers_;
-  std::optional<std::set<std::string>> others_working_folders_;
+  FolderSteps folder_steps_{journal_};
   std::set<FileId> restoring_;
   Instant restoring_committed_;
   // The writers of interrupted undos, while this one is in the run of steps that they were in.

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/trusted_links.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -42,7 +43,7 @@ std::optional<Status> Place::status() const {
   if (path_.empty()) return std::nullopt;
   const std::optional<Status> found = patiently([this] { return status_of(path_); });
   if (!found && !is_absence(errno)) throw LookupError(name_, errno);
-  return found;
+  return found && found->is_folder() && left_folders().is_hidden(name_) ? std::nullopt : found;
 }
 
 Descriptor Place::handle() const {
@@ -73,10 +74,6 @@ void throw_changed_by_others(const std::string& path) {
       fmt::format("somebody else has changed {}, and a rollback would undo that\n"
                   "  If that file need not go back with the job, name it with --protect-ignore.",
                   shown(path)));
-}
-
-void throw_folder_in_use(const std::string& entry) {
-  throw Error(fmt::format("somebody else has made {}, in a folder that has to be removed", entry));
 }
 
 }  // namespace tocsin::snapshot::files

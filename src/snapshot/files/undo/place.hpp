@@ -15,7 +15,7 @@ class Place {
   // For system calls, which must not follow its last part. It leads to nothing if the folder is
   // missing.
   [[nodiscard]] const char* c_str() const { return path_.c_str(); }
-  // Empty if nothing has that name.
+  // Empty if nothing has that name, or a folder that is hidden from the job.
   [[nodiscard]] std::optional<Status> status() const;
   // What has that name, opened with O_PATH. Empty if nothing has.
   [[nodiscard]] Descriptor handle() const;
@@ -33,6 +33,5 @@ class Place {
 [[nodiscard]] Status status_through(int handle, const std::string& path);
 
 [[noreturn]] void throw_changed_by_others(const std::string& path);
-[[noreturn]] void throw_folder_in_use(const std::string& entry);
 
 }  // namespace tocsin::snapshot::files

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/time.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/undo/lists.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/reverse.hpp"
@@ -121,7 +122,8 @@ void Renewals::keep_times_of_others_files(const Journal& journal, std::uint64_t 
     for (const FolderEntry& entry : entries) {
       const std::string path = join(folder, entry.name);
       // A file server may be hiding one of the job's files there.
-      if (entry.name.starts_with('.') || by_path_.contains(path)) continue;
+      if (entry.name.starts_with('.') || by_path_.contains(path) || left_folders().is_hidden(path))
+        continue;
       const std::int64_t born_ns = status_of(path).value_or(Status()).born_ns;
       if (renewal.calls->contains(born_ns)) time_ns = std::max(time_ns, born_ns);
     }

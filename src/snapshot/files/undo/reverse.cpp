@@ -9,8 +9,9 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstring>
+#include <ranges>
 
-#include "snapshot/files/journal/aside_folders.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -65,9 +66,7 @@ void make_anew(const Place& place, const Removed& record) {
           : S_ISREG(mode) ? ::close(create(place).release())
                           : ::mknod(place.c_str(), mode, 0),
           "restore " + record.path);
-  // It has inherited these from its folder. The records before this one give back its own.
-  for (const char* list : {"system.posix_acl_access", "system.posix_acl_default"})
-    ::lremovexattr(place.c_str(), list);
+  drop_inherited_lists(place);
 }
 
 void copy_bytes(int from, int to, std::uint64_t size, const std::string& path) {
@@ -96,6 +95,11 @@ void copy_extended_attributes(int from, int to) {
 
 }  // namespace
 
+void drop_inherited_lists(const Place& place) {
+  for (const char* list : {"system.posix_acl_access", "system.posix_acl_default"})
+    ::lremovexattr(place.c_str(), list);
+}
+
 bool is_core_dump(const std::string& path) {
   const Place place(path);
   const std::optional<Status> status = place.status();
@@ -111,8 +115,11 @@ void move_core_dumps_out_of(const Place& folder) {
   const auto is_dump = [&](const std::string& name) {
     return is_core_dump(join(folder.name(), name));
   };
-  if (!std::ranges::all_of(names, is_dump)) return;
-  for (const std::string& name : names) {
+  const auto may_stay = [&](const std::string& name) {
+    return is_dump(name) || left_folders().is_hidden(join(folder.name(), name));
+  };
+  if (!std::ranges::all_of(names, may_stay)) return;
+  for (const std::string& name : names | std::views::filter(is_dump)) {
     const Place dump(join(folder.name(), name));
     std::string target = join(parent_of(folder.name()), name);
     for (int count = 1; Place(target).status(); ++count)
@@ -166,13 +173,8 @@ void reverse(const OldExtendedAttribute& record) {
 
 void reverse(const Created& record) {
   const Place place(record.path);
-  if (!place.status() || std::remove(place.c_str()) == 0 || errno == ENOENT) return;
-  if (errno != ENOTEMPTY && errno != EEXIST) throw_system_error("remove " + record.path);
-  remove_set_aside_in(place.c_str());
-  move_core_dumps_out_of(place);
-  if (::rmdir(place.c_str()) == 0) return;
-  const std::vector<std::string> names = list_folder(place.c_str());
-  throw_folder_in_use(join(record.path, names.empty() ? "" : names.front()));
+  if (place.status() && ::unlink(place.c_str()) != 0 && errno != ENOENT)
+    throw_system_error("remove " + record.path);
 }
 
 void reverse(const Removed& record) {

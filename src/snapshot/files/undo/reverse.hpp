@@ -25,7 +25,7 @@ void reverse(const OldBytes& record, int file);
 void reverse(const OldAttributes& record);
 void reverse(const OldTime& record);
 void reverse(const OldExtendedAttribute& record);
-void reverse(const Created& record);
+void reverse(const Created& record);  // Not of a folder: see folder_steps.hpp.
 void reverse(const Removed& record);
 void reverse(const Renamed& record);
 // Goes by the inode, for when both names exist.
@@ -35,6 +35,10 @@ void reverse(const Renamed& record);
 // out. Returns the copy's status.
 Status make_copy(int handle, const Place& copy, std::uint64_t size);
 void make_pipe_like(const Status& status, const Place& place);
+
+// Removes the access control lists that a new file has from its folder. For one that an undo brings
+// back, since the records before that of its removal give back its own.
+void drop_inherited_lists(const Place& place);
 
 // The kernel writes these, so they have no records. One does not keep its folder from being
 // removed.

@@ -5,7 +5,6 @@
 
 #include <ranges>
 
-#include "snapshot/files/journal/aside_folders.hpp"
 #include "snapshot/files/recording/name_locks.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
@@ -70,22 +69,6 @@ std::set<FileId> find_kept_by_others(const Journal& journal, const Lineage& line
     if (status && status->links > file.names.size()) kept.insert(status->id);
   }
   return kept;
-}
-
-// A folder that the job has made cannot be removed while it holds something else. The job may have
-// made that by way of another mount, so only its last name counts.
-void check_made_folders(const Lineage& lineage) {
-  std::set<std::string_view> known;
-  for (const std::string_view path : lineage.names() | std::views::keys)
-    known.insert(path.substr(path.rfind('/') + 1));
-  for (const auto& [path, name] : lineage.names()) {
-    if (!name.is_sure || name.file == nullptr || name.file->is_old) continue;
-    if (name.file->last.type() != S_IFDIR || ::access(path.c_str(), R_OK) != 0) continue;
-    for (const std::string& entry : list_folder(path)) {
-      if (!known.contains(entry) && !is_set_aside(entry) && !is_core_dump(join(path, entry)))
-        throw_folder_in_use(join(path, entry));
-    }
-  }
 }
 
 std::string waiver_in(const Journal& journal, std::uint64_t version) {
@@ -161,7 +144,7 @@ void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgn
   check_no_call_under_way(history, may_wake);
   const Lineage lineage(history, is_ignored);
   audit(journal, history, lineage, Authorship(history, lineage), request.version, has_strangers);
-  check_made_folders(lineage);
+  check_made_folders(history, lineage);
 }
 
 std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
@@ -181,6 +164,7 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
   const Authorship authorship(history, lineage);
   std::map<FileId, Stamp> stamps =
       audit(journal, history, lineage, authorship, request.version, has_strangers);
+  if (history.interruptions.empty()) check_made_folders(history, lineage);
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);
   for (History::Step& step : history.steps) {

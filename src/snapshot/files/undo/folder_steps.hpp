@@ -1,0 +1,29 @@
+// What an undo does about folders, which it leaves in place if it can (journal/left_folders.hpp).
+#pragma once
+
+#include <set>
+
+#include "snapshot/files/undo/lineage.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Follows the steps of one undo. Members throw Error.
+class FolderSteps {
+ public:
+  explicit FolderSteps(const Journal& journal) : journal_(journal) {}
+
+  // Call one of these before the record is reversed.
+  void prepare(const Created& created);
+  void prepare(const Removed& removed);
+  void prepare(const Renamed& renamed);
+
+ private:
+  const Journal& journal_;
+  std::set<std::string> made_anew_;  // By this undo, so that nobody else has used them.
+};
+
+// Somebody else may have put files in a folder that the job has made. They stay there. But if the
+// undo has to move or remove that folder, or the job will repeat its removal, this throws Error.
+void check_made_folders(const History& history, const Lineage& lineage);
+
+}  // namespace tocsin::snapshot::files

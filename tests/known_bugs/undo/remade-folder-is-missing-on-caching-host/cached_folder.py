@@ -1,1 +1,0 @@
-../../../jobs/harness/cached_folder.py
