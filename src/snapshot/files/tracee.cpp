@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <climits>
 #include <filesystem>
 #include <fstream>
@@ -72,6 +73,18 @@ std::string field_of(const std::string& text, std::string_view name) {
 
 bool Tracee::is_thread_of(pid_t process) const {
   return ::syscall(SYS_tgkill, process, thread_, 0) == 0;
+}
+
+bool Tracee::has_our_rights() const {
+  const auto is_same = [this](std::string_view field) {
+    return proc_field(thread_, "status", field) == proc_field(::getpid(), "status", field);
+  };
+  const auto is_shared = [this](std::string_view space) {
+    return is_same_file(fmt::format("/proc/{}/ns/{}", thread_, space),
+                        join("/proc/self/ns", space));
+  };
+  return std::ranges::all_of(std::array{"Uid", "Gid", "Groups", "CapEff"}, is_same) &&
+         is_shared("user") && is_shared("mnt");
 }
 
 bool Tracee::read(std::uint64_t address, std::span<std::byte> out) const {

@@ -31,6 +31,8 @@ class Tracee {
   [[nodiscard]] std::uint64_t argument(std::size_t index) const { return arguments_.at(index); }
   [[nodiscard]] int integer(std::size_t index) const { return static_cast<int>(argument(index)); }
   [[nodiscard]] bool is_thread_of(pid_t process) const;
+  // Whether the kernel refuses this thread whatever it refuses the tracer, and for the same reason.
+  [[nodiscard]] bool has_our_rights() const;
 
   [[nodiscard]] bool read(std::uint64_t address, std::span<std::byte> out) const;
   template <typename T>

@@ -18,6 +18,7 @@
 
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/files/recording/sources.hpp"
+#include "snapshot/tracer/removal_rights.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -158,12 +159,18 @@ Decoded open_with_options(const Tracee& t) {
   return open(t, t.integer(0), 1, static_cast<int>(flags));
 }
 
+Decoded remove(const Tracee& t, const Path& path, bool needs_folder) {
+  if (path && !needs_folder) check_may_unlink(t, *path);
+  return make<Remove>(path, needs_folder);
+}
+
 // With `at`, each of the two paths comes after a folder's descriptor.
 Decoded rename(const Tracee& t, bool at, int flags = 0) {
   const Path from = at ? path_at(t, 0, keep) : path(t, 0, keep);
   if (!from) return std::nullopt;
   const Path to = at ? path_at(t, 2, keep) : path(t, 1, keep);
   if (!to) return std::nullopt;
+  if (flags == 0) check_may_rename_over(t, *from, *to);
   return Rename{*from, *to, (flags & RENAME_EXCHANGE) != 0, flags != RENAME_NOREPLACE};
 }
 
@@ -294,9 +301,9 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_link, DECODE(link(t, false))},
     {SYS_linkat, DECODE(link(t, true))},
     {SYS_bind, bind},
-    {SYS_unlink, DECODE(make<Remove>(path(t, 0, keep)))},
-    {SYS_unlinkat, DECODE(make<Remove>(path_at(t, 0, keep), t.integer(2) == AT_REMOVEDIR))},
-    {SYS_rmdir, DECODE(make<Remove>(path(t, 0, keep), true))},
+    {SYS_unlink, DECODE(remove(t, path(t, 0, keep), false))},
+    {SYS_unlinkat, DECODE(remove(t, path_at(t, 0, keep), t.integer(2) == AT_REMOVEDIR))},
+    {SYS_rmdir, DECODE(remove(t, path(t, 0, keep), true))},
     {SYS_rename, DECODE(rename(t, false))},
     {SYS_renameat, DECODE(rename(t, true))},
     {SYS_renameat2, DECODE(rename(t, true, t.integer(4)))},

@@ -199,6 +199,25 @@ def test_a_call_that_cannot_remove_a_file_leaves_its_ctime(new_cluster, folder, 
     assert (folder / "restart").stat().st_ctime_ns == before
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="giving files away and mounting need root")
+@pytest.mark.parametrize("call, error", [
+    ("os.unlink('closed/restart')", errno.EACCES),
+    ("os.rename('draft', 'closed/restart')", errno.EACCES),
+    ("os.rename('closed/restart', 'draft')", errno.EACCES),
+    ("os.unlink('sticky/restart')", errno.EPERM),
+    ("os.rename('mounted/restart', 'draft')", errno.EXDEV),
+])
+def test_a_removal_that_is_forbidden_moves_no_ctime(new_cluster, folder, call, error):
+    subprocess.run("mkdir closed sticky mounted; touch draft closed/restart sticky/restart mounted/restart; chmod a-w closed;"
+                   "chmod 1777 sticky; chmod 666 sticky/restart; chown -R nobody sticky; sleep 0.02", shell=True, cwd=folder, check=True)
+    files = [folder / "draft", *folder.glob("*/restart")]
+    before = [path.stat().st_ctime_ns for path in files]
+    as_user = ["unshare", "--mount", "sh", "-ec", 'mount --bind mounted mounted; exec "$@"', "sh",
+               "setpriv", "--bounding-set", "-dac_override,-fowner"]
+    assert new_cluster(enter=as_user)[0].worker()(call) == f"errno {error}"
+    assert [path.stat().st_ctime_ns for path in files] == before
+
+
 @pytest.mark.parametrize("linked", ["before the cut", "after the cut"])
 @pytest.mark.parametrize("then", ["", "rm restart.old"])
 def test_a_file_that_still_has_a_name_gets_no_further_link(new_cluster, folder, linked, then):

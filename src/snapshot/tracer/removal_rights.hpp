@@ -1,0 +1,15 @@
+// The journal keeps a file by a hard link before the call that removes it. That link moves the
+// file's ctime for good, even if the call then fails. So the kernel is first asked, by calls that
+// change nothing, whether it will refuse. Both functions then throw LookupError with its errno.
+#pragma once
+
+#include <string>
+
+#include "snapshot/files/tracee.hpp"
+
+namespace tocsin::snapshot::files {
+
+void check_may_unlink(const Tracee& caller, const std::string& path);
+void check_may_rename_over(const Tracee& caller, const std::string& from, const std::string& to);
+
+}  // namespace tocsin::snapshot::files
