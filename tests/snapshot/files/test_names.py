@@ -199,6 +199,18 @@ def test_a_call_that_cannot_remove_a_file_leaves_its_ctime(new_cluster, folder, 
     assert (folder / "restart").stat().st_ctime_ns == before
 
 
+@pytest.mark.parametrize("change", ["rm inbox/theirs", "mv inbox/theirs inbox/done"])
+def test_a_folder_keeps_a_new_time_for_somebody_elses_change_in_the_jobs_tick(new_cluster, folder, change):
+    subprocess.run("mkdir inbox; touch inbox/theirs; touch -d 2001-01-01 inbox", shell=True, cwd=folder, check=True)
+    cluster = new_cluster()
+    cluster[0].shell("touch inbox/ours")
+    tick = (folder / "inbox").stat().st_mtime_ns
+    subprocess.run(change, shell=True, cwd=folder, check=True)
+    os.utime(folder / "inbox", ns=(tick, tick))
+    cluster.roll_back(0)
+    assert (folder / "inbox").stat().st_mtime_ns == tick and not (folder / "inbox/ours").exists()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="giving files away and mounting need root")
 @pytest.mark.parametrize("call, error", [
     ("os.unlink('closed/restart')", errno.EACCES),

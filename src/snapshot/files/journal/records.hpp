@@ -195,6 +195,14 @@ struct OldOrder {
   static auto fields(auto& self) { return std::tie(self.path, self.names); }
 };
 
+// Of a folder, before a node first changes its names in a version. See undo/renewals.hpp.
+struct OldNames {
+  std::string path;
+  std::uint64_t hash = 0;
+
+  static auto fields(auto& self) { return std::tie(self.path, self.hash); }
+};
+
 struct OldExtendedAttribute {
   std::string path;
   std::string name;
@@ -308,7 +316,7 @@ struct Restoring {
 
 using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
-                           Restoring, OldTime, OldOrder, Written, WritesDone>;
+                           Restoring, OldTime, OldOrder, Written, WritesDone, OldNames>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.

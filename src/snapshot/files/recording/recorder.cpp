@@ -129,11 +129,15 @@ bool Recorder::is_unwatched(const std::string& path) const {
   return !path.starts_with("/proc/") && journals_.is_ignored(path);
 }
 
-std::optional<Sighting> Recorder::folder_of(const std::string& path) const {
+std::optional<Sighting> Recorder::folder_of(const std::string& path, Journal& journal) {
   const std::string folder = parent_of(path);
   const std::optional<Status> status =
       journals_.is_ignored(folder) ? std::nullopt : status_of(folder);
-  return status ? std::optional(sighting_of(*status)) : std::nullopt;
+  if (!status) return std::nullopt;
+  if (hashed_.insert(status->id).second) {
+    if (const auto hash = hash_of_names(folder)) journal.append(OldNames{folder, *hash});
+  }
+  return sighting_of(*status);
 }
 
 bool Recorder::start_call(const std::string& path, Call& call) {
@@ -175,6 +179,7 @@ std::set<FileId> Recorder::end_version() {
   links_made_.clear();
   spares_.clear();
   ordered_.clear();
+  hashed_.clear();
   locked_exclusively_.clear();
   return std::exchange(locked_, {});
 }
@@ -226,7 +231,7 @@ void Recorder::record(const change::Open& open, Call& call) {
   if (found) {
     call.found = found->id;
   } else {
-    call.journal->append(Created{open.file, folder_of(open.file)}, call.number);
+    call.journal->append(Created{open.file, folder_of(open.file, *call.journal)}, call.number);
   }
 }
 
@@ -242,7 +247,7 @@ void Recorder::record(const change::Create& create, Call& call) {
     return;
   }
   call.may_create = create.path;
-  call.journal->append(Created{create.path, folder_of(create.path)}, call.number);
+  call.journal->append(Created{create.path, folder_of(create.path, *call.journal)}, call.number);
 }
 
 void Recorder::record(const change::Remove& remove, Call& call) {
@@ -258,7 +263,7 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   Removed removed{.path = path,
                   .attributes = status.attributes,
                   .seen = sighting_of(status),
-                  .folder = folder_of(path)};
+                  .folder = folder_of(path, *call.journal)};
   call.takes = {path, status.id};
   if (status.is_symbolic_link()) {
     const std::optional<std::string> text = read_link(path);
@@ -341,7 +346,8 @@ void Recorder::record(const change::Rename& rename, Call& call) {
     if (journals_.is_ignored(rename.path)) {
       if (replaced) record_removal(rename.to, call, Keep::a_link);
       call.may_create = rename.to;
-      return call.journal->append(Created{rename.to, folder_of(rename.to)}, call.number);
+      return call.journal->append(Created{rename.to, folder_of(rename.to, *call.journal)},
+                                  call.number);
     }
   }
   on_change_(*call.journal, rename.path);
@@ -353,7 +359,7 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   const auto append = [&](const std::string& from, const std::string& to, const Status& file,
                           bool ends_exchange = false) {
     call.journal->append(Renamed{from, to, sighting_of(file), ends_exchange, source != destination,
-                                 folder_of(from), folder_of(to)},
+                                 folder_of(from, *call.journal), folder_of(to, *call.journal)},
                          call.number);
   };
   if (rename.exchanges) {

@@ -69,7 +69,8 @@ class Recorder {
   void record(const change::SetExtendedAttribute& set, Call& call);
 
   [[nodiscard]] bool is_unwatched(const std::string& path) const;
-  [[nodiscard]] std::optional<Sighting> folder_of(const std::string& path) const;
+  // For a call that is about to change `path`: how the folder above is now. Logs its OldNames.
+  [[nodiscard]] std::optional<Sighting> folder_of(const std::string& path, Journal& journal);
   bool start_call(const std::string& path, Call& call);
   void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);
@@ -88,6 +89,7 @@ class Recorder {
   std::set<FileId> locked_;
   std::set<FileId> locked_exclusively_;
   std::set<FileId> ordered_;  // Folders that need no further OldOrder in this version.
+  std::set<FileId> hashed_;   // The same for OldNames.
   std::set<std::pair<FileId, std::string>> links_made_;
   std::map<std::pair<FileId, std::uint64_t>, std::optional<std::string>> spares_;  // By generation.
   std::uint64_t call_count_ = 0;

@@ -128,7 +128,8 @@ bool is_changed_by_job(const History& history, const std::string& path) {
     if (renamed == nullptr)
       return path_of(step.entry) == path && !std::holds_alternative<Locked>(step.entry) &&
              !std::holds_alternative<CallStart>(step.entry) &&
-             !std::holds_alternative<OldOrder>(step.entry);
+             !std::holds_alternative<OldOrder>(step.entry) &&
+             !std::holds_alternative<OldNames>(step.entry);
     return is_at_or_under(path, renamed->path) || is_at_or_under(path, renamed->to);
   });
 }

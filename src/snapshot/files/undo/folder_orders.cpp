@@ -9,6 +9,8 @@
 #include <unordered_map>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/undo/lists.hpp"
 
 namespace tocsin::snapshot::files {
@@ -72,6 +74,17 @@ std::vector<FolderEntry> read_entries(const std::string& folder) {
   }
   if (errno != 0) return {};
   return entries;
+}
+
+std::optional<std::uint64_t> hash_of_names(const std::string& folder) try {
+  std::uint64_t sum = 0;
+  for (const std::string& name : list_folder(ShortPath(folder).c_str())) {
+    if (!is_hidden_from_job(folder, name) && !is_hidden_until_closed(join(folder, name)))
+      sum += checksum_of({name});
+  }
+  return sum;
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 bool needs_old_order(const std::string& folder) {

@@ -22,6 +22,9 @@ struct FolderEntry {
 // As the kernel lists them. Empty if the folder cannot be read, or is too large for a record.
 [[nodiscard]] std::vector<FolderEntry> read_entries(const std::string& folder);
 
+// Of the names that the job is shown in `folder`, in any order. Empty if it cannot be read.
+[[nodiscard]] std::optional<std::uint64_t> hash_of_names(const std::string& folder);
+
 // False if the order in that folder depends on the names alone, and so goes back with them. Or if
 // hosts may give its files different inode numbers, and so would not all be shown one order.
 [[nodiscard]] bool needs_old_order(const std::string& folder);

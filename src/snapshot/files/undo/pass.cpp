@@ -128,6 +128,7 @@ void Pass::undo(const Step& step) {
                  [&](const BurstStart& burst) { undo_burst(step, burst); },
                  [&](const OldBytes&) { undo_bytes(step); },
                  [&](const OldOrder& order) { renewals_.on_listed(order); },
+                 [&](const OldNames& names) { renewals_.on_hashed(names); },
                  [&](const Locked& locked) { free_lock(step, locked); },
                  [&](const Created& created) { undo_creation(step, created); },
                  [&](const OldTime& old) { undo_time(step, old); },

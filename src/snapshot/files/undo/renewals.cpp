@@ -104,6 +104,14 @@ void Renewals::on_call_in(const std::string& folder, std::int64_t left_ns) {
 }
 
 void Renewals::keep_times_of_others_files(const Journal& journal, std::uint64_t version) const {
+  for (const auto& [folder, renewal] : by_path_) {
+    std::optional<Status> status = renewal.calls ? status_of(folder) : std::nullopt;
+    if (!status || status->stamp.modified_ns >= renewal.calls->last_ns ||
+        (renewal.old_names && hash_of_names(folder) == renewal.old_names))
+      continue;
+    status->stamp.modified_ns = renewal.calls->last_ns;
+    reverse(OldTime{folder, sighting_of(*status)});
+  }
   // What an undo to a later version has made anew was born among the job's calls too.
   for (const std::string& later : journal.versions(version + 1)) {
     if (!Journal::files_in(later, "undone.").empty()) return;

@@ -22,13 +22,14 @@ class Renewals {
   // A call that has been undone had left that time, in this folder or in its other one.
   void on_call_in(const std::string& folder, std::int64_t left_ns);
   void on_listed(const OldOrder& order) { orders_[order.path] = order; }
+  void on_hashed(const OldNames& old) { by_path_[old.path].old_names = old.hash; }
   // Before a copy takes the place of a file in it.
   void note_order(const Journal& journal, const std::string& folder);
   void on_removed(const std::string& path);
   void on_renamed(const std::string& from, const std::string& to);
   // Somebody else's change in a folder shows by its time, unless it falls in the same tick as a
-  // call of the job's. A new file still shows by its birth, which the folder then gets for its
-  // time.
+  // call of the job's. So a folder's time stays back only if it has its old names again. A file
+  // that has replaced another still shows by its birth, which the folder then gets for its time.
   void keep_times_of_others_files(const Journal& journal, std::uint64_t version) const;
   // Adds them to those of earlier undos to that version. A full disk must not stop an undo, so this
   // may do nothing.
@@ -42,8 +43,9 @@ class Renewals {
  private:
   struct Renewal {
     std::optional<std::uint64_t> old_inode;
-    std::optional<Sighting> seen;    // The earliest.
-    std::optional<TimeRange> calls;  // Of a folder.
+    std::optional<Sighting> seen;            // The earliest.
+    std::optional<TimeRange> calls;          // Of a folder.
+    std::optional<std::uint64_t> old_names;  // A folder's earliest hash.
     std::uint64_t step = 0;
   };
 
