@@ -62,11 +62,7 @@ int SignalReads::made_by(pid_t thread, const user_regs_struct& call) {
 }
 
 void SignalReads::watch(pid_t thread, const user_regs_struct& call, int descriptor) {
-  add_filter(thread, call, image::descriptor_filter(std::array{descriptor}));
-}
-
-void SignalReads::add_filter(pid_t thread, const user_regs_struct& call,
-                             const std::vector<sock_filter>& code) {
+  const std::vector<sock_filter> code = image::descriptor_filter(std::array{descriptor});
   const std::size_t size = code.size() * sizeof(sock_filter);
   const std::uint64_t code_address = (call.rsp - stack_in_use - size) & ~7UL;
   const sock_fprog filter{static_cast<unsigned short>(code.size()),

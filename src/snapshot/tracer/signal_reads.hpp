@@ -30,8 +30,6 @@ class SignalReads {
   // Sends the thread on a detour, from the call that has just returned, to add the filter.
   // That serves for the copy of an inherited descriptor too (inherited_offsets.hpp).
   void watch(pid_t thread, const user_regs_struct& call, int descriptor);
-  // The same for any filter.
-  void add_filter(pid_t thread, const user_regs_struct& call, const std::vector<sock_filter>& code);
   // For any trapped call, and any that has returned. True if it is that detour's.
   [[nodiscard]] bool on_call(pid_t thread) const;
   [[nodiscard]] bool on_returned(pid_t thread);

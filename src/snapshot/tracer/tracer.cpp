@@ -151,7 +151,7 @@ void Tracer::on_trap(pid_t thread) {
   if (*data != foreign_call && !attempt(thread, [&] { offsets_.on_call(thread, r); })) return;
   if (r.orig_rax == SYS_uname || r.orig_rax == SYS_rt_sigpending || SignalReads::is_watched(r))
     return resume_until_return(thread);
-  if (change_times_.is_watched(r) || link_counts_.is_watched(r)) return resume_until_return(thread);
+  if (change_times_.is_watched(r)) return resume_until_return(thread);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
   if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
@@ -270,8 +270,7 @@ void Tracer::start_change(pid_t thread, change::Change change, bool has_locks,
   handlers_.after_recording(change, thread);
   const bool may_need_room = !stand_in && room_waits_.on_call(thread, change);
   if (call.is_empty() && !has_locks && !stand_in) {
-    const bool has_kept_link = open != nullptr && link_counts_.on_open(thread, open->file);
-    return has_kept_link || may_need_room ? resume_until_return(thread) : resume(thread);
+    return may_need_room ? resume_until_return(thread) : resume(thread);
   }
   calls_.emplace(thread, std::move(call));
   if (!stand_in) return resume_until_return(thread);
@@ -301,7 +300,6 @@ void Tracer::on_call_returned(pid_t thread) {
       on_signal_taken(thread, *registers, *info);
   }
   if (registers) change_times_.on_returned(thread, *registers);
-  if (registers) hide_kept_links(thread, *registers);
   if (registers && SignalReads::is_watched(*registers)) {
     on_signal_descriptor_used(thread, *registers);
     watch_copy_of_inherited(thread, *registers);
@@ -321,17 +319,6 @@ void Tracer::on_call_returned(pid_t thread) {
   attempt(thread, [&] {
     if (!registers || room_waits_.on_returned(thread, *registers)) resume(thread);
   });
-}
-
-// A restored process gets no such filter, which would take the place of its own for those calls.
-void Tracer::hide_kept_links(pid_t thread, const user_regs_struct& call) {
-  if (link_counts_.ends_open(thread)) {
-    if (static_cast<long>(call.rax) >= 0 && !image::translates_its_calls(thread) &&
-        families_.begins_to_count_links(thread))
-      signal_reads_.add_filter(thread, call, LinkCounts::filter());
-  } else if (link_counts_.is_watched(call) && call.rax == 0 && families_.counts_links(thread)) {
-    link_counts_.on_returned(thread, call);
-  }
 }
 
 bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
@@ -484,7 +471,6 @@ void Tracer::on_gone(pid_t thread) {
   timed_waits_.on_gone(thread);
   cut_transfers_.on_gone(thread);
   signal_reads_.on_gone(thread);
-  link_counts_.on_gone(thread);
   room_waits_.forget(thread);
   ordered_listings_.on_gone(thread);
   renaming_.erase(thread);

@@ -12,7 +12,6 @@
 #include "snapshot/tracer/families/families.hpp"
 #include "snapshot/tracer/inherited_offsets.hpp"
 #include "snapshot/tracer/left_folder_calls.hpp"
-#include "snapshot/tracer/link_counts.hpp"
 #include "snapshot/tracer/ordered_listings.hpp"
 #include "snapshot/tracer/room_waits.hpp"
 #include "snapshot/tracer/signal_reads.hpp"
@@ -91,7 +90,6 @@ class Tracer {
   void release_names(pid_t thread);
   void admit_waiting();
   void on_call_returned(pid_t thread);
-  void hide_kept_links(pid_t thread, const user_regs_struct& call);
   void on_signal(pid_t thread, int received);
   void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
   [[nodiscard]] bool may_have_seen_sigterm(pid_t thread) const;
@@ -122,7 +120,6 @@ class Tracer {
   std::vector<image::Renewal> renewals_;
   ChangeTimes change_times_;
   MissingNames missing_names_;
-  LinkCounts link_counts_{recorder_.journals()};
   OrderedListings ordered_listings_{recorder_.orders(), processes_};
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.

@@ -1,4 +1,4 @@
-"""The undo records keep a removed file by a link, which a program that opens it by another name does not count."""
+"""The undo records hold no link to a removed file that still has another name, since programs would count it."""
 
 import sys
 
@@ -14,7 +14,7 @@ REPLACE = "echo new >new; mv new restart"
 
 
 def link_restart(job, *names):
-    """The other names are outside the working folder, where the tracer does not look for them."""
+    """The other names are outside the working folder, where only an undo looks for them."""
     for folder in "run", "archive":
         (job.folder / folder).mkdir()
     (job.folder / "run/restart").write_text("old\n")
@@ -56,3 +56,16 @@ def test_a_process_that_has_such_a_file_open_is_saved_and_restored(job):
         kill_rank(job, 0)
     (job.folder / "run/a").touch()
     assert job.wait() == 0 and (job.folder / "run/seen").read_text() == "old\n"
+
+
+def test_a_program_that_only_looks_counts_no_further_link_and_a_rollback_links_the_file_again(job):
+    link_restart(job, "restart")
+    count = "stat -c %h ../archive/restart >>../counts"
+    job.start(STEPS, "@a", f"0:{count}; echo more >>restart; {REPLACE}; {count}", "@b", flags=[*FLAGS, "--protect-ignore", "../counts"])
+    save_at(job, "a")
+    (job.folder / "run/a").touch()
+    job.wait_for_output("^at b")
+    kill_rank(job, 0)
+    (job.folder / "run/b").touch()
+    assert job.wait() == 0 and (job.folder / "counts").read_text().split() == ["2", "1"] * 2
+    assert (job.folder / "archive/restart").read_text() == "old\nmore\n"

@@ -261,6 +261,27 @@ def test_a_file_with_a_name_in_another_folder_gets_no_further_link(new_cluster, 
     assert tree(folder, times=True) == before
 
 
+@pytest.mark.parametrize("then", [":", "mv ../archive/1 ../archive/moved", "rm ../archive/1", "echo more >> ../archive/1"])
+@pytest.mark.parametrize("first", [":", "echo more >> 1"])
+def test_names_come_back_as_links_to_distant_ones(new_cluster, folder, tmp_path, first, then):
+    subprocess.run("mkdir ../archive; for n in 1 2 3; do echo $n > $n; ln $n ../archive; done", shell=True, cwd=folder, check=True)
+    before = tree(folder), tree(tmp_path / "archive")
+    cluster = new_cluster()
+    cluster[0].shell(f"{first}; rm 1 2 3; test $(stat -c %h ../archive/1) = 1; {then}")
+    cluster.roll_back(0)
+    assert (tree(folder), tree(tmp_path / "archive")) == before
+    assert all((folder / name).samefile(tmp_path / "archive" / name) for name in "123")
+
+
+def test_a_new_link_to_a_distant_input_is_removed_without_a_copy(new_cluster, folder, tmp_path):
+    (tmp_path / "input").write_text("depths")
+    cluster = new_cluster()
+    cluster[0].shell("ln ../input input; rm input")
+    assert not list((folder / JOURNAL).glob("0/kept.*"))
+    cluster.roll_back(0)
+    assert tree(folder) == {} and (tmp_path / "input").read_text() == "depths"
+
+
 def test_a_backup_outside_the_working_folder_is_not_relied_on(new_cluster, folder, tmp_path):
     (folder / "restart").write_text("day 1")
     (tmp_path / "backup").hardlink_to(folder / "restart")

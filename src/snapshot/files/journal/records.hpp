@@ -237,7 +237,8 @@ struct Removed {
   std::optional<std::string> kept;
   std::string target;  // Of a symbolic link.
   Sighting seen;
-  // A copy in the journal, if `kept` is another name. Its owner may remove or change that one.
+  // A copy in the journal, if the file has another name, whose owner may remove or change it. If
+  // `kept` is empty too, that name was not nearby (undo/distant_names.hpp).
   std::optional<std::string> spare;
   std::optional<Sighting> folder;
 

@@ -28,7 +28,13 @@ bool leads_to(const std::string& path, FileId id) {
 
 class Searcher {
  public:
-  explicit Searcher(FileId id) : id_(id) {}
+  // It goes on until it has found `id` and the `others` on that device.
+  explicit Searcher(FileId id, std::set<std::uint64_t> others = {})
+      : id_(id), wanted_(std::move(others)) {
+    wanted_.insert(id.inode);
+  }
+
+  [[nodiscard]] const std::map<std::uint64_t, std::string>& found() const { return found_; }
 
   std::optional<std::string> search_around(std::string searched, const std::string& highest = "/") {
     while (searched != highest && budget_ > 0) {
@@ -60,22 +66,24 @@ class Searcher {
       const std::string_view name = entry->d_name;
       if (name == "." || name == ".." || name.starts_with(journal_prefix)) continue;
       std::string path = join(folder, name);
-      const bool may_be_it = entry->d_ino == id_.inode || entry->d_ino == unknown_inode;
-      if (may_be_it && path != searched && !is_hidden_until_closed(path) && !is_kept(path) &&
-          leads_to(path, id_)) {
-        return path;
-      }
+      const bool may_be_wanted = wanted_.contains(entry->d_ino) || entry->d_ino == unknown_inode;
+      if (may_be_wanted && path != searched && !is_hidden_until_closed(path)) note(path);
+      if (wanted_.empty()) return found_.at(id_.inode);
       const bool may_be_folder = entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN;
       if (may_be_folder && path != searched) folders_.push_back(std::move(path));
     }
     return std::nullopt;
   }
 
-  [[nodiscard]] bool is_kept(const std::string& path) const {
-    return path == Journal::kept_path(parent_of(path), id_.inode);
+  void note(const std::string& path) {
+    const FileId id = status_of(path).value_or(Status()).id;
+    const bool is_kept = path == Journal::kept_path(parent_of(path), id.inode);
+    if (id.device == id_.device && !is_kept && wanted_.erase(id.inode) > 0) found_[id.inode] = path;
   }
 
   FileId id_;
+  std::set<std::uint64_t> wanted_;
+  std::map<std::uint64_t, std::string> found_;
   std::size_t budget_ = entries_searched_max;
   std::deque<std::string> folders_;
 };
@@ -86,15 +94,7 @@ bool is_numbered(std::string_view name, std::string_view prefix) {
          name.find_first_not_of("0123456789abcdef", prefix.size()) == name.npos;
 }
 
-}  // namespace
-
-bool is_hidden_by_fuse(std::string_view name) { return is_numbered(name, ".fuse_hidden"); }
-
-bool is_hidden_until_closed(const std::string& path) {
-  const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
-  return (is_numbered(name, ".nfs") || is_hidden_by_fuse(name)) && is_networked(parent_of(path));
-}
-
+// The file's links in the journals that this node has open, and in versions that are being removed.
 std::uint64_t count_kept(FileId id, Journals& journals) {
   std::uint64_t count = 0;
   for (const Journal& journal : journals.opened() | std::views::values) {
@@ -104,6 +104,15 @@ std::uint64_t count_kept(FileId id, Journals& journals) {
     }
   }
   return count;
+}
+
+}  // namespace
+
+bool is_hidden_by_fuse(std::string_view name) { return is_numbered(name, ".fuse_hidden"); }
+
+bool is_hidden_until_closed(const std::string& path) {
+  const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+  return (is_numbered(name, ".nfs") || is_hidden_by_fuse(name)) && is_networked(parent_of(path));
 }
 
 bool has_own_name(FileId id, std::uint64_t links, const std::string& old_path, Journals& journals) {
@@ -122,6 +131,13 @@ std::optional<std::string> find_other_name(FileId id, const std::string& old_pat
   std::optional<std::string> found = Searcher(id).search_around(last);
   note_other_name(id, found.value_or(""));
   return found;
+}
+
+std::map<std::uint64_t, std::string> find_other_names(FileId first, std::set<std::uint64_t> inodes,
+                                                      const std::string& old_path) {
+  Searcher searcher(first, std::move(inodes));
+  searcher.search_around(old_path);
+  return searcher.found();
 }
 
 std::optional<std::string> find_twin(FileId id, const std::string& path) {

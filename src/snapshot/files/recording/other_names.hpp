@@ -11,9 +11,6 @@ namespace tocsin::snapshot::files {
 // The same by the name alone, for FUSE.
 [[nodiscard]] bool is_hidden_by_fuse(std::string_view name);
 
-// The file's links in the journals that this node has open. Versions that are being removed count
-// too. Throws Error.
-[[nodiscard]] std::uint64_t count_kept(FileId id, Journals& journals);
 // Whether any of the file's `links` is the program's: not in a journal, and not a hidden
 // `old_path`. Throws Error.
 [[nodiscard]] bool has_own_name(FileId id, std::uint64_t links, const std::string& old_path,
@@ -22,6 +19,10 @@ namespace tocsin::snapshot::files {
 enum class Search { unless_tried, again };
 [[nodiscard]] std::optional<std::string> find_other_name(FileId id, const std::string& old_path,
                                                          Search search);
+// The same for many files on one device, in one search. Returns those that it has found, by inode.
+[[nodiscard]] std::map<std::uint64_t, std::string> find_other_names(FileId first,
+                                                                    std::set<std::uint64_t> inodes,
+                                                                    const std::string& old_path);
 // Another name of the file at `path`: one that this node has linked, or one nearby: in the same
 // folder, or elsewhere in the working folder. Any other may be somebody's backup.
 [[nodiscard]] std::optional<std::string> find_twin(FileId id, const std::string& path);

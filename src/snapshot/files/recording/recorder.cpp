@@ -111,7 +111,7 @@ std::optional<Sighting> Recorder::after_creation(const Call& call) {
   if (!status || status->id == call.found) return std::nullopt;
   if (!call.opens && status->is_regular()) {
     note_other_name(status->id, path);
-    links_made_.emplace(status->id, path);
+    links_made_[{status->id, path}] = call.link_source;
   }
   if (call.opens && status->is_regular() && status->stamp.size == 0) {
     // Somebody else has removed the file that the call was expected to open.
@@ -247,6 +247,7 @@ void Recorder::record(const change::Create& create, Call& call) {
     return;
   }
   call.may_create = create.path;
+  call.link_source = create.source;
   call.journal->append(Created{create.path, folder_of(create.path, *call.journal)}, call.number);
 }
 
@@ -272,11 +273,12 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   }
   const bool is_new = contents_.is_new(*target);
   if (keep == Keep::a_link && !status.is_folder() && !is_new) keep_file(*target, removed, call);
-  if (status.is_regular() && removed.kept) contents_.identify(path);
-  if (status.is_regular() && !removed.kept) contents_.before_removal(path);
+  const bool is_kept = removed.kept || removed.spare;
+  if (status.is_regular() && is_kept) contents_.identify(path);
+  if (status.is_regular() && !is_kept) contents_.before_removal(path);
   if (status.is_regular()) contents_.let_go_of(status.id, path);
   if (status.is_folder()) contents_.await_hidden_files(path);
-  if (!removed.kept && !is_new) {
+  if (!is_kept && !is_new) {
     for (const std::string& name : extended_attribute_names(path)) {
       call.journal->append(OldExtendedAttribute{path, name, extended_attribute(path, name)},
                            call.number);
@@ -306,16 +308,23 @@ void Recorder::record_order(const std::string& path, Journal& journal) {
 
 void Recorder::keep_file(const Target& target, Removed& removed, Call& call) {
   const Status& status = target.status;
-  // A program would notice one more link on a file that it still has: gzip then refuses it.
-  const std::optional<std::string> twin =
-      status.is_regular() && status.links > 1 ? find_twin(status.id, removed.path) : std::nullopt;
-  if (twin && !journals_.is_ignored(*twin)) {
+  // A program would count one more link on a file that it can still reach: gzip then refuses it.
+  if (status.is_regular() && status.links > 1) {
+    std::optional<std::string> twin = find_twin(status.id, removed.path);
+    const auto own = links_made_.find({status.id, removed.path});
+    if (!twin && own != links_made_.end() &&
+        status_of(own->second).value_or(Status()).id == status.id)
+      twin = own->second;
+    if (twin && journals_.is_ignored(*twin)) twin.reset();
     // An undo only removes such a name again, and so needs none of the file's bytes.
-    const bool is_own_link = links_made_.contains({status.id, removed.path});
+    const bool is_own_link = twin && own != links_made_.end();
     if (!is_own_link) removed.spare = spare_of(target, *call.journal);
-    if (is_own_link || removed.spare) removed.kept = twin;
+    if (is_own_link || removed.spare) {
+      removed.kept = twin;
+      return;
+    }
   }
-  if (!removed.kept) removed.kept = call.journal->keep(target.handle.get(), status.id.inode);
+  removed.kept = call.journal->keep(target.handle.get(), status.id.inode);
   if (status.links == 1) call.kept = removed.kept;
 }
 

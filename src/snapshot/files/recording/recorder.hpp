@@ -19,6 +19,7 @@ class Recorder {
     std::uint64_t number = 0;
     std::optional<std::string> may_create;
     std::optional<FileId> found;  // What was at `may_create` before the call.
+    std::string link_source;      // If it makes a hard link.
     bool opens = false;
     std::optional<std::pair<std::string, FileId>> takes;  // A name, from the file that has it.
     std::optional<std::string> subject;  // Where the file that it renames or changes is afterwards.
@@ -90,7 +91,7 @@ class Recorder {
   std::set<FileId> locked_exclusively_;
   std::set<FileId> ordered_;  // Folders that need no further OldOrder in this version.
   std::set<FileId> hashed_;   // The same for OldNames.
-  std::set<std::pair<FileId, std::string>> links_made_;
+  std::map<std::pair<FileId, std::string>, std::string> links_made_;  // Each with its source.
   std::map<std::pair<FileId, std::uint64_t>, std::optional<std::string>> spares_;  // By generation.
   std::uint64_t call_count_ = 0;
   bool is_in_call_by_path_ = false;

@@ -26,6 +26,7 @@ struct History {
     bool leaves_ignored = false;  // It is a rename from a place that does not go back.
     bool spares_twin = false;  // It is a removal that can be undone without the file's other name.
     bool removes_written = false;  // The job has changed the contents of the file that it removes.
+    bool removes_new = false;      // The job has made that file within this history.
     std::uint64_t old_size = 0;    // How many bytes its OldBytes record has.
     // Of its burst.
     Sighting seen;

@@ -101,6 +101,7 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
   std::map<const File*, std::string> first_spares;
   for (const auto& [step, file] : removals_) {
     step->removes_written = file->is_written();
+    step->removes_new = !file->is_old;
     std::optional<std::string>& spare = std::get<Removed>(step->entry).spare;
     if (spare) spare = first_spares.try_emplace(file, *spare).first->second;
   }
@@ -190,10 +191,11 @@ void Lineage::on_created(const std::string& path, const std::optional<Sighting>&
 void Lineage::on_removed(Step& step, const Removed& removed) {
   File& file = meet(removed.path, removed.seen);
   const bool was_made = take(removed.path)[""].is_made;
-  if (!removed.kept) return;
+  if (!removed.kept && !removed.spare) return;
   step.spares_twin =
       removed.spare || (was_made && !is_kept_link(*removed.kept, removed.seen.inode));
   if (step.spares_twin) removals_.emplace_back(&step, &file);
+  if (!removed.kept) return;
   const auto known = names_.find(*removed.kept);
   if (step.spares_twin && known != names_.end() && known->second.file == &file) return;
   give(*removed.kept,

@@ -188,7 +188,10 @@ void Pass::undo_time(const Step& step, OldTime old) {
 void Pass::undo_removal(const Step& step, Removed removed) {
   if (removed.kept) removed.kept = journal_.reach(*removed.kept);
   if (removed.spare) removed.spare = journal_.reach(*removed.spare);
-  if (step.spares_twin) {
+  if (step.spares_twin && !removed.kept) {
+    removed.kept = distant_names_.find(step, removed).value_or(*removed.spare);
+  }
+  if (step.spares_twin && removed.kept != removed.spare) {
     // The job's own writes are undone through either name, so both have to lead to one file. The
     // audit has then seen to it that the twin is that file.
     const std::optional<Status> twin = reachable_status_of(*removed.kept);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 
+#include "snapshot/files/undo/distant_names.hpp"
 #include "snapshot/files/undo/folder_steps.hpp"
 #include "snapshot/files/undo/history.hpp"
 #include "snapshot/files/undo/place.hpp"
@@ -82,6 +83,7 @@ class Pass {
   Renewals renewals_;
   std::optional<std::map<std::string, pid_t>> other_writers_;
   FolderSteps folder_steps_{journal_};
+  DistantNames distant_names_{history_};
   std::set<FileId> restoring_;
   Instant restoring_committed_;
   // The writers of interrupted undos, while this one is in the run of steps that they were in.

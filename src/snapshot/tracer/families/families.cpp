@@ -48,8 +48,7 @@ void Families::add(pid_t process, pid_t parent) {
   if (found == processes_.end()) return;
   processes_[process] = {.family = found->second.family,
                          .has_been_unshielded = found->second.has_been_unshielded,
-                         .watched_descriptors = found->second.watched_descriptors,
-                         .counts_links = found->second.counts_links};
+                         .watched_descriptors = found->second.watched_descriptors};
   found->second.family->add(process);
   for (const auto& family : restored_) family->known_ids()->on_reused(process);
 }
@@ -125,18 +124,6 @@ void Families::on_signal_taken(pid_t thread, const siginfo_t& info) {
 bool Families::begins_to_watch(pid_t thread, int descriptor) {
   const auto found = processes_.find(status_field(thread, "Tgid:"));
   return found != processes_.end() && found->second.watched_descriptors.insert(descriptor).second;
-}
-
-bool Families::begins_to_count_links(pid_t thread) {
-  const auto found = processes_.find(status_field(thread, "Tgid:"));
-  return found != processes_.end() && !found->second.family->is_being_saved(found->first) &&
-         !std::exchange(found->second.counts_links, true);
-}
-
-bool Families::counts_links(pid_t thread) const {
-  const auto found = processes_.find(status_field(thread, "Tgid:"));
-  return found != processes_.end() && found->second.counts_links &&
-         !found->second.family->is_being_saved(found->first);
 }
 
 // A signal that has waited through a rollback may name its sender by the old pid.

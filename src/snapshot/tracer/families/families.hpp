@@ -40,10 +40,6 @@ class Families {
   void on_signal_taken(pid_t thread, const siginfo_t& info);
   // True once for each number, in a process and its later children. See SignalReads.
   [[nodiscard]] bool begins_to_watch(pid_t thread, int descriptor);
-  // The same for the filter of tracer/link_counts.hpp.
-  [[nodiscard]] bool begins_to_count_links(pid_t thread);
-  // Whether the process has that filter. The code for images needs the kernel's counts.
-  [[nodiscard]] bool counts_links(pid_t thread) const;
   // For a signalfd that `thread` has just made or changed, if SIGTERM from outside is dropped.
   void shield_signal_descriptor(pid_t thread, int descriptor);
   // Whether the process has ever had one that could not be shielded. To close it is no trapped
@@ -98,7 +94,6 @@ class Families {
     bool has_revealed_sigterm = false;
     bool has_been_unshielded = false;
     std::set<int> watched_descriptors;
-    bool counts_links = false;
 
     void expect_sigterm(pid_t pid);
     [[nodiscard]] bool has_asked_for(int signal) const;
