@@ -12,7 +12,9 @@
 
 **Cost.** None.
 
-**Left.** A file that `--protect-ignore` names has no record either ([test](../../tests/known_bugs/undo/ignored-file-in-made-folder-ends-job)). It must stay where it is, and if its folder stayed too,
+**Left.** A file that `--protect-ignore` names has no record either. It must stay where it is, and if its folder stayed too,
+
+**Then.** Such a folder is now [left in place](../left-folders.md).
 the job's second `mkdir` would fail. No fix has been tried.
 
 Reproducers: core-file-in-made-folder-ends-job

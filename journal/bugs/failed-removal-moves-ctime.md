@@ -12,7 +12,9 @@
 
 **Cost.** Where such a call also lacks permission, its error is now the other one.
 
-**Left.** A removal that is refused only for lack of permission still moves the ctime ([test](../../tests/known_bugs/undo/forbidden-removal-moves-ctime)). The tracer cannot foresee that: the process may have other rights
+**Left.** A removal that is refused only for lack of permission still moves the ctime. The tracer cannot foresee that: the process may have other rights
+
+**Then.** [That is now foreseen too](forbidden-removal-moves-ctime.md).
 than it has, and a file server has rules of its own. To link afterwards is too late, and a copy in the link's place would make each removal as slow as the file is large.
 
 Reproducers: failed-removal-moves-ctime

@@ -21,8 +21,9 @@ That still missed a change in the same tick of the file system's clock as a call
 **Cost.** Format: records of names are about 50 bytes longer for each folder. Each such call looks at its folder twice, which on a file server is two more round trips, and its undo sets a time.
 To set the time of a folder now needs a record, as it does for a file, so on a full disk it ends the job.
 
-**Left.** Only a folder's owner can set its time. A change of somebody else's in the same tick as a call of the job's is still missed if it is a removal or a rename
-([test](../../tests/known_bugs/undo/same-tick-removal-loses-its-time)), if the folder is large, or if files have no times of birth. Only a listing from before would show those, and
+**Left.** Only a folder's owner can set its time. A change of somebody else's in the same tick as a call of the job's is still missed if it is a removal or a rename, if the folder is large, or if files have no times of birth. Only a listing from before would show those, and
+
+**Then.** [A hash of the names](same-tick-removal-loses-its-time.md) now shows that.
 every node would have to take one of every folder that it writes to, after each checkpoint. The time moves again as soon as the job repeats that call.
 
 Reproducers: restored-folder-looks-newest, folder-time-hides-outsiders-file, touched-folder-hides-outsiders-file

@@ -397,8 +397,8 @@ def test_a_folder_keeps_the_time_of_somebody_elses_change(new_cluster, folder, t
     cluster = new_cluster(2)
     cluster[0].shell("touch d/request")
     subprocess.run(f"sleep 0.02; {theirs}; sleep 0.02", shell=True, cwd=folder, check=True)
-    changed = (folder / "d").stat().st_mtime_ns
     cluster[1].shell(then)
+    changed = (folder / "d").stat().st_mtime_ns  # Somebody else may have made another change in that tick.
     cluster.roll_back(0)
     assert (folder / "d").stat().st_mtime_ns == changed
 
