@@ -262,7 +262,6 @@ void Tracer::on_watched_call(pid_t thread,
 
 void Tracer::start_change(pid_t thread, change::Change change, bool has_locks,
                           const std::optional<LeftFolderCall>& stand_in) {
-  const auto* open = std::get_if<change::Open>(&change);
   if (auto* write = std::get_if<change::Write>(&change))
     write->pushed_by = offsets_.begin_write(thread, write->size);
   handlers_.before_recording(change, thread);

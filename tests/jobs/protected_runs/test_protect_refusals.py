@@ -70,8 +70,8 @@ def test_but_not_for_one_that_the_undo_puts_right(start, change):
     assert start(*steps).wait() == 0
 
 
-def test_for_a_file_of_the_users_in_a_folder_that_the_job_has_made(start):
-    steps = "@a", "0:mkdir plots", RESULT, "@b"
+def test_for_a_file_of_the_users_in_a_folder_that_the_job_has_made_and_renamed(start):
+    steps = "@a", "0:mkdir draft; mv draft plots", RESULT, "@b"
     job = crash(start(*steps))
     shell(job, "touch plots/mine")
     assert_harmless(start(*steps), "plots/mine, in a folder that has to be removed")

@@ -100,7 +100,6 @@ std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
     if (!decoded) throw Error("a checkpoint's list of files is damaged");
     std::ranges::move(*decoded, std::back_inserter(states));
   }
-  for (OutputState& state : states) state.path = follow_brought_back(std::move(state.path));
   return states;
 }
 
