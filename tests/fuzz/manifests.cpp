@@ -49,7 +49,7 @@ void read_outputs(fuzz::Input& input, const std::string& folder) {
   (input.draw<bool>() ? refresh.outputs : refresh.other_outputs).push_back(wire::encode(states));
   files::OutputStates outputs(journals, settings);
   static_cast<void>(outputs.restore(refresh));
-  static_cast<void>(outputs.save({}, {}));
+  static_cast<void>(outputs.save({}, {}, 1));
   files::take_over(wire::encode(manifest), journals);
 }
 

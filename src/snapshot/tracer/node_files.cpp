@@ -261,7 +261,7 @@ Bytes NodeFiles::save_outputs(const Cut& cut) {
       open_files.try_emplace(*path, use).first->second &= use;
     }
   }
-  return outputs_.states().save(open_files, cut.families);
+  return outputs_.states().save(open_files, cut.families, cut.version);
 }
 
 // What a process has open, mapped or locked, it keeps in the new version with no call that is

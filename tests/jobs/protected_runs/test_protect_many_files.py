@@ -2,7 +2,7 @@
 
 import pytest
 from protecting import await_rollback, kill_rank, needs_images, tocsin
-from test_protect_resuming import ON_DEMAND, ON_DISK, OWN_DISK, STEPS, needs_root, save_at, start_hosts, stop_at
+from test_protect_resuming import ON_DEMAND, ON_DISK, OWN_DISK, STEPS, go_on, needs_root, save_at, start_hosts, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 
 pytestmark = needs_images
@@ -50,6 +50,23 @@ def test_a_doubt_about_an_output_outlasts_a_rollback_on_every_node(next_run):
     kill_rank(job, 0)
     (job.folder / "b").touch()
     assert job.wait() == 1 and f"{job.folder}/history has been changed" in job.stderr
+
+
+@pytest.mark.parametrize("change, result", [
+    ("1:echo two >> out/history", "one\ntwo\n"), ("1:rm out/history", ""), ("1:mv out old; mkdir out", ""),
+    ("0:ln out/history twin; echo two >> twin", "one\ntwo\n")], ids=["written", "removed", "folder renamed", "by a link"])
+def test_the_newest_note_on_an_output_holds(next_run, change, result):
+    """Rank 0's host does not look at the file again after the first checkpoint. Nor does it after a rollback."""
+    def start():
+        return next_run().start(STEPS, "0:mkdir out; echo one > out/history", "@a", change, "@b", "0:echo last >> out/history",
+                                ranks=2, nodes=2, flags=ON_DISK)
+
+    save_at(job := start(), "a")
+    go_on(job, "a", "b")
+    save_at(job, "b")
+    kill_rank(job, 0)
+    stop_at(job, "b")
+    assert start().wait() == 0 and (job.folder / "out/history").read_text() == result + "last\n"
 
 
 @needs_root

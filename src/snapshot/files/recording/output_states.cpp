@@ -103,14 +103,44 @@ std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
   return states;
 }
 
-// All of them. The first so many are those of the ranks that now run here.
+// A host notes a closed file only when it changes it. So where hosts share a disk, the newest word
+// on a path holds, be that a state or the removal of the file or of a folder above it.
+void drop_outdated(std::vector<OutputState>& own, std::vector<OutputState>& others) {
+  std::map<std::pair<std::string, std::string>, bool> is_signed;
+  const auto is_on_our_disk = [&](const OutputState& state) {
+    const auto [known, is_new] = is_signed.try_emplace({state.journal, state.writer});
+    if (is_new) known->second = Journal::is_signed_by(state.journal, state.writer);
+    return known->second;
+  };
+  std::map<std::string, std::uint64_t> newest;
+  for (const auto* states : {&own, &others}) {
+    for (const OutputState& state : *states) {
+      if (is_on_our_disk(state)) newest[state.path] = std::max(newest[state.path], state.version);
+    }
+  }
+  const auto is_outdated = [&](const OutputState& state) {
+    if (state.use == Use::removed) return true;
+    for (std::string path = state.path; path.size() > 1 && is_on_our_disk(state);
+         path = parent_of(path)) {
+      const auto found = newest.find(path);
+      if (found != newest.end() && found->second > state.version) return true;
+    }
+    return false;
+  };
+  std::erase_if(own, is_outdated);
+  std::erase_if(others, is_outdated);
+}
+
+// All that still hold. The first so many are those of the ranks that now run here.
 std::pair<std::vector<OutputState>, std::size_t> states_in(const Refresh& refresh) {
   std::vector<OutputState> states = decode(refresh.outputs);
+  std::vector<OutputState> of_other_hosts = decode(refresh.other_outputs);
+  drop_outdated(states, of_other_hosts);
   const auto others = std::ranges::stable_partition(states, [&](const OutputState& state) {
     return state.nodes.empty() || refresh.runs_any_of(state.nodes);
   });
   const std::size_t own_count = states.size() - others.size();
-  std::ranges::move(decode(refresh.other_outputs), std::back_inserter(states));
+  std::ranges::move(of_other_hosts, std::back_inserter(states));
   return {std::move(states), own_count};
 }
 
@@ -132,8 +162,12 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
     : journals_(journals), writer_(writer_name(settings.job, settings.host)) {}
 
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
-  Known& known = known_[path];
+  const auto [entry, is_new] = known_.try_emplace(path);
+  Known& known = entry->second;
+  const bool was_there = is_new ? cached_status_of(path).value_or(Status{}).is_regular()
+                                : known.was_there || !known.is_stale;
   known = {.state = {path, journal.folder(), writer_, {}, {}, 0, std::move(known.state.nodes)},
+           .was_there = was_there,
            .families = std::move(known.families)};
   // The job has made it anew, and may yet remove it.
   if (const auto doubt = doubts_.find(path); doubt != doubts_.end() && !doubt->second.found)
@@ -150,11 +184,15 @@ void OutputStates::on_rename(const std::string& from, const std::string& to) {
   std::vector<Known> moved;
   for (auto found = known_.lower_bound(from);
        found != known_.end() && found->first.starts_with(from); ++found) {
-    if (is_at_or_under(found->first, from)) moved.push_back(found->second);
+    if (!is_at_or_under(found->first, from)) continue;
+    found->second.is_stale = true;
+    moved.push_back(found->second);
   }
+  const auto source = known_.find(from);
+  if (source != known_.end() && cached_status_of(from).value_or(Status{}).is_folder())
+    removed_[from] = {from, source->second.state.journal, writer_, Use::removed};
   for (Known& known : moved) {
     known.state.path.replace(0, from.size(), to);
-    known.is_stale = true;
     known_[known.state.path] = known;
   }
 }
@@ -178,10 +216,18 @@ void OutputStates::before_open(const change::Open& open) {
   }
 }
 
-bool OutputStates::bring_up_to_date(Known& known) {
+bool OutputStates::bring_up_to_date(Known& known, std::uint64_t version) {
   OutputState& state = known.state;
   const std::optional<Status> status = status_of(state.path);
-  if (!status || !status->is_regular()) return false;
+  if (!status || !status->is_regular()) {
+    if (known.was_there) removed_[state.path] = {state.path, state.journal, writer_, Use::removed};
+    return false;
+  }
+  removed_.erase(state.path);
+  // An output whose inode is not known, and so zero, may be one of those names too.
+  if (known.is_stale && status->links > 1) linked_inodes_.insert({status->id.inode, 0});
+  known.inode = status->id.inode;
+  state.version = version;
   if (std::exchange(known.is_stale, false) || status->stamp != state.stamp) {
     state.stamp = status->stamp;
     state.fingerprint = fingerprint_of(Preview(state.path), state.stamp.size);
@@ -190,25 +236,37 @@ bool OutputStates::bring_up_to_date(Known& known) {
 }
 
 Bytes OutputStates::save(const std::map<std::string, int>& open_files,
-                         const std::vector<FamilyNode>& families) {
+                         const std::vector<FamilyNode>& families, std::uint64_t version) {
   std::vector<OutputState> states;
-  for (auto entry = known_.begin(); entry != known_.end();) {
-    Known& known = entry->second;
-    if (!bring_up_to_date(known)) {
-      entry = known_.erase(entry);
-      continue;
+  const auto look_at = [&](const auto& is_due) {
+    for (auto entry = known_.begin(); entry != known_.end();) {
+      const bool stays = !is_due(entry->second) || bring_up_to_date(entry->second, version);
+      entry = stays ? std::next(entry) : known_.erase(entry);
     }
+  };
+  look_at([&](const Known& known) {
+    return known.is_stale || known.state.use != Use::closed ||
+           open_files.contains(known.state.path);
+  });
+  // A write by one name changes the file under its others too.
+  look_at([&](const Known& known) { return linked_inodes_.contains(known.inode); });
+  linked_inodes_.clear();
+  for (Known& known : known_ | std::views::values) {
     add_nodes(known.state, std::exchange(known.families, {}), families);
     const auto open = open_files.find(known.state.path);
     known.state.use = open == open_files.end()         ? Use::closed
                       : (open->second & O_APPEND) != 0 ? Use::appending
                                                        : Use::writing;
     states.push_back(known.state);
-    ++entry;
+  }
+  for (OutputState& removal : removed_ | std::views::values) {
+    if (removal.version == 0) removal.version = version;
+    states.push_back(removal);
   }
   // Every host passes on all of its doubts, since a rollback reads no other host's states.
   for (const auto& [path, doubt] : doubts_) {
-    if (!known_.contains(path) && doubt.is_about(status_of(path))) states.push_back(doubt.state);
+    if (!known_.contains(path) && (!doubt.found || doubt.is_about(status_of(path))))
+      states.push_back(doubt.state);
   }
   return wire::encode(states);
 }
@@ -249,6 +307,10 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   const StatesByPath by_path = index_by_path(states);
 
   known_.clear();
+  removed_.clear();
+  for (const OutputState& state : decode(refresh.outputs)) {
+    if (state.use == Use::removed) removed_[state.path] = state;
+  }
   doubts_.clear();
   has_doubted_inode_ = false;
   std::vector<std::string> warnings;
@@ -258,6 +320,8 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     const bool is_open = state.use == Use::appending || state.use == Use::writing;
     const bool needs_look = refresh.resumes || state.use == Use::changed;
     if (journals_.is_ignored(state.path)) continue;
+    // Another host has made it anew.
+    if (state.was_gone && !refresh.resumes && status_of(state.path)) continue;
     // Another host's file matters only if this one shares its disk.
     if (!is_own && (is_open || !needs_look || !Journal::is_signed_by(state.journal, state.writer)))
       continue;
@@ -267,9 +331,11 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     if (differs && !is_open && state.stamp.size > 0) {
       Doubt& doubt = doubts_[state.path] = {state, status_of(state.path)};
       doubt.state.use = Use::changed;
+      doubt.state.was_gone = !doubt.found;
       has_doubted_inode_ |= doubt.found.has_value();
     } else if (is_own) {
-      known_[state.path] = {state};
+      known_[state.path] = {.state = state, .is_stale = differs};
+      known_[state.path].state.was_gone = false;
     }
   }
   return warnings;

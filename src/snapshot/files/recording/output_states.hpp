@@ -17,6 +17,7 @@ struct OutputState {
     appending,
     writing,
     changed,  // It is closed, and was found changed when the job resumed. This is its old state.
+    removed,  // The job has removed or renamed it, or this folder. Older states of it are void.
   };
 
   std::string path;
@@ -28,10 +29,13 @@ struct OutputState {
   // The logical nodes that have used it. A host that has taken over another's ranks saves one list,
   // and they may be apart again when the job resumes. Empty stands for all of that host's.
   std::vector<NodeId> nodes;
+  // The checkpoint at which it was last looked at. Another host may have a newer state of the file.
+  std::uint64_t version = 0;
+  bool was_gone = false;  // For `changed`: there was no file at all.
 
   static auto fields(auto& self) {
     return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.fingerprint,
-                    self.nodes);
+                    self.nodes, self.version, self.was_gone);
   }
 };
 
@@ -52,7 +56,9 @@ struct OutputState {
 class OutputStates {
   struct Known {
     OutputState state;
-    bool is_stale = true;      // The job has changed it since its fingerprint was taken.
+    bool is_stale = true;    // The job has changed it since its fingerprint was taken.
+    bool was_there = false;  // Before the first of those changes, so other hosts may have noted it.
+    std::uint64_t inode = 0;   // Zero if it has not been looked at since a restore.
     std::set<pid_t> families;  // That have used it since the last cut.
   };
 
@@ -78,9 +84,10 @@ class OutputStates {
     return known_ | std::views::values | std::views::transform(&Known::state);
   }
   [[nodiscard]] bool knows(const std::string& path) const { return known_.contains(path); }
-  // For a checkpoint. `open_files` has the flags of each file that is open.
+  // For a checkpoint. `open_files` has the flags of each file that is open. It looks only at those,
+  // and at the ones that this host has changed since the last.
   [[nodiscard]] Bytes save(const std::map<std::string, int>& open_files,
-                           const std::vector<FamilyNode>& families);
+                           const std::vector<FamilyNode>& families, std::uint64_t version);
   // Of all hosts' outputs. Throws Error.
   [[nodiscard]] static std::set<std::string> paths_of(const Refresh& refresh);
   // The journals that the outputs were written under. Throws Error.
@@ -91,12 +98,16 @@ class OutputStates {
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
 
  private:
-  [[nodiscard]] static bool bring_up_to_date(Known& known);
+  // False if there is no longer a regular file.
+  [[nodiscard]] bool bring_up_to_date(Known& known, std::uint64_t version);
   void check(const OutputState& state, std::vector<std::string>& warnings) const;
 
   const Journals& journals_;
   std::string writer_;
   std::map<std::string, Known> known_;
+  std::map<std::string, OutputState> removed_;  // A version of zero stands for the next cut.
+  // During `save`: of the changed files that have other names.
+  std::set<std::uint64_t> linked_inodes_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;
 };
