@@ -51,6 +51,15 @@ def test_a_resume_compares_all_of_a_huge_input_that_has_the_old_time(next_run, h
         shell(job, "rm -f new own/part")
 
 
+@pytest.mark.parametrize("change, is_same", [("touch own/part", True), ("printf b | dd of=own/part bs=1 seek=2000000 conv=notrunc", False)],
+                         ids=["touched", "changed"])
+def test_a_rollback_compares_mapped_data(job, change, is_same):
+    shell(job, "mkdir own; yes | head -c 3M >own/part")
+    save_at(job.start("sh", "-c", MAPS_IT, "sh", STEPS, "@a", flags=ON_DEMAND), "a")
+    shell(job, change)
+    assert (fail_rank(job, "a") == 0) == is_same == (f"{job.folder}/own/part" not in job.stderr)
+
+
 def test_a_large_input_on_a_file_server_is_known_only_by_its_handle_and_ctime(next_run, tmp_path):
     def start(*flags):
         return next_run().start("sh", "-c", 'exec "$@" 5<served/forcing', "sh", STEPS, "@a", "@b", flags=[*ON_DISK, *flags],
@@ -153,17 +162,18 @@ def test_the_job_may_itself_change_the_links_that_it_reads_by(next_run, resumes)
     assert job.wait() == 0
 
 
-def test_what_each_submission_renews_is_no_input(next_run):
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_what_each_submission_renews_is_no_input(next_run, nodes):
     def start(name):
         renewing = f'mkdir -p .git; echo localhost slots={name} | tee hosts >.git/HEAD; export PBS_NODEFILE=hosts; exec >log; echo {name}; exec "$@"'
         return next_run().start(STEPS, "0:cat hosts log .git/HEAD >/dev/null; touch read", "@a", flags=[*ON_DISK],
-                                ranks=1, under=["sh", "-c", renewing, "sh"])
+                                ranks=nodes, nodes=nodes, under=["sh", "-c", renewing, "sh"])
 
-    job = start(1)
+    job = start(2)
     job.wait_until((job.folder / "read").exists, "the reads")
     assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
     (job.folder / "a").touch()
-    assert start(2).wait() == 0
+    assert start(3).wait() == 0
 
 
 def test_a_resume_is_refused_for_a_module_that_python_took_from_its_bytecode(next_run):

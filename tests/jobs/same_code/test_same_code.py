@@ -400,7 +400,8 @@ def test_a_plugin_among_the_systems_libraries_is_judged_as_any_other(model):
 def test_what_is_installed_after_a_checkpoint_is_not_a_restored_ranks_own_output(model):
     job = model.job
     name_plugins(model, "./plugin.so", go=False)
-    flags = ["--protect", "--checkpoint-every", "1h", "--protect-ignore", "go", "--protect-ignore", "stop"]
+    flags = ["--protect", "--checkpoint-every", "1h", "--protect-ignore", "go", "--protect-ignore", "stop",
+             *(word for rank in range(RANKS) for word in ("--same-files", f"plugins.{rank}"))]
     job.start("./plugin_list", ranks=RANKS, flags=flags).wait_for_output("^waiting", count=RANKS)
     assert tocsin(job, "checkpoint").returncode == 0
     (job.folder / "go").touch()

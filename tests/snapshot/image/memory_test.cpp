@@ -108,9 +108,16 @@ TEST_F(Memory, GuardPagesComeBack) {
   }
 }
 
+// An image compares only programs and libraries. The tracer compares mapped data, which
+// test_protect_same_inputs.py tests.
+void make_it_code(const std::string& path) {
+  ASSERT_EQ(::pwrite(Descriptor(::open(path.c_str(), O_WRONLY)).get(), "\177ELF", 4, 0), 4);
+}
+
 TEST_F(Memory, ALargeMappedFileIsKnownByItsContents) {
   const std::string path = folder / "archive";
   char* file = map_file(path, 2 << 20, MAP_PRIVATE);
+  make_it_code(path);
   for (const time_t time : {1'000'000, 2'000'000}) {
     ASSERT_EQ(checkpoint(), "");
     crash_and_restore([&] {
@@ -129,12 +136,13 @@ TEST_F(Memory, AHugeMappedFileIsKnownByItsContents) {
   constexpr off_t size = (1 << 30) + 1;
   const std::string path = folder / "table";
   char* file = map_file(path, page_size, MAP_PRIVATE);
+  make_it_code(path);
   std::filesystem::resize_file(path, size);  // The rest is a hole.
   crash_and_restore([&] {
     ::utimensat(AT_FDCWD, path.c_str(), std::array<timespec, 2>{{{1'000'000}, {1'000'000}}}.data(),
                 0);
   });
-  EXPECT_EQ(file[0], 'f');
+  EXPECT_EQ(file[4], 'f');
 
   ASSERT_EQ(::pwrite(Descriptor(::open(path.c_str(), O_WRONLY)).get(), "g", 1, size - 1), 1);
   EXPECT_THROW(restore(image_file(), 0, {}), HostMismatch);

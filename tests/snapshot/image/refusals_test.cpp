@@ -93,11 +93,11 @@ TEST_F(Refusals, AnImageFromAnotherProcessorIsRefused) {
 
 TEST_F(Refusals, AnImageWhoseMappedFileHasChangedIsRefused) {
   const auto path = folder / "library";
-  std::ofstream(path) << "old";
+  std::ofstream(path) << "\177ELF old";
   void* mapped = ::mmap(nullptr, page_size, PROT_READ, MAP_PRIVATE,
                         Descriptor(::open(path.c_str(), O_RDONLY)).get(), 0);
   ASSERT_EQ(checkpoint(), "");
-  std::ofstream(path) << "new";
+  std::ofstream(path) << "\177ELF new";
   EXPECT_THAT(restore_here,
               ThrowsMessage<HostMismatch>(HasSubstr(path.string() + ", which the saved process")));
   ::munmap(mapped, page_size);

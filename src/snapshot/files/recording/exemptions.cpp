@@ -1,10 +1,12 @@
 #include "snapshot/files/recording/exemptions.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 
+#include "snapshot/files/tracee.hpp"
 #include "snapshot/image/exempt_paths.hpp"
 
 namespace tocsin::snapshot::files {
@@ -23,10 +25,12 @@ bool is_cache_or_credential(std::string_view path) {
 Exemptions::Exemptions(const Journals& journals, const Settings& settings) : journals_(journals) {
   std::ranges::transform(settings.same, std::back_inserter(vouched_for_), resolve_path);
   if (const char* home = std::getenv("HOME")) hidden_in_home_ = join(resolve_path(home), ".");
-  // The tracer has mpiexec's standard output and error.
-  for (const int number : {STDOUT_FILENO, STDERR_FILENO}) {
-    if (const std::optional<std::string> path = read_link(path_through(number)))
-      of_this_run_.insert(*path);
+  // With several nodes on a machine, an agent's output is a pipe to its parent, the first mpiexec.
+  const std::string program = read_link("/proc/self/exe").value_or("");
+  for (pid_t process = ::getpid(); read_link(fmt::format("/proc/{}/exe", process)) == program;
+       process = std::atoi(proc_field(process, "status", "PPid").c_str())) {
+    for (const int number : {STDOUT_FILENO, STDERR_FILENO})
+      of_this_run_.insert(read_link(fmt::format("/proc/{}/fd/{}", process, number)).value_or(""));
   }
   for (const char* variable : {"COBALT_NODEFILE", "LSB_DJOB_HOSTFILE", "LSB_DJOB_RANKFILE",
                                "OAR_NODEFILE", "PBS_NODEFILE", "PE_HOSTFILE", "SLURM_HOSTFILE"}) {
