@@ -135,13 +135,13 @@ class Actions:
         self.job.start_run()
 
     def cut_power(self):
-        """Up to two hosts come back with empty disks."""
+        """Up to two hosts come back with empty disks, but only a minority: a resume needs more than half of the disks."""
         if not self._has_folder:
             return False
         self.job.wait_until_safe("on_disk")
         time.sleep(self.rng.uniform(0, 0.3))
         live = self.job.live
-        emptied = self.rng.sample(live, self.rng.randint(0, min(2, len(live) - 1))) if self.job.has_own_disks else []
+        emptied = self.rng.sample(live, self.rng.randint(0, min(2, (len(live) - 1) // 2))) if self.job.has_own_disks else []
         self._record(*emptied)
         self.job.kill(live)
         self.job.end_run()
