@@ -23,3 +23,6 @@ A renewal that is held up is reported like any wait for the disk.
 
 **A disk in each machine.** A folder then has one lock, so a suspended job looks like one frozen node. The new job's nodes therefore announce the locks that they find
 held, and count them all. A job that runs on only a few of a suspended job's machines cannot tell, and takes those folders after 8 s. The old job's flushes there then fail, and say why.
+
+**A lock that outlives its host.** A file server keeps the `flock` of a client that has lost power, so a held lock counts only on the host that took it, and the
+new job's nodes pool those. See [the bug](bugs/dead-client-keeps-its-folder.md) for the options.

@@ -64,8 +64,8 @@ class FolderLock::Shared {
         user_.on_refusal(fmt::format(
             "the checkpoint folder {} {}\n  Give each job a folder of its own.", path_, refusal_));
       }
-      if (stage_ == Stage::looking && !others_held_.empty() && !is_last)
-        others_held_ = user_.pool_held_locks(others_held_);
+      if (stage_ == Stage::looking && others_held_ && !is_last)
+        others_held_ = user_.pool_held_locks(*others_held_);
       std::vector<std::string> obsolete = std::exchange(obsolete_, {});
       const bool is_held = stage_ == Stage::held;
       const std::size_t live_count = node_count_ - evicted_.size();
@@ -198,8 +198,9 @@ class FolderLock::Shared {
   // Only the renewing thread can reach the agent, so the result lags a little.
   std::set<std::string> pool(const std::set<std::string>& held) {
     const std::lock_guard lock(mutex_);
-    others_held_.insert(held.begin(), held.end());
-    return others_held_;
+    if (!others_held_) others_held_.emplace();
+    others_held_->insert(held.begin(), held.end());
+    return *others_held_;
   }
 
   // Returns false once the lock is no longer wanted.
@@ -256,7 +257,8 @@ class FolderLock::Shared {
   uid_t owner_ = ::geteuid();
   std::set<NodeId> evicted_;
   std::vector<std::string> obsolete_;  // The locks of evicted nodes, still to be removed.
-  std::set<std::string> others_held_;  // Another job's locks, as any node of ours has found them.
+  // Another job's locks, as any node of ours has found them held. Unset until this node must know.
+  std::optional<std::set<std::string>> others_held_;
   bool is_released_ = false;
   std::size_t threads_done_ = 0;
 };

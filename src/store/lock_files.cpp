@@ -37,17 +37,22 @@ std::string head_of(const Descriptor& file) {
   return {text.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
 }
 
+// Differs for each host, and for each time that a host boots.
+std::string boot_id() {
+  return head_of(Descriptor(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC)));
+}
+
 // Processes that get the same answer see each other's flock, whatever the file system.
 std::string identify_mount(const Descriptor& file) {
   struct stat status {};
   ::fstat(file.get(), &status);
-  const Descriptor boot(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
-  return fmt::format(" {} {}", status.st_dev, head_of(boot));
+  return fmt::format(" {} {}", status.st_dev, boot_id());
 }
 
 struct Sighting {
   bool is_dead = false;
   bool is_locked = false;
+  bool is_of_this_host = false;  // Made since this host last booted.
   std::size_t node_count = 1;
   std::pair<time_t, long> renewed;
 };
@@ -63,6 +68,7 @@ Sighting examine(int folder, const std::string& name) {
   const std::string text = head_of(file);
   const char* const end = text.data() + text.size();
   const std::string_view mount(std::from_chars(text.data(), end, seen.node_count).ptr, end);
+  seen.is_of_this_host = mount.ends_with(boot_id());
   if (::flock(file.get(), LOCK_SH | LOCK_NB) == 0) {
     seen.is_dead = mount == identify_mount(file);
   } else {
@@ -126,6 +132,7 @@ std::optional<std::vector<std::string>> await_vacancy(int folder, std::optional<
     const std::size_t stride = names.size() / sample_size_max + 1;
     bool all_are_dead = true;
     std::set<std::string> locked;
+    std::set<std::string> held_here;  // Those of `locked` whose holders are known to be alive.
     std::size_t node_count = SIZE_MAX;
     for (std::size_t index = 0; index < names.size(); index += stride) {
       const Sighting seen = examine(folder, names[index]);
@@ -136,13 +143,15 @@ std::optional<std::vector<std::string>> await_vacancy(int folder, std::optional<
       all_are_dead = false;
       if (!seen.is_locked) continue;
       locked.insert(names[index]);
+      if (seen.is_of_this_host) held_here.insert(names[index]);
       node_count = std::min(node_count, seen.node_count);
     }
     if (all_are_dead) return names;
-    std::size_t holders = locked.size() * stride;
+    std::size_t holders = held_here.size();
     if (pool && !locked.empty() && now > began + exit_patience)
-      holders = std::max(holders, count_locks(pool(locked), *locked.begin()));
-    if (now > deadline) return 2 * holders > node_count ? std::nullopt : std::optional(names);
+      holders = std::max(holders, count_locks(pool(held_here), *locked.begin()));
+    if (now > deadline)
+      return 2 * holders * stride > node_count ? std::nullopt : std::optional(names);
     on_wait();
     std::this_thread::sleep_for(pause);
   }

@@ -10,9 +10,11 @@
 //   none is, but most of its nodes hold flock: it is suspended  held
 //   none is, for four intervals                                 vacant
 //
-// With a disk in each machine a folder has only some of the files, so the new job's nodes pool what
-// they find. No clocks are compared. The job that takes the folder removes the old files, and that
-// fences their nodes. These functions block, and throw Error.
+// Only the host that took an flock can vouch that its holder is alive, since a file server keeps
+// the locks of a client that has lost power: NFS 3 does until that client boots again. So each node
+// of the new job counts the locks of its own host, and the nodes pool what they find. No clocks are
+// compared. The job that takes the folder removes the old files, and that fences their nodes. These
+// functions block, and throw Error.
 #pragma once
 
 #include <functional>
@@ -38,7 +40,7 @@ inline constexpr Duration lock_renewal_interval = 2s;
 // A majority is one of the nodes that are left.
 void update_lock(int folder, const std::string& name, std::size_t node_count);
 
-// Whether a process that this host can see holds flock on that file.
+// Whether this host sees an flock on that file. It may be that of a host that is down.
 [[nodiscard]] bool is_locked(int folder, const std::string& name);
 
 // See FolderUser::pool_held_locks.

@@ -1,5 +1,6 @@
 """A checkpoint folder has one job at a time, and Tocsin removes and trusts only what that job has made."""
 
+import fcntl
 import os
 import shutil
 import signal
@@ -402,6 +403,16 @@ def test_a_lease_holds_the_folder_where_flock_does_not_reach(job, run, tmp_path)
     assert "held by a job" in run(*checkpoints(folder=lock.parent, steps=10)).stderr
     job.close()
     assert run(*checkpoints(folder=lock.parent, steps=10, wait=2)).status == 0 and not lock.exists()
+
+
+def test_an_flock_that_outlives_its_host_keeps_no_job_out(run, tmp_path):
+    """This test holds the lock, as an NFS server does for a client that has lost power."""
+    lock = tmp_path / "saved/.tocsin-lock.0123456789abcdef.0"
+    lock.parent.mkdir()
+    lock.write_text("1 0 another machine\n")
+    with lock.open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert run(*checkpoints(folder=lock.parent, steps=10, wait=2)).status == 0 and not lock.exists()
 
 
 @needs_images
