@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
@@ -52,6 +53,7 @@ void add_files_held_by(pid_t process, NodeId node, std::vector<HeldFile>& held) 
   for (const std::string& link : descriptors_of(process)) {
     const std::string path = read_link(link).value_or("");
     if (!is_in_file_system(path) || (link.ends_with("/fd/0") && is_agents(path))) continue;
+    if (is_hidden_until_closed(path)) continue;  // It has been removed, so the image has a copy.
     // The link's mode tells how the file was opened.
     const std::uint32_t mode = status_of(link).value_or(Status{}).attributes.mode;
     held.push_back({.path = path,

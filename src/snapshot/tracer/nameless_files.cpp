@@ -105,4 +105,25 @@ std::map<std::uint64_t, NamelessFiles::File> NamelessFiles::list(const std::set<
   return files;
 }
 
+void record_hidden_files(const std::set<pid_t>& processes, Journals& journals) {
+  std::map<std::uint64_t, std::vector<MayBeHidden>> by_device;
+  for (const pid_t process : processes) {
+    for (const std::string& descriptor : descriptors_of(process)) {
+      const std::optional<std::string> path = read_link(descriptor);
+      if (!path || !is_hidden_until_closed(*path)) continue;
+      const Descriptor handle(::open(descriptor.c_str(), O_PATH | O_CLOEXEC));
+      if (const std::optional<Status> status = cached_status_of(handle.get())) {
+        by_device[status->id.device].push_back(
+            {parent_of(*path), status->id.inode, generation_of(handle.get(), *status)});
+      }
+    }
+  }
+  for (const auto& [device, files] : by_device) {
+    Journal* journal = journals.find_on(device);
+    if (journal == nullptr) continue;
+    for (const MayBeHidden& file : files) journal->append(file);
+    journal->commit();
+  }
+}
+
 }  // namespace tocsin::snapshot::files

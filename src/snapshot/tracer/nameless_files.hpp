@@ -43,4 +43,8 @@ class NamelessFiles {
   std::vector<std::string> links_;  // Made at the last cut.
 };
 
+// For a cut: logs the removed files that a file server still keeps for `processes`, since the
+// records of their removal go with an older version (undo/hidden_files.hpp). Throws Error.
+void record_hidden_files(const std::set<pid_t>& processes, Journals& journals);
+
 }  // namespace tocsin::snapshot::files

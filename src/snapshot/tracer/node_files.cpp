@@ -193,6 +193,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   if (cut.precedes_departure) journals_.open_listed();
   caller_ = 0;
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
+  record_hidden_files(tracer_.processes(), journals_);
   const std::vector<HeldFile> held = held_files();
   inputs_.cut(cut.version, held);
   owned_.prune();

@@ -68,8 +68,9 @@ void Journal::append(Entry entry, std::uint64_t call) {
     if (is_synchronous())
       size_note_ = open_file(sibling_of(log_->path(), "size"), O_WRONLY | O_CREAT);
   }
-  // These two need no place among the records of other nodes.
-  if (!std::holds_alternative<CallStart>(entry) && !std::holds_alternative<CallEnd>(entry)) {
+  // These need no place among the records of other nodes.
+  if (!std::holds_alternative<CallStart>(entry) && !std::holds_alternative<CallEnd>(entry) &&
+      !std::holds_alternative<MayBeHidden>(entry)) {
     with_room(path("clock"), [this] { time_ = tick(); });
     // After a loss of power, the next job's records must come later than these.
     if (durable_ && !networked_) unsynced_.insert(folder_.path("clock"));

@@ -221,6 +221,16 @@ struct Locked {
   static auto fields(auto& self) { return std::tie(self.path, self.inode, self.is_shared); }
 };
 
+// A file on a file server that has lost its name, and that the node may still have open. The server
+// then keeps it in `folder` under a hidden name. See undo/hidden_files.hpp.
+struct MayBeHidden {
+  std::string folder;
+  std::uint64_t inode = 0;
+  std::uint64_t generation = 0;  // See `generation_of`. Zero if the file system does not say.
+
+  static auto fields(auto& self) { return std::tie(self.folder, self.inode, self.generation); }
+};
+
 // This and the next two have the folders whose time their call moves, unless those are ignored.
 struct Created {
   std::string path;
@@ -317,7 +327,7 @@ struct Restoring {
 
 using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
-                           Restoring, OldTime, OldOrder, Written, WritesDone, OldNames>;
+                           Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.

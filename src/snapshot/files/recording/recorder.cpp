@@ -284,6 +284,10 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
                            call.number);
     }
   }
+  if (status.is_regular() && call.journal->is_networked()) {
+    call.journal->append(
+        MayBeHidden{parent_of(path), status.id.inode, generation_of(target->handle.get(), status)});
+  }
   call.journal->append(std::move(removed), call.number);
   call.folders.push_back(parent_of(path));
 }

@@ -82,6 +82,8 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
       }
       return;
     }
+    if (const auto* file = std::get_if<MayBeHidden>(&record.entry))
+      return history.may_be_hidden[Journal::writer_of(log)].push_back(*file);
     if (offset >= remainder) return;
 
     History::Step step{std::move(record.entry), record.time, history.logs.size(), offset,

@@ -51,6 +51,7 @@ struct History {
   std::vector<std::string> logs;
   std::vector<Step> steps;  // Oldest first. BurstEnd and CallEnd are folded into their starts.
   std::vector<Interruption> interruptions;
+  std::map<std::string, std::vector<MayBeHidden>> may_be_hidden;  // By writer. These are no steps.
 
   [[nodiscard]] std::string writer_of(const Step& step) const {
     return Journal::writer_of(logs[step.log]);

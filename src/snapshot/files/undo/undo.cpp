@@ -8,6 +8,7 @@
 #include "snapshot/files/recording/name_locks.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
+#include "snapshot/files/undo/hidden_files.hpp"
 #include "snapshot/files/undo/pass.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/reverse.hpp"
@@ -140,6 +141,7 @@ void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgn
   if (is_waived || !claim(journal, job, request.round, ".rehearsal")) return;
   const std::set<std::string> may_wake = fence(journal, job, request.lost);
   History history = read_history(journal, request.version);
+  remove_hidden_files_of_lost_nodes(journal, history);
   if (!history.interruptions.empty()) return;  // The files are in between states already.
   check_no_call_under_way(history, may_wake);
   const Lineage lineage(history, is_ignored);
@@ -155,6 +157,7 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);
   History history = read_history(journal, request.version);
+  remove_hidden_files_of_lost_nodes(journal, history);
   if (is_waived) drop_records(journal, std::exchange(history, {}), request);
   if (has_strangers) remove_waivers(journal);
   if (history.logs.empty() && history.interruptions.empty()) return {};

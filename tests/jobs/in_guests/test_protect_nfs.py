@@ -1,0 +1,28 @@
+"""--protect on the kernel's NFS, where a client that loses power leaves its state on the server."""
+
+from harness import HANG_LIMIT, program, tool
+from protecting import await_rollback, needs_images
+
+pytestmark = needs_images
+
+STRANGERS = ".nfs00000000000000ff00000001"
+
+
+def test_the_removed_files_that_a_dead_client_had_open_go(job, new_guests):
+    """Some were removed before the checkpoint, and one after it, in a folder that the rollback has to remove."""
+    guests = new_guests(3).start_nfs()
+    guests.run(0, "modprobe nfsv3; mkdir /nfs3; mount -t nfs -o vers=3 g0:/disk/export /nfs3")
+    guests.run(0, f"echo kept >/disk/export/{STRANGERS}")
+    job.start_nodes(program("removed_scratch"), job.folder, ranks=3, nodes=3, network=guests,
+                    flags=["--protect", "--checkpoint-every", "1h", "--wdir", "/nfs3"])
+    job.wait_for_output("^waiting for more")
+    guests.run(0, f"{tool('tocsin')} checkpoint --timeout {HANG_LIMIT}s")
+    (job.folder / "more").touch()
+    job.wait_for_output("^waiting for stop")
+    assert len(guests.run(0, "cd /disk/export; ls -d .nfs* early.*/.nfs* late.*/.nfs*").split()) == 10
+
+    assert await_rollback(job, lambda: guests.power_off(2))["version"] > 0
+    job.wait_for_output("^waiting for stop", count=2)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and "somebody else" not in job.stderr
+    assert guests.run(0, "cd /disk/export; ls -A; cat .nfs*").split() == [STRANGERS, "kept"]
