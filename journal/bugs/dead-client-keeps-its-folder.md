@@ -20,3 +20,4 @@ The failure and the fix were also seen on real NFS 3 and 4.2.
 
 **Cost.** A suspended job now keeps its folder only from a job that runs on most of its hosts. A job on other hosts takes the folder and fences the old one, as it always did where `flock` is local to each machine.
 A resume past a dead host's lock waits for the lease twice, in `mpiexec` and in the nodes: 16 s.
+On real NFS 3, a job that was suspended on two hosts kept its folder from a second run on those hosts. A run on another host took a suspended job's folder and finished with the right files; the old job woke meanwhile, and ended as fenced.
