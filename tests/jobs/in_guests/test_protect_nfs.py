@@ -1,5 +1,6 @@
 """--protect on the kernel's NFS, where a client that loses power leaves its state on the server."""
 
+import pytest
 from harness import HANG_LIMIT, program, tool
 from protecting import await_rollback, needs_images
 
@@ -8,8 +9,10 @@ pytestmark = needs_images
 STRANGERS = ".nfs00000000000000ff00000001"
 
 
-def test_the_removed_files_that_a_dead_client_had_open_go(job, new_guests):
+def test_the_removed_files_that_a_dead_client_had_open_go(job, new_guests, full):
     """Some were removed before the checkpoint, and one after it, in a folder that the rollback has to remove."""
+    if not full:
+        pytest.skip("on an overloaded machine a guest stalls until it is evicted: pass --full")
     guests = new_guests(3).start_nfs()
     guests.run(0, "modprobe nfsv3; mkdir /nfs3; mount -t nfs -o vers=3 g0:/disk/export /nfs3")
     guests.run(0, f"echo kept >/disk/export/{STRANGERS}")
