@@ -12,6 +12,7 @@
 
 #include "base/error.hpp"
 #include "snapshot/files/file_system.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -45,6 +46,18 @@ std::optional<std::string> real_folder(pid_t thread, const std::string& folder) 
     errno = ENOENT;
     return std::nullopt;
   }
+}
+
+// The kernel would follow "hidden/../data" out of a folder that is hidden from the job. For such a
+// path this gives the part up to the "..", which lies in that folder and so counts as missing.
+std::optional<std::string> find_way_through_hidden(pid_t thread, const std::string& path) {
+  if (left_folders().is_empty()) return std::nullopt;
+  const std::string parts = path + '/';
+  for (std::size_t at = parts.find("/../"); at != parts.npos; at = parts.find("/../", at + 1)) {
+    const std::optional<std::string> folder = real_folder(thread, parts.substr(0, at));
+    if (folder && left_folders().is_hidden(*folder)) return join(*folder, "..");
+  }
+  return std::nullopt;
 }
 
 bool is_same_file(const std::string& path, const std::string& other) {
@@ -142,6 +155,7 @@ std::optional<std::string> Tracee::resolve(int folder, std::string path, LastLin
   for (int link_count = 0; link_count <= links_max && !path.empty(); ++link_count) {
     std::string outside = from_outside(folder, path);
     while (outside.ends_with('/')) outside.pop_back();
+    if (auto hidden = find_way_through_hidden(thread_, outside)) return hidden;
     const std::string name = outside.substr(outside.rfind('/') + 1);
     if (name == "." || name == ".." || path == "/") return real_folder(thread_, outside);
     const std::string above = parent_of(outside);

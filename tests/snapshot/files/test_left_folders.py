@@ -22,9 +22,9 @@ def test_every_call_finds_nothing_there(new_cluster, folder):
     worker = cluster[1].worker()
     worker(operations.SETUP)
     for call in LOOKUPS:
-        for path in "made", "made/theirs", f"{folder}/made/", "link/theirs":
+        for path in "made", "made/theirs", f"{folder}/made/", "link/theirs", "made/..", "made/../link":
             assert worker(f"{call}({path!r})") == "errno 2", (call, path)
-    assert worker("open('made/ours', 'w')") == "errno 2"
+    assert worker("open('made/ours', 'w')") == worker("open('made/../ours', 'w')") == "errno 2"
     assert worker("result = os.listdir()") == ["link"]
     cluster[0].shell("mkdir -m 750 made")
     assert worker("result = os.listdir('made'), oct(os.stat('made').st_mode)") == [["theirs"], "0o40750"]
