@@ -249,7 +249,8 @@ def test_no_process_outlives_its_tracer(new_cluster):
 
 def test_records_are_bounded_by_the_file_and_go_with_their_version(new_cluster, folder):
     def journal_size():
-        return sum(path.stat().st_size for path in (folder / JOURNAL).rglob("*") if path.is_file())
+        """Less the list of this host's mounts, which is written once and has nothing to do with the job's files."""
+        return sum(path.stat().st_size for path in (folder / JOURNAL).rglob("*") if path.is_file() and not path.name.startswith("disks."))
 
     (folder / "data").write_bytes(bytes(1_000_000))
     cluster = new_cluster()
