@@ -64,4 +64,9 @@ class PoweredDisk(contextlib.AbstractContextManager):
         while subprocess.run([*self.enter("/"), "umount", self.folder], capture_output=True).returncode != 0:
             assert time.monotonic() < deadline, "the disk is still in use"
             time.sleep(0.02)
+        # A killed process's own mount namespace may still have the failed file system, which a new mount would share.
+        attached = [*self.enter("/"), "losetup", "--associated", f"{self.folder}.img"]
+        while subprocess.run(attached, capture_output=True, check=True).stdout:
+            assert time.monotonic() < deadline, "the disk is still mounted somewhere"
+            time.sleep(0.02)
         subprocess.run([*self.enter("/"), *self._mount.split()], check=True)
