@@ -1,6 +1,7 @@
 """pytest reads options only from the top of the tree that it is asked to run."""
 
 import os
+import signal
 from pathlib import Path
 
 # No test machine has a fabric, so libfabric's `tcp` provider has to stand in for one.
@@ -10,6 +11,10 @@ os.environ.setdefault("TOCSIN_KEEP_RUNTIME", "0")
 # LeakSanitizer guesses the bounds of a thread's dynamic variables, and crashes at exit if they happen
 # to begin 16 bytes into a page. It reaches those blocks without the guess.
 os.environ["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":intercept_tls_get_addr=0"
+# Under nohup, jobs would inherit an ignored SIGHUP. A handler is reset by exec, so install one. That happens before
+# the workers start, since only a main thread may do it, and a worker may run its tests in another.
+if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+    signal.signal(signal.SIGHUP, lambda *_: None)
 
 
 def pytest_addoption(parser):

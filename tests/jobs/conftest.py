@@ -14,17 +14,9 @@ A test that fails shows the end of each job's output and events, and a hang show
 """
 
 import contextlib
-import signal
 
 import pytest
 from harness import HANG_LIMIT, Guests, Job, Network, Site, program
-
-
-@pytest.fixture(scope="session", autouse=True)
-def restore_sighup():
-    """Under nohup, jobs would inherit an ignored SIGHUP. A handler is reset by exec, so install one."""
-    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
-        signal.signal(signal.SIGHUP, lambda *_: None)
 
 
 @pytest.fixture
