@@ -325,9 +325,10 @@ struct Restoring {
   static auto fields(auto& self) { return std::tie(self.inode); }
 };
 
-using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
-                           Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
-                           Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden>;
+using Entry =
+    std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute, Created,
+                 Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying, Restoring,
+                 OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.
