@@ -82,6 +82,6 @@ def test_nodes_that_are_lost_anywhere_are_not_somebody_else(new_node, folder, ro
             cluster = Cluster([new_node(folder, 0, job=job + 1, durable=True)])
         cluster.roll_back(0)
         assert tree(folder, times=True) == before
-        cluster.all("finish")
+        cluster.end_run()
         for node in cluster.nodes:
             node.close()
