@@ -1,6 +1,6 @@
 # The promises about data and answers, from 6070216d to 2d824cf1
 
-The checker had written none of the code, and its labels are model-labelled. Every node was a process on one busy machine.
+The reviewer had written none of the code. The verdicts are model-labelled. Every node was a process on one busy machine.
 The code changed during the check, so each row names its commit. Real NFS, Lustre, SCHISM and several machines were not tried.
 
 **No real program ended with a wrong file, and no outsider's edit was lost.** Scripted cases found six wrong answers with status 0, and one loss of output that had been listed as cured.
