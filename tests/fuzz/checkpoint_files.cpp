@@ -30,7 +30,7 @@ bool passes(const Bytes& contents) {
     const auto seat = reader.read(flush, NodeId{0});
     if (seat) static_cast<void>(ParitySets(seat->layout).covering(NodeId{0}));
     return seat && !is_damaged;
-  } catch (const NoRoom&) {
+  } catch (const store::NoRoom&) {
     return false;
   }
 }
