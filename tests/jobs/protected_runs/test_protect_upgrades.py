@@ -35,9 +35,9 @@ def install_another_build(prefix):
     install(BUILD, prefix)
     for path in [prefix / "bin/tocsin", *(prefix / "lib").glob("lib*")]:
         if not path.is_symlink():
-            with path.open("r+b") as file:
-                file.seek(file.read(4096).index(b"\3\0\0\0GNU\0") + 8)
-                file.write(b"upgraded")
+            notes = subprocess.run(["readelf", "--notes", path], capture_output=True, text=True).stdout
+            build_id = bytes.fromhex(notes.split("Build ID:")[1].split()[0])
+            path.write_bytes(path.read_bytes().replace(build_id, build_id[::-1]))
 
 
 def contents(folder):
