@@ -19,6 +19,7 @@
 #include "launch/remote/launch_commands.hpp"
 #include "launch/run_journal.hpp"
 #include "launch/upgrades/hand_over.hpp"
+#include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
 #include "store/files.hpp"
 #include "store/folder.hpp"
@@ -276,6 +277,7 @@ void check_no_later_run(const CheckedFolder& folder, const RunOptions& options) 
 void note_journal(const CheckedFolder& folder, RunOptions& options) {
   agent::ProtectSettings& settings = *options.job.protect;
   settings.journal = locate_journal(options, folder.journal_name());
+  snapshot::files::check_not_exposed(settings.journal);  // It would seem to be missing.
   settings.journal_state = snapshot::files::inspect_journal(settings.journal);
   settings.has_begun = folder.has(snapshot::files::list_copy_name);
 }

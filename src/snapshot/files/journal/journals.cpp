@@ -68,6 +68,19 @@ std::set<std::string> jobs_at_home_in(const std::string& folder) {
 
 }  // namespace
 
+// A journal has its label before any node's mark, so one that is being made is not refused.
+void check_not_exposed(const std::string& journal) {
+  const std::optional<Status> found = status_of(journal);
+  if (!found || !found->is_folder() || found->attributes.owner != ::geteuid() ||
+      Journal::files_in(journal, home_prefix).empty() || JournalFolder::open(journal)) {
+    return;
+  }
+  throw Error(
+      fmt::format("{0} has the job's undo records, and other users can reach it\n"
+                  "  If none of them can have changed it, run `chmod -R go= {0}`.",
+                  journal));
+}
+
 bool is_kernel_interface(const std::string& path) {
   return is_at_or_under(path, "/proc") || is_at_or_under(path, "/sys") ||
          (is_at_or_under(path, "/dev") && !is_at_or_under(path, "/dev/shm"));
@@ -104,14 +117,7 @@ Journal& Journals::open_home(const Settings& settings) {
   }
   if (Journal* journal = make(settings.journal)) return *journal;
   if (!durable_) return make_in(parent);
-  const std::optional<Status> found = status_of(settings.journal);
-  if (found && found->is_folder() && found->attributes.owner == ::geteuid() &&
-      !Journal::files_in(settings.journal, home_prefix).empty()) {
-    throw Error(
-        fmt::format("{0} has the job's undo records, and other users can reach it\n"
-                    "  If none of them can have changed it, run `chmod -R go= {0}`.",
-                    settings.journal));
-  }
+  check_not_exposed(settings.journal);
   throw Error(
       fmt::format("{} is in the way of the job's undo records\n"
                   "  Move it, and run the same command again.",

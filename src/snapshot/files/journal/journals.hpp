@@ -7,6 +7,9 @@
 
 namespace tocsin::snapshot::files {
 
+// Throws Error if the run's home journal is there, but is no longer private.
+void check_not_exposed(const std::string& journal);
+
 // Whether `path` is in /proc, /sys or /dev, where files are not data.
 [[nodiscard]] bool is_kernel_interface(const std::string& path);
 
