@@ -45,7 +45,10 @@ void Flusher::advance() {
     const std::uint32_t count = watermarks.parts_written_of(flush);
     record_task_ = disk_.run(
         "write a checkpoint to",
-        [flush, count](Disk::Access& access) { access.folder.record_commit(flush, count); },
+        [flush, count, self = context_.self](Disk::Access& access) {
+          access.folder.record_commit(flush, count);
+          access.folder.require_part(flush, self);
+        },
         std::bind_front(&Flusher::complete_stage, this, flush, FlushStage::recorded));
   }
 }

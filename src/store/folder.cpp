@@ -296,6 +296,11 @@ void Folder::record_commit(const Flush& flush, std::uint32_t parts_written) cons
   });
 }
 
+void Folder::require_part(const Flush& flush, NodeId seat) const {
+  const Descriptor own = open_to_change(open(FolderUse::write), flush);
+  open_file(own.get(), path_of(flush, seat), O_PATH);
+}
+
 void Folder::record_history(const History& history) const {
   files_.run([&] {
     const OpenFolder folder = open(FolderUse::write);

@@ -58,6 +58,9 @@ class Folder {
   void write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
              const std::function<bool()>& stop_requested) const;
   void record_commit(const Flush& flush, std::uint32_t parts_written) const;
+  // Throws unless the part that node `seat` wrote is still there. It is not if the user has removed
+  // the folder meanwhile, and a slower node has made it again for its own part.
+  void require_part(const Flush& flush, NodeId seat) const;
   void record_history(const History& history) const;
 
   // Several nodes may do these at once. Errors are ignored.

@@ -456,11 +456,16 @@ def test_a_node_whose_lock_was_taken_touches_no_checkpoint(job, run, tmp_path):
 
 
 def test_a_folder_that_was_removed_is_made_again(job, tmp_path):
+    """Each removal comes as a flush begins, so that some nodes write to the old folder, and some to the new."""
     job.start(*checkpoints(folder=tmp_path / "saved", wait=2), ranks=3, nodes=3)
     wait_for_checkpoint(job, "on_disk")
-    (tmp_path / "saved").rename(tmp_path / "aside")
-    for _ in range(3):
-        wait_for_checkpoint(job, "on_disk")
+    for removal in range(40):
+        before, deadline = set(os.listdir(tmp_path / "saved")), time.monotonic() + HANG_LIMIT
+        while before.issuperset(os.listdir(tmp_path / "saved")):
+            assert time.monotonic() < deadline, "no flush has begun"
+        (tmp_path / "saved").rename(tmp_path / f"aside-{removal}")
+        for _ in range(3):
+            wait_for_checkpoint(job, "on_disk")
     recovering.finish(job, 3)
     assert job.status == 0 and list(tmp_path.glob("saved/version-*/committed"))
 
