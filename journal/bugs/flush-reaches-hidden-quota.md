@@ -1,12 +1,23 @@
-# A flush ran into a quota that it could not see, and the program lost records in silence
+# A flush ran into a quota that it could not see, and the program lost records with status 0
 
-**Showed.** The outputs and the checkpoints of a program of `recovery.h` shared a quota that `statvfs` did not show. Each flush took all the room for a moment, `fwrite` failed unchecked, and nothing spoke of the outputs.
+**Showed.** The outputs and the checkpoints of a program of `recovery.h` shared a quota that `statvfs` did not show. Each flush took all the room for a moment, and `fwrite` failed unchecked.
 
-**Cause.** A high limit and a low one look alike until the disk refuses. Any probe, `fallocate` too, takes the room that it asks about.
+**Cause.** A high limit and a low one look alike until the disk refuses. Any probe, `fallocate` too, takes the room that it asks about. Without `--protect` nothing watches the program's writes,
+so after a refusal it is unknown whether one of them failed.
 
-**The safe outcome.** A node tells a refusal by the disk from its own check of the room, which leaves a margin. After the former, the job says at once, and again at its end, that its output may be short.
+**Fix.** When a disk refuses a flush for which it had shown room, the job stops with status 1. A node does not vote for the job's end while its part is still being written, since a program that
+skips its last `tocsin_recover` could otherwise end before the refusal arrives. A disk that shows its lack of room costs only checkpoints, as before, since the flush leaves it a margin.
 
-**Still so.** The records are lost, and the exit status is the program's own ([test](../../tests/known_bugs/store/flush-reaches-hidden-quota)). Only repeating the program's write would keep them, and without `--protect` nothing watches its writes.
-Failing the job was rejected: its outputs may be on another disk, or checked, and a full checkpoint disk is documented to cost only checkpoints.
+| Rejected | Why |
+|---|---|
+| A warning, which was the first fix | The status was still 0 |
+| To run on, and end with 1 | A later flush may succeed. A job that resumed from it would end with 0, and without the records |
+| To prove that the program writes to other disks only | Its open files are a sample: it may open, write and close between two looks |
+| To repeat the write in a preloaded library | stdio, Fortran's runtime and child processes go round it, and NFS reports the error only at `close` |
 
-**Test.** `test_a_flush_that_has_run_into_a_hidden_quota_says_that_output_may_be_short`.
+**Cost.** A job stops even if its outputs are elsewhere, or checked. A program that ends without `tocsin_recover` waits for the flush under way, for 10 s at most.
+
+**Left.** A version that fits keeps its room, like any other file, and the program may then be the one that reaches the quota. A refusal is not seen if the node is lost first,
+or if its disk is so slow that the job has ended without it.
+
+**Test.** `tests/jobs/checkpoints/test_hidden_quotas.py`.

@@ -1,5 +1,7 @@
 #include "agent/checkpoint_server_host.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <fstream>
 #include <utility>
@@ -98,6 +100,28 @@ void CheckpointServerHost::log(LogEvent event) { context_.log.record(std::move(e
 
 void CheckpointServerHost::print(std::string text) {
   context_.loop.post([this, text = std::move(text)] { context_.print(text); });
+}
+
+// Under --protect the tracer sees each write that fails, and repeats it. Otherwise nobody can tell
+// whether one did. The job then stops at once, while every checkpoint on disk is older than the
+// loss, so that a job which resumes from one writes that output again.
+void CheckpointServerHost::on_disk_filled(const store::Version& version,
+                                          const std::string& failure) {
+  if (context_.settings.protect) return;
+  const std::string text = fmt::format(
+      "the job stopped because its output may be short: checkpoint {} filled a disk that had shown "
+      "room for it, as happens under a quota ({})\n"
+      "  Any write of the program to that disk may have failed too. Make room for two checkpoints, "
+      "or move their folder to another disk, and run the job again. It will go on from before "
+      "this.",
+      version.label, failure);
+  context_.loop.post([this, text] { stop_job_(text); });
+}
+
+// Posted, so that the agent sees the end of a write only after the stop that it has caused.
+void CheckpointServerHost::on_writing(bool is_writing) {
+  if (posted_is_writing_.exchange(is_writing) != is_writing)
+    context_.loop.post([this, is_writing] { is_writing_ = is_writing; });
 }
 
 void CheckpointServerHost::on_failure(const Error& error) {

@@ -19,7 +19,7 @@ namespace tocsin::agent {
 class CheckpointServerHost final : store::AgentInterface {
  public:
   // `leave` is called on the agent's thread if the server fails or its spill disk stalls for good,
-  // and `stop_job` if another job holds its folder.
+  // and `stop_job` if another job holds its folder, or a flush may have cost the program output.
   CheckpointServerHost(const AgentContext& context, ConnectionManager& connections,
                        std::function<void(const Error&)> leave,
                        std::function<void(const std::string&)> stop_job)
@@ -49,6 +49,8 @@ class CheckpointServerHost final : store::AgentInterface {
   // Returns what may have been committed, if they are frozen.
   [[nodiscard]] std::optional<store::PossibleCommits> set_commits_frozen(bool are_frozen);
   [[nodiscard]] bool is_relied_on() const { return server_ && server_->is_relied_on(); }
+  // A flush is under way that may yet turn out to have filled the disk, and so fail the job.
+  [[nodiscard]] bool may_fill_disk() const { return is_writing_ && !context_.settings.protect; }
 
  private:
   void check_spill_disk();
@@ -60,6 +62,8 @@ class CheckpointServerHost final : store::AgentInterface {
   void log(LogEvent event) override;
   void print(std::string text) override;
   WaitRegistry& waits() override { return context_.waits; }
+  void on_disk_filled(const store::Version& version, const std::string& failure) override;
+  void on_writing(bool is_writing) override;
   void on_failure(const Error& error) override;
 
   const AgentContext& context_;
@@ -72,6 +76,8 @@ class CheckpointServerHost final : store::AgentInterface {
   std::mutex held_locks_mutex_;
   std::set<std::string> held_locks_;
   bool are_commits_frozen_ = false;
+  bool is_writing_ = false;
+  std::atomic<bool> posted_is_writing_ = false;  // The last value posted for `is_writing_`.
 
   Timer spill_timer_{context_.loop, [this] { check_spill_disk(); }};
   std::atomic<bool> awaits_answer_ = false;

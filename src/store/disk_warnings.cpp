@@ -20,15 +20,6 @@ std::vector<std::string> DiskWarnings::update(const checkpoints::Watermarks& wat
                   "will be tried."));
   }
 
-  if (watermarks.filled_disk.flush && (!std::exchange(has_filled_disk_, true) || is_last)) {
-    warnings.push_back(fmt::format(
-        "the program's output may be short: checkpoint {} reached a limit that its disk had not "
-        "shown, such as a quota ({})\n"
-        "  Writes to that disk failed for a moment. Check any files there whose writes the program "
-        "does not check.",
-        watermarks.filled_disk.flush.version.label, watermarks.filled_disk.reason));
-  }
-
   const bool is_degraded = watermarks.on_disk && watermarks.degraded.flush == watermarks.on_disk;
   if (!std::exchange(was_degraded_, is_degraded) && is_degraded) {
     warnings.push_back(

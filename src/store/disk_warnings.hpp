@@ -17,7 +17,6 @@ class DiskWarnings {
 
  private:
   bool was_failing_ = false;
-  bool has_filled_disk_ = false;
   bool was_degraded_ = false;
 };
 

@@ -23,12 +23,12 @@ void Flusher::advance() {
   // space.
   if (const Flush flush = watermarks.flush_failure.flush;
       std::exchange(last_failed_, flush) != flush && flush == progress_.flush &&
-      watermarks.written < flush && !disk_.cancel(write_task_)) {
+      watermarks.written < flush && !cancel_write()) {
     disk_.run("remove a checkpoint from",
               [flush](Disk::Access& access) { access.folder.remove(flush); });
   }
   if (const Flush flush = watermarks.on_disk; std::exchange(last_on_disk_, flush) != flush) {
-    if (flush >= progress_.flush && disk_.cancel(write_task_)) disk_.cancel(record_task_);
+    if (flush >= progress_.flush && cancel_write()) disk_.cancel(record_task_);
     disk_.cancel(cleanup_task_);
     cleanup_task_ = disk_.run("remove a checkpoint from", [flush](Disk::Access& access) {
       access.folder.remove_if([&](const FoundFlush& found) { return found.flush < flush; });
@@ -49,12 +49,15 @@ void Flusher::advance() {
           access.folder.record_commit(flush, count);
           access.folder.require_part(flush, self);
         },
-        std::bind_front(&Flusher::complete_stage, this, flush, FlushStage::recorded));
+        [this, flush](const std::string& failure) {
+          report_if_filled(flush, failure);
+          complete_stage(flush, FlushStage::recorded, failure);
+        });
   }
 }
 
 void Flusher::begin(const StartedFlush& started) {
-  if (disk_.cancel(write_task_)) {
+  if (cancel_write()) {
     disk_.cancel(record_task_);
   } else {
     previous_ = progress_.flush;
@@ -77,19 +80,22 @@ void Flusher::begin(const StartedFlush& started) {
   for (const Parity& parity : seat->parity) size += parity.size;
   struct Outcome {
     FoundFlush superseded;
-    bool was_held_back = false;  // By the RoomCheck, before the disk was full.
+    // False if the disk showed its lack of room in time, so that this part did not fill it.
+    bool seemed_to_fit = false;
   };
   const auto outcome = std::make_shared<Outcome>();
   auto task = [flush = started.flush, previous = previous_, outcome, known = context_.watermarks(),
-               seat = *seat, shards = std::move(shards), size](Disk::Access& access) {
+               seat = *seat, shards = std::move(shards), size,
+               path = disk_.folder()](Disk::Access& access) {
     access.folder.remove_if([&](const FoundFlush& found) {
       return known.is_left_over(found.flush, found.is_committed, previous);
     });
     access.bytes_left = static_cast<std::int64_t>(size);
+    outcome->seemed_to_fit = shown_room(path) >= size;
     try {
       access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
     } catch (const WouldNotFit&) {
-      outcome->was_held_back = true;
+      outcome->seemed_to_fit = false;
       throw;
     }
     if (const Flush older = known.flush_to_supersede())
@@ -97,11 +103,22 @@ void Flusher::begin(const StartedFlush& started) {
   };
   const auto on_written = [this, outcome, flush = started.flush](const std::string& failure) {
     if (progress_.flush == flush) progress_.superseded = outcome->superseded;
-    if (is_lack_of_room(failure) && !outcome->was_held_back)
-      context_.commit.merge({.filled_disk = {flush, failure}});
+    if (outcome->seemed_to_fit) report_if_filled(flush, failure);
+    if (progress_.flush == flush) is_writing_ = false;
     complete_stage(flush, FlushStage::written, failure);
   };
+  is_writing_ = true;
   write_task_ = disk_.run("write a checkpoint to", std::move(task), on_written);
+}
+
+bool Flusher::cancel_write() {
+  const bool was_queued = disk_.cancel(write_task_);
+  if (was_queued) is_writing_ = false;
+  return was_queued;
+}
+
+void Flusher::report_if_filled(const Flush& flush, const std::string& failure) const {
+  if (is_lack_of_room(failure)) context_.agent.on_disk_filled(flush.version, failure);
 }
 
 void Flusher::complete_stage(const Flush& flush, FlushStage stage, const std::string& failure) {

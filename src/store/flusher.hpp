@@ -13,9 +13,14 @@ class Flusher {
   // Starts what the watermarks require. Call it before the holdings drop a version.
   void advance();
   [[nodiscard]] FlushProgress progress() const;
+  // Whether this node's part is on its way to a disk that is not known to be slow.
+  [[nodiscard]] bool is_writing() const { return is_writing_ && !disk_.slowness(); }
 
  private:
   void begin(const StartedFlush& started);
+  // Returns whether the write was still queued, and so will never run.
+  bool cancel_write();
+  void report_if_filled(const Flush& flush, const std::string& failure) const;
   void complete_stage(const Flush& flush, FlushStage stage, const std::string& failure);
   void on_failure(const Flush& flush, const std::string& failure);
 
@@ -25,6 +30,7 @@ class Flusher {
   Flush previous_;  // The last that may have left a file.
   Flush last_failed_;
   Flush last_on_disk_;
+  bool is_writing_ = false;
   Disk::TaskId write_task_ = 0;
   Disk::TaskId record_task_ = 0;
   Disk::TaskId cleanup_task_ = 0;

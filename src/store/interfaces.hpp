@@ -37,6 +37,12 @@ class AgentInterface {
   // A line for the user, on standard error.
   virtual void print(std::string text) = 0;
   [[nodiscard]] virtual WaitRegistry& waits() = 0;
+  // A disk that had shown room for a flush of `version` has refused it for lack of room. So that
+  // disk was full for a moment, and the program's own writes to it may have failed too.
+  virtual void on_disk_filled(const Version& /*version*/, const std::string& /*failure*/) {}
+  // Tells whether this node is writing its part of a flush. A write also counts as ended once its
+  // disk is slow. `on_disk_filled` comes before the end of the write that caused it.
+  virtual void on_writing(bool /*is_writing*/) {}
   // The server has run out of a resource and its state is unreliable. The node must leave the job.
   virtual void on_failure(const Error& error) = 0;
 

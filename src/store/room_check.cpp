@@ -36,14 +36,25 @@ std::optional<Claim> parse_claim(std::string_view name) {
   return parsed && claim.name() == name ? std::optional(claim) : std::nullopt;
 }
 
+std::uint64_t free_bytes(const struct statvfs& disk) {
+  return disk.f_frsize * (::geteuid() == 0 ? disk.f_bfree : disk.f_bavail);
+}
+
 }  // namespace
+
+std::uint64_t shown_room(const std::filesystem::path& path) {
+  const Descriptor file(::open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (!file && path.has_relative_path()) return shown_room(path.parent_path());
+  struct statvfs disk {};
+  return ::fstatvfs(file.get(), &disk) != 0 || disk.f_blocks == 0 ? UINT64_MAX : free_bytes(disk);
+}
 
 bool RoomCheck::is_claim(std::string_view name) { return parse_claim(name).has_value(); }
 
 std::uint64_t RoomCheck::allowance(std::uint64_t written) {
   struct statvfs disk {};
   if (::fstatvfs(folder_, &disk) != 0 || disk.f_blocks == 0) return step_max;
-  const std::uint64_t room = disk.f_frsize * (::geteuid() == 0 ? disk.f_bfree : disk.f_bavail);
+  const std::uint64_t room = free_bytes(disk);
   const std::uint64_t margin =
       std::min({disk.f_frsize * disk.f_blocks / 50, 16 * size_, 2 * (node_count_ + 1) * step_max});
   const std::uint64_t left = size_ - written;

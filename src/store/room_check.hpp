@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -25,6 +26,10 @@ class WouldNotFit : public Error {
  public:
   using Error::Error;
 };
+
+// The bytes that statvfs shows as free for `path`, which need not exist yet. UINT64_MAX if it
+// cannot tell. A quota may allow less.
+[[nodiscard]] std::uint64_t shown_room(const std::filesystem::path& path);
 
 class RoomCheck {
  public:

@@ -256,6 +256,7 @@ void CheckpointServer::step() {
   disk_.use_folder(watermarks.folder, false);
   loader_.advance();
   flusher_.advance();
+  agent_.on_writing(flusher_.is_writing());
   holdings_.drop_obsolete(watermarks);
   peers_.withdraw_obsolete(watermarks);
   const Version& to_restore =

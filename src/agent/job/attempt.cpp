@@ -125,7 +125,7 @@ bool Attempt::has_delivered_output() {
   if (std::exchange(flushing_count_, count) != count) {
     flush_output([this, count] { flushed_count_ = count; });
   }
-  return flushed_count_ == count;
+  return flushed_count_ == count && !services_.checkpoint_server.may_fill_disk();
 }
 
 ConnectReply Attempt::admit(ProcessId local, std::uint32_t dial_number) {

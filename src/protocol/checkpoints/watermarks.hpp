@@ -195,8 +195,6 @@ struct Watermarks {
   Flush on_disk;  // The record was added. The program may be told, and older flushes removed.
   VersionFailure degraded;       // It is on disk, but without the files of some nodes.
   VersionFailure flush_failure;  // The root has aborted that flush.
-  // That flush wrote until a disk refused, so the program's writes there may have failed too.
-  VersionFailure filled_disk;
 
   Search search;
   LoadOrder loading;
@@ -224,7 +222,7 @@ struct Watermarks {
                     self.parts_written, self.written_settled, self.on_disk, self.degraded,
                     self.flush_failure, self.search, self.loading, self.search_result, self.resumed,
                     self.reload_requested, self.reload_begun, self.history, self.history_settled,
-                    self.history_recorded, self.work_changes, self.filled_disk);
+                    self.history_recorded, self.work_changes);
   }
 
   // Such a version is not to be committed.

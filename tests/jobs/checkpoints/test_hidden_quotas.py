@@ -1,0 +1,86 @@
+"""A flush of recovery.h that fills the program's disk never loses output with status 0 (promise 22)."""
+
+import os
+import subprocess
+
+import pytest
+from harness import tool
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+
+# Makes the disk look empty, as under a quota. The flush hears of its refusal only once the file `answer` exists.
+QUOTA = r"""
+#include <errno.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fstatvfs(int file, struct statvfs* disk) {
+  *disk = (struct statvfs){.f_frsize = 4096, .f_blocks = 1 << 30, .f_bfree = 1 << 30, .f_bavail = 1 << 30};
+  return 0;
+}
+ssize_t write(int file, const void* bytes, size_t size) {
+  const ssize_t result = syscall(SYS_write, file, bytes, size);
+  if (result >= 0 || errno != ENOSPC) return result;
+  mkdir("refused", 0700);
+  while (access("answer", F_OK) != 0) usleep(1000);
+  errno = ENOSPC;
+  return result;
+}
+"""
+
+# Saves more than its disk holds, and writes a record there once the file `go` exists. It checks no write.
+WRITER = r"""
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <tocsin/recovery.h>
+#include <unistd.h>
+char state[2 << 20];
+int main(int count, char** words) {
+  MPI_Init(&count, &words);
+  MPI_Comm comm;
+  int64_t version;
+  tocsin_start(TOCSIN_REPAIR, "disk/saved", &comm);
+  for (size_t index = 0; index < sizeof state; ++index) state[index] = 1;  // Zeros would take no room.
+  tocsin_protect(0, state, sizeof state);
+  tocsin_restore(comm, &version);
+  tocsin_checkpoint(comm, 1);
+  while (access("go", F_OK) != 0) usleep(1000);
+  FILE* results = fopen("disk/results", "w");
+  fwrite(state, 4096, 1, results);
+  const int is_whole = fclose(results) == 0 && system("test -s disk/results") == 0;
+  if (atoi(words[1])) tocsin_recover(&comm, MPI_SUCCESS);
+  MPI_Finalize();
+  puts(is_whole ? "whole" : "short");
+}
+"""
+
+
+def start(job, preloaded, awaits_flush):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", "quota.so"], input=preloaded, text=True, cwd=job.folder, check=True)
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", "writer"], input=WRITER, text=True, cwd=job.folder, check=True)
+    mounted = ('mkdir disk && mount -t tmpfs -o size=1m none disk && '
+               'ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD="$PWD/quota.so $LD_PRELOAD" exec "$@"')
+    job.start("./writer", int(awaits_flush), under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
+
+
+@pytest.mark.parametrize("awaits_flush", [True, False])
+def test_a_flush_that_runs_into_a_hidden_quota_fails_the_job(job, awaits_flush):
+    start(job, QUOTA, awaits_flush)
+    job.wait_until((job.folder / "refused").exists, "the flush to fill the disk")
+    (job.folder / "go").touch()
+    if not awaits_flush:
+        job.wait_for_output("^short")
+    (job.folder / "answer").touch()
+    assert job.wait() == 1
+    assert "its output may be short: checkpoint 1 filled a disk" in job.stderr
+
+
+def test_a_flush_that_sees_the_limit_leaves_room_for_the_output(job):
+    start(job, "", awaits_flush=True)
+    job.wait_until(lambda: any(event["state"] == "failed" for event in job.events("checkpoint")), "the flush to fail")
+    (job.folder / "go").touch()
+    assert job.wait() == 0
+    assert job.stdout == "whole\n"
+    assert "did not reach the disk" in job.stderr and "may be short" not in job.stderr
