@@ -1,14 +1,17 @@
 #include "board/board.hpp"
 
+#include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "base/error.hpp"
+#include "base/lease_gate.hpp"
 
 namespace tocsin::board {
 namespace {
 
 // Raise it with any change to the board's layout or the channel's messages.
-constexpr std::uint64_t board_version = 14;
+constexpr std::uint64_t board_version = 15;
 
 }  // namespace
 
@@ -39,6 +42,16 @@ Board::Board(Descriptor memory, Descriptor broadcast)
   shared_ = reinterpret_cast<Layout*>(base);
   revoked_epochs_ = {reinterpret_cast<std::atomic<std::uint32_t>*>(base + sizeof(Layout)),
                      (size - sizeof(Layout)) / sizeof(std::uint32_t)};
+}
+
+void Board::await_lease() const { tocsin::await_lease(shared_->lease); }
+
+std::string Board::lease_entry() const {
+  TOCSIN_ASSERT(static_cast<const void*>(&shared_->lease) == &memory()[lease_offset]);
+  struct stat status {};
+  checked(fstat(memory_.get(), &status), "examine the node's board");
+  return fmt::format("{}={} /proc/{}/fd/{}", lease_variable, status.st_ino, getpid(),
+                     memory_.get());
 }
 
 void Board::replace(Descriptor memory, Descriptor broadcast) {

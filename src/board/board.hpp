@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <span>
+#include <string>
 
 #include "base/death.hpp"
 #include "base/descriptor.hpp"
@@ -67,6 +68,10 @@ class Board {
   // Until this time, the agent guarantees that the node has not been evicted.
   [[nodiscard]] Instant lease() const { return shared_->lease.load(std::memory_order_relaxed); }
   void set_lease(Instant until) { shared_->lease.store(until, std::memory_order_relaxed); }
+  // Returns once the lease is valid. A signal handler may call it.
+  void await_lease() const;
+  // The entry of the environment by which the agent's descendants find the lease.
+  [[nodiscard]] std::string lease_entry() const;
 
   // Until this time, processes must send nothing to other nodes: the agents are testing a port.
   [[nodiscard]] Instant traffic_held_until() const {
@@ -103,11 +108,11 @@ class Board {
   // The memory is sparse: only the pages that are used exist. `revoked_epochs_` follows this.
   struct Layout {
     std::uint64_t version;
+    std::atomic<Instant> lease;
     std::atomic<std::uint64_t> event_generation;
     std::atomic<std::uint32_t> failure_count;
     std::atomic<std::uint32_t> slots_opened;
     std::atomic<bool> oversubscribed;
-    std::atomic<Instant> lease;
     std::atomic<Instant> traffic_held_until;
     std::atomic<ContextId> last_revoke;
     alignas(64) std::atomic<std::uint64_t> bytes_moved;

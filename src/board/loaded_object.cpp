@@ -10,6 +10,7 @@
 
 #include "base/build_id.hpp"
 #include "base/checksum.hpp"
+#include "base/loaded_word.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -150,18 +151,7 @@ bool LoadedObject::redirect_definition(std::string_view name, Elf64_Addr target)
 
 // After relocation, the dynamic linker has made the whole pages of PT_GNU_RELRO read-only.
 void LoadedObject::overwrite(Elf64_Addr address, Elf64_Addr value) const {
-  const auto page_size = static_cast<Elf64_Addr>(::getpagesize());
-  const auto page_of = [&](Elf64_Addr place) { return place / page_size * page_size; };
-  const Elf64_Phdr* relro = find_segment(PT_GNU_RELRO);
-  const Elf64_Word flags = segment_at(address)->p_flags;
-  const bool is_read_only =
-      (flags & PF_W) == 0 || (relro != nullptr && address >= page_of(base_ + relro->p_vaddr) &&
-                              address < page_of(base_ + relro->p_vaddr + relro->p_memsz));
-  const int protection = PROT_READ | ((flags & PF_X) != 0 ? PROT_EXEC : 0);
-  auto* const page = reinterpret_cast<void*>(page_of(address));
-  if (is_read_only && ::mprotect(page, page_size, protection | PROT_WRITE) < 0) return;
-  *reinterpret_cast<Elf64_Addr*>(address) = value;
-  if (is_read_only) ::mprotect(page, page_size, protection);
+  overwrite_loaded_word(base_, segments_, address, value);
 }
 
 }  // namespace tocsin::board

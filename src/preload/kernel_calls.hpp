@@ -9,6 +9,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cstdint>
 #include <span>
 
 #pragma GCC visibility push(hidden)
@@ -25,16 +27,17 @@ inline void read_link(const char* path, std::span<char> target) {
   ::syscall(SYS_readlink, path, target.data(), target.size());
 }
 
-// The whole file, to read. Empty if that is impossible.
-inline std::span<char> map(const char* path) {
+// The file, or its first `size_max` bytes, to read. Empty if that is impossible.
+inline std::span<char> map(const char* path, off_t size_max = INT64_MAX) {
   struct stat status {};
   // To open a FIFO or a device could have an effect.
   if (!get_status(path, status) || !S_ISREG(status.st_mode)) return {};
   const long file = ::syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
   if (file < 0) return {};
-  const std::size_t size = ::syscall(SYS_fstat, file, &status) == 0 ? status.st_size : 0;
+  const std::size_t size =
+      ::syscall(SYS_fstat, file, &status) == 0 ? std::min(status.st_size, size_max) : 0;
   const long start =
-      ::syscall(SYS_mmap, nullptr, size, long{PROT_READ}, long{MAP_PRIVATE}, file, 0L);
+      ::syscall(SYS_mmap, nullptr, size, long{PROT_READ}, long{MAP_SHARED}, file, 0L);
   ::syscall(SYS_close, file);
   if (start == -1) return {};
   return {reinterpret_cast<char*>(start), size};

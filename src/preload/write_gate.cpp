@@ -1,10 +1,14 @@
-// Stands in for the C library's functions that change a file, so that libmpi can hold them back
-// while the node may have been evicted (board/write_gate.hpp). Those that open or rename a file are
-// in opened_scripts.cpp.
+// Stands in for the C library's functions that change a file, to hold them back while the node may
+// have been evicted (board/write_gate.hpp). Those that open or rename a file are in
+// opened_scripts.cpp.
 #include "preload/write_gate.hpp"
 
 #include <atomic>
+#include <cerrno>
+#include <cstdlib>
 
+#include "base/lease_gate.hpp"
+#include "preload/kernel_calls.hpp"
 #include "preload/next_definition.hpp"
 
 namespace tocsin::preload {
@@ -16,6 +20,28 @@ using Gate = void (*)();
 using AnyFunction = long(long, long, long, long, long, long);
 
 std::atomic<Gate> gate = nullptr;
+const std::atomic<Instant>* lease = nullptr;
+
+// Null unless the path leads to the board. ssh or srun may have taken the variable to another host.
+const std::atomic<Instant>* map_lease(const char* locator) {
+  char* path = nullptr;
+  const ino_t inode = std::strtoull(locator, &path, 10);
+  struct stat status {};
+  if (*path++ != ' ' || !kernel::get_status(path, status) || status.st_ino != inode) return nullptr;
+  const std::span<char> board = kernel::map(path, lease_offset + sizeof(Instant));
+  return board.empty() ? nullptr : reinterpret_cast<std::atomic<Instant>*>(&board[lease_offset]);
+}
+
+// For wrappers, the commands that a rank runs, and a rank before MPI_Init.
+[[gnu::constructor]] void install_gate() {
+  const int saved_errno = errno;
+  if (const char* locator = std::getenv(lease_variable)) lease = map_lease(locator);
+  if (lease != nullptr) {
+    gate = [] { await_lease(*lease); };
+    gate_streams<pass_write_gate>();
+  }
+  errno = saved_errno;
+}
 
 }  // namespace
 

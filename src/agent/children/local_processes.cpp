@@ -297,6 +297,8 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
     add_variables_of_other_launchers(variables, *rank, context_.settings.rank_count, *block);
   }
   for (const MpiBlocker& blocker : mpi_blockers) variables.emplace_back(blocker.entry);
+  if (!context_.settings.protect && context_.settings.nodes.size() > 1)
+    variables.push_back(board_->lease_entry());
   if (context_.settings.protect && !rank) {
     variables.push_back(
         fmt::format("{}={}", logical_node_variable, index_of(names_.for_ranks(process.id()).node)));

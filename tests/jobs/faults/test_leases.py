@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import shlex
 import signal
 import time
 
@@ -177,5 +178,39 @@ def test_threads_that_thaw_first_change_no_file_outside_mpi_either(job):
         assert {way: processes.text_of(job.folder / way) for way in ways} == dict.fromkeys(ways, "old")
     assert job.wait_for_exit(job.launchers[2]) == FENCED_STATUS
     assert all((job.folder / way).read_text() == "old" for way in ways)
+    (job.folder / "stop").touch()
+    job.wait()
+
+
+PAUSED_COMMANDS = {  # Each has been started, and waits for a line before it changes the file of its name.
+    "redirection": ["sh", "-c", "read line; mkdir began.$0; echo new >$0"],
+    "builtin": ["bash", "-c", "exec 3<>$0; read line; mkdir began.$0; echo new >&3"],
+    "python": ["/usr/bin/python3", "-c", "import os; input(); os.mkdir('began.python'); os.remove('python')"],
+}
+
+
+def test_nor_do_wrappers_and_their_commands(job):
+    script = ""
+    for way, command in PAUSED_COMMANDS.items():
+        (job.folder / way).write_text("old")
+        os.mkfifo(job.folder / f"go.{way}")
+        script += f"setsid {shlex.join([*command, way])} <>go.{way} & echo paused pid=$!\n"
+    job.start_nodes("sh", "-c", f'if [ $TOCSIN_RANK = 2 ]; then {script} fi; "$0"', program("paused_writers"),
+                    ranks=3, nodes=3, flags=["--stall-timeout", "5s"])
+    job.wait_for_output("^paused .*\n", count=len(PAUSED_COMMANDS))
+    pids = dict(zip(PAUSED_COMMANDS, (record["pid"] for record in job.records("paused"))))
+
+    def is_at_the_gate_or_gone(pid):
+        nanosleep = "35 "
+        return processes.state(pid) in ("Z", "") or processes.text_of(f"/proc/{pid}/syscall").startswith(nanosleep)
+
+    with held_by_debugger(job.launchers[2].pid), held_by_debugger(job.agent_pid(2)):
+        job.wait_until(lambda: job.events("eviction"), "the eviction")
+        for way, pid in pids.items():
+            (job.folder / f"go.{way}").write_text("\n")
+            job.wait_until(lambda: (job.folder / f"began.{way}").exists() and is_at_the_gate_or_gone(pid), way)
+        assert {way: processes.text_of(job.folder / way) for way in pids} == dict.fromkeys(pids, "old")
+    assert job.wait_for_exit(job.launchers[2]) == FENCED_STATUS
+    assert all((job.folder / way).read_text() == "old" for way in pids)
     (job.folder / "stop").touch()
     job.wait()
