@@ -6,6 +6,6 @@
 
 **Rejected.** Waiting just before the agent exits. By then nodes leave one by one without being evicted, and a flush needs every node of the view.
 
-**Open.** Without `--checkpoint-dir` nothing is written: a resume needs that folder's record of the run from its start. Nor do nodes that have lost their majority write anything, since the others may be going on in the same folder.
+**Open.** Without `--checkpoint-dir` nothing is written: a resume needs that folder's record of the run from its start. Nodes that have lost their majority wrote nothing either, [until later](../salvage.md).
 
 **Test.** `test_a_job_that_has_to_end_first_writes_its_newest_checkpoint`.

@@ -19,7 +19,7 @@ Message over_the_wire(const Message& message) {
 
 FoundFlush examine(const ModelDisk& disk, const Flush& flush) {
   const auto& folder = disk.folders.at(flush);
-  FoundFlush found{flush, folder.is_committed, {}, folder.parts_written};
+  FoundFlush found{flush, folder.is_committed, {}, folder.parts_written, folder.is_salvaged};
   for (const auto& [seat, layout] : folder.parts) {
     const auto index = static_cast<std::uint32_t>(seat);
     append(found.seats, {index, index});
@@ -53,6 +53,14 @@ void ModelStore::request(const Watermarks& change) {
 
 void ModelStore::consent() {
   later([this] { search_.history_accepted = watermarks().history.revision; });
+}
+
+void ModelStore::salvage() {
+  const DecisionId& confirmed = watermarks().in_memory;
+  if (!parity_.contains(confirmed) || !hosts(layouts_.at(confirmed), self_)) return;
+  ModelDisk::Folder& folder = disk_.folders[salvage_of(confirmed)];
+  folder.parts[self_] = layouts_.at(confirmed);
+  folder.is_salvaged = true;
 }
 
 bool ModelStore::has_column(const Layout& layout, NodeId seat) const {
@@ -179,7 +187,8 @@ void ModelStore::flush() {
     TOCSIN_ASSERT(hosts(layouts_.at(layout), self_));
     later([this, known, previous, flush = started, part = layouts_.at(layout)] {
       std::erase_if(disk_.folders, [&](const auto& entry) {
-        return known.is_left_over(entry.first, entry.second.is_committed, previous);
+        return known.is_left_over(entry.first,
+                                  entry.second.is_committed || entry.second.is_salvaged, previous);
       });
       disk_.folders[flush].parts[self_] = part;
       if (flush_.flush != flush) return;

@@ -19,6 +19,7 @@ struct ModelDisk {
     std::map<NodeId, Layout> parts;
     bool is_committed = false;
     std::uint32_t parts_written = 0;
+    bool is_salvaged = false;
   };
   std::map<Flush, Folder> folders;
   std::set<Branch> branches;
@@ -60,6 +61,8 @@ class ModelStore {
   void request(const Watermarks& change);
   // Its files can go back to what the search has given.
   void consent();
+  // It has lost its majority, and writes its part of the confirmed version as it exits.
+  void salvage();
   // It has no room for the parity of one version in three.
   void make_short_of_memory() { is_short_of_memory_ = true; }
 

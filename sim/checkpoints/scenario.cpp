@@ -58,6 +58,7 @@ class Job {
   const SearchResult& search_disks();
   void resume_from_disk();
   void run_into_a_flush();
+  void lose_majority();
   void change_disks();
   void roll_back();
   void save(bool awaits_disk);
@@ -239,6 +240,7 @@ void Job::run(bool loses_power) {
   }
   has_faults_ = false;
   if (loses_power && random_.chance(0.4)) run_into_a_flush();
+  if (loses_power && random_.chance(0.4)) lose_majority();
   if (!loses_power) {
     if (std::exchange(is_interrupted_, false)) roll_back();
     // A node that is short of memory can fail one version, but not two in a row.
@@ -270,6 +272,13 @@ void Job::run_into_a_flush() {
   const Instant limit = world_.scheduler.now() + hang_limit;
   while (newest_recorded(site_.disks) == known && world_.scheduler.step(limit))
     checker_.check(random_);
+}
+
+// The nodes that were lost long ago write too, and what they hold is stale.
+void Job::lose_majority() {
+  for (const auto& store : world_.stores) {
+    if (random_.chance(0.8)) store->salvage();
+  }
 }
 
 // A host may be down and have a stand-in with an empty disk, or come back with its old one.

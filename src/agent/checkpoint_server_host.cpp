@@ -53,6 +53,7 @@ void CheckpointServerHost::check_spill_disk() {
                                      Clock::now() - silence_);
   }
   if (silence_ >= context_.settings.outage_timeout) {
+    is_salvaging_ = false;
     leave_(Error("the disk of its spill folder " + folder +
                  " has not answered within --outage-timeout"));
   }
@@ -61,6 +62,14 @@ void CheckpointServerHost::check_spill_disk() {
 void CheckpointServerHost::on_eviction(NodeId node) {
   evicted_.push_back(node);
   if (server_) server_->on_eviction(node);
+}
+
+void CheckpointServerHost::salvage() {
+  if (!server_) return;
+  is_salvaging_ = true;
+  server_->submit(store::Salvage{}, [this](const store::Reply&) {
+    context_.loop.post([this] { is_salvaging_ = false; });
+  });
 }
 
 void CheckpointServerHost::on_held_lock(const protocol::Announcement& announcement) {

@@ -36,6 +36,9 @@ class CheckpointServerHost final : store::AgentInterface {
   void on_eviction(NodeId node);
   // Some node has found another job's lock held in its checkpoint folder (store/lock_files.hpp).
   void on_held_lock(const protocol::Announcement& announcement);
+  // Writes this node's part of the newest checkpoint, for a node that has lost its majority.
+  void salvage();
+  [[nodiscard]] bool is_salvaging() const { return is_salvaging_; }
   void hold_traffic(Instant until) { traffic_held_until_ = until; }
   [[nodiscard]] std::uint64_t take_bytes_moved() { return bytes_moved_.exchange(0); }
   [[nodiscard]] store::Confirmed confirmed() const {
@@ -78,6 +81,7 @@ class CheckpointServerHost final : store::AgentInterface {
   bool are_commits_frozen_ = false;
   bool is_writing_ = false;
   std::atomic<bool> posted_is_writing_ = false;  // The last value posted for `is_writing_`.
+  bool is_salvaging_ = false;
 
   Timer spill_timer_{context_.loop, [this] { check_spill_disk(); }};
   std::atomic<bool> awaits_answer_ = false;

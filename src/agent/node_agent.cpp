@@ -425,6 +425,7 @@ void NodeAgent::conclude(const JobResult& result) {
 
 void NodeAgent::on_must_exit(const protocol::MustExit& exit) {
   protocols_stopped_ = true;
+  if (!is_over() && exit.reason == protocol::ExitReason::no_majority) checkpoint_server_.salvage();
   leave({fenced_status, describe_self() + " " + in_words(exit)});
 }
 
@@ -520,6 +521,7 @@ void NodeAgent::on_home_failed(const snapshot::files::HomeFailed& failed) {
 bool NodeAgent::may_exit() {
   if (!is_over()) return false;
   if (out_of_time_) return true;
+  if (checkpoint_server_.is_salvaging()) return false;
   if (shutdown_ && protection_ && protection_->has_waiting_command()) return false;
   const bool others_know =
       protocols_stopped_ || (shutdown_ ? shutdown_->is_done() : !leave_timeout_.running());

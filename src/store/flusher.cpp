@@ -16,6 +16,20 @@ bool is_lack_of_room(const std::string& failure) {
 
 }  // namespace
 
+std::optional<std::vector<Shard>> own_column(const ServerContext& context,
+                                             const DecisionId& layout) {
+  const Seat* seat = context.holdings.find(layout, context.self);
+  const Manifest* own = seat != nullptr ? seat->manifest_of(context.self) : nullptr;
+  if (own == nullptr) return std::nullopt;
+  std::vector<Shard> shards;
+  for (const ShardInfo& info : own->shards) {
+    const Shard* shard = context.holdings.find(info.key);
+    if (shard == nullptr) return std::nullopt;
+    shards.push_back({shard->info, shard->buffer});
+  }
+  return shards;
+}
+
 void Flusher::advance() {
   const Watermarks& watermarks = context_.watermarks();
 
@@ -65,18 +79,13 @@ void Flusher::begin(const StartedFlush& started) {
   record_task_ = 0;
   progress_ = {.flush = started.flush};
 
-  const Seat* seat = context_.holdings.find(started.layout, context_.self);
-  const Manifest* own = seat != nullptr ? seat->manifest_of(context_.self) : nullptr;
-  std::vector<Shard> shards;
-  for (std::size_t index = 0; own != nullptr && index < own->shards.size(); ++index) {
-    if (const Shard* shard = context_.holdings.find(own->shards[index].key))
-      shards.push_back({shard->info, shard->buffer});
-  }
-  if (own == nullptr || shards.size() < own->shards.size()) {
+  std::optional<std::vector<Shard>> column = own_column(context_, started.layout);
+  if (!column) {
     return progress_.fail(context_.self, fmt::format("node {}: a copy in memory is damaged",
                                                      index_of(context_.self)));
   }
-  std::uint64_t size = own->column_size();
+  const Seat* seat = context_.holdings.find(started.layout, context_.self);
+  std::uint64_t size = seat->manifest_of(context_.self)->column_size();
   for (const Parity& parity : seat->parity) size += parity.size;
   struct Outcome {
     FoundFlush superseded;
@@ -85,10 +94,10 @@ void Flusher::begin(const StartedFlush& started) {
   };
   const auto outcome = std::make_shared<Outcome>();
   auto task = [flush = started.flush, previous = previous_, outcome, known = context_.watermarks(),
-               seat = *seat, shards = std::move(shards), size,
+               seat = *seat, shards = std::move(*column), size,
                path = disk_.folder()](Disk::Access& access) {
     access.folder.remove_if([&](const FoundFlush& found) {
-      return known.is_left_over(found.flush, found.is_committed, previous);
+      return known.is_left_over(found.flush, found.is_committed || found.is_salvaged, previous);
     });
     access.bytes_left = static_cast<std::int64_t>(size);
     outcome->seemed_to_fit = shown_room(path) >= size;

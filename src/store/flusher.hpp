@@ -4,6 +4,10 @@
 
 namespace tocsin::store {
 
+// The shards that this node owns in `layout`, in the order of its part. Empty if it lacks one.
+[[nodiscard]] std::optional<std::vector<Shard>> own_column(const ServerContext& context,
+                                                           const DecisionId& layout);
+
 // Does this node's part in flushes: writes its file, adds the commit record, and removes old
 // folders.
 class Flusher {

@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* commit_record = "committed";
+constexpr const char* salvage_record = "salvaged";
 
 // Files are read, written and flushed in steps of this size, so that a slow disk shows progress.
 constexpr std::uint64_t step_size = 4 << 20;
@@ -146,8 +147,8 @@ std::optional<Branch> parse_branch_name(std::string_view name) {
 }
 
 bool is_part_of_flush(std::string_view name) {
-  return name == commit_record || parse_count_record(name) || parse_part_name(name) ||
-         RoomCheck::is_claim(name);
+  return name == commit_record || name == salvage_record || parse_count_record(name) ||
+         parse_part_name(name) || RoomCheck::is_claim(name);
 }
 
 // If the lookup fails for another reason, the record may exist: assume that it does.
@@ -164,6 +165,7 @@ FoundFlush examine_flush(const Flush& flush, const fs::path& folder) {
     const std::string name = file->path().filename();
     if (const auto seat = parse_part_name(name)) found.seats.push_back({*seat, *seat});
     if (const auto count = parse_count_record(name)) found.parts_written = *count;
+    found.is_salvaged |= name == salvage_record;
   }
   found.seats = unite(std::move(found.seats), {});
   return found;
@@ -301,6 +303,15 @@ void Folder::require_part(const Flush& flush, NodeId seat) const {
   open_file(own.get(), path_of(flush, seat), O_PATH);
 }
 
+void Folder::record_salvage(const Flush& flush) const {
+  files_.run([&] {
+    const Descriptor own = open_to_change(open(FolderUse::write), flush);
+    const fs::path path = path_of(flush) / salvage_record;
+    sync(open_file(own.get(), path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), path);
+    sync_folder(own.get(), path_of(flush));
+  });
+}
+
 void Folder::record_history(const History& history) const {
   files_.run([&] {
     const OpenFolder folder = open(FolderUse::write);
@@ -354,7 +365,10 @@ void Folder::remove_if(const std::function<bool(const FoundFlush&)>& is_useless)
     const OpenFolder folder = open(FolderUse::remove);
     for (const Flush& flush : flushes_in(folder.handle.get())) {
       const fs::path route = fs::path(path_through(folder.handle.get())) / name_of(flush);
-      if (is_useless({flush, has_commit_record(route)})) remove(flush);
+      const FoundFlush found{.flush = flush,
+                             .is_committed = has_commit_record(route),
+                             .is_salvaged = ::access((route / salvage_record).c_str(), F_OK) == 0};
+      if (is_useless(found)) remove(flush);
     }
   } catch (const Error&) {
     // The folder is gone, or is not this node's to change.

@@ -3,6 +3,7 @@
 //   version-200.ranks-128.<stamp>.<begun>.<job>/part-17     node 17's shards and parity
 //                                              /committed   empty; made once enough are synced
 //                                              /written-20  empty; how many had been by then
+//                                              /salvaged    empty; see salvage.hpp
 //                                              /claim-*     empty; see room_check.hpp
 //   .tocsin-branch.<next>.<restored>                        empty; see checkpoints/history.hpp
 //
@@ -61,6 +62,7 @@ class Folder {
   // Throws unless the part that node `seat` wrote is still there. It is not if the user has removed
   // the folder meanwhile, and a slower node has made it again for its own part.
   void require_part(const Flush& flush, NodeId seat) const;
+  void record_salvage(const Flush& flush) const;
   void record_history(const History& history) const;
 
   // Several nodes may do these at once. Errors are ignored.

@@ -5,6 +5,7 @@
 #include "base/overloaded.hpp"
 #include "store/client.hpp"
 #include "store/compression.hpp"
+#include "store/salvage.hpp"
 #include "store/wording.hpp"
 
 namespace tocsin::store {
@@ -199,6 +200,7 @@ void RequestHandler::begin(const Operation& operation) {
       },
       [&](const List&) { is_relied_on_ = true; },
       [&](const RecordHistory&) { loader_.consent(); },
+      [&](const Salvage&) { salvage(context_, disk_, [this] { has_salvaged_ = true; }); },
       [&](const RequestClaim& request) {
         commit.merge(request.is_for_world ? Watermarks{.world_requested = request.claim}
                                           : Watermarks{.claim_requested = request.claim});
@@ -235,6 +237,9 @@ std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
       [&](const RecordHistory&) -> std::optional<Reply> {
         if (watermarks.is_recording()) return std::nullopt;
         return Reply{{.failure_text = watermarks.history_recorded.failure}};
+      },
+      [&](const Salvage&) {
+        return status_if(has_salvaged_ || (disk_.slowness() && disk_.slowness()->is_stalled));
       },
       [&](const Settle& request) { return answer_settle(request); },
       [&](const List& request) { return std::optional(Reply{list(request)}); },

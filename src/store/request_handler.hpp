@@ -74,6 +74,7 @@ class RequestHandler {
   Timer reserve_timer_{context_.loop, context_.note_change};
   Pace pace_;
   Stamp search_ = 0;
+  bool has_salvaged_ = false;
   std::uint64_t last_id_ = 0;
   std::atomic<bool> is_relied_on_ = false;
 };

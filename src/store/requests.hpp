@@ -128,9 +128,13 @@ struct RequestClaim {
 // The process was interrupted, and no longer waits for its earlier requests. There is no response.
 struct StopWaiting {};
 
-using Operation =
-    std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon, Settle, List,
-                 LoadFromDisk, Fetch, StopWaiting, RequestClaim, RecordHistory, TouchSpilled>;
+// The node has lost its majority, and is about to exit. Answered once it has written what it holds
+// of the newest version (salvage.hpp), or its disk has failed or stalled.
+struct Salvage {};
+
+using Operation = std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon,
+                               Settle, List, LoadFromDisk, Fetch, StopWaiting, RequestClaim,
+                               RecordHistory, TouchSpilled, Salvage>;
 
 struct Request {
   std::uint64_t id = 0;

@@ -23,6 +23,7 @@ bool is_within(const ShardRanges& ranges, std::uint32_t limit) {
 
 void FoundFlush::add(const FoundFlush& other) {
   is_committed |= other.is_committed;
+  is_salvaged |= other.is_salvaged;
   if (seats != other.seats) seats = unite(std::move(seats), other.seats);
   parts_written = std::max(parts_written, other.parts_written);
 }

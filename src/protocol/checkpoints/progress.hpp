@@ -39,6 +39,9 @@ struct FoundFlush {
   bool is_committed = false;
   ShardRanges seats;                // The indices of the nodes whose files are there.
   std::uint32_t parts_written = 0;  // On all disks, by the commit record. 0 if it does not say.
+  // Nodes without a majority wrote it as they exited, so it has no commit record, and may not be
+  // whole. Its version had been confirmed in memory (journal/salvage.md).
+  bool is_salvaged = false;
 
   // Adds what another disk holds of the same flush.
   void add(const FoundFlush& other);
@@ -54,7 +57,8 @@ struct FoundFlush {
 
   friend bool operator==(const FoundFlush&, const FoundFlush&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.flush, self.is_committed, self.seats, self.parts_written);
+    return std::tie(self.flush, self.is_committed, self.seats, self.parts_written,
+                    self.is_salvaged);
   }
 };
 

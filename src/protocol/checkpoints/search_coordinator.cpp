@@ -77,6 +77,15 @@ std::optional<Listing> gather_listings(const RootStep& step, bool needs_all) {
   return all;
 }
 
+// A committed flush of `version` of which so many parts are there that the missing disks can hold
+// no confirmed successor. Null if there is none.
+const FoundFlush* find_with_majority(const Listing& listing, const Version& version) {
+  for (const auto& [flush, found] : listing.flushes) {
+    if (flush.version == version && found.is_committed && found.suffices_to_resume()) return &found;
+  }
+  return nullptr;
+}
+
 // Only the job's first branch continues what earlier jobs have left on the disks.
 History known_history(const RootStep& step) {
   if (step.watermarks.history.revision != 0) return step.watermarks.history;
@@ -209,12 +218,16 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     result.version = newest;
     return true;
   }
+  // A salvaged flush has too few parts to rule out a newer one, so it relies on the committed one
+  // before it for that. The job's next flush must then supersede the committed one.
+  const FoundFlush* basis = knows_newest ? nullptr : find_with_majority(*listing, newest);
   const FoundFlush* doubted = nullptr;
   for (const auto& [flush, found] : listing->flushes) {
     if (history.voids(flush.version)) continue;
+    const bool relies_on_basis = found.is_salvaged && basis != nullptr && flush.version > newest;
     // A lost root may have flushed a version that the survivors never heard of, and abandoned.
-    const bool is_vouched_for =
-        found.is_committed || flush.version == safe || flush == watermarks.flushing.flush;
+    const bool is_vouched_for = found.is_committed || relies_on_basis || flush.version == safe ||
+                                flush == watermarks.flushing.flush;
     if (!is_vouched_for || (flush.version < newest && !accepts_older)) continue;
     // The disks that are missing may have gone on to a newer version without these.
     if (!knows_newest && !found.suffices_to_resume()) {
@@ -226,6 +239,7 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     if (outcome == Outcome::failed) continue;
     result.version = flush.version;
     if (found.is_committed) source = found;
+    if (relies_on_basis) source = *basis;
     return true;
   }
 

@@ -60,4 +60,10 @@ struct Flush {
   static auto fields(auto& self) { return std::tie(self.version, self.begun); }
 };
 
+// Where nodes that have lost their majority write their seats of a layout. They cannot agree on a
+// name any more, so each derives the same.
+[[nodiscard]] inline Flush salvage_of(const DecisionId& layout) {
+  return {layout.version, layout.stamp};
+}
+
 }  // namespace tocsin::checkpoints
