@@ -25,6 +25,6 @@ A handler from `atexit` for the mark: Fortran's units and stdio are flushed afte
 
 **Cost.** Where tracing is forbidden, a wrapped program that calls `exec` after `MPI_Finalize` fails. A program whose wrapper adds an input to every command line needs the info key to spawn with other arguments.
 
-**Left.** A static wrapper that names the program itself looks like any static tool, and gets only a warning. One that is named only inside a script file gets none ([test](../../tests/known_bugs/launching/static-wrapper-in-script-runs-other-mpi)).
+**Left.** A static wrapper that only a script names, or that chooses the program itself, has [its own page](static-wrapper-in-script-runs-other-mpi.md).
 
 Reproducers: tracer-hides-late-kill, static-wrapper-runs-other-mpi, spawn-behind-wrapper-runs-parents-script

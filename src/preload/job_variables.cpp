@@ -6,11 +6,13 @@
 #include <alloca.h>
 #include <dlfcn.h>
 #include <spawn.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
@@ -22,6 +24,7 @@
 
 #include "base/mpi_blockers.hpp"
 #include "base/unclaimed_channel.hpp"
+#include "preload/executed_commands.hpp"
 #include "preload/process_end.hpp"
 
 namespace {
@@ -142,6 +145,20 @@ auto with_blockers(char* const* environment, Start start) {
   });
 }
 
+// A wrapper that has loaded this library stays unaware of MPI_Init, but for the mark on its
+// channel.
+void report_unless_joined(const char* file, char* const* arguments) {
+  const int error = errno;
+  int type = 0;
+  socklen_t size = sizeof type;
+  const auto has_joined = [&] {
+    return ::getsockopt(channel_number, SOL_SOCKET, SO_TYPE, &type, &size) == 0 &&
+           type == SOCK_SEQPACKET && ::fcntl(channel_number, F_GETSIG) == 0;
+  };
+  if (awaits_init && !has_joined()) tocsin::preload::report_command(file, entries_of(arguments));
+  errno = error;
+}
+
 // For the C library's calls that pass `environ` to a shell by themselves.
 template <typename Start>
 auto with_job_environ(Start start) {
@@ -240,12 +257,14 @@ void tocsin_forget_job_variables() { awaits_init = false; }
 
 int execve(const char* path, char* const* arguments, char* const* environment) noexcept {
   tocsin::preload::report_exec();
+  report_unless_joined(path, arguments);
   return with_blockers(environment,
                        [&](char* const* mended) { return next().execve(path, arguments, mended); });
 }
 
 int execvpe(const char* file, char* const* arguments, char* const* environment) noexcept {
   tocsin::preload::report_exec();
+  report_unless_joined(file, arguments);
   return with_blockers(
       environment, [&](char* const* mended) { return next().execvpe(file, arguments, mended); });
 }
@@ -291,6 +310,7 @@ int execlp(const char* file, const char* first, ...) noexcept {
 int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const* arguments,
                 char* const* environment) {
+  report_unless_joined(path, arguments);
   return with_blockers(environment, [&](char* const* mended) {
     return next().posix_spawn(pid, path, actions, attributes, arguments, mended);
   });
@@ -299,6 +319,7 @@ int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* 
 int posix_spawnp(pid_t* pid, const char* file, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, char* const* arguments,
                  char* const* environment) {
+  report_unless_joined(file, arguments);
   return with_blockers(environment, [&](char* const* mended) {
     return next().posix_spawnp(pid, file, actions, attributes, arguments, mended);
   });

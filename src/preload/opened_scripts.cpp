@@ -5,8 +5,6 @@
 // They may be called in a signal handler or after vfork, and so allocate only on the stack.
 #include <fcntl.h>
 #include <sys/auxv.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <cerrno>
 #include <cstdarg>
@@ -14,6 +12,7 @@
 #include <cstdlib>
 
 #include "base/script_report.hpp"
+#include "preload/agent_socket.hpp"
 #include "preload/next_definition.hpp"
 #include "preload/own_libraries.hpp"
 #include "preload/write_gate.hpp"
@@ -23,8 +22,7 @@ namespace {
 
 using Use = ScriptReport::Use;
 
-sockaddr_un agent{.sun_family = AF_UNIX};
-socklen_t agent_size = 0;  // Zero while there is no agent to tell.
+constinit AgentSocket agent;
 
 bool is_systems(std::string_view path) {
   constexpr auto folders = std::to_array<std::string_view>(
@@ -63,19 +61,13 @@ Path absolute_path(int folder, const char* name) {
   }
   ScriptReport report{use, status.st_dev, ScriptReport::Edition::of(status)};
   std::array parts{iovec{&report, sizeof report}, iovec{path.data(), std::strlen(path.data())}};
-  const msghdr message{.msg_name = &agent,
-                       .msg_namelen = agent_size,
-                       .msg_iov = parts.data(),
-                       .msg_iovlen = parts.size()};
-  const long socket = ::syscall(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  TEMP_FAILURE_RETRY(::syscall(SYS_sendmsg, socket, &message, MSG_NOSIGNAL));
-  ::syscall(SYS_close, socket);
+  agent.send(parts);
 }
 
 // Call it only after a call on `name` has succeeded, so that the pointer is valid.
 void report_if_script(Use use, int folder, const char* name) {
   const bool is_bytecode = use == Use::read && std::string_view(name).ends_with(".pyc");
-  if (agent_size == 0 || !(is_bytecode || has_script_ending(name))) return;
+  if (!agent.is_found() || !(is_bytecode || has_script_ending(name))) return;
   const int error = errno;
   send_report(use, folder, name);
   errno = error;
@@ -89,13 +81,52 @@ constinit NextDefinition<int(int, const char*, int, const char*)> next_renameat(
 constinit NextDefinition<int(int, const char*, int, const char*, unsigned)> next_renameat2(
     "renameat2");
 
-[[gnu::constructor]] void find_definitions_and_agent() {
+// The script in a command such as `bash -e run.job` or `python3.11 -W ignore model`. Null if this
+// is no interpreter, or if its program is elsewhere and so its arguments are data.
+const char* script_among(std::span<char* const> arguments) {
+  struct Interpreter {
+    std::string_view name;
+    const char* options_with_program;
+    const char* options_with_value;
+  };
+  static constexpr auto interpreters = std::to_array<Interpreter>({{"sh", "cs", "o"},
+                                                                   {"bash", "cs", "oO"},
+                                                                   {"dash", "cs", "o"},
+                                                                   {"ksh", "cs", "o"},
+                                                                   {"zsh", "cs", "o"},
+                                                                   {"csh", "cs", ""},
+                                                                   {"tcsh", "cs", ""},
+                                                                   {"python", "cm", "WX"},
+                                                                   {"perl", "eE", "I"},
+                                                                   {"ruby", "e", "Ir"},
+                                                                   {"julia", "eE", "JLpt"},
+                                                                   {"lua", "", "el"},
+                                                                   {"tclsh", "", ""},
+                                                                   {"Rscript", "e", ""},
+                                                                   {"node", "ep", "r"}});
+  std::string_view name = program_invocation_short_name;
+  name.remove_suffix(name.size() - (name.find_last_not_of("0123456789.") + 1));
+  const auto* interpreter = std::ranges::find(interpreters, name, &Interpreter::name);
+  if (interpreter == interpreters.end()) return nullptr;
+  for (std::size_t index = 1; index < arguments.size(); ++index) {
+    const std::string_view word = arguments[index];
+    if (!word.starts_with('-')) return arguments[index];
+    if (word.starts_with("--")) continue;
+    if (word == "-" ||
+        word.find_first_of(interpreter->options_with_program) != std::string_view::npos)
+      break;
+    if (std::strchr(interpreter->options_with_value, word.back()) != nullptr) ++index;
+  }
+  return nullptr;
+}
+
+[[gnu::constructor]] void find_definitions_and_agent(int count, char** arguments) {
   [](auto&... next) { (next.find(), ...); }(next_open, next_openat, next_fopen, next_rename,
                                             next_renameat, next_renameat2);
-  const char* name = std::getenv(script_socket_variable);
-  if (name == nullptr || *name == '\0') return;
-  agent_size = offsetof(sockaddr_un, sun_path) + 1 +
-               std::string_view(name).copy(agent.sun_path + 1, sizeof agent.sun_path - 1);
+  agent.find(script_socket_variable);
+  if (!agent.is_found()) return;
+  if (const char* script = script_among({arguments, static_cast<std::size_t>(count)}))
+    send_report(Use::read, AT_FDCWD, script);
   // Under a #! line, the file that was executed is a script, whatever its name.
   const auto* executed = reinterpret_cast<const char*>(::getauxval(AT_EXECFN));
   if (executed != nullptr && !is_same_file(executed, "/proc/self/exe"))

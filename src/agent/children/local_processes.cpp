@@ -291,6 +291,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
       fmt::format("TOCSIN_LOCAL_RANK={}", local_rank),
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       program_.scripts().variable(),
+      program_.wrappers().variable(),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
   if (block != nullptr) {

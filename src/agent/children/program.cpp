@@ -88,7 +88,10 @@ Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFil
                                            value_of("GLIBC_TUNABLES=", environment_))),
       thread_(context.loop, "program"),
       code_(context, std::bind_front(&Program::on_code_added, this)),
-      scripts_(context, thread_, files_) {
+      scripts_(context, thread_, files_),
+      wrappers_(context, thread_) {
+  for (const AppContext& each : contexts_)
+    wrappers_.add({each.folder, value_of("PATH=", environment_), each.command});
   thread_.submit("find the program",
                  [files = files_, contexts = contexts_,
                   audit_library = context.settings.audit_library](const TaskContext&) {
@@ -110,6 +113,7 @@ const std::vector<std::string>& Program::command(std::uint32_t appnum) const {
 
 void Program::on_code_added(const board::CodeFile& file) {
   if (!time_to_init_) time_to_init_ = Clock::now() - started_;
+  wrappers_.stop();
   thread_.submit("open a file", [files = files_, file](const TaskContext&) { files->add(file); });
 }
 
@@ -132,18 +136,6 @@ void Program::probe_files(std::function<void()> on_answer) {
                  [files = files_, on_answer = std::move(on_answer)](const TaskContext& task) {
                    files->probe();
                    task.post(on_answer);
-                 });
-}
-
-void Program::find_opaque_wrapper(
-    std::function<void(const std::optional<OpaqueWrapper>&)> on_result) {
-  thread_.submit("look for a wrapper",
-                 [contexts = contexts_, on_result = std::move(on_result)](const TaskContext& task) {
-                   std::optional<OpaqueWrapper> wrapper;
-                   for (const AppContext& each : contexts) {
-                     if (!wrapper) wrapper = OpaqueWrapper::find_in(seen_from_agent(each));
-                   }
-                   task.post(std::bind_front(on_result, wrapper));
                  });
 }
 

@@ -10,9 +10,9 @@
 #include "agent/children/async_exec.hpp"
 #include "agent/children/inherited_files.hpp"
 #include "agent/code/code_registry.hpp"
-#include "agent/code/opaque_wrapper.hpp"
 #include "agent/code/pinned_files.hpp"
 #include "agent/code/script_record.hpp"
+#include "agent/code/wrapper_watch.hpp"
 #include "agent/context.hpp"
 #include "store/disk_thread.hpp"
 
@@ -28,6 +28,7 @@ class Program {
 
   [[nodiscard]] CodeRegistry& code() { return code_; }
   [[nodiscard]] ScriptRecord& scripts() { return scripts_; }
+  [[nodiscard]] WrapperWatch& wrappers() { return wrappers_; }
   // The command of the program with that MPI_APPNUM. Throws Error if there is no such program.
   [[nodiscard]] const std::vector<std::string>& command(std::uint32_t appnum) const;
   // How long the job took until its first MPI_Init, on any node. Empty until then.
@@ -38,8 +39,6 @@ class Program {
   // These two call back on the loop too. See PinnedFiles.
   void find_foreign_file(std::function<void(const std::string& path)> on_result);
   void probe_files(std::function<void()> on_answer);
-  // Calls back on the loop, with the first that any of the job's commands has.
-  void find_opaque_wrapper(std::function<void(const std::optional<OpaqueWrapper>&)> on_result);
   // See InheritedFiles for these. The first two call back on the loop. The third is done before
   // the next `plan_start` is.
   void rewind_inherited_files(std::function<void()> on_done);
@@ -75,6 +74,7 @@ class Program {
   store::DiskThread thread_;
   CodeRegistry code_;
   ScriptRecord scripts_;
+  WrapperWatch wrappers_;
 };
 
 }  // namespace tocsin::agent

@@ -2,27 +2,24 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/socket.h>
 
-#include <array>
+#include <algorithm>
 #include <climits>
 #include <cstring>
 #include <filesystem>
+#include <vector>
 
 #include "agent/topics.hpp"
-#include "base/abstract_socket.hpp"
 #include "base/build_id.hpp"
 #include "base/checksum.hpp"
-#include "base/error.hpp"
 
 namespace tocsin::agent {
 namespace {
 
+namespace fs = std::filesystem;
 using board::CodeFile;
 using Kind = CodeFile::Kind;
 
-constexpr std::string_view action = "open a socket for the ranks' scripts";
-constexpr int reports_per_turn = 64;
 // A job that writes scripts without end must not fill the agents' memory. Further ones are taken
 // for the user's, so a change to one refuses a restart.
 constexpr std::size_t written_max = 16384;
@@ -39,43 +36,42 @@ std::uint64_t checksum_as_reported(const ScriptReport& report, const std::string
   return ScriptReport::Edition::of(status) == report.edition ? checksum : checksum_of_lost_edition;
 }
 
+// The name by which a search finds the script: "physics" for physics.py and physics/__init__.py.
+std::string module_name(const fs::path& path) {
+  return path.stem() == "__init__" ? path.parent_path().filename() : path.stem();
+}
+
+// Whether the file was written, moved or linked to `path` after that time. A new entry in a folder
+// sets both the folder's ctime and its mtime, whereas renaming the folder sets only its ctime.
+bool has_arrived_since(fs::path path, std::int64_t time_ns) {
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    struct stat status {};
+    if (::lstat(path.c_str(), &status) < 0) return true;
+    const std::int64_t changed_ns = status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
+    const bool has_new_entry =
+        S_ISDIR(status.st_mode) && changed_ns == ScriptReport::Edition::of(status).modified_ns;
+    if (changed_ns >= time_ns && !has_new_entry) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 ScriptRecord::ScriptRecord(const AgentContext& context, store::DiskThread& thread,
                            std::shared_ptr<PinnedFiles> files)
     : node_(context.node), thread_(thread), files_(std::move(files)) {
-  if (context.settings.protect) {
-    variable_ = fmt::format("{}=", script_socket_variable);
-    return;
+  if (!context.settings.protect) {
+    socket_.emplace(context.loop, sizeof(ScriptReport) + PATH_MAX,
+                    std::bind_front(&ScriptRecord::on_datagram, this));
   }
-  Descriptor socket(
-      checked(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), action));
-  const int on = 1;
-  checked(::setsockopt(socket.get(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on), action);
-  variable_ = fmt::format("{}={}", script_socket_variable, bind_to_free_name(socket.get(), action));
-  socket_ =
-      IoWatcher(context.loop, std::move(socket), EPOLLIN, [this](std::uint32_t) { receive(); });
+  variable_ = fmt::format("{}={}", script_socket_variable, socket_ ? socket_->name() : "");
 }
 
-void ScriptRecord::receive() {
-  for (int count = 0; count < reports_per_turn; ++count) {
-    ScriptReport report;
-    std::array<char, PATH_MAX> path{};
-    std::array parts{iovec{&report, sizeof report}, iovec{path.data(), path.size() - 1}};
-    // With room for the credentials alone, the kernel drops any descriptors that were sent along.
-    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(ucred))> control{};
-    msghdr message{.msg_iov = parts.data(),
-                   .msg_iovlen = parts.size(),
-                   .msg_control = control.data(),
-                   .msg_controllen = control.size()};
-    if (::recvmsg(socket_.get(), &message, 0) < 0) return;
-    const cmsghdr* header = CMSG_FIRSTHDR(&message);
-    if (header == nullptr || header->cmsg_type != SCM_CREDENTIALS || path.front() != '/') continue;
-    ucred sender{};
-    std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
-    if (sender.uid == ::getuid())
-      on_report(report, std::filesystem::path(path.data()).lexically_normal());
-  }
+void ScriptRecord::on_datagram(std::string_view datagram) {
+  ScriptReport report;
+  if (datagram.size() <= sizeof report || datagram[sizeof report] != '/') return;
+  std::memcpy(&report, datagram.data(), sizeof report);
+  on_report(report, fs::path(datagram.substr(sizeof report)).lexically_normal());
 }
 
 void ScriptRecord::on_report(const ScriptReport& report, const std::string& path) {
@@ -86,12 +82,37 @@ void ScriptRecord::on_report(const ScriptReport& report, const std::string& path
   // Writes are reported only for names that end as a script's. For other names, the time must tell.
   const bool may_be_generated = !has_script_ending(path) && report.edition.modified_ns >= start_ns_;
   if (may_be_generated || written_.contains(path) || !read_here_.insert(path).second) return;
+  if (on_shadowing_) check_for_shadowing(report, path);
   thread_.submit(
       "read a script", [=, this, files = files_](const store::DiskThread::Context& task) {
         const CodeFile script{Kind::script, path, checksum_as_reported(report, path)};
         if (script.checksum == 0) return;
         files->add(script);  // A check of the files may already be queued behind this task.
         task.post([=, this] { add_and_announce(script); });
+      });
+}
+
+void ScriptRecord::check_for_shadowing(const ScriptReport& report, const std::string& path) {
+  std::vector<CodeFile> namesakes;
+  const auto [first, last] = known_by_module_.equal_range(module_name(path));
+  for (auto each = first; each != last; ++each) {
+    const CodeFile& known = *each->second;
+    if (known.path == path) return;
+    if (fs::path(known.path).extension() == fs::path(path).extension()) namesakes.push_back(known);
+  }
+  if (namesakes.empty()) return;
+  ++unjudged_count_;
+  thread_.submit(
+      "compare scripts", [=, this, start_ns = start_ns_](const store::DiskThread::Context& task) {
+        const std::uint64_t checksum = checksum_as_reported(report, path);
+        const bool shadows = checksum != 0 && has_arrived_since(path, start_ns) &&
+                             std::ranges::count(namesakes, checksum, &CodeFile::checksum) == 0;
+        task.post([=, this] {
+          --unjudged_count_;
+          if (!shadows || written_.contains(path)) return;
+          on_shadowing_(fmt::format("{} is new, and may have been found in place of {}", path,
+                                    namesakes.front().path));
+        });
       });
 }
 
@@ -111,6 +132,8 @@ bool ScriptRecord::add(const CodeFile& script) {
   const bool is_new = script.kind == Kind::generated
                           ? written_.insert(script.path).second
                           : !written_.contains(script.path) && known_.insert(script).second;
+  if (is_new && script.kind == Kind::script)
+    known_by_module_.emplace(module_name(script.path), &*known_.find(script));
   if (is_new) {
     thread_.submit("note a script", [script, files = files_](const store::DiskThread::Context&) {
       files->add(script);

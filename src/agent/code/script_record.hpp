@@ -1,10 +1,14 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
 #include "agent/code/pinned_files.hpp"
+#include "agent/code/report_socket.hpp"
 #include "agent/context.hpp"
 #include "base/script_report.hpp"
 #include "store/disk_thread.hpp"
@@ -27,9 +31,19 @@ class ScriptRecord {
   [[nodiscard]] const std::string& variable() const { return variable_; }
   void on_announced(const protocol::Announcement& announcement);
 
+  // Call it once processes may be started in place of others. From then on `on_found` is told of a
+  // script that shadows one which the job has read: it has that one's name and other bytes, and has
+  // come to its path since the job began. Say, a new ./physics.py in front of lib/physics.py.
+  void refuse_shadowing(std::function<void(const std::string& why)> on_found) {
+    on_shadowing_ = std::move(on_found);
+  }
+  // Whether a script has been read that may yet turn out to shadow another.
+  [[nodiscard]] bool is_judging() const { return unjudged_count_ > 0; }
+
  private:
-  void receive();
+  void on_datagram(std::string_view datagram);
   void on_report(const ScriptReport& report, const std::string& path);
+  void check_for_shadowing(const ScriptReport& report, const std::string& path);
   void add_and_announce(const board::CodeFile& script);
   // False if this is nothing new.
   bool add(const board::CodeFile& script);
@@ -39,10 +53,13 @@ class ScriptRecord {
   std::shared_ptr<PinnedFiles> files_;
   std::int64_t start_ns_ = wall_clock_ns();
   std::string variable_;
-  IoWatcher socket_;
+  std::optional<ReportSocket> socket_;
   std::set<std::string> read_here_;
   std::set<std::string> written_;  // On any host.
   std::set<board::CodeFile> known_;
+  std::multimap<std::string, const board::CodeFile*> known_by_module_;
+  std::function<void(const std::string&)> on_shadowing_;
+  std::size_t unjudged_count_ = 0;
 };
 
 }  // namespace tocsin::agent

@@ -42,11 +42,18 @@ Attempt::Attempt(const AgentContext& context, Services services, const protocol:
       attribution_(context, placement_, number_),
       termination_(context, recovery, local_processes_, attribution_) {
   crash_loops_.on_recovery(Clock::now(), checkpoints());
+  if (number_ > 0) refuse_shadowing_scripts();
+}
+
+void Attempt::refuse_shadowing_scripts() {
+  services_.program.scripts().refuse_shadowing(lifetime_.guard(
+      [this](const std::string& why) { stop_for_host(changed_code_in_words(why)); }));
 }
 
 // A protected program never sees a fault.
 void Attempt::post_failure(const board::FailureRecord& failure) {
   if (context_.settings.protect) return;
+  refuse_shadowing_scripts();
   local_processes_.board().post_failure(failure);
   has_events_ = true;
 }
@@ -439,13 +446,12 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   }
 }
 
-// A job of one rank gives the right answer even then, unless it is to be protected. The command's
-// words are looked up only now, since an NFS client would remember the job's outputs as missing.
+// A job of one rank gives the right answer even then, unless it is to be protected.
 void Attempt::check_for_ranks_that_ran_alone() {
   const bool matters = context_.settings.rank_count > 1 || context_.settings.protect;
   if (!matters || services_.program.time_to_init() || wrapper_search_ != Search::not_begun) return;
   wrapper_search_ = Search::running;
-  services_.program.find_opaque_wrapper(
+  services_.program.wrappers().find(
       lifetime_.guard([this](const std::optional<OpaqueWrapper>& wrapper) {
         wrapper_search_ = Search::done;
         if (!wrapper || services_.program.time_to_init()) return;

@@ -59,7 +59,8 @@ class Attempt final : Process::Observer {
 
   // Whether it has yet to learn if ranks that have exited with 0 fail the job.
   [[nodiscard]] bool is_judging_exits() const {
-    return wrapper_search_ == Search::running && !local_processes_.is_terminated();
+    return (wrapper_search_ == Search::running || services_.program.scripts().is_judging()) &&
+           !local_processes_.is_terminated();
   }
 
   // The filter sees each request of a local process first, and returns true if it has served it.
@@ -101,6 +102,7 @@ class Attempt final : Process::Observer {
   [[nodiscard]] CrashLoopDetector::Checkpoints checkpoints() const;
   void stop_if_crash_looping(const ExitRecord& exit_record);
   void check_for_ranks_that_ran_alone();
+  void refuse_shadowing_scripts();
   void on_start_failure(const LocalProcesses::StartFailure& failure);
   void go_round_or_stop(const LocalProcesses::StartFailure& failure, bool is_spawn);
   // These two return false if no other host can be tried.

@@ -79,3 +79,31 @@ def test_a_command_may_name_an_mpi_program_without_running_it(run, built):
     plain, wrapped = run("cksum", program, ranks=2), run(wrapper, "exec", "/bin/true", ranks=2)
     assert (plain.status, plain.stderr) == (0, "")
     assert wrapped.status == 0 and wrapped.stderr.count("without joining the job") == 1
+
+
+def build_raw_wrapper(job, text=RAW_WRAPPER):
+    (job.folder / "tools").mkdir()
+    subprocess.run(["cc", "-static", "-x", "c", "-", "-o", job.folder / "tools/wrapper"], input=text.encode(), check=True)
+
+
+@pytest.mark.parametrize("call", ["exec tools/wrapper", "cd tools; ./wrapper", "PATH=tools:$PATH nice wrapper",
+                                  "tools/wrapper /usr/bin/env $(seq -f V%g=1 200)"], ids=["exec", "cd", "searched", "long"])
+def test_so_does_a_wrapper_that_only_a_script_names(job, built, call):
+    build_raw_wrapper(job)
+    (job.folder / "job.sh").write_text(f"{call} {built[1]}\ntrue\n")
+    assert job.start("sh", "job.sh", ranks=2).wait() == 127 and f"{built[1]} may have run alone" in job.stderr
+
+
+def test_so_does_a_wrapper_that_chooses_the_program_itself(job):
+    build_raw_wrapper(job, RAW_WRAPPER.replace("words[1], words + 1", '"./model", words'))
+    model = '#include <mpi.h>\n#include <unistd.h>\nint main() { MPI_Init(0, 0); while (access("stop", F_OK)) usleep(5000); return MPI_Finalize(); }'
+    subprocess.run([tool("mpicc"), "-o", job.folder / "model", "-x", "c", "-", "-x", "none"], input=model.encode(), check=True)
+    job.start("tools/wrapper", ranks=2)
+    job.wait_until(lambda: job.events("unjoined_program"), "the agent to see the program")
+    (job.folder / "stop").touch()
+    assert job.wait() == 127 and "model may have run alone" in job.stderr
+
+
+def test_a_script_may_run_a_static_tool_and_copy_an_mpi_program(job, built):
+    (job.folder / "job.sh").write_text(f"{built[0]} exec /bin/true; cp {built[1]} copy$TOCSIN_RANK\n")
+    assert job.start("sh", "-e", "job.sh", ranks=2).wait() == 0

@@ -71,3 +71,40 @@ def test_the_job_may_rewrite_a_script_for_its_next_attempt(job, update):
     (job.folder / "state.sh").write_text("step=1\n")
     start(job, f"if [ $TOCSIN_RANK = 0 ]; then . ./state.sh; echo step $step; [ $step != 1 ] || {{ {update}; }}; fi; {WAIT}")
     assert restart(job) == 0 and "step 20" in job.stdout
+
+
+@pytest.mark.parametrize("interpreter", ["sh", "bash -eo pipefail", f"{sys.executable} -W ignore"], ids=["sh", "bash", "python"])
+def test_a_script_of_any_name_that_an_interpreter_is_given(job, interpreter):
+    (job.folder / "step.job").write_text("# old\n")
+    start(job, f"{interpreter} step.job; {WAIT}")
+    (job.folder / "step.job").write_text("# the new one\n")
+    assert restart(job) == 127 and "step.job is not what it was" in job.stderr
+
+
+def test_an_interpreters_data_may_change(job):
+    (job.folder / "data").write_text("old\n")
+    start(job, f"{sys.executable} -m base64 data; sh -s data </dev/null; {WAIT}")
+    (job.folder / "data").write_text("the new one\n")
+    assert restart(job) == 0
+
+
+@pytest.mark.parametrize("change, status", [("cp other/physics.py .", 127), ("mv other/physics.py .", 127), ("mv other first", 127),
+                                            ("ln -s other first", 127), ("mkdir physics; echo >physics/__init__.py", 127),
+                                            ("cp lib/physics.py .", 0)], ids=["copied", "moved", "folder", "link", "package", "equal"])
+def test_a_module_that_is_put_in_front_of_another(job, change, status):
+    for value, folder in enumerate(["lib", "other"]):
+        (job.folder / folder).mkdir()
+        (job.folder / folder / "physics.py").write_text(f"{PADDING}VALUE = {value}\n")
+    start(job, f"PYTHONPATH=first:lib {sys.executable} -Bc 'import physics'; {WAIT}")
+    for node in range(2):
+        await_reads(job, node, 2)
+    subprocess.run(change, shell=True, cwd=job.folder, check=True)
+    assert restart(job) == status and ("in place of" in job.stderr) == (status != 0)
+
+
+def test_a_restart_may_import_an_old_namesake_of_a_module(job):
+    for folder in ["attempt0", "attempt1"]:
+        (job.folder / folder).mkdir()
+        (job.folder / folder / "util.py").write_text(f"NAME = '{folder}'\n")
+    start(job, f'{sys.executable} -c "import attempt$TOCSIN_ATTEMPT.util"; {WAIT}')
+    assert restart(job) == 0
