@@ -56,8 +56,8 @@ and rotated logs and bytecode only by name.
 | On FUSE, a resume after a loss of power was refused as from a copy | No | Cured by 6a3c50d1 |
 | A resume was refused after a `git commit`, or if a wrapper had read the job's output | No | Cured by 1dc66953 and 8d0ee452 |
 | A resume missed a relinked input, and an addition to a closed one | Yes | Cured by 1dc66953 |
-| A resume misses a relinked folder that a rank had entered | Yes | [Open](../../tests/known_bugs/undo/relinked-working-folder-mixes-inputs) |
-| A resume misses a new input that the run had looked for | Yes | [Open](../../tests/known_bugs/undo/added-input-goes-unnoticed) |
+| A resume misses a relinked folder that a rank had entered | Yes | [Cured later](../bugs/look-ups-go-unnoticed.md) |
+| A resume misses a new input that the run had looked for | Yes | [Cured later](../bugs/look-ups-go-unnoticed.md) |
 | A hidden folder counts among its parent's links | No | [Open](../../tests/known_bugs/undo/hidden-folder-is-counted-by-stat) |
 | `hidden/..` was found before the job had made `hidden` again | No | Cured by 9952bde4 |
 | A hidden quota still loses the output of a `recovery.h` program | Yes | [Open](../../tests/known_bugs/store/flush-reaches-hidden-quota) |

@@ -121,6 +121,12 @@ std::optional<std::string> Tracee::read_string(std::uint64_t address) const {
   return std::nullopt;
 }
 
+std::string Tracee::path_as_given(int folder, std::size_t index) const {
+  std::string text = read_string(argument(index)).value_or("");
+  if (text.empty() || text.starts_with('/')) return text;
+  return join(read_link(descriptor(folder)).value_or(""), text);
+}
+
 std::string Tracee::descriptor(int number) const {
   if (number == AT_FDCWD) return fmt::format("/proc/{}/cwd", thread_);
   return fmt::format("/proc/{}/fd/{}", thread_, number);

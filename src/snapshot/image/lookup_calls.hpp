@@ -1,6 +1,6 @@
-// The system calls that look up a path and change nothing. They stop for the tracer only after a
-// rollback that has hidden a folder, or has taken names from a file server that the job may make
-// again (tracer/left_folder_calls.hpp).
+// The system calls that look up a path and change nothing. Some always stop for the tracer
+// (tracer/filter.cpp). All do after a rollback that has hidden a folder, or has taken names from a
+// file server that the job may make again (tracer/left_folder_calls.hpp).
 #pragma once
 
 #include <sys/syscall.h>

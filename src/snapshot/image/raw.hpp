@@ -4,11 +4,13 @@
 // The ids in them, and in their paths, are the kernel's.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 #include <unistd.h>
 
 #include <cerrno>
 
+#include "base/unwatched.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image::raw {
@@ -39,15 +41,22 @@ inline constexpr auto poll = call<SYS_poll>;
 inline constexpr auto pread = call<SYS_pread64, ssize_t>;
 inline constexpr auto pwritev = call<SYS_pwritev, ssize_t>;
 inline constexpr auto read = call<SYS_read, ssize_t>;
-inline constexpr auto readlink = call<SYS_readlink, ssize_t>;
 inline constexpr auto recv = call<SYS_recvfrom, ssize_t>;
 inline constexpr auto send = call<SYS_sendto, ssize_t>;
 inline constexpr auto sendfile = call<SYS_sendfile, ssize_t>;
-inline constexpr auto stat = call<SYS_stat>;
 inline constexpr auto statx = call<SYS_statx>;
 inline constexpr auto tee = call<SYS_tee, ssize_t>;
 inline constexpr auto waitid = call<SYS_waitid>;
 inline constexpr auto write = call<SYS_write, ssize_t>;
+
+// A checkpoint's look-ups are not the program's, so they carry the mark of base/unwatched.hpp.
+inline ssize_t readlink(const char* path, char* target, std::size_t size) {
+  return call<SYS_readlink, ssize_t>(path, target, size, 0, path, unwatched_mark);
+}
+
+inline int stat(const char* path, struct ::stat* status) {
+  return call<SYS_stat>(path, status, 0, 0, path, unwatched_mark);
+}
 
 void* mmap(auto... values) { return reinterpret_cast<void*>(call<SYS_mmap, long>(values...)); }
 void* mremap(auto... values) { return reinterpret_cast<void*>(call<SYS_mremap, long>(values...)); }

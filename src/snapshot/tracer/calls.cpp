@@ -136,10 +136,7 @@ Decoded open(const Tracee& t, int folder, std::size_t index, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) return std::nullopt;  // Includes O_TMPFILE.
   if ((flags & O_CREAT) == 0) flags &= ~O_EXCL;
   const bool follows = (flags & (O_NOFOLLOW | O_EXCL)) == 0;
-  const auto as_given = [&t, folder, index] {
-    const std::string text = t.read_string(t.argument(index)).value_or("");
-    return text.starts_with('/') ? text : join(read_link(t.descriptor(folder)).value_or(""), text);
-  };
+  const auto as_given = [&t, folder, index] { return t.path_as_given(folder, index); };
   try {
     return make<Open>(path(t, index, follows ? follow : keep, folder), flags, as_given);
   } catch (const LookupError&) {

@@ -84,12 +84,12 @@ Code verdict(WatchedCall::When when) {
 
 }  // namespace
 
-Code seccomp_filter(std::span<const int> inherited, ExtraTraps extra) {
+Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   Code code{load(offsetof(seccomp_data, arch)), if_equal(AUDIT_ARCH_X86_64, 0, 2),
             load(offsetof(seccomp_data, nr)),
             BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, __X32_SYSCALL_BIT, 0, 1),
             BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE | foreign_call)};
-  if (const Code traps = image::descriptor_traps(inherited); !traps.empty()) {
+  if (const Code traps = image::descriptor_traps(settings.inherited); !traps.empty()) {
     code.insert(code.end(), traps.begin(), traps.end());
     code.push_back(load(offsetof(seccomp_data, nr)));
   }
@@ -108,8 +108,26 @@ Code seccomp_filter(std::span<const int> inherited, ExtraTraps extra) {
   if (extra.status) {
     for (const long number : status_calls) code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
-  // Only with a timeout that is neither zero nor endless.
   const Code unless_marked = verdict(WatchedCall::When::unless_marked);
+  const auto trap_unless_marked = [&](std::initializer_list<long> numbers) {
+    for (const long number : numbers) {
+      code.push_back(if_equal(number, 0, unless_marked.size()));
+      code.insert(code.end(), unless_marked.begin(), unless_marked.end());
+    }
+  };
+  // These show where symbolic links lead (recording/lookup.hpp).
+  trap_unless_marked({SYS_chdir, SYS_readlink, SYS_readlinkat});
+  // These show which files are missing, which only a resume compares.
+  if (settings.durable) {
+    trap_unless_marked({SYS_stat, SYS_lstat, SYS_access, SYS_faccessat, image::faccessat2_number});
+    // The C library makes its `fstat` from these two, with AT_EMPTY_PATH.
+    for (const auto& [number, flags] : {std::pair{SYS_newfstatat, 3}, std::pair{SYS_statx, 2}}) {
+      code.insert(code.end(),
+                  {if_equal(number, 0, 4), load_argument(flags),
+                   BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, AT_EMPTY_PATH, 0, 1), allow, trap});
+    }
+  }
+  // Only with a timeout that is neither zero nor endless.
   for (const long number : {SYS_epoll_wait, SYS_epoll_pwait}) {
     code.insert(code.end(),
                 {if_equal(number, 0, 4 + unless_marked.size()), load_argument(3),
@@ -142,10 +160,7 @@ Code seccomp_filter(std::span<const int> inherited, ExtraTraps extra) {
     for (const long number : {SYS_signalfd4, SYS_exit_group})
       code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
-  for (const long number : {SYS_signalfd4, SYS_rt_sigpending}) {
-    code.push_back(if_equal(number, 0, unless_marked.size()));
-    code.insert(code.end(), unless_marked.begin(), unless_marked.end());
-  }
+  trap_unless_marked({SYS_signalfd4, SYS_rt_sigpending});
   code.push_back(allow);
   return code;
 }

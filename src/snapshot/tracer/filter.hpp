@@ -3,7 +3,6 @@
 #include <linux/filter.h>
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "snapshot/files/messages.hpp"
@@ -14,9 +13,8 @@ namespace tocsin::snapshot::files {
 inline constexpr std::uint16_t foreign_call = 1;
 
 // The seccomp filter that stops a thread for its tracer: at each of the `watched_calls`, as it
-// sends or takes a signal, as it makes a timer, at the start of the calls of woken_calls.hpp, and
-// as it uses one of the `inherited` descriptors.
-[[nodiscard]] std::vector<sock_filter> seccomp_filter(std::span<const int> inherited,
-                                                      ExtraTraps extra);
+// looks up a path, as it sends or takes a signal, as it makes a timer, at the start of the calls of
+// woken_calls.hpp, and as it uses one of the inherited descriptors.
+[[nodiscard]] std::vector<sock_filter> seccomp_filter(const Settings& settings, ExtraTraps extra);
 
 }  // namespace tocsin::snapshot::files

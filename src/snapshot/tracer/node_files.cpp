@@ -70,7 +70,8 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
       exemptions_(journals_, settings),
       residents_(journals_.home(), settings.job, settings.host),
       owned_(residents_, exemptions_, std::bind_front(&NodeFiles::held_files, this)),
-      inputs_(journals_, exemptions_, residents_, owned_),
+      read_log_(journals_.home(), settings.job, settings.host),
+      inputs_(journals_, exemptions_, residents_, owned_, read_log_),
       outputs_(journals_, settings),
       recorder_(journals_, std::bind_front(&NodeFiles::on_change, this)),
       name_locks_(settings.job),
@@ -88,7 +89,8 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                .may_be_undone =
                    [this](const std::string& path) {
                      return !forecast_ || forecast_->may_change(path);
-                   }}) {
+                   },
+               .on_lookup = std::bind_front(&NodeFiles::on_lookup, this)}) {
   start_afresh({});
 }
 
@@ -103,6 +105,13 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
     owned_.before(change, *node);
     inputs_.before(change, *node);
   }
+}
+
+void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
+  // Only a resume compares what was missing.
+  if (lookup.kind == Lookup::Kind::tests && !outputs_.is_durable()) return;
+  if (const std::optional<NodeId> node = node_of(thread))
+    inputs_.on_lookup(lookup, *node, tracer_.families().first_of(thread));
 }
 
 void NodeFiles::on_change(const Journal& journal, const std::string& path) {
@@ -300,6 +309,7 @@ void NodeFiles::carry_over(pid_t process,
 
 NodeFiles::Work NodeFiles::on(const Sync& sync) {
   if (sync.is_last) {
+    read_log_.close();
     contents().end_idle_bursts(Instant::max());
     contents().flush_open_bursts();
     unsynced_.merge(outputs_.take_unsynced());
@@ -364,6 +374,11 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   journals_.start_logs(quiesce.version);
   quiesced_version_ = quiesce.version;
   checks_.reset();
+  read_log_.close();
+  for (const Quiesce::Block& block : quiesce.blocks) {
+    inputs_.adopt(read_log_.read_foreign(block.node, quiesce.version), block.node);
+    read_log_.remove_before(block.node, UINT64_MAX);
+  }
   Work work;
   if (const std::optional<std::string> path = inputs_.find_changed_since(quiesce.version)) {
     work.answer.error = fmt::format(
@@ -457,7 +472,9 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
   for (const Journal& journal : journals_.opened() | std::views::values) {
     journals.emplace_back(&journal, journal.time());
   }
-  return {.answer = {.is_to_forget = true}, .rest = [this, journals, forget] {
+  return {.answer = {.is_to_forget = true}, .rest = [this, journals, forget, blocks = blocks_] {
+            for (const Quiesce::Block& block : blocks)
+              read_log_.remove_before(block.node, forget.version);
             if (outputs_.is_durable()) marks_.forget_before(forget.version);
             for (const auto& [journal, time] : journals) {
               journal->forget_before(forget.version, time);
@@ -467,6 +484,7 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
 }
 
 NodeFiles::Work NodeFiles::on(const Leave&) {
+  read_log_.close();
   journals_.leave();
   // The last node to leave has removed the journals, all but what they have kept.
   for (const Journal& journal : journals_.opened() | std::views::values) {
@@ -482,6 +500,7 @@ NodeFiles::Work NodeFiles::on(const ListKept& list) {
 }
 
 NodeFiles::Work NodeFiles::on(const Finish&) {
+  read_log_.close();
   journals_.remove_all();
   return {};
 }

@@ -60,6 +60,7 @@ class NodeFiles {
   Work on(const Finish& finish);
 
   void before_recording(const change::Change& change, pid_t thread);
+  void on_lookup(const Lookup& lookup, pid_t thread);
   void on_change(const Journal& journal, const std::string& path);
   // Empty for a process that is still being restored.
   [[nodiscard]] std::optional<NodeId> node_of(pid_t thread);
@@ -85,6 +86,7 @@ class NodeFiles {
   Exemptions exemptions_;
   Residents residents_;
   OwnedPaths owned_;
+  ReadLog read_log_;
   Inputs inputs_;
   Outputs outputs_;
   Recorder recorder_;

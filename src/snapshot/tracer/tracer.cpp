@@ -19,6 +19,7 @@
 #include "snapshot/tracer/families/signal_descriptors.hpp"
 #include "snapshot/tracer/filter.hpp"
 #include "snapshot/tracer/listings.hpp"
+#include "snapshot/tracer/lookups.hpp"
 #include "snapshot/tracer/name_queries.hpp"
 
 namespace tocsin::snapshot::files {
@@ -158,10 +159,13 @@ void Tracer::on_trap(pid_t thread) {
     return resume_until_return(thread);
   attempt(thread, [&] {
     if (*data == foreign_call) throw Error("it is a 32-bit program");
+    const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}, &missing_names_);
+    if (const auto lookup = decode_lookup(static_cast<int>(r.orig_rax), tracee))
+      handlers_.on_lookup(*lookup, thread);
     const std::span<const WatchedCall> calls = watched_calls();
     const auto watched =
         std::ranges::find(calls, static_cast<int>(r.orig_rax), &WatchedCall::number);
-    // The process may have added a filter of its own.
+    // It only looks, or the process has added a filter of its own.
     if (watched == calls.end()) return resume(thread);
     if (watched->number == SYS_getdents64) {
       if (!ordered_listings_.on_call(thread, r) &&
@@ -186,7 +190,6 @@ void Tracer::on_trap(pid_t thread) {
       return resume(thread);
     }
 
-    const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}, &missing_names_);
     try {
       if (watched->number == SYS_copy_file_range) cut_transfers_.on_copy(thread, tracee);
       on_watched_call(thread, [&] { return watched->decode(tracee); });

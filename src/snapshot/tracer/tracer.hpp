@@ -5,6 +5,7 @@
 #include <set>
 
 #include "snapshot/files/missing_names.hpp"
+#include "snapshot/files/recording/lookup.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/renewals.hpp"
@@ -36,6 +37,7 @@ class Tracer {
     // For a recorded call by path.
     std::function<void()> on_call_succeeded;
     std::function<bool(const std::string& path)> may_be_undone;
+    std::function<void(const Lookup&, pid_t thread)> on_lookup;
   };
 
   Tracer(Recorder& recorder, NameLocks& locks, const Settings& settings, OffsetTable offsets,

@@ -45,7 +45,7 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, const OffsetTable& o
   for (const bool status : {false, true}) {
     for (const bool lookups : {false, true})
       filters_.emplace(ExtraTraps{status, lookups},
-                       Filter{seccomp_filter(settings.inherited, {status, lookups})});
+                       Filter{seccomp_filter(settings, {status, lookups})});
   }
   auto [ours, theirs] = board::Channel::make_pair();
   Pipe pipe = make_pipe();

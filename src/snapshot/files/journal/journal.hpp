@@ -21,6 +21,7 @@ namespace tocsin::snapshot::files {
 //   place.WRITER             If durable, the name that this folder had for that node.
 //   home.WRITER              This is that node's home journal.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
+//   reads.JOB-NODE/          In a home journal, what that node has read (recording/read_log.hpp).
 //   saved.*, origin.*, active.*, renamed  In a durable home journal (run_marks.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
 //   VERSION/writes.WRITER.N  The hashes of what it has written (write_log.hpp).

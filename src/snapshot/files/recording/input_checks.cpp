@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 
+#include "base/build_id.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
 #include "snapshot/files/recording/path_walk.hpp"
 
@@ -49,6 +49,32 @@ std::string describe(const Input& input, const FileEdition& found, Verdict verdi
       input.path, use);
 }
 
+// Whether `path` is a file that holds data: it is not empty, and is no program, script or library.
+bool holds_data(const std::string& path) {
+  const std::optional<Status> status = cached_status_of(path);
+  if (!status || !status->is_regular() || status->stamp.size == 0) return false;
+  const Descriptor file = open_to_read(path);
+  if (!file || is_elf_file(file.get())) return false;
+  const bool is_executable = (status->attributes.mode & S_IXUSR) != 0;
+  return !is_executable || read_at(file.get(), 0, 2, path) != Bytes{std::byte{'#'}, std::byte{'!'}};
+}
+
+// For an alias that now leads to `found`: whether that will do in place of what it had led to. Each
+// input that was read there has to be copied or gone. A process that had only entered a folder may
+// yet read anything in it, so it needs that very folder.
+bool leads_to_copy(const Alias& alias, const std::string& found, std::span<const Input> inputs) {
+  bool has_copy = false;
+  for (const Input& input : inputs) {
+    if (!is_at_or_under(input.path, alias.input)) continue;
+    const std::string path = found + input.path.substr(alias.input.size());
+    if (!edition_at(path)) continue;
+    if (input.edition.compare(open_to_read(path).get()) != Verdict::same) return false;
+    has_copy = true;
+  }
+  return has_copy || !alias.is_entered || !cached_status_of(alias.input) ||
+         !cached_status_of(found);
+}
+
 }  // namespace
 
 InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const Disks& disks,
@@ -61,14 +87,18 @@ InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const
     return exemptions.covers(input.path) ||
            (resumes && input.use == Use::closed && is_at_or_under_any(input.path, outputs));
   };
-  const auto is_jobs_own = [&](const Alias& alias) {
-    const std::vector<std::string> passed = walk_path(alias.path);
+  const auto is_exempt_or_own = [&](const std::string& path) {
+    const std::vector<std::string> passed = walk_path(path);
     return exemptions.covers_any(passed) ||
            std::ranges::any_of(passed, [&](const auto& entry) { return outputs.contains(entry); });
   };
   for (NodeRecord& record : records_) {
     std::erase_if(record.inputs, is_left_out);
-    if (resumes) std::erase_if(record.aliases, is_jobs_own);
+    if (!resumes) continue;
+    std::erase_if(record.aliases, [&](const Alias& alias) { return is_exempt_or_own(alias.path); });
+    std::erase_if(record.absences, [&](const Absence& absence) {
+      return cached_status_of(absence.path) && is_exempt_or_own(absence.path);
+    });
   }
 }
 
@@ -76,23 +106,38 @@ std::optional<InputChecks::Objection> InputChecks::find_relinked(
     const MayBeUndone& may_be_undone) const {
   if (!resumes_) return std::nullopt;
   for (const NodeRecord& record : records_) {
-    std::map<std::string_view, const Input*> inputs;
-    for (const Input& input : record.inputs) inputs[input.path] = &input;
     for (const Alias& alias : record.aliases) {
-      const auto input = inputs.find(alias.input);
-      if (alias.is_live || input == inputs.end() ||
-          record.first_disks.differ_at(alias.input, disks_))
-        continue;
+      if (alias.is_live || record.first_disks.differ_at(alias.input, disks_)) continue;
       const std::vector<std::string> passed = walk_path(alias.path);
       const std::string& found = passed.back();
-      if (found == alias.input || !edition_at(found) ||
-          input->second->edition.compare(open_to_read(found).get()) == Verdict::same ||
+      // The user may have moved a folder, and left a link under its old name.
+      if (found == resolve_path(alias.input) && !edition_at(found)) continue;
+      if (found == alias.input || leads_to_copy(alias, found, record.inputs) ||
           std::ranges::any_of(passed, may_be_undone))
         continue;
       return Objection{fmt::format(
           "{} led to {} when the run read it, and now leads to {}\n"
           "  Put the old link back, or name it with --same-files to go on with the new.",
           alias.path, alias.input, found)};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<InputChecks::Objection> InputChecks::find_added(
+    const MayBeUndone& may_be_undone) const {
+  if (!resumes_) return std::nullopt;
+  for (const NodeRecord& record : records_) {
+    for (const Absence& absence : record.absences) {
+      if (absence.is_polled || !holds_data(absence.path)) continue;
+      const std::vector<std::string> passed = walk_path(absence.path);
+      if (record.first_disks.differ_at(passed.back(), disks_) ||
+          std::ranges::any_of(passed, may_be_undone))
+        continue;
+      return Objection{fmt::format(
+          "somebody else has added {}, which the run had looked for and gone on without\n"
+          "  Remove it, or name it with --same-files to go on all the same.",
+          absence.path)};
     }
   }
   return std::nullopt;
@@ -129,6 +174,7 @@ std::optional<InputChecks::Objection> InputChecks::find_objection(const Excuse& 
 
 std::optional<InputChecks::Objection> InputChecks::check_ahead(const MayBeUndone& may_be_undone) {
   if (std::optional<Objection> relinked = find_relinked(may_be_undone)) return relinked;
+  if (std::optional<Objection> added = find_added(may_be_undone)) return added;
   return find_objection([&](const Input& input, const FileEdition&) {
     if (may_be_undone(input.path)) undone_.insert(input.path);
     return undone_.contains(input.path);
@@ -136,8 +182,9 @@ std::optional<InputChecks::Objection> InputChecks::check_ahead(const MayBeUndone
 }
 
 std::optional<InputChecks::Objection> InputChecks::check(std::span<const image::Renewal> renewals) {
-  if (std::optional<Objection> relinked = find_relinked([](const std::string&) { return false; }))
-    return relinked;
+  const auto is_still_to_undo = [](const std::string&) { return false; };
+  if (std::optional<Objection> relinked = find_relinked(is_still_to_undo)) return relinked;
+  if (std::optional<Objection> added = find_added(is_still_to_undo)) return added;
   return find_objection([&](const Input& input, const FileEdition& found) {
     const auto has_left_it = [&](const image::Renewal& renewal) {
       return renewal.after.number == found.inode && renewal.changed_after_ns == found.changed_ns;

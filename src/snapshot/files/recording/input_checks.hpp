@@ -21,6 +21,10 @@ namespace tocsin::snapshot::files {
 // must still lead to them, or to copies, unless the job has made those links. A closed one is not
 // compared if the job itself has written it, has seen it change, or is now a guest on its disk;
 // inputs.hpp checks the last kind when it is opened.
+//
+// A resume is also refused for a file that somebody has added where the node had found none
+// (absences.hpp). An empty file is a signal and no input, and a new program on a search path is not
+// the job's data.
 class InputChecks {
  public:
   struct Objection {
@@ -48,6 +52,7 @@ class InputChecks {
 
   [[nodiscard]] std::optional<Objection> find_objection(const Excuse& is_excused);
   [[nodiscard]] std::optional<Objection> find_relinked(const MayBeUndone& may_be_undone) const;
+  [[nodiscard]] std::optional<Objection> find_added(const MayBeUndone& may_be_undone) const;
   [[nodiscard]] bool is_as_undo_left_it(const Input& input, const image::FileEdition& found) const;
 
   Journals& journals_;

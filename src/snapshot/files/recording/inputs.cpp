@@ -61,22 +61,36 @@ void Inputs::before(const change::Change& change, NodeId node) {
   const auto* open = std::get_if<change::Open>(&change);
   if (open != nullptr && may_read(*open)) {
     before_reading(open->file, node);
-    return note_alias(*open, node);
+    if (entries_.contains({open->file, node})) note_alias({open->as_given(), open->file}, node);
+    return;
   }
   if (residents_.has_guests()) check_guest(taken_over_by(change), node);
   note_made_name(change);
 }
 
-void Inputs::note_alias(const change::Open& open, NodeId node) {
-  if (!entries_.contains({open.file, node})) return;
-  const std::string path = open.as_given();
-  if (!path.starts_with('/') || is_kernel_interface(path) ||
-      std::filesystem::path(path).lexically_normal() == open.file)
+void Inputs::on_lookup(const Lookup& lookup, NodeId node, pid_t rank) {
+  if (!cached_status_of(lookup.path)) {
+    if (is_absence(errno) && !exemptions_.covers(lookup.path))
+      absences_.on_missing(lookup, node, rank);
     return;
-  AliasEntry& entry =
-      aliases_.try_emplace({path, node}, AliasEntry{{path, open.file}}).first->second;
-  entry.alias.is_live |= std::exchange(entry.alias.input, open.file) != open.file;
-  entry.opened_in = version_;
+  }
+  absences_.forget(lookup.path);
+  if (lookup.kind == Lookup::Kind::tests) return;
+  note_alias({.path = lookup.path,
+              .input = resolve_path(lookup.path),
+              .is_entered = lookup.kind == Lookup::Kind::enters},
+             node);
+}
+
+void Inputs::note_alias(Alias alias, NodeId node) {
+  const bool has_no_link = (std::filesystem::path(alias.path) / "").lexically_normal() ==
+                           std::filesystem::path(alias.input) / "";
+  if (!alias.path.starts_with('/') || is_kernel_interface(alias.path) || has_no_link) return;
+  AliasEntry& entry = aliases_.try_emplace({alias.path, node}, AliasEntry{alias}).first->second;
+  alias.is_live = entry.alias.is_live || entry.alias.input != alias.input;
+  alias.is_entered |= entry.alias.is_entered;
+  if (entry.opened_in != version_ || entry.alias != alias) log_.append(node, version_, alias);
+  entry = {std::move(alias), version_};
 }
 
 void Inputs::note_made_name(const change::Change& change) {
@@ -133,10 +147,13 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
   if (!edition) return;
   const auto [found, is_new] = entries_.try_emplace({path, node});
   Entry& entry = found->second;
-  entry.opened_in = version_;
+  const bool is_logged = std::exchange(entry.opened_in, version_) == version_;
   entry.is_of_this_disk = true;
   const FileEdition old = entry.input.edition;
-  if (!is_new && old.has_stamp_of(*edition) && (old.is_settled != 0 || old.checksum == 0)) return;
+  if (!is_new && old.has_stamp_of(*edition) && (old.is_settled != 0 || old.checksum == 0)) {
+    if (!is_logged && !entry.is_code) log_.append(node, version_, entry.input);
+    return;
+  }
 
   const Descriptor file = open_to_read(path);
   entry.is_code = is_elf_file(file.get());
@@ -152,9 +169,12 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
                  .edition = *edition,
                  .is_live = entry.input.is_live || (!is_new && has_other_bytes)};
   entry.progress = {};
+  const bool is_news = !is_logged || has_other_bytes || !old.has_stamp_of(*edition);
+  if (is_news && !entry.is_code) log_.append(node, version_, entry.input);
 }
 
 void Inputs::on_changed_by_job(const std::string& path) {
+  absences_.forget(path);
   if (!changed_.insert(path).second) return;
   auto entry = entries_.lower_bound({path, NodeId{}});
   while (entry != entries_.end() && entry->first.first == path) entry = entries_.erase(entry);
@@ -186,6 +206,8 @@ void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held) {
   for (const std::string& name : std::exchange(new_names_, {})) {
     if (status_of(name)) made_names_.insert(name);
   }
+  log_.close();
+  absences_.cut();
   aliases_at_cut_ = aliases_;
   at_cut_ = entries_;
 }
@@ -253,7 +275,22 @@ void Inputs::save(NodeRecord& record) const {
   for (const auto& [key, entry] : aliases_at_cut_) {
     if (key.second == record.node) record.aliases.push_back(entry.alias);
   }
+  absences_.save(record);
   record.made_names.assign(made_names_.begin(), made_names_.end());
+}
+
+void Inputs::adopt(std::span<const ReadLog::Note> notes, NodeId node) {
+  constexpr std::uint64_t after_any_checkpoint = UINT64_MAX;
+  std::map<NodeId, Disks> disks_of_host;
+  for (const auto& [host, subject] : notes) {
+    if (!disks_of_host.contains(host))
+      disks_of_host[host] = residents_.first_record_of(host).first_disks;
+    if (const auto* alias = std::get_if<Alias>(&subject))
+      aliases_[{alias->path, node}] = {*alias, after_any_checkpoint};
+    const auto* input = std::get_if<Input>(&subject);
+    if (input != nullptr && !disks_of_host[host].differ_at(input->path, residents_.disks()))
+      entries_[{input->path, node}] = {.input = *input, .opened_in = after_any_checkpoint};
+  }
 }
 
 std::optional<std::string> Inputs::find_changed_since(std::uint64_t version) {
@@ -270,10 +307,16 @@ std::optional<std::string> Inputs::find_changed_since(std::uint64_t version) {
     if (entry.opened_in >= version) compare(entry, entry.input.path);
   }
   for (const auto& [key, each] : aliases_) {
-    const auto entry = entries_.find({each.alias.input, key.second});
-    if (each.opened_in >= version && !each.alias.is_live && entry != entries_.end() &&
-        !exemptions_.covers_any(walk_path(key.first)))
-      compare(entry->second, key.first);
+    if (each.opened_in < version || each.alias.is_live) continue;
+    const std::string& old = each.alias.input;
+    if (walk_path(key.first).back() == old) continue;
+    for (auto entry = entries_.lower_bound({old, NodeId{}});
+         entry != entries_.end() && entry->first.first.starts_with(old); ++entry) {
+      const auto& [real, node] = entry->first;
+      if (node != key.second || !is_at_or_under(real, old)) continue;
+      const std::string path = key.first + real.substr(old.size());
+      if (!exemptions_.covers_any(walk_path(path))) compare(entry->second, path);
+    }
   }
   if (!changed.empty()) journals_.open_listed();
   for (const Journal& journal : journals_.opened() | std::views::values) {
@@ -298,6 +341,7 @@ void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records)
   aliases_.clear();
   made_names_.clear();
   new_names_.clear();
+  absences_.restore(records);
   for (const NodeRecord& record : records) {
     for (const Alias& alias : record.aliases) aliases_[{alias.path, record.node}] = {alias};
     made_names_.insert(record.made_names.begin(), record.made_names.end());

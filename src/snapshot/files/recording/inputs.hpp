@@ -4,11 +4,13 @@
 #include <set>
 #include <span>
 
+#include "snapshot/files/recording/absences.hpp"
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/recording/held_file.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
 #include "snapshot/files/recording/owned_paths.hpp"
+#include "snapshot/files/recording/read_log.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -25,11 +27,17 @@ namespace tocsin::snapshot::files {
 class Inputs {
  public:
   Inputs(Journals& journals, const Exemptions& exemptions, const Residents& residents,
-         const OwnedPaths& owned)
-      : journals_(journals), exemptions_(exemptions), residents_(residents), owned_(owned) {}
+         const OwnedPaths& owned, ReadLog& log)
+      : journals_(journals),
+        exemptions_(exemptions),
+        residents_(residents),
+        owned_(owned),
+        log_(log) {}
 
   // For each call of `node` that has yet to run. Throws Error if it must not.
   void before(const change::Change& change, NodeId node);
+  // `rank` is the first process of the rank that the caller belongs to.
+  void on_lookup(const Lookup& lookup, NodeId node, pid_t rank);
   void on_changed_by_job(const std::string& path);
 
   // A checkpoint takes these steps in order. Only the first needs the processes to be parked.
@@ -39,6 +47,8 @@ class Inputs {
   void on_read(std::span<const InputReading> readings);
   void save(NodeRecord& record) const;
 
+  // Before a rollback: adds what `node` has opened on another host since the checkpoint.
+  void adopt(std::span<const ReadLog::Note> notes, NodeId node);
   // Before a rollback to `version`: a file that fails the first check above, if any. Throws Error.
   [[nodiscard]] std::optional<std::string> find_changed_since(std::uint64_t version);
   // Replaces all that is known. The open inputs have been checked.
@@ -61,7 +71,7 @@ class Inputs {
   void before_reading(const std::string& path, NodeId node);
   void check_guest(const std::string& path, NodeId node) const;
   void note_opened(const std::string& path, NodeId node);
-  void note_alias(const change::Open& open, NodeId node);
+  void note_alias(Alias alias, NodeId node);
   void note_made_name(const change::Change& change);
   void note_held(const HeldFile& held);
   void forget_at_or_under(const std::string& path);
@@ -70,6 +80,8 @@ class Inputs {
   const Exemptions& exemptions_;
   const Residents& residents_;
   const OwnedPaths& owned_;
+  ReadLog& log_;
+  Absences absences_;
   std::uint64_t version_ = 0;
   std::uint64_t budget_ = 0;  // The bytes that `note_opened` may still read in this version.
   std::map<Key, Entry> entries_;

@@ -42,13 +42,25 @@ struct Input {
   }
 };
 
-// A path with a symbolic link in it, by which a logical node has opened an input.
+// A path with a symbolic link in it, by which a logical node has reached an input or a folder.
 struct Alias {
   std::string path;
-  std::string input;     // The real path that it led to.
-  bool is_live = false;  // The node has opened it again after it came to lead elsewhere.
+  std::string input;        // The real path that it led to.
+  bool is_live = false;     // The node has opened it again after it came to lead elsewhere.
+  bool is_entered = false;  // A process has made it its working folder.
 
-  static auto fields(auto& self) { return std::tie(self.path, self.input, self.is_live); }
+  friend bool operator==(const Alias&, const Alias&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.input, self.is_live, self.is_entered);
+  }
+};
+
+// A path at which a logical node has looked for a file, and found none. See absences.hpp.
+struct Absence {
+  std::string path;  // With its symbolic links.
+  bool is_polled = false;
+
+  static auto fields(auto& self) { return std::tie(self.path, self.is_polled); }
 };
 
 // A path on a host's own disk that a logical node has changed.
@@ -65,6 +77,7 @@ struct NodeRecord {
   Disks present_disks;  // Of the one that ran it at the checkpoint. The owned paths are on these.
   std::vector<Input> inputs;
   std::vector<Alias> aliases;
+  std::vector<Absence> absences;
   std::vector<OwnedPath> owned;
   // The names that the job has given to folders and symbolic links. What is read there may be new
   // by the job's doing.
@@ -72,7 +85,7 @@ struct NodeRecord {
 
   static auto fields(auto& self) {
     return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.aliases,
-                    self.owned, self.made_names);
+                    self.absences, self.owned, self.made_names);
   }
 };
 

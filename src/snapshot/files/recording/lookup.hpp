@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+namespace tocsin::snapshot::files {
+
+// A system call that is about to look up a path, and changes nothing.
+struct Lookup {
+  enum class Kind {
+    tests,     // It shows whether the file is there: `stat`, `access`, or an open for reading.
+    resolves,  // Later calls can bypass the path's symbolic links: `readlink`, or a folder's open.
+    enters,    // The same, by `chdir`.
+  };
+
+  std::string path;  // Absolute, with its symbolic links.
+  long call = 0;     // The system call's number.
+  Kind kind = Kind::tests;
+};
+
+}  // namespace tocsin::snapshot::files

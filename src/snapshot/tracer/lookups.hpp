@@ -1,0 +1,12 @@
+// Decodes the calls that look up a path without changing it (image/lookup_calls.hpp).
+#pragma once
+
+#include "snapshot/files/recording/lookup.hpp"
+#include "snapshot/files/tracee.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Empty if system call `number` is no look-up, or names no path, or may create its file.
+[[nodiscard]] std::optional<Lookup> decode_lookup(long number, const Tracee& call);
+
+}  // namespace tocsin::snapshot::files
