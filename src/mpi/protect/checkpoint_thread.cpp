@@ -20,6 +20,7 @@
 #include "mpi/files/file.hpp"
 #include "mpi/protect/descriptor_reserve.hpp"
 #include "snapshot/family/rank.hpp"
+#include "snapshot/image/direct_calls.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/start.hpp"
@@ -208,6 +209,7 @@ void serve(messaging::Engine& engine, const board::CheckpointChannel& orders,
 
 void start_checkpoint_thread(messaging::Engine& engine) {
   image::start.pid = image::real_pid();  // It may be a fork of the process that loaded this.
+  if (image::can_be_saved) image::locate_frequent_calls();
   auto [own_end, agent_end] = board::Channel::make_pair();
   engine.agent_client().send(board::OpenCheckpointChannel{}, std::array{agent_end.get()});
   agent_end.reset();

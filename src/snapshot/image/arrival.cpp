@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "snapshot/image/direct_calls.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/futex.hpp"
 #include "snapshot/image/image.hpp"
@@ -67,7 +68,10 @@ void arrive(const Arrival* arrival) {
   renew_old_inodes();
   renew_old_change_times();
   renew_old_listings();
-  if (can_divert()) divert_calls();
+  if (can_divert()) {
+    patch_frequent_calls();
+    divert_calls();
+  }
 
   starting_count = 1;
   Thread* main_thread = nullptr;

@@ -18,18 +18,12 @@ std::array<std::size_t, 256> cleared_keys;
 std::size_t cleared_count = 0;
 
 bool holds(int pid, Inode inode, std::string_view path) {
-  std::array<char, PATH_MAX> target;
-  NumberReader numbers(ShortText("/proc/{}/fd", pid).c_str());
-  while (const auto number = numbers.next()) {
-    const ShortText link("/proc/{}/fd/{}", pid, *number);
-    struct stat status {};
+  bool is_found = false;
+  for_each_open_file(pid, [&](int descriptor, std::string_view target) {
     // The name comes first, since another file may be on a server that does not answer.
-    if (read_link(link.c_str(), target) == path && raw::stat(link.c_str(), &status) == 0 &&
-        inode == Inode{status.st_dev, status.st_ino}) {
-      return true;
-    }
-  }
-  return false;
+    is_found |= target == path && inode_behind(pid, descriptor) == inode;
+  });
+  return is_found;
 }
 
 bool is_stopped_tracer(std::uint64_t pid) {
@@ -46,6 +40,10 @@ bool is_of_frozen_node(int pid) {
 
 std::optional<pid_t> find_holder(Inode inode, std::string_view path,
                                  std::span<const pid_t> exempt) {
+  HolderQuery query{inode, HolderQuery::hash_of(path), !exempt.empty()};
+  system_call(SYS_write, HolderQuery::address, &query, sizeof query);
+  if (query.is_alone) return std::nullopt;
+
   const auto tracer = static_cast<int>(read_field("/proc/self/status", "TracerPid:").value_or(0));
   NumberReader pids("/proc");
   while (const auto pid = pids.next()) {
@@ -56,6 +54,12 @@ std::optional<pid_t> find_holder(Inode inode, std::string_view path,
 }
 
 }  // namespace
+
+Inode inode_behind(pid_t pid, int descriptor) {
+  struct stat status {};
+  raw::stat(ShortText("/proc/{}/fd/{}", pid, descriptor).c_str(), &status);
+  return {status.st_dev, status.st_ino};
+}
 
 std::optional<pid_t> find_stranger_with(Inode inode, std::string_view path) {
   return find_holder(inode, path, {start.relatives.data(), start.relatives.size()});

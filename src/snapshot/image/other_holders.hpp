@@ -3,10 +3,38 @@
 
 #include <string_view>
 
-#include "snapshot/image/draft.hpp"
+#include "base/checksum.hpp"
+#include "snapshot/image/inode.hpp"
 #include "snapshot/image/obstacle.hpp"
+#include "snapshot/image/proc.hpp"
 
 namespace tocsin::image {
+
+// Asks the tracer whether a file has other holders, so that each rank need not search all of /proc.
+// A process writes this to `HolderQuery::address`. The tracer fills it in, and lets the call fail.
+struct HolderQuery {
+  static constexpr int address = -0x7c71;
+
+  [[nodiscard]] static std::uint64_t hash_of(std::string_view path) {
+    return checksum(std::as_bytes(std::span(path)));
+  }
+
+  Inode inode;
+  std::uint64_t path_hash = 0;
+  bool ignores_relatives = false;
+  bool is_alone = false;
+};
+
+// Calls `visit(descriptor, path)` with the target of each link in /proc/PID/fd.
+void for_each_open_file(pid_t pid, const auto& visit) {
+  std::array<char, PATH_MAX> target;
+  NumberReader numbers(ShortText("/proc/{}/fd", pid).c_str());
+  while (const auto number = numbers.next())
+    visit(*number, read_link(ShortText("/proc/{}/fd/{}", pid, *number).c_str(), target));
+}
+
+// All zero if the process has closed that descriptor.
+[[nodiscard]] Inode inode_behind(pid_t pid, int descriptor);
 
 // Looks among this machine's processes. `path` is the target of the file's link in /proc/self/fd.
 [[nodiscard]] MaybeObstacle check_for_other_holders(int descriptor, Inode inode,

@@ -228,6 +228,9 @@ bool Families::on_call(pid_t thread, user_regs_struct& registers) {
   if (!restored_.empty()) named_pids_.translate(thread, registers, [&] { return view_of(thread); });
   if (registers.orig_rax == SYS_write && static_cast<int>(registers.rdi) == image::IdQuery::address)
     answer_id_query(thread, registers.rsi);
+  if (registers.orig_rax == SYS_write &&
+      static_cast<int>(registers.rdi) == image::HolderQuery::address)
+    answer_holder_query(thread, registers.rsi);
   if (const auto sent = signal_sent_by(thread, registers)) on_signal_sent(thread, *sent);
   if (registers.orig_rax == SYS_prctl && static_cast<int>(registers.rdi) == PR_SET_PDEATHSIG)
     on_death_signal_set(thread, static_cast<int>(registers.rsi));
@@ -238,9 +241,23 @@ bool Families::on_call(pid_t thread, user_regs_struct& registers) {
   const pid_t process = status_field(thread, "Tgid:");
   Family* family = find(process);
   if (family == nullptr) return false;
+  const auto kind = read_remote<Exchange::Kind>(thread, registers.rsi + offsetof(Exchange, kind));
+  if (kind == Exchange::Kind::park_relatives) open_files_.reset();
   family->on_exchange(process, thread, registers.rsi);
   if (family->known_ids()) restored_.insert(processes_.at(process).family);
   return true;
+}
+
+void Families::answer_holder_query(pid_t thread, std::uint64_t address) {
+  auto query = read_remote<image::HolderQuery>(thread, address);
+  if (!query) return;
+  if (!open_files_) open_files_.emplace();
+  const pid_t asker = status_field(thread, "Tgid:");
+  const Family* family = query->ignores_relatives ? find(asker) : nullptr;
+  query->is_alone = std::ranges::all_of(open_files_->holders_of(*query), [&](pid_t holder) {
+    return holder == asker || (family != nullptr && find(holder) == family);
+  });
+  write_remote(thread, address, &*query, sizeof *query);
 }
 
 std::optional<IdView> Families::view_for_listing(pid_t thread, int folder) const {

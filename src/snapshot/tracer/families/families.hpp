@@ -9,6 +9,7 @@
 #include "snapshot/family/named_pids.hpp"
 #include "snapshot/image/signals.hpp"
 #include "snapshot/tracer/families/family.hpp"
+#include "snapshot/tracer/families/open_file_index.hpp"
 #include "snapshot/tracer/families/sent_signals.hpp"
 
 namespace tocsin::snapshot::family {
@@ -82,6 +83,7 @@ class Families {
   [[nodiscard]] pid_t real_id(Family& asker, pid_t known) const;
   [[nodiscard]] pid_t known_pid(pid_t real) const;
   void answer_id_query(pid_t thread, std::uint64_t address) const;
+  void answer_holder_query(pid_t thread, std::uint64_t address);
 
   struct Process {
     std::shared_ptr<Family> family;
@@ -103,6 +105,7 @@ class Families {
   std::map<pid_t, Process> processes_;
   std::set<std::shared_ptr<Family>> restored_;  // Until the last of their processes has ended.
   NamedPids named_pids_;
+  std::optional<OpenFileIndex> open_files_;  // Made since the last time that a rank parked.
 };
 
 }  // namespace tocsin::snapshot::family

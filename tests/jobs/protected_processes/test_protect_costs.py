@@ -1,0 +1,60 @@
+"""What checkpoints and rollbacks cost a rank, by counts that do not depend on the machine's speed."""
+
+import subprocess
+
+import pytest
+from harness import tool
+from protecting import kill_rank, needs_images, tocsin
+
+pytestmark = needs_images
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+
+# A thread gives up its core each time that it stops for the tracer, so getrusage counts the stops.
+PROGRAM = r"""#define _GNU_SOURCE
+#include <gnu/libc-version.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/resource.h>
+#include <sys/times.h>
+#include <time.h>
+#include <unistd.h>
+static struct rusage usage;
+static long stops(void) { return getrusage(RUSAGE_THREAD, &usage), usage.ru_nvcsw; }
+#define COUNT(call) ({ long before = stops(); for (int i = 0; i < 1000; ++i) call; stops() - before; })
+int main(int count, char** words) {
+  struct tms ticks;
+  MPI_Init(0, 0);
+  for (int files = atoi(words[1]); files > 0; --files) tmpfile();
+  while (clock() < CLOCKS_PER_SEC / 10) continue;
+  const pid_t pid = getpid();
+  puts("ready"), fflush(stdout);
+  while (access("stop", F_OK)) usleep(20000);
+  const int is_same = getpid() == pid && clock() >= CLOCKS_PER_SEC / 10;
+  printf("stops same=%d usage=%ld times=%ld pid=%ld clock=%ld\n", is_same, COUNT(getrusage(RUSAGE_SELF, &usage)),
+         COUNT(times(&ticks)), COUNT(getpid()), atoi(gnu_get_libc_version() + 2) >= 31 ? COUNT(clock()) : 0);
+  return MPI_Finalize();
+}"""
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("costs")
+    (folder / "model.c").write_text(PROGRAM)
+    subprocess.run([tool("mpicc"), "model.c", "-o", "model"], cwd=folder, check=True)
+    return folder / "model"
+
+
+def checkpoint(job):
+    assert tocsin(job, "checkpoint").returncode == 0
+
+
+def test_frequent_calls_do_not_stop_for_the_tracer_after_rollbacks(job, model):
+    job.start(model, 0, ranks=1, flags=ON_DEMAND).wait_for_output("^ready")
+    for _ in range(2):
+        checkpoint(job)
+        kill_rank(job, 0)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    stops = job.records("stops")[-1]
+    assert stops.pop("same") == 1 and max(stops.values()) < 100, stops
