@@ -102,6 +102,9 @@ void ModelStore::step() {
   const auto is_dropped = retention_.advance(known);
   std::erase_if(shards_, [&](const ShardKey& key) { return is_dropped(key.version); });
   std::erase_if(refused_, is_dropped);
+  std::erase_if(world_.images, [&](const Version& version) {
+    return known.is_never_restored(version, world_.job);
+  });
   std::erase_if(parity_, [&](const DecisionId& id) { return known.is_obsolete(id); });
   if (known.encoding != applied_.encoding)
     later([this, layout = known.encoding] { encode(layout); });

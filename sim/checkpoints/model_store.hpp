@@ -31,6 +31,8 @@ class ModelStore;
 struct StoreWorld {
   Scheduler scheduler;
   Random& random;
+  std::set<Version>& images;  // The versions whose files would be in a shared checkpoint folder.
+  JobId job{};
   Stamp epoch = 0;  // The time of day when the job began.
   Duration delay_max{};
   std::uint64_t shard_size = 0;

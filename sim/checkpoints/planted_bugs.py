@@ -39,6 +39,8 @@ BUGS = {
         "history.cpp", "if (version.stamp > branch.restored) return true;", ""),
     "A flush gets its commit record before every node knows that it is written": (
         "flush_coordinator.cpp", "= step.job.written}", "= step.watermarks.written}"),
+    "Images are removed once a newer version is confirmed in memory": (
+        "watermarks.cpp", "std::max(history.source, flush_to_supersede()).version", "in_memory.version"),
     "A version is resumed from a minority of its disks": (
         "search_coordinator.cpp", "!found.suffices_to_resume()", "false"),
     "A version is confirmed on a minority of the last one's disks": (

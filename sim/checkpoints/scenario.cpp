@@ -25,6 +25,7 @@ struct Site {
   Version on_disk;  // The newest that a job has confirmed there.
   // The versions that the program's files can still be taken back to.
   std::set<Version> undoable;
+  std::set<Version> images;  // See StoreWorld.
   std::map<std::size_t, ModelDisk> disks_away;
   bool was_vouched_for = false;
   std::vector<std::size_t> disks_changed;  // Since the last flush that was confirmed.
@@ -66,7 +67,11 @@ class Job {
 
   Site& site_;
   Random& random_ = site_.random;
-  StoreWorld world_{.random = random_, .epoch = site_.time_of_day, .trace = site_.trace};
+  StoreWorld world_{.random = random_,
+                    .images = site_.images,
+                    .job = JobId{site_.time_of_day},
+                    .epoch = site_.time_of_day,
+                    .trace = site_.trace};
   PromiseChecker checker_{world_};
   std::uint32_t shards_each_ = random_.between(1, 3);
   std::size_t spare_count_ = random_.below(std::min<std::size_t>(3, site_.node_count));
@@ -139,6 +144,8 @@ void Job::lose(ModelStore& victim) {
 void Job::undo_files(const Version& version) {
   checker_.require(!version || site_.undoable.contains(version),
                    "a version is restored only over its own files");
+  checker_.require(!version || !site_.is_shared || site_.images.contains(version),
+                   "no node removes the images of a version that may yet be restored");
   site_.undoable.erase(site_.undoable.upper_bound(version), site_.undoable.end());
 }
 
@@ -216,7 +223,8 @@ void Job::save(bool awaits_disk) {
   std::vector<ModelStore*> savers = live();
   savers.resize(savers.size() - std::min(spare_count_, savers.size() - 1));
   const Version version{next_stamp(), ++label_,
-                        static_cast<std::uint32_t>(savers.size() * shards_each_)};
+                        static_cast<std::uint32_t>(savers.size() * shards_each_), world_.job};
+  site_.images.insert(version);
   site_.undoable.insert(version);
   for (std::uint32_t number = 0; number < version.shard_count; ++number) {
     world_.scheduler.after(world_.draw_delay(),

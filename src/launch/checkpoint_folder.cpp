@@ -23,6 +23,7 @@
 #include "snapshot/files/journal/run_marks.hpp"
 #include "store/files.hpp"
 #include "store/folder.hpp"
+#include "store/image_files.hpp"
 #include "store/lock_files.hpp"
 
 namespace tocsin::launch {
@@ -444,6 +445,7 @@ void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {
     store::PrivateFileTable files;
     const store::Folder folder(settings.checked_folder, files);
     for (const store::FoundFlush& found : folder.list().flushes) folder.remove(found.flush);
+    store::ImageFiles(folder, files).remove_all();
     if (std::ranges::none_of(folder.list().flushes, &store::FoundFlush::is_committed))
       std::ignore = leave_mark(settings.checked_folder, cleared_mark);
     remove_runtime_from(settings.checked_folder);

@@ -77,9 +77,6 @@ struct BufferPool::State {
   std::unique_ptr<Buffer> make(std::uint64_t capacity, std::uint64_t headroom);
   std::unique_ptr<Buffer> make_in_memory(std::uint64_t capacity, std::uint64_t headroom);
   std::unique_ptr<Buffer> make_on_disk(std::uint64_t capacity);
-  [[nodiscard]] std::string choose_spill_folder() const {
-    return settings.spill_folder ? *settings.spill_folder : find_spill_folder().value_or("");
-  }
   [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity);
   [[nodiscard]] std::optional<std::uint64_t> free_on_disk();
   void try_disk(std::uint64_t wanted, Trial& trial);
@@ -98,10 +95,18 @@ struct BufferPool::State {
   std::atomic<std::uint64_t> memory_used = 0;
   std::atomic<std::uint64_t> disk_used = 0;
   std::atomic<std::uint64_t> set_aside = 0;  // For ranks that are about to be restored.
+  std::atomic<std::uint64_t> always_allowed = allocation_step;  // For small buffers.
   std::string spill_folder;
   std::shared_ptr<Trial> held_trial;
   std::atomic<bool> is_trying_disk = false;
 };
+
+std::uint64_t memory_budget(const RoomSettings& settings, std::int64_t spare, std::uint64_t held) {
+  const std::uint64_t unused_by_ranks = std::max<std::int64_t>(
+      static_cast<std::int64_t>(held) + spare / settings.nodes_on_machine, 0);
+  return settings.memory_max == UINT64_MAX ? unused_by_ranks / spare_parts
+                                           : std::min(settings.memory_max, unused_by_ranks);
+}
 
 BufferPool::BufferPool(RoomSettings settings) : state_(new State{std::move(settings)}) {}
 
@@ -172,6 +177,11 @@ bool BufferPool::try_room(std::uint64_t total) const {
   return true;
 }
 
+bool BufferPool::has_memory_for_ranks(const checkpoints::Load& load) const {
+  return load.bytes_before == 0 || load.bytes <= load.bytes_before ||
+         std::cmp_less_equal(load.bytes - load.bytes_before, state_->spare());
+}
+
 void BufferPool::set_aside_for_ranks(std::uint64_t bytes) const {
   state_->set_aside = std::min(bytes, size_max);
 }
@@ -179,6 +189,21 @@ void BufferPool::set_aside_for_ranks(std::uint64_t bytes) const {
 bool BufferPool::would_crowd_out_ranks(std::uint64_t size) const {
   return state_->set_aside > 0 && state_->memory_used + size > allocation_step &&
          state_->spare() < static_cast<std::int64_t>(size) && !state_->has_ample_disk(size);
+}
+
+bool BufferPool::suits_memory(std::uint64_t total) const {
+  const RoomSettings& settings = state_->settings;
+  return total <= std::min(allocation_step, settings.memory_max) ||
+         total <= memory_budget(settings, state_->spare(), state_->memory_used);
+}
+
+bool BufferPool::suits_disk(std::uint64_t total) const {
+  return state_->has_ample_disk(total - std::min(total, state_->disk_used.load()));
+}
+
+void BufferPool::expect_only_lists() const {
+  state_->free_older_than(-1);
+  state_->always_allowed = state_->memory_used + allocation_step;
 }
 
 bool BufferPool::holds_too_much() const {
@@ -255,7 +280,8 @@ std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity
   }
   Descriptor file = make_memory_file();
   for (std::uint64_t offset = 0; offset < capacity; offset += allocation_step) {
-    if (memory_used + capacity > allocation_step) {
+    if (memory_used + capacity >
+        (capacity < allocation_step ? always_allowed.load() : allocation_step)) {
       const auto unused =
           static_cast<std::uint64_t>(std::max<std::int64_t>(spare_memory(settings.root), 0));
       if (unused < capacity - offset + std::min(headroom, size_max)) {
@@ -293,7 +319,7 @@ bool BufferPool::State::has_ample_disk(std::uint64_t more) {
 }
 
 Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
-  const std::string folder = choose_spill_folder();
+  const std::string folder = choose_spill_folder(settings);
   if (folder.empty()) throw NoRoom("there is none for it (see --checkpoint-spill)");
   {
     const std::lock_guard lock(mutex);
@@ -312,7 +338,7 @@ Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
 
 // Empty if the file system does not say.
 std::optional<std::uint64_t> BufferPool::State::free_on_disk() {
-  const std::string folder = choose_spill_folder();
+  const std::string folder = choose_spill_folder(settings);
   if (folder.empty()) return 0;
   // The agent watches for a stalled disk only while `spill_folder` names one.
   std::unique_lock lock(mutex);

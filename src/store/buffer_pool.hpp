@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/error.hpp"
+#include "protocol/checkpoints/crowding.hpp"
 #include "store/buffer.hpp"
 #include "store/settings.hpp"
 
@@ -13,7 +14,15 @@ namespace tocsin::store {
 class NoRoom : public Error {
  public:
   using Error::Error;
+  [[nodiscard]] std::string on(NodeId node) const {
+    return "node " + std::to_string(index_of(node)) + " " + what();
+  }
 };
+
+// The most that a node keeps in memory if it has the choice, when it holds `held` bytes already and
+// its machine has `spare` more (spare_memory.hpp).
+[[nodiscard]] std::uint64_t memory_budget(const RoomSettings& settings, std::int64_t spare,
+                                          std::uint64_t held = 0);
 
 // Hands out buffers, and keeps them for the next version, since fresh pages cost several times as
 // much as copying into used ones. A copy of a pool is the same pool, and all calls are thread-safe.
@@ -40,6 +49,14 @@ class BufferPool {
   // Whether a new buffer of this size could only come out of that.
   [[nodiscard]] bool would_crowd_out_ranks(std::uint64_t size) const;
 
+  // Whether the pool could hold `total` bytes in memory, and still leave the ranks room to grow;
+  // and whether it could with the help of the node's own disk.
+  [[nodiscard]] bool suits_memory(std::uint64_t total) const;
+  [[nodiscard]] bool suits_disk(std::uint64_t total) const;
+  // The next version's images go elsewhere. This frees the unused buffers, and allows the few small
+  // ones that such a version needs even if the ranks have grown into the margin.
+  void expect_only_lists() const;
+
   // Whether the pool holds enough memory to be worth giving back if the node runs short.
   [[nodiscard]] bool is_large() const;
   // Whether the pool holds more memory than it should, now that the ranks have grown.
@@ -54,6 +71,9 @@ class BufferPool {
   // Only that shows a quota. It keeps that room until the next call, so that nodes which share a
   // disk cannot both count on it. A call with 0 gives it back.
   [[nodiscard]] bool try_room(std::uint64_t total) const;
+  // Whether the ranks that make up `load` would fit themselves. A spare is taken to be large
+  // enough.
+  [[nodiscard]] bool has_memory_for_ranks(const checkpoints::Load& load) const;
   // Empty until a buffer has had to go to disk.
   [[nodiscard]] std::string spill_folder() const;
 

@@ -36,6 +36,7 @@ class Disk {
   // The first folder that a local process names stays. Another node's is used only until then.
   void use_folder(const std::string& folder, bool is_local);
   [[nodiscard]] const std::string& folder() const { return folder_; }
+  [[nodiscard]] const FolderUser& user() const { return user_; }
   [[nodiscard]] bool has_folder() const { return !folder_.empty(); }
   void on_eviction(NodeId node);
 

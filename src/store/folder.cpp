@@ -24,14 +24,6 @@ constexpr const char* salvage_record = "salvaged";
 constexpr std::uint64_t step_size = 4 << 20;
 constexpr std::uint64_t unsettled_max = 16 * step_size;
 
-// A checkpoint is the program's memory, so like a core dump it is private whatever the umask.
-// `path` is for messages: only its last name is looked up, in `folder`.
-Descriptor open_file(int folder, const fs::path& path, int flags) {
-  const std::string action = "open " + path.string();
-  const std::string name = path.filename();
-  return Descriptor(checked(::openat(folder, name.c_str(), flags | O_CLOEXEC, 0600), action));
-}
-
 // Whoever can plant a checkpoint chooses what the job resumes from, and under --protect its code.
 void check_owner(const struct stat& status, uid_t user, const fs::path& path) {
   if (status.st_uid == user) return;
@@ -85,12 +77,9 @@ void sync(int file, const fs::path& path) {
   checked(::fsync(file), action);
 }
 
-// Some network file systems cannot sync a folder, and need not: the server changes it
-// synchronously.
-void sync_folder(int handle, const fs::path& path) {
-  const std::string action = "sync " + path.string();
-  const Descriptor folder(checked(::openat(handle, ".", O_RDONLY | O_CLOEXEC), action));
-  if (::fsync(folder.get()) < 0 && errno != EINVAL) throw_system_error(action);
+// A record is an empty file, whose name says it all.
+void make_record(int folder, const fs::path& path) {
+  sync(open_file(folder, path, O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK).get(), path);
 }
 
 // A folder that exists may have been made by another node and not yet synced, so always sync its
@@ -172,6 +161,28 @@ FoundFlush examine_flush(const Flush& flush, const fs::path& folder) {
 }
 
 }  // namespace
+
+// A checkpoint is the program's memory, so like a core dump it is private whatever the umask.
+Descriptor open_file(int folder, const fs::path& path, int flags) {
+  const std::string action = "open " + path.string();
+  const std::string name = path.filename();
+  return Descriptor(checked(::openat(folder, name.c_str(), flags | O_CLOEXEC, 0600), action));
+}
+
+// Some network file systems cannot sync a folder, and need not: the server changes it
+// synchronously.
+void sync_folder(int handle, const fs::path& path) {
+  const std::string action = "sync " + path.string();
+  const Descriptor folder(checked(::openat(handle, ".", O_RDONLY | O_CLOEXEC), action));
+  if (::fsync(folder.get()) < 0 && errno != EINVAL) throw_system_error(action);
+}
+
+bool is_private(const Descriptor& file, const Descriptor& folder, uid_t user,
+                const fs::path& path) {
+  const struct stat status = status_of(file, path);
+  check_owner(status, user, path);
+  return !others_can_write(status, status_of(folder, path.parent_path()));
+}
 
 std::string name_of(const Flush& flush) {
   return fmt::format("version-{}.ranks-{}.{:x}.{:x}.{:x}", flush.version.label,
@@ -289,25 +300,22 @@ void Folder::write_pieces(int folder, const Flush& flush, const Seat& seat,
 void Folder::record_commit(const Flush& flush, std::uint32_t parts_written) const {
   files_.run([&] {
     const Descriptor own = open_to_change(open(FolderUse::write), flush);
-    const auto make = [&](const fs::path& path) {
-      sync(open_file(own.get(), path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), path);
-    };
-    if (parts_written > 0) make(path_of(flush) / count_record(parts_written));
-    make(path_of(flush) / commit_record);
+    if (parts_written > 0) make_record(own.get(), path_of(flush) / count_record(parts_written));
+    make_record(own.get(), path_of(flush) / commit_record);
     sync_folder(own.get(), path_of(flush));
   });
 }
 
 void Folder::require_part(const Flush& flush, NodeId seat) const {
   const Descriptor own = open_to_change(open(FolderUse::write), flush);
-  open_file(own.get(), path_of(flush, seat), O_PATH);
+  std::ignore = open_file(own.get(), path_of(flush, seat), O_PATH);
 }
 
 void Folder::record_salvage(const Flush& flush) const {
   files_.run([&] {
     const Descriptor own = open_to_change(open(FolderUse::write), flush);
     const fs::path path = path_of(flush) / salvage_record;
-    sync(open_file(own.get(), path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), path);
+    make_record(own.get(), path);
     sync_folder(own.get(), path_of(flush));
   });
 }
@@ -318,7 +326,7 @@ void Folder::record_history(const History& history) const {
     const int handle = folder.handle.get();
     for (const Branch& branch : history.branches) {
       const fs::path path = path_ / name_of(branch);
-      sync(open_file(handle, path, O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK).get(), path);
+      make_record(handle, path);
       on_progress_(0);
     }
     sync_folder(handle, path_);
@@ -408,10 +416,7 @@ void Folder::read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
     const OpenFolder folder = open(FolderUse::read);
     const Descriptor own = open_file(folder.handle.get(), path_of(flush), O_PATH | O_DIRECTORY);
     const Descriptor file = open_file(own.get(), path, O_RDONLY);
-    const struct stat status = status_of(file, path);
-    check_owner(status, folder.user, path);
-    if (others_can_write(status, status_of(own, path_of(flush))))
-      throw Error("other users can write to it");
+    if (!is_private(file, own, folder.user, path)) throw Error("other users can write to it");
     while (!bytes.empty()) {
       const std::span step = bytes.first(std::min(step_size, bytes.size()));
       if (!store::read_at(file.get(), offset, step, "read it")) throw Error("it is truncated");

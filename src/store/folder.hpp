@@ -40,6 +40,13 @@ struct OpenFolder {
 // Makes the folder if it is to be written to.
 [[nodiscard]] OpenFolder open_folder(const std::filesystem::path& path, FolderUse use);
 
+// In these three, `path` is for messages. `open_file` looks up only its last name, in `folder`.
+[[nodiscard]] Descriptor open_file(int folder, const std::filesystem::path& path, int flags);
+void sync_folder(int handle, const std::filesystem::path& path);
+// Whether no other user can write to `file`, which is in `folder`. Throws if it is not `user`'s.
+[[nodiscard]] bool is_private(const Descriptor& file, const Descriptor& folder, uid_t user,
+                              const std::filesystem::path& path);
+
 class Folder {
  public:
   // Called whenever the file system has done a step of bounded size, with the bytes that it moved.
@@ -82,8 +89,11 @@ class Folder {
                std::span<std::byte> bytes) const;
   [[nodiscard]] std::filesystem::path path_of(const Flush& flush, NodeId seat) const;
 
- private:
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] OpenFolder open(FolderUse use) const;
+  void note_progress(std::uint64_t bytes = 0) const { on_progress_(bytes); }
+
+ private:
   [[nodiscard]] Descriptor open_to_change(const OpenFolder& folder, const Flush& flush) const;
   void write_pieces(int folder, const Flush& flush, const Seat& seat,
                     const std::vector<ByteView>& pieces,

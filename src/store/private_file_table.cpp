@@ -1,6 +1,11 @@
 #include "store/private_file_table.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 #include "base/close_descriptors.hpp"
+#include "base/error.hpp"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -27,6 +32,21 @@ void PrivateFileTable::run(const std::function<void()>& task) {
   changed_.notify_all();
   changed_.wait(lock, [this] { return task_ == nullptr; });
   packaged.get_future().get();
+}
+
+Descriptor PrivateFileTable::open_path(const std::function<Descriptor()>& open) {
+  Descriptor file;  // In the other thread's table.
+  std::string route;
+  run([&] {
+    file = open();
+    route = fmt::format("/proc/self/task/{}/fd/{}", ::syscall(SYS_gettid), file.get());
+  });
+  Descriptor handle(::open(route.c_str(), O_PATH | O_CLOEXEC));
+  const int error = errno;
+  run([&] { file.reset(); });
+  errno = error;
+  if (!handle) throw_system_error("share a checkpoint");
+  return handle;
 }
 
 void PrivateFileTable::work(const std::stop_token& stop) {

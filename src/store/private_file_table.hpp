@@ -6,6 +6,8 @@
 #include <mutex>
 #include <thread>
 
+#include "base/descriptor.hpp"
+
 namespace tocsin::store {
 
 // Gives the calling thread a table of its own, with nothing open.
@@ -21,6 +23,9 @@ class PrivateFileTable {
   // Runs `task` on that thread, waits for it, and rethrows its exception. The task can use only
   // descriptors that it opens itself; it can reopen the process's through /proc/self/fd.
   void run(const std::function<void()>& task);
+  // Gives the caller an O_PATH descriptor of the file that `open` opens on that thread. To close
+  // such a descriptor never waits for a file server.
+  [[nodiscard]] Descriptor open_path(const std::function<Descriptor()>& open);
 
  private:
   void work(const std::stop_token& stop);

@@ -29,10 +29,11 @@ std::string failure_of(const Watermarks& watermarks) {
 
 void RequestHandler::handle(Requester requester, Operation operation, Responder responder) {
   if (std::holds_alternative<Reserve>(operation)) {
-    Pending pending{requester, std::move(operation), std::move(responder)};
-    if (auto reply = reserve(pending)) return respond(pending.respond, std::move(*reply));
-    waiting_.push_back(std::move(pending));
+    reserve_in_best_tier({requester, std::move(operation), std::move(responder)});
   } else if (auto* shard = std::get_if<Publish>(&operation)) {
+    if (folder_tier_.has_reserved(shard->ticket))
+      return folder_tier_.publish(*shard,
+                                  std::bind_front(&RequestHandler::respond, this, responder));
     respond(responder, publish(std::move(*shard)));
   } else if (std::holds_alternative<StopWaiting>(operation)) {
     waiting_.remove_if([&](const Pending& pending) { return pending.requester == requester; });
@@ -55,7 +56,9 @@ void RequestHandler::advance() {
     recheck(watermarks.committed.version());
   }
   pace_.observe(Clock::now(), watermarks);
+  folder_tier_.advance();
   waiting_.remove_if([this](const Pending& pending) {
+    if (fetch_from_folder(pending)) return true;
     auto reply = std::holds_alternative<Reserve>(pending.operation) ? reserve(pending)
                                                                     : answer(pending.operation);
     if (reply) respond(pending.respond, std::move(*reply));
@@ -102,6 +105,40 @@ void RequestHandler::recheck(const ShardKey& key) {
   context_.log_bad_copy(key.version, fmt::format("shard {} is damaged in memory", key.number));
 }
 
+// Only the agent saves images. If the folder cannot take them, memory is better than no checkpoint.
+void RequestHandler::reserve_in_best_tier(Pending pending) {
+  const Reserve request = std::get<Reserve>(pending.operation);
+  if (pending.requester || request.node_image_bytes == 0)
+    return reserve_in_pool(std::move(pending));
+  const Tier tier = tiers_.choose(request.node_image_bytes);
+  if (tier != Tier::folder || !disk_.has_folder()) {
+    folder_problem_ = disk_.has_folder() ? "" : "the job has none";
+    tiers_.announce(tier == Tier::folder ? Tier::memory : tier, "");
+    return reserve_in_pool(std::move(pending));
+  }
+  folder_tier_.reserve(++last_id_, request, [this, pending](Reply reply) {
+    folder_problem_ = reply.response.failure_text;
+    tiers_.announce(reply.file ? Tier::folder : Tier::memory, disk_.folder());
+    if (!reply.file) return reserve_in_pool(pending);
+    context_.buffers.expect_only_lists();
+    respond(pending.respond, std::move(reply));
+  });
+}
+
+void RequestHandler::reserve_in_pool(Pending pending) {
+  if (auto reply = reserve(pending)) return respond(pending.respond, std::move(*reply));
+  waiting_.push_back(std::move(pending));
+}
+
+// Returns whether the request was a Fetch that the folder is now going to answer.
+bool RequestHandler::fetch_from_folder(const Pending& pending) {
+  const auto* request = std::get_if<Fetch>(&pending.operation);
+  const Shard* shard = request != nullptr ? context_.holdings.find(request->key) : nullptr;
+  if (shard == nullptr || !shard->info.is_in_folder()) return false;
+  folder_tier_.fetch(shard->info, std::bind_front(&RequestHandler::respond, this, pending.respond));
+  return true;
+}
+
 // After a restore, a node may hold shards for which it is not responsible. Which ones is known once
 // the restored version has a layout among the nodes that remain.
 std::optional<Reply> RequestHandler::reserve(const Pending& pending) {
@@ -135,8 +172,11 @@ Reply RequestHandler::take_buffer(Requester requester, std::uint64_t size) {
         {.failure_text = fmt::format(
              "node {} {}. Checkpoints need up to 2.5 times what a node's ranks save (4 times on "
              "under ten nodes, 6 on under four), and one rank saves {}. Give --checkpoint-spill a "
-             "folder on the node's own disk, raise --checkpoint-memory, or use more nodes",
-             index_of(context_.self), problem.what(), describe_size(size))}};
+             "folder on the node's own disk, raise --checkpoint-memory, or use more nodes{}",
+             index_of(context_.self), problem.what(), describe_size(size),
+             folder_problem_.empty()
+                 ? ""
+                 : ". A shared --checkpoint-dir would do too, but " + folder_problem_)}};
   }
 }
 
@@ -188,7 +228,10 @@ void RequestHandler::begin(const Operation& operation) {
         for (const auto& [ticket, reservation] : reservations_)
           reservation.buffer->touch_if_on_disk();
       },
-      [&](const Release& request) { reservations_.erase(request.ticket); },
+      [&](const Release& request) {
+        reservations_.erase(request.ticket);
+        folder_tier_.release(request.ticket);
+      },
       [&](const Await& request) {
         if (request.level == StorageLevel::disk) commit.merge({.flush_requested = request.version});
         if (request.is_last) commit.merge({.last = request.version});
@@ -321,8 +364,7 @@ std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
   try {
     context_.holdings.expand(request.key, context_.buffers);
   } catch (const NoRoom& problem) {
-    return Reply{
-        {.failure_text = fmt::format("node {} {}", index_of(context_.self), problem.what())}};
+    return Reply{{.failure_text = problem.on(context_.self)}};
   }
   return Reply{{.size = info.original->size, .checksum = info.original->checksum},
                shard->original->lend_for_reading()};

@@ -7,8 +7,10 @@
 
 #include "store/disk.hpp"
 #include "store/fetcher.hpp"
+#include "store/folder_tier.hpp"
 #include "store/loader.hpp"
 #include "store/pace.hpp"
+#include "store/tier_choice.hpp"
 
 namespace tocsin::store {
 
@@ -48,6 +50,9 @@ class RequestHandler {
     BufferPointer buffer;
   };
 
+  void reserve_in_best_tier(Pending pending);
+  void reserve_in_pool(Pending pending);
+  [[nodiscard]] bool fetch_from_folder(const Pending& pending);
   [[nodiscard]] Reply take_buffer(Requester requester, std::uint64_t size);
   [[nodiscard]] Reply publish(Publish request);
   [[nodiscard]] Response list(const List& request) const;
@@ -68,6 +73,9 @@ class RequestHandler {
   Fetcher& fetcher_;
   Loader& loader_;
   Disk& disk_;
+  TierChoice tiers_{context_};
+  FolderTier folder_tier_{context_, disk_};
+  std::string folder_problem_;  // Why the last image could not go there.
   std::list<Pending> waiting_;
   std::map<std::uint64_t, Pending> forwarded_;
   std::map<std::uint64_t, Reservation> reservations_;

@@ -33,7 +33,10 @@ struct TouchSpilled {};
 // with `failure_text` if the node has no room.
 struct Reserve {
   std::uint64_t size = 0;
-  static auto fields(auto& self) { return std::tie(self.size); }
+  // For a process image: how much the fullest node saves. The file may then be in the checkpoint
+  // folder, in which case the descriptor is O_PATH, as is that of a Fetch of the shard.
+  std::uint64_t node_image_bytes = 0;
+  static auto fields(auto& self) { return std::tie(self.size, self.node_image_bytes); }
 };
 
 // The first `size` bytes of the reserved file become a shard. The writer must have unmapped and

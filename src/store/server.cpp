@@ -164,6 +164,7 @@ void CheckpointServer::use_folder(const std::string& name) {
 
 void CheckpointServer::try_room(const Load& load, std::function<void(bool)> done) {
   loop_.post([this, load, done = std::move(done)] {
+    if (commit_.watermarks().folder_takes_images) return done(buffers_.has_memory_for_ranks(load));
     const std::size_t node_count = std::max<std::size_t>(view_.live().size() - 1, 1);
     done(buffers_.try_room(room_needed(load, node_count, commit_.watermarks().committed.machines)));
   });

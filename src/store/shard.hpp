@@ -30,6 +30,9 @@ struct ShardInfo {
   Bytes summary;  // From the saver, for readers that must choose which shards to fetch.
   std::optional<Original> original;  // Set if the store has compressed the shard.
 
+  // Then `original` describes a file in the checkpoint folder instead (folder_tier.hpp).
+  [[nodiscard]] bool is_in_folder() const { return original && size == 0; }
+
   static auto fields(auto& self) {
     return std::tie(self.key, self.size, self.checksum, self.summary, self.original);
   }

@@ -1,12 +1,14 @@
 #pragma once
 
-#include <optional>
 #include <string>
+
+#include "store/settings.hpp"
 
 namespace tocsin::store {
 
-// The first of $TMPDIR, /var/tmp and /tmp that can be written, and is on a disk of this machine.
-// A tmpfs is memory under another name, and a file server may stall.
-[[nodiscard]] std::optional<std::string> find_spill_folder();
+// What --checkpoint-spill names, or else the first of $TMPDIR, /var/tmp and /tmp that can be
+// written, and is on a disk of this machine. A tmpfs is memory under another name, and a file
+// server may stall. Empty if there is none.
+[[nodiscard]] std::string choose_spill_folder(const RoomSettings& settings);
 
 }  // namespace tocsin::store

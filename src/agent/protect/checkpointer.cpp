@@ -91,6 +91,7 @@ checkpoints::Load load_after_departure(const ProtectServices& services,
       bytes_after[after.block_of_rank(rank)->host] += bytes / ranks.size();
   }
   checkpoints::Load load{bytes_after[self], after.ranks_on(self).size()};
+  if (bytes_of_host.contains(self)) load.bytes_before = bytes_of_host.at(self);
   for (const auto& [host, bytes] : bytes_after) {
     if (host != self) load.others_bytes_max = std::max(load.others_bytes_max, bytes);
   }
@@ -254,6 +255,7 @@ void Checkpointer::on_all_ready(const Decision& decision) {
     for (const ProcessId process : host->departed) services_.attempt.early_exits().post(process);
   }
   std::ranges::sort(roster_.spawned);
+  services_.sizes.record_hosts(bytes_of_host_);
 
   if ((decision.flags & is_blocked) != 0) return on_all_blocked();
   deadlock_check_.reset();

@@ -18,6 +18,8 @@ using Kind = CheckpointMessage::Kind;
 // A process may be unable to park until another runs, if MPI has called the program back.
 constexpr Duration parking_max = 5s;
 
+constexpr std::uint64_t unchecked_growth = 8 << 20;
+
 }  // namespace
 
 HostSnapshot::HostSnapshot(const ProtectServices& services)
@@ -30,9 +32,11 @@ HostSnapshot::HostSnapshot(const ProtectServices& services)
 
 void HostSnapshot::reserve(Handler done) {
   begin_step(parts_.size() + 1, std::move(done));
+  fullest_host_bytes_ = std::max(predicted_bytes(), services_.sizes.of_fullest_host());
   for (auto& [id, part] : parts_) {
     services_.store.reserve(
-        services_.sizes.predict(placement().logical(id), part.memory), lifetime_,
+        {services_.sizes.predict(placement().logical(id), part.memory), fullest_host_bytes_},
+        lifetime_,
         [this, &buffer = part.buffer](ImageStore::Buffer reserved, const std::string& error) {
           buffer = std::move(reserved);
           count_down_or_fail(error);
@@ -41,8 +45,28 @@ void HostSnapshot::reserve(Handler done) {
   count_down();
 }
 
+// The processes have run since their buffers were reserved. An image may extend its buffer, but
+// nothing checks that the node has room for that.
+void HostSnapshot::reserve_again_if_grown(Handler done) {
+  const std::uint64_t reserved = predicted_bytes();
+  for (auto& [id, part] : parts_) {
+    if (const Process* process = services_.attempt.local_processes().find(id))
+      part.memory = private_memory(process->pid());
+  }
+  // The fullest host decides where images go, and was known only as of the last checkpoint.
+  const auto [less, more] = std::minmax({services_.sizes.of_fullest_host(), fullest_host_bytes_});
+  if (predicted_bytes() <= reserved + reserved / 64 + unchecked_growth &&
+      more <= 2 * less + unchecked_growth) {
+    return done(std::nullopt);
+  }
+  for (Part& part : parts_ | std::views::values) part.buffer = {};
+  reserve(std::move(done));
+}
+
 void HostSnapshot::park(Duration patience, Handler done) {
-  begin_step(parts_.size() + 1, std::move(done));
+  begin_step(parts_.size() + 1, [this, done = std::move(done)](const auto& obstacle) {
+    obstacle ? done(obstacle) : reserve_again_if_grown(done);
+  });
   // Otherwise one end of a new link could be saved with its memory, and the other without.
   services_.attempt.hold_new_links();
   for (auto& [id, part] : parts_) {
@@ -194,7 +218,7 @@ void HostSnapshot::publish_bytes(const store::ShardKey& key, Bytes bytes) {
   ++unfinished_;
   const std::uint64_t size = bytes.size();
   services_.store.reserve(
-      size, lifetime_,
+      {size}, lifetime_,
       [this, key, bytes = std::move(bytes)](ImageStore::Buffer buffer, const std::string& error) {
         if (!error.empty()) return count_down_or_fail(error);
         if (::pwrite(buffer.file.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes))

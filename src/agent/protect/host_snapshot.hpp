@@ -61,6 +61,7 @@ class HostSnapshot {
     std::uint64_t size = 0;    // Of the image.
   };
 
+  void reserve_again_if_grown(Handler done);
   void on_parking_timeout();
   void flush_output();
   void withhold_unfinished_lines(bool withholds);
@@ -82,6 +83,7 @@ class HostSnapshot {
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.
   NodeNotes notes_;                         // What all logical nodes of this host have in common.
   std::optional<snapshot::files::SharedNamelessFile> shared_nameless_file_;
+  std::uint64_t fullest_host_bytes_ = 0;  // As was known when the buffers were reserved.
   bool has_resumed_ = false;
   WaitRegistry::Registration output_wait_;  // Held until the flush is answered.
   std::function<void()> after_flush_;

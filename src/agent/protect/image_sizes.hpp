@@ -23,10 +23,20 @@ class ImageSizes {
     excesses_[process] = static_cast<std::int64_t>(size - memory);
   }
 
+  // All hosts choose where images go by the fullest one. Otherwise a host with small ranks would
+  // keep its own in memory, and need room for their parity on hosts that have none.
+  [[nodiscard]] std::uint64_t of_fullest_host() const { return of_fullest_host_; }
+  void record_hosts(const std::map<NodeId, std::uint64_t>& bytes_of_host) {
+    of_fullest_host_ = 0;
+    for (const auto& [host, bytes] : bytes_of_host)
+      of_fullest_host_ = std::max(of_fullest_host_, bytes);
+  }
+
  private:
   static constexpr std::int64_t slack = 1 << 20;
 
   std::map<ProcessId, std::int64_t> excesses_;  // Of its last image over its memory.
+  std::uint64_t of_fullest_host_ = 0;
 };
 
 }  // namespace tocsin::agent

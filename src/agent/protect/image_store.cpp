@@ -4,9 +4,9 @@ namespace tocsin::agent {
 
 using store::Reply;
 
-void ImageStore::reserve(std::uint64_t size, const Lifetime& caller,
+void ImageStore::reserve(const store::Reserve& request, const Lifetime& caller,
                          std::function<void(Buffer, const std::string&)> done) {
-  submit(store::Reserve{size}, [this, done = caller.guard(std::move(done))](Reply& reply) {
+  submit(request, [this, done = caller.guard(std::move(done))](Reply& reply) {
     if (!reply.file) return done(Buffer(), reply.response.failure_text);
     done(Buffer{std::move(reply.file), {this, Releaser{reply.response.ticket}}}, "");
   });

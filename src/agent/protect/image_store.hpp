@@ -37,7 +37,7 @@ class ImageStore {
 
   ImageStore(EventLoop& loop, CheckpointServerHost& host) : loop_(loop), host_(host) {}
 
-  void reserve(std::uint64_t size, const Lifetime& caller,
+  void reserve(const store::Reserve& request, const Lifetime& caller,
                std::function<void(Buffer, const std::string& error)> done);
   void publish(Buffer buffer, const store::ShardKey& key, std::uint64_t size,
                const Lifetime& caller, Handler done);

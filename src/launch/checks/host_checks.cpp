@@ -9,6 +9,7 @@
 
 #include "agent/limits.hpp"
 #include "base/error.hpp"
+#include "launch/checks/checkpoint_room.hpp"
 #include "launch/checks/kernel_features.hpp"
 #include "launch/checks/protection.hpp"
 #include "launch/cores/allowance.hpp"
@@ -138,7 +139,10 @@ std::vector<CheckResult> run_host_checks(const RunOptions& options) {
                                    check_processor_time(), check_priority(),
                                    check_cores(options, size)};
   std::ranges::move(check_kernel_features(), std::back_inserter(results));
-  if (options.job.protect) results.push_back(run_check(check_protection));
+  if (options.job.protect) {
+    results.push_back(run_check(check_protection));
+    results.push_back(check_checkpoint_room(options));
+  }
   if (options.node_count() > 1) {
     constexpr std::size_t probes_of_a_frozen_node = 1024;
     constexpr std::size_t buffer_per_datagram = 2048;

@@ -22,6 +22,8 @@
 #include "snapshot/family/rank.hpp"
 #include "snapshot/image/direct_calls.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/obstacle.hpp"
+#include "snapshot/image/open_shard.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/start.hpp"
 #include "transport/shared_memory/shared_region.hpp"
@@ -101,7 +103,11 @@ class Checkpoint {
   Descriptor park_and_save(Duration patience) {
     auto [order, files] = ask(park_all(patience));
     if (order.kind != Kind::save) return {};
-    std::optional<image::raw::File> file(files[0].release());
+    std::optional<image::raw::File> file(image::open_shard(files[0].release(), O_WRONLY));
+    if (file->get() < 0) {
+      ask(report_of(image::cannot("open the file for its image")));
+      return {};
+    }
 
     const family::SavedRelatives relatives = family::save_relatives(file->get());
     if (relatives.obstacle) {

@@ -22,7 +22,7 @@ std::uint64_t redundancy(std::uint64_t column, bool is_small, std::size_t node_c
 
 // The version that is restored may also keep its redundancy from before.
 std::uint64_t room_needed(const Load& load, std::size_t node_count, const Machines& machines) {
-  const auto [own, own_shards, other] = load;
+  const auto [own, own_shards, other, own_before] = load;
   // A group has only one node of each machine, but there are as many copies as ever.
   const std::size_t width = std::max(node_count / machines.most_nodes_on_one(),
                                      std::min(node_count, parity_count_max + 1));

@@ -13,6 +13,7 @@ struct Load {
   std::uint64_t bytes = 0;
   std::uint64_t shards = 0;
   std::uint64_t others_bytes_max = 0;  // The most that any other node would.
+  std::uint64_t bytes_before = 0;      // What this node saves now.
 };
 
 // The room that the node then needs for two versions, with `node_count` nodes left on `machines`.

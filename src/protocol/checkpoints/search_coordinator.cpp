@@ -29,10 +29,13 @@ std::vector<HostedSeat> assign_seats(const RootStep& step, const Flush& flush) {
     seats = unite(std::move(seats), found->seats);
   }
   std::vector<HostedSeat> assigned;
+  // A run whose hosts have been replaced has seats with high numbers, so only their order counts.
+  const std::vector<NodeId>& live = step.view.live();
+  const std::size_t seat_count = count_of(seats);
   for (const std::uint32_t seat : numbers_in(seats)) {
-    const std::size_t seat_count = seats.back().last + std::size_t{1};
-    const std::size_t nodes = std::min(step.view.node_count(), seat_count);
-    auto host = visible.lower_bound(node_at(seat * nodes / seat_count));
+    const std::size_t position = assigned.size() * std::min(live.size(), seat_count) / seat_count;
+    auto host = visible.lower_bound(seats.back().last < step.view.node_count() ? node_at(seat)
+                                                                               : live[position]);
     for (;; ++host) {
       if (host == visible.end()) host = visible.begin();
       if (contains(*host->second, seat)) break;

@@ -25,6 +25,14 @@ bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
           (is_settled && flush.begun < history.newest().next && flush != flushing.flush));
 }
 
+// An earlier job's version counts as abandoned until a search has found it, so that proves nothing.
+bool Watermarks::is_never_restored(const Version& version, JobId job) const {
+  if (is_searching() || history_settled != history.revision) return false;
+  return version < std::max(history.source, flush_to_supersede()).version ||
+         history.voids(version) ||
+         (version.job == job && is_rollback_settled() && is_abandoned(version));
+}
+
 Flush Watermarks::flush_to_supersede() const {
   if (on_disk && !history.voids(on_disk.version)) return on_disk;
   return search.accepts_older ? Flush{} : history.source;

@@ -184,9 +184,10 @@ struct Watermarks {
   Claim world_requested;
   Claim world_granted;
 
-  std::string folder;       // For nodes that have no rank to name the folder.
-  Version flush_requested;  // A rank is waiting for it to reach the disk.
-  Version last;             // The program has finished, and this is its last.
+  std::string folder;                // For nodes that have no rank to name the folder.
+  bool folder_takes_images = false;  // Some node has found it shared, and keeps its images there.
+  Version flush_requested;           // A rank is waiting for it to reach the disk.
+  Version last;                      // The program has finished, and this is its last.
   StartedFlush flushing;
   Flush written;  // Enough of it was on disk.
   PartCount parts_written;
@@ -218,11 +219,11 @@ struct Watermarks {
                     self.memory_failure, self.crowding, self.adoption, self.damaged,
                     self.without_heirs, self.rollback, self.rollback_settled, self.claim_requested,
                     self.claim_granted, self.world_requested, self.world_granted, self.folder,
-                    self.flush_requested, self.last, self.flushing, self.written,
-                    self.parts_written, self.written_settled, self.on_disk, self.degraded,
-                    self.flush_failure, self.search, self.loading, self.search_result, self.resumed,
-                    self.reload_requested, self.reload_begun, self.history, self.history_settled,
-                    self.history_recorded, self.work_changes);
+                    self.folder_takes_images, self.flush_requested, self.last, self.flushing,
+                    self.written, self.parts_written, self.written_settled, self.on_disk,
+                    self.degraded, self.flush_failure, self.search, self.loading,
+                    self.search_result, self.resumed, self.reload_requested, self.reload_begun,
+                    self.history, self.history_settled, self.history_recorded, self.work_changes);
   }
 
   // Such a version is not to be committed.
@@ -247,6 +248,8 @@ struct Watermarks {
   [[nodiscard]] bool is_left_over(const Flush& flush, bool has_commit_record,
                                   const Flush& previous) const;
 
+  // Whether neither `job`, which has these watermarks, nor any later one can restore that version.
+  [[nodiscard]] bool is_never_restored(const Version& version, JobId job) const;
   [[nodiscard]] VersionState state_of(const Version& version, StorageLevel level) const;
   // The reason, for a version whose state is `failed`.
   [[nodiscard]] const std::string& failure_of(const Version& version) const;

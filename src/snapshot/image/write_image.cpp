@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/sendfile.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include "snapshot/image/proc.hpp"
@@ -13,12 +14,25 @@ namespace {
 // Gathers pieces of memory into few system calls. After an error it writes nothing more.
 class Writer {
  public:
-  Writer(int file, off_t offset) : file_(file), size_(offset) {}
+  // It syncs the file each time that it has written `dirty_max` bytes.
+  Writer(int file, off_t offset, std::size_t dirty_max)
+      : file_(file), size_(offset), dirty_max_(dirty_max) {}
 
   void add(const void* bytes, std::size_t size) {
-    if (size == 0) return;
-    if (pieces_.size() == pieces_.capacity()) flush();
-    pieces_.push_back({const_cast<void*>(bytes), size});
+    for (std::span rest(static_cast<const std::byte*>(bytes), size); !rest.empty();) {
+      const std::size_t step = std::min(rest.size(), dirty_max_ - dirty_);
+      if (pieces_.size() == pieces_.capacity()) flush();
+      pieces_.push_back({const_cast<std::byte*>(rest.data()), step});
+      rest = rest.subspan(step);
+      dirty_ += step;
+      if (dirty_ == dirty_max_) sync();
+    }
+  }
+
+  void sync() {
+    flush();
+    if (error_ == 0 && raw::call<SYS_fdatasync>(file_) < 0) error_ = errno;
+    dirty_ = 0;
   }
   template <typename Table>
   void add_table(const Table& table) {
@@ -63,9 +77,25 @@ class Writer {
 
   int file_;
   off_t size_;
+  std::size_t dirty_max_;
+  std::size_t dirty_ = 0;
   int error_ = 0;
   boost::container::static_vector<iovec, 512> pieces_;
 };
+
+// Of the store's files, only those in the checkpoint folder have one.
+bool has_name(int file) {
+  struct stat status {};
+  return raw::fstat(file, &status) == 0 && status.st_nlink > 0;
+}
+
+// A node that writes images to the checkpoint folder is short of memory, and the kernel cannot
+// reclaim a page that the file server has yet to take. So a 64th of an image may be in that state.
+std::size_t dirty_limit(const Draft& draft) {
+  std::size_t bytes = 0;
+  for (const Range& run : std::span(draft.runs.data(), draft.runs.size())) bytes += run.size();
+  return round_up_to_page(std::max<std::size_t>(bytes / 64, 2 << 20));
+}
 
 void write_pages(Writer& writer, const Region& region, std::span<const Range> runs) {
   const bool is_hidden = !runs.empty() && (region.protection & PROT_READ) == 0;
@@ -87,7 +117,8 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end) {
   header.open_file_count = draft.open_files.size();
   header.blob_size = draft.blob.size();
 
-  Writer writer(file, static_cast<off_t>(end));
+  const bool is_in_folder = has_name(file);
+  Writer writer(file, static_cast<off_t>(end), is_in_folder ? dirty_limit(draft) : SIZE_MAX);
   writer.add(&header, sizeof header);
   writer.add_table(draft.regions);
   writer.add_table(draft.runs);
@@ -108,6 +139,7 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end) {
   }
   writer.flush();
 
+  if (is_in_folder) writer.sync();
   end = writer.size();
   errno = writer.error();
   if (errno != 0) return cannot("write its image");

@@ -8,6 +8,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/image_folder.hpp"
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracee.hpp"
@@ -18,7 +19,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 bool is_in_file_system(const std::string& path) {
-  return path.starts_with('/') && !is_kernel_interface(path) &&
+  return path.starts_with('/') && !is_kernel_interface(path) && !is_in_image_folder(path) &&
          !path.ends_with(image::deleted_suffix);
 }
 

@@ -45,6 +45,8 @@ def test_a_job_without_a_majority_resumes_from_its_newest_checkpoint(job, new_ne
     start(job, disk, network, nodes)
     let_the_disk_fall_behind(job, disk)
     confirmed = newest(job, "saved") - 1  # The last may not be known to all.
+    if nodes == 2:
+        job.freeze_nodes(0)  # Or it would evict the other, and flush.
     network.partition(*sides)
     if nodes == 2:
         job.kill_nodes(0)

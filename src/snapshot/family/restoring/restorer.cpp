@@ -17,6 +17,7 @@
 #include "snapshot/family/restoring/process_tree.hpp"
 #include "snapshot/family/restoring/shared_files.hpp"
 #include "snapshot/image/inspection.hpp"
+#include "snapshot/image/open_shard.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -108,7 +109,8 @@ int run_restorer() {
   agent_end.reset();
   while (channel.has_backlog()) channel.flush();
 
-  while (const auto order = orders.receive()) {
+  while (auto order = orders.receive()) {
+    order->descriptors[0].reset(image::open_shard(order->descriptors[0].release(), O_RDONLY));
     if (order->message.kind == CheckpointMessage::Kind::inspect) {
       inspect_family(orders, *order);
       orders.send({CheckpointMessage::Kind::inspected});

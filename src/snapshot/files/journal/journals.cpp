@@ -8,6 +8,7 @@
 #include <fstream>
 #include <ranges>
 
+#include "base/image_folder.hpp"
 #include "base/shared_pointer_file.hpp"
 
 namespace tocsin::snapshot::files {
@@ -154,6 +155,7 @@ Journal& Journals::make_in(const std::string& parent) {
 bool Journals::is_ignored(const std::string& path) const {
   const auto covers = [&](const std::string& folder) { return is_at_or_under(path, folder); };
   return !path.starts_with('/') || is_kernel_interface(path) || is_openmp_marker(path) ||
+         is_in_image_folder(path) ||
          (std::ranges::any_of(ignored_, covers) && !is_shared_pointer(path));
 }
 

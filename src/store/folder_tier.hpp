@@ -1,0 +1,64 @@
+// Keeps process images in the checkpoint folder, for a node that has no room for them.
+//
+// The parked rank writes its image to a file there, and a restore on any node reads that file. The
+// rest of the store sees an empty shard, which has only the file's size and checksum
+// (`ShardInfo::is_in_folder`). That shard is published once the file is synced, and is then
+// committed, flushed and found again like any other. So a version may have shards of both kinds,
+// and no image is written twice (journal/folder-tier.md).
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "store/context.hpp"
+#include "store/disk.hpp"
+#include "store/image_files.hpp"
+
+namespace tocsin::store {
+
+class FolderTier {
+ public:
+  // Called later. The reply has `failure_text` if the disk failed, or stalled for good.
+  using Responder = std::function<void(Reply)>;
+
+  FolderTier(const ServerContext& context, Disk& disk)
+      : context_(context),
+        disk_(disk),
+        drafts_(ImageFiles::drafts_of(disk.user().job, context.self)) {}
+  FolderTier(const FolderTier&) = delete;
+  FolderTier& operator=(const FolderTier&) = delete;
+  ~FolderTier();
+
+  // These carry out the requests of the same names.
+  void reserve(std::uint64_t ticket, const Reserve& request, const Responder& respond);
+  void publish(const Publish& request, const Responder& respond);
+  void release(std::uint64_t ticket);
+  void fetch(const ShardInfo& info, const Responder& respond);
+
+  [[nodiscard]] bool has_reserved(std::uint64_t ticket) const { return tickets_.contains(ticket); }
+
+  // Call it after any change to the watermarks, or to the disk's health.
+  void advance();
+
+ private:
+  using Task = std::function<Reply(const ImageFiles& files, Disk::Access& access)>;
+
+  Disk::TaskId run(std::string_view purpose, Task task, Responder respond = nullptr);
+  void remove_useless();
+
+  const ServerContext& context_;
+  Disk& disk_;
+  std::string drafts_;  // The name of this node's subfolder.
+  bool is_proved_shared_ = false;
+  std::set<std::uint64_t> tickets_;
+  std::set<ShardKey> written_;  // By this node, and not yet removed.
+  Flush last_on_disk_;
+  Disk::TaskId removal_ = 0;
+  std::map<std::uint64_t, Responder> unanswered_;
+  std::uint64_t last_task_ = 0;
+};
+
+}  // namespace tocsin::store

@@ -1,0 +1,45 @@
+"""A program that fills 85% of a real cgroup's limit, on nodes without disks, is protected through NFS."""
+
+import pytest
+from harness import HANG_LIMIT, program, tool
+from protecting import await_rollback, needs_images
+
+pytestmark = needs_images
+
+LIMIT = 400  # MiB, for each node's rank and all of Tocsin.
+FULL = LIMIT * 85 // 100
+SIZES = {"steady": [FULL], "growing": [1, FULL // 2, FULL], "spiking": [1, FULL, 1, FULL]}
+IN_CGROUP = ["sh", "-c", 'echo $$ >/sys/fs/cgroup/job/cgroup.procs; exec "$@"', "sh"]
+
+
+@pytest.mark.parametrize("sizes", SIZES.values(), ids=SIZES)
+def test_nothing_is_killed_for_memory(job, new_guests, full, sizes):
+    if not full:
+        pytest.skip("on an overloaded machine a guest stalls until it is evicted: pass --full")
+
+    def kills(nodes):
+        return guests.run_on_each(nodes, "grep 'oom_kill ' /sys/fs/cgroup/job/memory.events")
+
+    guests = new_guests(3).start_nfs()
+    guests.run(0, "modprobe nfsv3; mkdir /nfs3; mount -t nfs -o vers=3 g0:/disk/export /nfs3")
+    guests.run_on_each(guests.nodes,
+                       f"cd /sys/fs/cgroup; echo +memory >cgroup.subtree_control; mkdir job; echo {LIMIT}M >job/memory.max")
+    job.plan(program("fills_memory"), job.folder, *sizes, ranks=2, nodes=3, network=guests,
+             flags=["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "/nfs3/saved", "--wdir", "/nfs3",
+                    "--spare-nodes", 1, "--outage-timeout", "5m"])
+    for node in guests.nodes:
+        job.start_node(node, prefix=IN_CGROUP)
+    for stage in range(len(sizes)):
+        (job.folder / f"stage.{stage}").touch()
+        job.wait_for_output(f"^holding stage={stage}")
+        guests.run(0, f"{tool('tocsin')} checkpoint --timeout {HANG_LIMIT}s")
+    chosen = [event["tier"] for event in job.events("checkpoint_tier") if event["node"] == 0]
+    assert chosen[-1] == "folder" and ("memory" in chosen) == (1 in sizes)
+    assert kills([1]) == ["oom_kill 0\n"]
+
+    assert await_rollback(job, lambda: guests.power_off(1))["version"] == len(sizes)
+    job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
+    guests.run(0, f"{tool('tocsin')} checkpoint --timeout {HANG_LIMIT}s")
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and len(job.records("passed")) == 2
+    assert kills([0, 2]) == ["oom_kill 0\n"] * 2

@@ -1,0 +1,210 @@
+"""Nodes that have neither memory nor a disk for their images write them straight to --checkpoint-dir."""
+
+import contextlib
+import os
+
+import pytest
+from harness import program
+from harness.disks import LoopDisk
+from harness.power import PoweredDisk
+from protecting import (ORDINARY, PROTECT, await_checkpoint, check_files, finish, kill_nodes, kill_rank,
+                        needs_images, tocsin)
+
+pytestmark = needs_images
+
+FILLS = program("fills_memory")
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+MEBIBYTE = 1 << 20
+
+
+def cramped(folder="saved", memory="1M"):
+    return ["--checkpoint-dir", folder, "--checkpoint-memory", memory, "--checkpoint-spill", "none"]
+
+
+def images(job):
+    return sorted(job.folder.glob("saved/.tocsin-images/version-*/*"))
+
+
+def tiers(job, node=0):
+    return [event["tier"] for event in job.events("checkpoint_tier") if event["node"] == node]
+
+
+def newest_on_disk(job):
+    return max((event["version"] for event in job.events("checkpoint") if event["state"] == "on_disk"), default=0)
+
+
+def checkpoint(job, *flags):
+    assert tocsin(job, "checkpoint", *flags).returncode == 0
+
+
+def go_to_stage(job, stage):
+    (job.folder / f"stage.{stage}").touch()
+    job.wait_for_output(f"^holding stage={stage}")
+
+
+@pytest.fixture
+def disk(job):
+    with LoopDisk(job.folder / "disk") as mounted:
+        if not mounted.is_mounted:
+            pytest.skip("a loop mount needs root")
+        yield mounted
+
+
+@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@"; exit $?', "sh"]], ids=["plain", "behind a script"])
+def test_ranks_and_nodes_are_restored_from_the_folder(job, wrapper):
+    job.start(*wrapper, ORDINARY, "files", ranks=8, nodes=5, flags=[*PROTECT, *cramped(), "--spare-nodes", 1])
+    confirmed = await_checkpoint(job)
+    assert kill_rank(job, 3)["version"] >= confirmed
+    confirmed = await_checkpoint(job)
+    assert kill_nodes(job, 0, 2)["version"] >= confirmed
+    await_checkpoint(job)
+    check_files(job, 8, finish(job, 8))
+    assert tiers(job, 1) == ["folder"] and "checkpoints go straight to" in job.stderr
+    assert not (job.folder / "saved/.tocsin-images").exists()
+
+
+def test_each_image_is_written_once_and_a_new_job_resumes_from_it(job):
+    def start():
+        job.start(FILLS, job.folder, 8, ranks=4, nodes=2, flags=[*ON_DEMAND, *cramped()])
+
+    start()
+    go_to_stage(job, 0)
+    checkpoint(job)
+    checkpoint(job, "--stop")
+    assert job.wait() == 85
+    saved = {path: path.stat().st_mtime_ns for path in images(job)}
+    assert len(saved) == 4 and all(path.stat().st_size > 8 * MEBIBYTE for path in saved)
+    assert sum(part.stat().st_size for part in job.folder.glob("saved/version-*/part-*")) < MEBIBYTE // 4
+
+    job.launchers.clear()
+    start()
+    job.wait_for_output("resuming from checkpoint 2")
+    assert kill_rank(job, 1)["version"] == 2
+    assert {path: path.stat().st_mtime_ns for path in images(job)} == saved
+    finish(job, 4)
+
+
+def test_the_tier_follows_the_size_of_the_ranks(job):
+    job.start(FILLS, job.folder, 1, 40, 1, ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped(memory="64M")])
+    for stage in range(3):
+        go_to_stage(job, stage)
+        checkpoint(job)
+        assert kill_rank(job, stage % 2)["version"] == stage + 1
+    assert tiers(job) == ["memory", "folder", "memory"]
+    job.wait_until(lambda: not any(name.startswith("version") for name in os.listdir(job.folder / "saved/.tocsin-images")),
+                   "the older images to go")
+    finish(job, 2)
+
+
+def test_a_node_with_small_ranks_asks_no_parity_of_full_ones(job):
+    job.start(FILLS, job.folder, 2, ":", "-n", 2, FILLS, job.folder, 60, ranks=1, nodes=3,
+              flags=[*ON_DEMAND, *cramped(memory="64M")])
+    go_to_stage(job, 0)
+    checkpoint(job)
+    assert len(images(job)) == 3
+    finish(job, 3)
+
+
+def test_a_drained_nodes_ranks_move_through_the_folder(job):
+    job.start(FILLS, job.folder, 8, ranks=2, nodes=3, flags=[*ON_DEMAND, *cramped(), "--spare-nodes", 1])
+    go_to_stage(job, 0)
+    assert tocsin(job, "drain", 1).returncode == 0
+    finish(job, 2)
+
+
+def test_a_folder_that_would_go_with_its_node_is_not_used(job):
+    job.plan(FILLS, job.folder, 8, ranks=2, nodes=2, flags=PROTECT)
+    for node in range(2):
+        job.start_node(node, flags=cramped(f"saved.{node}"))
+    assert job.wait() == 1 and "is not shared with node" in job.stderr
+    assert not list(job.folder.glob("saved.*/.tocsin-images"))
+
+
+@pytest.mark.parametrize("damage, complaint", [
+    (os.unlink, "No such file"),
+    (lambda path: os.truncate(path, MEBIBYTE), "is truncated"),
+    (lambda path: path.write_bytes(path.read_bytes()[:-MEBIBYTE] + b"x" * MEBIBYTE), "damaged"),
+], ids=["missing", "short", "changed"])
+def test_a_damaged_image_is_never_restored(job, damage, complaint):
+    def start():
+        job.start(FILLS, job.folder, 8, ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped()])
+
+    start()
+    go_to_stage(job, 0)
+    checkpoint(job, "--stop")
+    assert job.wait() == 85
+    damage(images(job)[1])
+    job.launchers.clear()
+    start()
+    assert job.wait() != 0 and complaint in job.stderr and not job.records("passed")
+
+
+def test_a_stalled_folder_evicts_nobody_and_a_node_is_still_replaced(job, disk):
+    job.start(FILLS, job.folder, 2, ranks=3, nodes=4, flags=[*PROTECT, *cramped(disk.path / "saved"), "--spare-nodes", 1,
+                                                             "--outage-timeout", "5m"])
+    await_checkpoint(job)
+    disk.freeze()
+    job.wait_for_output("the disk, to")
+    assert not job.events("eviction") and not job.events("rollback")
+    disk.thaw()
+    confirmed = await_checkpoint(job)
+    assert kill_nodes(job, 1)["version"] >= confirmed
+    finish(job, 3)
+
+
+def is_in_phase(folder, phase):
+    with contextlib.suppress(FileNotFoundError):
+        drafts = [path.stat().st_size for path in folder.glob(".tocsin-images/drafts.*/*")]
+        has_two = len(list(folder.glob(".tocsin-images/version-*"))) > 1
+        return {"reserved": 0 in drafts, "writing": any(drafts), "sealed": has_two,
+                "at rest": not drafts and not has_two}[phase]
+    return False
+
+
+@pytest.mark.parametrize("phase", ["reserved", "writing", "sealed", "at rest"])
+def test_a_confirmed_checkpoint_outlasts_a_kill_and_a_power_cut(job, phase):
+    def start():
+        job.start(FILLS, job.folder, 4, ranks=4, nodes=3, under=disk.enter(job.folder),
+                  flags=[*PROTECT, *cramped(disk.folder / "saved")])
+
+    def await_phase():
+        # If checkpoints take longer than their interval, the job is never at rest.
+        first = await_checkpoint(job)
+        job.wait_until(lambda: any(is_in_phase(disk.view / "saved", phase) for _ in range(100))
+                       or await_checkpoint(job) > first + 10, phase)
+        return first
+
+    with PoweredDisk(job.folder / "disk") as disk:
+        start()
+        confirmed = await_phase()
+        assert kill_rank(job, 2)["version"] >= confirmed
+        job.wait_until(lambda: newest_on_disk(job), "a flush")
+        await_phase()
+        disk.cut_power(job.pids())
+        job.wait()
+        confirmed = newest_on_disk(job)
+
+        job.launchers.clear()
+        start()
+        assert int(job.wait_for_output(r"resuming from checkpoint (\d+)")[0]) >= confirmed
+        finish(job, 4)
+
+
+def test_a_folder_that_stays_full_ends_the_job_and_keeps_the_checkpoint_before(job):
+    def start():
+        job.start(FILLS, job.folder, 4, 150, ranks=2, nodes=2, under=disk.enter(job.folder),
+                  flags=[*ON_DEMAND, *cramped(disk.folder / "saved"), "--outage-timeout", "6s"])
+
+    with PoweredDisk(job.folder / "disk") as disk:
+        start()
+        go_to_stage(job, 0)
+        checkpoint(job)
+        go_to_stage(job, 1)
+        assert tocsin(job, "checkpoint").returncode != 0
+        assert job.wait() == 1 and "no room" in job.stderr
+
+        (job.folder / "stage.1").unlink()
+        job.launchers.clear()
+        start()
+        job.wait_for_output("resuming from checkpoint 1")
+        finish(job, 2)
