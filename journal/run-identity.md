@@ -26,12 +26,13 @@ It has to go on after `module load` of something unrelated, which sets variables
 
 - **Always pass `--run-id`.** This was the plan, and it is wrong. Take `for s in 1 2; do STORM=$s sbatch protect.sbatch ./model; done`. If job 1 is waiting for its requeue
   when job 2 starts, job 2 finishes storm 1, job 1 finds that finished, and both exit with 0. Release 0.2.0 refused job 2.
-- **Ask the module system what it has set**, by `$LMOD_CMD sh purge`. That would be exact, but misses `spack load` and `conda activate`, and starts an interpreter at each launch. It was not built.
-- **`--compare-variables old`**, which was chosen. Loading a module adds variables and extends search paths. So those that the run began with must keep their values, and new ones pass
-  if the loaded modules or the search paths have changed too. At first any new one passed, so `STORM=2 sbatch` resumed a run that had begun with `STORM` unset.
+- **Let any new variable pass**, and compare only the old ones. Then `STORM=2 sbatch` resumed a run that had begun with `STORM` unset.
+- **Let new ones pass if the loaded software has changed too.** The same happened if that submission had also loaded a module.
+- **Look for the name in the program.** A name may be computed, as `STORM_$day` is, so its absence proves nothing.
+- **Let a new one pass only if it is shown to be the software's**, which `--compare-variables old` now does (`launch/module_variables.hpp`). The module system itself says what `module purge` would unset.
+  That starts an interpreter, but only in a resume that has a new variable. Conda and Spack cannot be asked, so only their own variables pass, and one that a package's activation script sets is refused.
 
-What is left: a run that began with `STORM` unset is resumed by a submission that sets it and also loads a module. That looks exactly like a module which sets `STORM`. The resume prints the name, and the manual says to give a case's variables with `-x`,
-which also gives each case a folder of its own.
+A module counts as software. One that is written to choose a case, by setting a variable that the run began without, needs `-x NAME`, which always makes a variable count.
 
 The script used to parse `mpiexec`'s flags, to leave them out of the folder's name, and so had a second table of them. It now asks `mpiexec --show-command`.
 A command of plain words, with no `-x` or `--wdir`, gets the folder that 0.2.0's script gave it.

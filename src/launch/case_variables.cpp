@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "base/checksum.hpp"
+#include "launch/module_variables.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -147,11 +148,14 @@ ChangedVariables compare_variables(const std::string& at_start, const std::strin
     }
   }
   const bool has_other_software = changed.erase(std::string(software_line)) > 0;
+  // Release 0.2.0 listed only some variables, so one that its list lacks need not be new.
+  const bool is_list_whole = old_values.contains(std::string(software_line));
   ChangedVariables result;
   for (const std::string& name : changed) {
-    const bool may_be_of_module = has_other_software && !old_values.contains(name);
-    const bool is_allowed = compared == ComparedVariables::none ||
-                            (compared == ComparedVariables::old && may_be_of_module);
+    const bool is_allowed =
+        compared == ComparedVariables::none ||
+        (compared == ComparedVariables::old && has_other_software && !old_values.contains(name) &&
+         (!is_list_whole || is_set_by_loaded_software(name)));
     (is_allowed && !named.contains(name) ? result.allowed : result.refused).insert(name);
   }
   return result;

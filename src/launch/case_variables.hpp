@@ -14,7 +14,7 @@ using VariableNames = std::set<std::string, std::less<>>;
 // Which variables a resume must have as the run's start had them.
 enum class ComparedVariables : std::uint8_t {
   all,
-  old,  // Those that were set at the start. A resume that has loaded other software may have more.
+  old,  // Those that were set at the start. A new one must have come with loaded software.
   none,
 };
 

@@ -1,6 +1,7 @@
 """Which commands are the same run, and so may go on from its --checkpoint-dir."""
 
 import re
+from pathlib import Path
 
 import pytest
 from harness import tool
@@ -10,6 +11,7 @@ from protecting import ORDINARY, check_files, needs_images, tocsin
 pytestmark = needs_images
 
 ON_DISK = ["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]
+NEW_MODULE = {"LOADEDMODULES": "new/1", "NEW_ROOT": "/opt/new", "MANPATH": "/opt/new/man"}
 # What a second login by ssh changes, if it is inside tmux and an allocation.
 NEW_LOGIN = {
     "SSH_CLIENT": "192.0.2.7 50112 22", "SSH_CONNECTION": "192.0.2.7 50112 192.0.2.1 22", "SSH_TTY": "/dev/pts/9", "SHLVL": "7",
@@ -53,7 +55,28 @@ def test_the_user_says_which_variables_count(run_case, flags, statuses):
     """The variable is changed, then removed, then another is added, and then that comes with a module."""
     assert run_case(*flags, STORM_1="1") == 3
     assert [run_case(*flags, STORM_1="2"), run_case(*flags), run_case(*flags, STORM_1="1", NEW="1"),
-            run_case(*flags, STORM_1="1", NEW="1", LOADEDMODULES="new/1")] == statuses
+            run_case(*flags, STORM_1="1", **NEW_MODULE)] == statuses
+
+
+def test_a_module_does_not_excuse_a_variable_that_it_has_not_set(job, run_case):
+    assert run_case("--compare-variables", "old") == 3
+    assert run_case("--compare-variables", "old", STORM_1="2", **NEW_MODULE) == 1
+    assert "another value of STORM_1\n" in job.stderr
+
+
+def test_the_module_system_says_which_variables_are_a_modules(job):
+    start = Path("/usr/share/modules/init/bash")
+    if not start.exists():
+        pytest.skip("needs environment-modules")
+    (job.folder / "modules").mkdir()
+    (job.folder / "modules/plots").write_text("#%Module\nsetenv EBVERSIONPLOTS 5.4\nprepend-path FONT_DIRS /opt/plots/fonts\n")
+
+    def run(commands):
+        script = f'. {start}; module use modules; {commands}; exec "$@"'
+        return job.wait_for_exit(job.launch("bash", "-c", script, "-", tool("mpiexec"), *ON_DISK, "--compare-variables", "old", "sh", "-c", "exit 3"))
+
+    assert [run(":"), run("module load plots"), run("module load plots; export STORM=2")] == [3, 3, 1]
+    assert "another value of STORM\n" in job.stderr
 
 
 def test_a_path_may_have_the_id_of_its_job_but_a_number_may_not(run_case):

@@ -100,7 +100,7 @@ def test_that_of_a_job_with_the_same_paths_on_other_hosts_stays(next_run, order)
     assert start("b").wait() == 0 and (first.folder / "summary").read_text() == "a\nb\n"
 
 
-@pytest.mark.parametrize("variables", [{}, {"LOADEDMODULES": "new/1", "NEW_ROOT": "/opt/new"}], ids=["same journal", "another journal"])
+@pytest.mark.parametrize("variables", [{}, {"LOADEDMODULES": "new/1", "NEW_ROOT": "/opt/new", "MANPATH": "/opt/new/man"}], ids=["same journal", "another journal"])
 def test_a_new_host_and_the_old_ones_undo_each_others_changes_in_order(next_run, variables):
     """With other variables, the new host's empty folder leads it to a journal of another name."""
     def start(*disks, env=None):
