@@ -15,6 +15,7 @@ void ProcessSlot::reset() {
   never_restores = false;
   ending = Ending::unwatched;
   may_execute = false;
+  operations = 0;
   liveness_lock.reset();
   wait.erase();
   blocked_since = Instant();

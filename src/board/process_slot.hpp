@@ -44,12 +44,20 @@ class ProcessSlot {
   enum class Ending : std::uint8_t { unwatched, running, executing, exited };
   std::atomic<Ending> ending;
   std::atomic<bool> may_execute;  // The agent's answer to Executing.
+  // Counts the sends and receives that the process has begun, and the collectives that it has
+  // finished. A process that waits, polls or spins leaves it unchanged.
+  alignas(64) std::atomic<std::uint64_t> operations;
 
   // Prepares the slot for a new process.
   void reset();
 
+  // Called by the process, under the library's lock, so the increment need not be atomic.
+  void count_operation() {
+    operations.store(operations.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
   // Called by the process after each collective.
   void record(CollectiveCount done) {
+    count_operation();
     if (counters_[newest_].group.load(std::memory_order_relaxed) != done.group)
       switch_to(done.group);
     counters_[newest_].count.store(done.count, std::memory_order_release);

@@ -14,6 +14,16 @@ bool is_lack_of_room(const std::string& failure) {
          failure.ends_with(std::generic_category().message(EDQUOT));
 }
 
+// A disk that lacks `newest` must not be left with fallbacks alone, or a later job could take one
+// of them for the newest (journal/disk-majorities.md).
+void remove_superseded(const Folder& folder, const Flush& newest,
+                       const checkpoints::Fallbacks& fallbacks) {
+  if (!fallbacks.flushes.empty() && !folder.examine(newest).is_committed) return;
+  folder.remove_if([&](const FoundFlush& found) {
+    return found.flush < newest && !fallbacks.contains(found.flush);
+  });
+}
+
 }  // namespace
 
 std::optional<std::vector<Shard>> own_column(const ServerContext& context,
@@ -44,9 +54,10 @@ void Flusher::advance() {
   if (const Flush flush = watermarks.on_disk; std::exchange(last_on_disk_, flush) != flush) {
     if (flush >= progress_.flush && cancel_write()) disk_.cancel(record_task_);
     disk_.cancel(cleanup_task_);
-    cleanup_task_ = disk_.run("remove a checkpoint from", [flush](Disk::Access& access) {
-      access.folder.remove_if([&](const FoundFlush& found) { return found.flush < flush; });
-    });
+    cleanup_task_ = disk_.run("remove a checkpoint from",
+                              [flush, fallbacks = watermarks.fallbacks](Disk::Access& access) {
+                                remove_superseded(access.folder, flush, fallbacks);
+                              });
   }
   if (const auto& [flush, layout] = watermarks.flushing;
       flush != progress_.flush &&
@@ -99,6 +110,8 @@ void Flusher::begin(const StartedFlush& started) {
     access.folder.remove_if([&](const FoundFlush& found) {
       return known.is_left_over(found.flush, found.is_committed || found.is_salvaged, previous);
     });
+    if (!known.fallbacks.flushes.empty())
+      remove_superseded(access.folder, known.fallbacks.flushes.back(), known.fallbacks);
     access.bytes_left = static_cast<std::int64_t>(size);
     outcome->seemed_to_fit = shown_room(path) >= size;
     try {

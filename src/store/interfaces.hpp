@@ -63,6 +63,7 @@ struct Confirmed {
   Confirmation in_memory;
   Confirmation on_disk;
   VersionFailure flush_failure;
+  std::vector<Flush> fallbacks;  // Older than `on_disk`, and still there. Oldest first.
   // How often `in_memory` has changed, and how often its label did.
   std::uint64_t count = 0;
   std::uint64_t label_changes = 0;

@@ -244,6 +244,9 @@ void RequestHandler::begin(const Operation& operation) {
       [&](const List&) { is_relied_on_ = true; },
       [&](const RecordHistory&) { loader_.consent(); },
       [&](const Salvage&) { salvage(context_, disk_, [this] { has_salvaged_ = true; }); },
+      [&](const NoteOutlived& note) {
+        commit.merge({.outlived_by_all = note.by_all, .outlived_by_any = note.by_any});
+      },
       [&](const RequestClaim& request) {
         commit.merge(request.is_for_world ? Watermarks{.world_requested = request.claim}
                                           : Watermarks{.claim_requested = request.claim});

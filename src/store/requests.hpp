@@ -128,6 +128,13 @@ struct RequestClaim {
   static auto fields(auto& self) { return std::tie(self.claim, self.is_for_world); }
 };
 
+// Says which versions the job's processes have outlived (protocol/checkpoints/fallbacks.hpp).
+struct NoteOutlived {
+  Stamp by_all = 0;
+  Stamp by_any = 0;
+  static auto fields(auto& self) { return std::tie(self.by_all, self.by_any); }
+};
+
 // The process was interrupted, and no longer waits for its earlier requests. There is no response.
 struct StopWaiting {};
 
@@ -137,7 +144,7 @@ struct Salvage {};
 
 using Operation = std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon,
                                Settle, List, LoadFromDisk, Fetch, StopWaiting, RequestClaim,
-                               RecordHistory, TouchSpilled, Salvage>;
+                               RecordHistory, TouchSpilled, Salvage, NoteOutlived>;
 
 struct Request {
   std::uint64_t id = 0;

@@ -17,6 +17,7 @@
 #include "tools/doctor.hpp"
 #include "tools/own_stack.hpp"
 #include "tools/report/command.hpp"
+#include "tools/rewind.hpp"
 #include "tools/status/command.hpp"
 
 namespace tocsin::tools {
@@ -31,6 +32,7 @@ Tocsin runs MPI programs through crashes, pauses and partitions.
   status      Show a running job: its nodes, its dead ranks, and what it is waiting for
   checkpoint  Save a protected job now, and with --stop end it, to go on later
   drain       Move a protected job's ranks off a node, and let that node leave
+  rewind      Have a saved run go on from an older checkpoint, from before a hang
   report      Draw what happened to a job, from its event logs, as one HTML page
   --help      Show this
   --version   Show the version
@@ -86,6 +88,7 @@ int dispatch(launch::Words words) {
   if (command == "status") return status::command(words.subspan(1));
   if (command == "checkpoint") return run_checkpoint(words.subspan(1));
   if (command == "drain") return run_drain(words.subspan(1));
+  if (command == "rewind") return run_rewind(words.subspan(1));
   if (command == "report") return report::command(words.subspan(1));
   // Internal: run by the launcher, through ssh or srun.
   if (command == "proxy" && words.size() >= 2)
@@ -96,8 +99,9 @@ int dispatch(launch::Words words) {
   }
   // Internal: run by an agent, under --protect.
   if (command == snapshot::files::tracer_command) return snapshot::files::run_tracer();
-  constexpr auto commands = std::to_array<std::string_view>(
-      {"run", "status", "checkpoint", "drain", "report", "doctor", "--help", "--version"});
+  constexpr auto commands =
+      std::to_array<std::string_view>({"run", "status", "checkpoint", "drain", "rewind", "report",
+                                       "doctor", "--help", "--version"});
   throw Error(
       fmt::format("there is no command `{}`.{}\n  `tocsin run` starts a program, and `tocsin "
                   "--help` lists the other commands.",

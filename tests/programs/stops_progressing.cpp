@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <fstream>
 #include <string_view>
 #include <thread>
 
@@ -19,9 +20,18 @@ void announce(const char* word) {
   std::fflush(stdout);
 }
 
+// Polls for a message that nobody sends. A process that is restored in here can only abort.
+void poll_in_vain() {
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Irecv(nullptr, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+  announce("polling");
+  for (int done = 0; exists("hang"); ::usleep(100)) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+  MPI_Abort(MPI_COMM_WORLD, 42);
+}
+
 }  // namespace
 
-// Usage: hangs deadlock|outside|aborts|listens
+// Usage: hangs deadlock|outside|aborts|listens|polls|polls-alone
 int main(int argc, char** argv) {
   int rank = 0;
   int provided = 0;
@@ -39,10 +49,15 @@ int main(int argc, char** argv) {
       announce("stuck");
       if (mode == "aborts") MPI_Abort(MPI_COMM_WORLD, 3);
       if (mode == "deadlock") receive_from(0);
+      if (mode.starts_with("polls")) {
+        std::ofstream("complaint") << "no message\n";
+        poll_in_vain();
+      }
       while (exists("hang")) ::usleep(1000);
     }
     stops = exists("stop") ? 1 : 0;
-    MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+    MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX,
+                  mode == "polls-alone" ? MPI_COMM_SELF : MPI_COMM_WORLD);
   }
   return MPI_Finalize();
 }

@@ -31,6 +31,8 @@ constexpr std::uint64_t has_saved = 1;
 constexpr std::uint64_t knows_why_to_halt = 2;
 constexpr std::uint64_t has_parked = 4;
 constexpr std::uint64_t is_blocked = 8;
+constexpr std::uint64_t all_have_advanced = 16;
+constexpr std::uint64_t none_has_advanced = 32;
 
 // A host's note when it is ready. No image may hold a link to a process that has departed, whose
 // announcement may still be on its way.
@@ -53,6 +55,15 @@ struct Remark {
 
   static auto fields(auto& self) { return std::tie(self.leaver, self.shared); }
 };
+
+OutlivedCheckpoints::Counts count_operations(const LocalProcesses& processes) {
+  OutlivedCheckpoints::Counts counts;
+  for (const Process& process : processes.processes() | std::views::values) {
+    if (process.stage() < ExitRecord::Stage::finalizing)
+      counts[process.id()] = process.slot().operations;
+  }
+  return counts;
+}
 
 // Where the ranks will be once the host whose turn it is has left.
 protocol::Placement placement_after_departure(const ProtectServices& services) {
@@ -109,6 +120,7 @@ Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& 
       on_confirmed_(std::move(on_confirmed)),
       stamp_(stamp),
       confirmed_stamp_(restored_stamp),
+      outlived_(restored_stamp),
       timer_(context_.loop, [this] { begin(); }) {
   timer_.start(interval.next_due(Clock::now()));
   on_demand();
@@ -210,7 +222,10 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   const Population population{snapshot_->spawned(), attempt.early_exits().take_recent(),
                               attempt.local_processes().last_spawned(),
                               snapshot_->predicted_bytes(), context_.settings.self};
-  vote({.flags = deadlock_check_.is_blocked(attempt.local_processes()) ? is_blocked : 0,
+  const auto finding = outlived_.examine(count_operations(attempt.local_processes()));
+  vote({.flags = (deadlock_check_.is_blocked(attempt.local_processes()) ? is_blocked : 0) |
+                 (finding.all_have_advanced ? all_have_advanced : 0) |
+                 (finding.none_has_advanced ? none_has_advanced : 0),
         .notes = {wire::encode(population)}});
 }
 
@@ -257,6 +272,10 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   std::ranges::sort(roster_.spawned);
   services_.sizes.record_hosts(bytes_of_host_);
 
+  outlived_.on_agreed({.all_have_advanced = (decision.flags & all_have_advanced) != 0,
+                       .none_has_advanced = (decision.flags & none_has_advanced) != 0});
+  if (has_checkpoint_folder(context_.settings))
+    services_.store.note_outlived({outlived_.by_all(), outlived_.by_any()});
   if ((decision.flags & is_blocked) != 0) return on_all_blocked();
   deadlock_check_.reset();
   blocked_since_.reset();
@@ -335,7 +354,10 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
   shares_nameless_file_ = shared.has_value();
   if (shared) note({true, shared->reason, stamp_, shared->key});
   const bool all_saved = (decision.flags & has_saved) != 0 && !shared;
-  if (all_saved) obstacles_.clear();
+  if (all_saved) {
+    obstacles_.clear();
+    outlived_.on_saved(stamp_, count_operations(services_.attempt.local_processes()));
+  }
   halts_ = all_saved && (decision.flags & knows_why_to_halt) != 0;
   if (!halts_) resume();
   if (!all_saved) return postpone();

@@ -8,6 +8,7 @@
 #include "agent/protect/deadlock_check.hpp"
 #include "agent/protect/host_snapshot.hpp"
 #include "agent/protect/obstacle_history.hpp"
+#include "agent/protect/outlived_checkpoints.hpp"
 #include "agent/protect/spawn_hold.hpp"
 
 namespace tocsin::agent {
@@ -107,6 +108,7 @@ class Checkpointer {
   std::uint64_t round_ = 0;  // How many agreements have been decided.
   std::uint64_t stamp_;      // Of the newest checkpoint that was begun.
   std::uint64_t confirmed_stamp_;
+  OutlivedCheckpoints outlived_;
   bool is_resting_ = true;  // The timer runs for the interval, and not for another try.
   bool is_spoilt_ = false;
   bool has_given_up_ = false;

@@ -52,7 +52,7 @@ class ImageStore {
             std::function<void(const store::Response&)> done);
   // Makes the versions after the one that was loaded void, for every later job.
   void record_history(const Lifetime& caller, Handler done);
-  [[nodiscard]] store::Version newest_on_disk() const { return host_.confirmed().on_disk.version; }
+  void note_outlived(const store::NoteOutlived& note) { submit(note); }
   [[nodiscard]] store::Confirmed confirmed() const { return host_.confirmed(); }
   [[nodiscard]] bool is_fully_redundant() const { return host_.server().is_fully_redundant(); }
   // Whether the evicted nodes have taken more of the committed version than can be rebuilt.

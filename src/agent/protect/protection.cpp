@@ -216,13 +216,14 @@ void Protection::on_confirmed(const store::Version& version, Instant taken) {
   // finished, so that how far back a backup or a stale disk can resume does not depend on timing.
   const store::Stamp previous =
       std::max(std::exchange(last_confirmed_, version.stamp), settled_.stamp);
-  const store::Stamp oldest =
-      uses_disk ? std::min(store_.newest_on_disk().stamp, previous) : version.stamp;
+  const store::Confirmed confirmed = store_.confirmed();
+  const store::Version& oldest_on_disk =
+      confirmed.fallbacks.empty() ? confirmed.on_disk.version : confirmed.fallbacks.front().version;
+  const store::Stamp oldest = uses_disk ? std::min(oldest_on_disk.stamp, previous) : version.stamp;
   if (oldest != 0) files_.forget_before(oldest);
   // Flushes skip versions and pause, unless one is awaited.
-  const bool is_awaited =
-      current_->checkpointer->halted_at() ||
-      demands().wanted_stamp() > store_.confirmed().newest_flushed_or_failed().stamp;
+  const bool is_awaited = current_->checkpointer->halted_at() ||
+                          demands().wanted_stamp() > confirmed.newest_flushed_or_failed().stamp;
   if (uses_disk && is_awaited)
     store_.await(version, store::StorageLevel::disk, lifetime_, [](const std::string&) {});
   announce_interval();

@@ -34,6 +34,7 @@ void Receive::start(Context& context, std::unique_ptr<UnexpectedMessage> message
 }
 
 void Receive::prepare(Context& context, const MatchKey& from, std::span<std::byte> buffer) {
+  context.engine().agent_client().slot().count_operation();
   reopen();
   context_ = &context;
   from_ = from;

@@ -23,6 +23,7 @@ void Send::start(Context& context, ProcessId receiver, const MatchKey& to, ByteV
   Peer* peer = engine.peer(receiver);
   if (peer == nullptr) return complete(Status::death_of(receiver));
 
+  engine.agent_client().slot().count_operation();
   reopen();
   envelope_ = {.match_class = to.match_class,
                .group = context.context_id(),

@@ -157,6 +157,7 @@ void FlushCoordinator::begin_flush(RootStep& step) {
   const Stamp begun = std::max(
       {step.time_of_day, watermarks.flushing.flush.begun + 1, watermarks.history.newest().next});
   watermarks.flushing = {{version, begun}, layout.id};
+  watermarks.fallbacks = choose_fallbacks(watermarks);
   began_ = step.now;
   sets_.emplace(layout);
   time_to_cover_.reset();

@@ -99,6 +99,20 @@ History known_history(const RootStep& step) {
   return History::from_records(std::move(records));
 }
 
+// The flushes that an earlier job has kept beside `source`, oldest first. See fallbacks.hpp.
+std::vector<Flush> find_fallbacks(const RootStep& step, const History& history,
+                                  const Flush& source) {
+  std::set<Flush> older;
+  for (const DiskReport& disk : step.job.disks) {
+    for (const FoundFlush& found : disk.flushes) {
+      const Version& version = found.flush.version;
+      if (found.is_committed && version < source.version && !history.voids(version))
+        older.insert(found.flush);
+    }
+  }
+  return {older.begin(), older.end()};
+}
+
 // Starts a branch, unless `result` is the version at which the job already stands.
 void branch(RootStep& step, History history, const SearchResult& result, const FoundFlush& source) {
   Watermarks& watermarks = step.watermarks;
@@ -115,6 +129,8 @@ void branch(RootStep& step, History history, const SearchResult& result, const F
   history.source_parts_written = source.parts_written;
   history.needs_consent = watermarks.search.undoes_files;
   ++history.revision;
+  if (watermarks.search.undoes_files)
+    watermarks.fallbacks = {history.revision, 0, find_fallbacks(step, history, source.flush)};
   watermarks.history = std::move(history);
 }
 

@@ -16,6 +16,7 @@ bool Watermarks::is_obsolete(const DecisionId& layout) const {
 // still be writing or relying on.
 bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
                               const Flush& previous) const {
+  if (fallbacks.contains(flush)) return false;
   const bool is_settled = history_settled == history.revision;
   if (is_settled && (history.voids(flush.version) || flush < history.source)) return true;
   const bool is_vouched_for =
@@ -27,6 +28,7 @@ bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
 
 // An earlier job's version counts as abandoned until a search has found it, so that proves nothing.
 bool Watermarks::is_never_restored(const Version& version, JobId job) const {
+  if (std::ranges::count(fallbacks.flushes, version, &Flush::version) > 0) return false;
   if (is_searching() || history_settled != history.revision) return false;
   return version < std::max(history.source, flush_to_supersede()).version ||
          history.voids(version) ||

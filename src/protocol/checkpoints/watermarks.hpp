@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/checkpoints/fallbacks.hpp"
 #include "protocol/checkpoints/history.hpp"
 #include "protocol/checkpoints/layout.hpp"
 
@@ -196,6 +197,10 @@ struct Watermarks {
   Flush on_disk;  // The record was added. The program may be told, and older flushes removed.
   VersionFailure degraded;       // It is on disk, but without the files of some nodes.
   VersionFailure flush_failure;  // The root has aborted that flush.
+  // The newest versions that every process of a protected job has outlived, and that any has.
+  Stamp outlived_by_all = 0;
+  Stamp outlived_by_any = 0;
+  Fallbacks fallbacks;  // Flushes older than `on_disk` that are not to be removed.
 
   Search search;
   LoadOrder loading;
@@ -223,7 +228,8 @@ struct Watermarks {
                     self.written, self.parts_written, self.written_settled, self.on_disk,
                     self.degraded, self.flush_failure, self.search, self.loading,
                     self.search_result, self.resumed, self.reload_requested, self.reload_begun,
-                    self.history, self.history_settled, self.history_recorded, self.work_changes);
+                    self.history, self.history_settled, self.history_recorded, self.work_changes,
+                    self.outlived_by_all, self.outlived_by_any, self.fallbacks);
   }
 
   // Such a version is not to be committed.

@@ -73,7 +73,7 @@ def test_each_image_is_written_once_and_a_new_job_resumes_from_it(job):
     checkpoint(job, "--stop")
     assert job.wait() == 85
     saved = {path: path.stat().st_mtime_ns for path in images(job)}
-    assert len(saved) == 4 and all(path.stat().st_size > 8 * MEBIBYTE for path in saved)
+    assert sum("version-2." in str(path) for path in saved) == 4 and all(path.stat().st_size > 8 * MEBIBYTE for path in saved)
     assert sum(part.stat().st_size for part in job.folder.glob("saved/version-*/part-*")) < MEBIBYTE // 4
 
     job.launchers.clear()
@@ -85,12 +85,14 @@ def test_each_image_is_written_once_and_a_new_job_resumes_from_it(job):
 
 
 def test_the_tier_follows_the_size_of_the_ranks(job):
-    job.start(FILLS, job.folder, 1, 40, 1, ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped(memory="64M")])
+    job.start(FILLS, job.folder, 1, 40, 1, 1, ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped(memory="64M")])
     for stage in range(3):
         go_to_stage(job, stage)
         checkpoint(job)
         assert kill_rank(job, stage % 2)["version"] == stage + 1
     assert tiers(job) == ["memory", "folder", "memory"]
+    go_to_stage(job, 3)  # The second version stays until the ranks have outlived the third.
+    checkpoint(job)
     job.wait_until(lambda: not any(name.startswith("version") for name in os.listdir(job.folder / "saved/.tocsin-images")),
                    "the older images to go")
     finish(job, 2)

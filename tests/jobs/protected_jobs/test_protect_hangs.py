@@ -1,9 +1,10 @@
 """A protected job that hangs says so, and keeps the last checkpoint from before."""
 
 import signal
+import subprocess
 
 import pytest
-from harness import program
+from harness import program, tool
 from harness.disks import LoopDisk
 from protecting import PROTECT, await_checkpoint, await_fresh_checkpoint, needs_images, tocsin
 
@@ -30,6 +31,54 @@ def test_a_deadlock_is_saved_neither_on_demand_nor_at_sigterm(new_job):
     second = new_job()
     second.folder = first.folder
     assert start(second).wait() == 0 and "resuming from checkpoint 1 " in second.stderr
+
+
+def rewind(job):
+    return subprocess.run([tool("tocsin"), "rewind", "saved"], cwd=job.folder, capture_output=True, text=True)
+
+
+def start_in(folder, job, mode, *flags):
+    job.folder = folder or job.folder
+    return job.start(HANGS, mode, ranks=2, nodes=2, flags=["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved", *flags])
+
+
+def save(job, times=1):
+    for _ in range(times):
+        assert "is on disk" in tocsin(job, "checkpoint").stdout
+
+
+@pytest.mark.parametrize("mode", ["polls", "polls-alone"])
+def test_a_checkpoint_from_before_a_polling_hang_outlasts_later_ones_and_a_resume(new_job, mode):
+    """In `polls-alone`, the other rank goes on with collectives of its own."""
+    first = start_in(None, new_job(), mode)
+    save(first, 3)
+    (first.folder / "hang").touch()
+    first.wait_for_output("polling")
+    save(first, 5)
+    assert tocsin(first, "checkpoint", "--stop").returncode == 0 and first.wait() == 85
+
+    second = start_in(first.folder, new_job(), mode)
+    second.wait_for_output("resuming from checkpoint 9 ")
+    save(second, 3)
+    assert tocsin(second, "checkpoint", "--stop").returncode == 0 and second.wait() == 85
+    kept = sorted(int(path.name.split(".")[0].removeprefix("version-")) for path in first.folder.glob("saved/version-*"))
+    assert kept[0] <= 3 and len(kept) <= 4
+
+    for label in kept:
+        assert label <= 3 or rewind(first).returncode == 0
+    (first.folder / "hang").rename(first.folder / "stop")
+    assert start_in(first.folder, new_job(), mode).wait() == 0
+    assert not (first.folder / "complaint").exists()
+
+
+def test_rewind_refuses_a_running_job_and_the_only_checkpoint(job):
+    assert "there is no folder saved" in rewind(job).stderr
+    save(start_in(None, job, "polls"))
+    assert "held by a job that is running" in rewind(job).stderr
+    job.launchers[0].send_signal(signal.SIGINT)
+    job.wait()
+    refusal = rewind(job)
+    assert refusal.returncode == 1 and "no checkpoint older than 1" in refusal.stderr
 
 
 def test_periodic_checkpoints_stop_at_a_deadlock_and_do_not_hide_it(job):

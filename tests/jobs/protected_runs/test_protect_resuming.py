@@ -288,14 +288,16 @@ def test_a_checkpoint_folder_that_has_moved_to_another_disk_brings_removed_files
 def test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has_gone_on(next_run, disk, later_checkpoints):
     def start():
         job = next_run()
-        return job.start(STEPS, f"0:echo one > {log}", "@a", f"0:echo two >> {log}", "@b", flags=ON_DISK, under=disk.enter(job.folder))
+        return job.start(STEPS, f"0:echo one > {log}", "@a", f"0:echo two >> {log}", "@middle", "@b", flags=ON_DISK, under=disk.enter(job.folder))
 
     log = disk.folder / "log"
     job = start()
     stop_at(job, "a")
     subprocess.run(["sh", "-ec", f"mkdir backup; cp -a saved .tocsin-undo-* {disk.view}/log backup"], cwd=job.folder, check=True)
     job = start()
-    job.wait_for_output("^at b")
+    if later_checkpoints:  # The first version stays until the ranks have outlived another.
+        save_at(job, "middle")
+    go_on(job, "middle", to="b")
     for _ in range(later_checkpoints):
         save_at(job, "b")
     job.wait_until(lambda: not later_checkpoints or list(disk.view.glob(".tocsin-undo-*/oldest.*")), "the old records to go")

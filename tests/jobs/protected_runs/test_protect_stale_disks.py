@@ -16,12 +16,15 @@ def resume_on_the_lost_disk(next_run, disk, first="true", later_versions=0, own_
     def start():
         job = next_run()
         return start_hosts(job, f"2:cd {disk.folder}; {first}", f"@{job.folder}/a", f"2:echo two >> {disk.folder}/log",
-                           f"@{job.folder}/b", flags=ON_DEMAND, own_flags=own_flags, prefix=disk.enter(job.folder))
+                           f"@{job.folder}/middle", f"@{job.folder}/b", flags=ON_DEMAND, own_flags=own_flags, prefix=disk.enter(job.folder))
 
     job = start()
     save_at(job, job.folder / "a")
     await_rollback(job, lambda: job.kill_nodes(2))
-    go_on(job, "a", to=job.folder / "b")
+    go_on(job, "a", to=job.folder / "middle")
+    if later_versions > 1:  # The first version stays until the ranks have outlived another.
+        save_at(job, job.folder / "middle")
+    go_on(job, "middle", to=job.folder / "b")
     for _ in range(later_versions):
         save_at(job, job.folder / "b")
     if later_versions > 1:

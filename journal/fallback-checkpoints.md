@@ -1,0 +1,24 @@
+# Keeping a checkpoint from before a hang
+
+**Problem.** A job that hangs by chance goes on taking checkpoints, and each removes the one before. [Putting them off](bugs/hang-replaces-last-good-checkpoint.md) works only while every rank sleeps in MPI.
+With one rank polling, three flushes later the folder held only the hang, and the whole run was lost. The `scancel` that ends a hung job saves the hang too.
+
+| Option | Outcome |
+|---|---|
+| Count a rank whose tests all fail as blocked, and take no checkpoint | A master that computes between its `MPI_Iprobe`s would never be saved, and a plain loop would still pass |
+| Keep the older version while nothing has moved *before* the newer | The first checkpoint of a hang has progress behind it. Only progress *after* a checkpoint says anything about it |
+| Keep the newest version after which every rank began an MPI operation | Right for a partial deadlock. But with one idle rank that is the run's first version, so a hang 20 hours later costs 20 hours |
+| Keep the newest after which some rank did | Right for that, and wrong for the partial deadlock |
+| Keep both | The first never advances if the slowest rank lags by more than one flush: the version that it has just outlived is gone by then |
+| **Keep both, and the successor of the first** | Chosen. A job whose ranks all communicate keeps one, and no job keeps more than three |
+| Resume from the fallback by default | A job that computes for longer than an allocation without MPI would never finish. So the user says so, with `tocsin rewind` |
+| A flag of `mpiexec` for that | A batch script would repeat it at each requeue. `tocsin rewind` writes one [branch record](histories.md) instead, which the search heeds already |
+
+Operations are counted when they begin. Counting calls that return would be fooled by `MPI_Test` of a null request, or by a probe that keeps finding the same message.
+
+**Cost.** One increment for each send, receive and collective, and two flags in a vote that was held anyway. A coupled job's folder holds two versions between flushes, where it held one.
+Its peak is still two, since the older fallback goes before the next flush is written. A job with ranks that stay out of MPI for longer than a flush peaks at three to five.
+The undo records reach back to the oldest fallback, so such a job keeps every byte that it overwrites until those ranks call MPI again.
+
+**Not covered.** A loop in which every rank keeps exchanging messages, such as a solver that never converges, is progress as far as any runtime can tell.
+Memory holds one version, so a job without `--checkpoint-dir` has no fallback.

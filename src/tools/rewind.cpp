@@ -1,0 +1,72 @@
+#include "tools/rewind.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/error.hpp"
+#include "store/folder.hpp"
+#include "store/lock_files.hpp"
+
+namespace tocsin::tools {
+namespace {
+
+constexpr std::string_view help_text = R"(Usage: tocsin rewind DIR
+
+Gives up the newest checkpoint in a --checkpoint-dir, because the job was hanging when it was taken.
+The job's own command then goes on from the last one from before, and takes its files back too.
+
+{}
+Examples:
+  tocsin rewind saved
+      After you have ended the job. With a folder on each host, any one host of the next job will do.
+)";
+
+// Records a branch of the run's history, as a job does that goes back to an older version
+// (protocol/checkpoints/history.hpp). Nothing is removed until the next job has resumed.
+std::string rewind(const std::string& path) {
+  const Descriptor handle = store::open_folder(path, store::FolderUse::read).handle;
+  if (!handle) throw Error(fmt::format("there is no folder {}", path));
+  if (!store::await_vacancy(handle.get(), std::nullopt))
+    throw Error(fmt::format("{} is held by a job that is running\n  End that job first.", path));
+
+  store::PrivateFileTable files;
+  const store::Folder folder(std::filesystem::absolute(path), files);
+  const store::Folder::Contents contents = folder.list();
+  auto history = checkpoints::History::from_records(contents.branches);
+  std::set<store::Version> versions;
+  store::Stamp last_stamp = history.newest().next;
+  for (const store::FoundFlush& found : contents.flushes) {
+    const store::Version& version = found.flush.version;
+    last_stamp = std::max({last_stamp, version.stamp, found.flush.begun});
+    if (found.is_committed && !history.voids(version)) versions.insert(version);
+  }
+  if (versions.empty()) throw Error(fmt::format("{} holds no checkpoint", path));
+  const store::Version newest = *versions.rbegin();
+  if (versions.size() == 1)
+    throw Error(fmt::format("{} holds no checkpoint older than {}", path, newest.label));
+
+  const store::Version fallback = *std::next(versions.rbegin());
+  history.add({.next = last_stamp + 1, .restored = fallback.stamp});
+  folder.record_history(history);
+  return fmt::format("The run will go on from checkpoint {}, in place of {}.", fallback.label,
+                     newest.label);
+}
+
+}  // namespace
+
+int run_rewind(launch::Words words) {
+  bool wants_help = false;
+  const std::vector<launch::Flag> flags{
+      {{"--help", "-h"}, {}, "Show this", [&](launch::Words) { wants_help = true; }}};
+  const launch::Words rest = launch::parse_flags(flags, words);
+  if (wants_help) {
+    fmt::print(help_text, launch::describe_flags(flags));
+    return EXIT_SUCCESS;
+  }
+  if (rest.size() != 1) throw Error("name one folder: the job's --checkpoint-dir");
+  fmt::print("{}\n", rewind(rest.front()));
+  return EXIT_SUCCESS;
+}
+
+}  // namespace tocsin::tools
