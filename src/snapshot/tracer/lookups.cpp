@@ -10,8 +10,12 @@
 namespace tocsin::snapshot::files {
 
 std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
-  const auto known = std::ranges::find(image::lookup_calls, number, &image::LookupCall::number);
-  if (known == image::lookup_calls.end()) return std::nullopt;
+  constexpr auto removals = std::to_array<image::LookupCall>({{SYS_unlink}, {SYS_unlinkat, 1}});
+  const bool removes = number == SYS_unlink || number == SYS_unlinkat;
+  using Calls = std::span<const image::LookupCall>;
+  const Calls calls = removes ? Calls(removals) : Calls(image::lookup_calls);
+  const auto known = std::ranges::find(calls, number, &image::LookupCall::number);
+  if (known == calls.end()) return std::nullopt;
   const int open_flags = known->opens ? call.integer(known->flags_index) : 0;
   if ((open_flags & O_CREAT) != 0 || (open_flags & O_ACCMODE) == O_WRONLY) return std::nullopt;
 
@@ -20,6 +24,9 @@ std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
   if (!path.starts_with('/') || is_kernel_interface(path)) return std::nullopt;
 
   Lookup lookup{.path = std::move(path), .call = number};
+  lookup.is_from_working_folder =
+      folder == AT_FDCWD && call.read<char>(call.argument(known->path_index)) != '/';
+  if (removes) lookup.kind = Lookup::Kind::discards;
   if (number == SYS_chdir) lookup.kind = Lookup::Kind::enters;
   if (number == SYS_readlink || number == SYS_readlinkat ||
       (open_flags & (O_PATH | O_DIRECTORY)) != 0) {

@@ -108,10 +108,12 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
 }
 
 void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
+  const std::optional<NodeId> node = node_of(thread);
+  if (!node) return;
+  inputs_.note_links(lookup, *node);
   // Only a resume compares what was missing.
-  if (lookup.kind == Lookup::Kind::tests && !outputs_.is_durable()) return;
-  if (const std::optional<NodeId> node = node_of(thread))
-    inputs_.on_lookup(lookup, *node, tracer_.families().first_of(thread));
+  if (outputs_.is_durable())
+    inputs_.note_if_missing(lookup, *node, tracer_.families().first_of(thread));
 }
 
 void NodeFiles::on_change(const Journal& journal, const std::string& path) {

@@ -27,13 +27,13 @@ def test_signals_programs_caches_and_outputs_may_appear(next_run):
     def start():
         return next_run().start(STEPS, f"0:{looking}; true", "1:echo 1 >early", "@a", "1:echo 1 >late", "@b", ranks=2, nodes=2, flags=ON_DISK)
 
-    looking = ("cat early late flag; for step in 1 2; do cat STOP; done; (PATH=$PWD/bin:$PATH; date; uname); "
+    looking = ("cat early late flag; rm -f status; for step in 1 2; do cat STOP; done; (PATH=$PWD/bin:$PATH; date; uname); "
                "/usr/bin/python3 -B -c 'import physics'")
     shell(next_run(), "mkdir bin; echo g=1 >physics.py")
     save_at(job := start(), "a")
     go_on(job, "a", "b")
     kill_all(job)
-    shell(job, "echo now >STOP; touch flag b; cp /bin/date bin; echo '#!/bin/sh' >bin/uname; chmod +x bin/uname; "
+    shell(job, "echo now | tee status >STOP; touch flag b; cp /bin/date bin; echo '#!/bin/sh' >bin/uname; chmod +x bin/uname; "
                "/usr/bin/python3 -m compileall -q physics.py")
     assert start().wait() == 0
 
@@ -61,6 +61,16 @@ def test_a_resume_is_refused_if_a_link_now_leads_to_another_folder(next_run, pas
     refused = start()
     assert refused.wait() != 0 and f"now leads to {job.folder}/new" in refused.stderr
     assert start("--same-files", "data").wait() == 0
+
+
+def test_a_link_that_was_only_listed_may_change(next_run):
+    def start():
+        return next_run().start(STEPS, "0:ls -l; cat old/year $PWD/year", "@a", flags=ON_DISK)
+
+    shell(next_run(), TWO_YEARS + "; echo 1 >year; ln -s . latest")
+    stop_at(job := start(), "a")
+    shell(job, "ln -sfn new data; ln -sfn new latest")
+    assert start().wait() == 0
 
 
 def test_a_link_may_lead_to_a_copy_of_its_folder(next_run):

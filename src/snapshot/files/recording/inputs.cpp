@@ -68,18 +68,33 @@ void Inputs::before(const change::Change& change, NodeId node) {
   note_made_name(change);
 }
 
-void Inputs::on_lookup(const Lookup& lookup, NodeId node, pid_t rank) {
-  if (!cached_status_of(lookup.path)) {
-    if (is_absence(errno) && !exemptions_.covers(lookup.path))
-      absences_.on_missing(lookup, node, rank);
-    return;
+void Inputs::note_if_missing(const Lookup& lookup, NodeId node, pid_t rank) {
+  if (lookup.kind == Lookup::Kind::discards || cached_status_of(lookup.path)) {
+    absences_.forget(lookup.path);
+  } else if (is_absence(errno) && !exemptions_.covers(lookup.path)) {
+    absences_.on_missing(lookup, node, rank);
   }
-  absences_.forget(lookup.path);
-  if (lookup.kind == Lookup::Kind::tests) return;
-  note_alias({.path = lookup.path,
-              .input = resolve_path(lookup.path),
-              .is_entered = lookup.kind == Lookup::Kind::enters},
-             node);
+}
+
+// `realpath` reads a link in order to go there, and `ls -l` only to show it. So a resolved link
+// counts once the node goes on from its target, by an absolute path or a folder's descriptor. One
+// that leads to the job's working folder never does, since the job knows that way anyhow.
+void Inputs::note_links(const Lookup& lookup, NodeId node) {
+  if (!lookup.is_from_working_folder && !resolved_.empty()) {
+    for (std::string place = lookup.path; place != "/"; place = parent_of(place)) {
+      const auto resolved = resolved_.extract({place, node});
+      if (!resolved) continue;
+      for (const std::string& path : resolved.mapped()) note_alias({path, place}, node);
+    }
+  }
+  if (lookup.kind != Lookup::Kind::enters && lookup.kind != Lookup::Kind::resolves) return;
+  const std::string real = resolve_path(lookup.path);
+  if (real == lookup.path || !cached_status_of(real)) return;
+  if (lookup.kind == Lookup::Kind::enters) {
+    note_alias({.path = lookup.path, .input = real, .is_entered = true}, node);
+  } else if (!is_at_or_under(working_folder_, real)) {
+    resolved_[{real, node}].insert(lookup.path);
+  }
 }
 
 void Inputs::note_alias(Alias alias, NodeId node) {
@@ -339,6 +354,7 @@ void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records)
   entries_.clear();
   changed_.clear();
   aliases_.clear();
+  resolved_.clear();
   made_names_.clear();
   new_names_.clear();
   absences_.restore(records);

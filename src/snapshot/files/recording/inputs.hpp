@@ -36,8 +36,9 @@ class Inputs {
 
   // For each call of `node` that has yet to run. Throws Error if it must not.
   void before(const change::Change& change, NodeId node);
+  void note_links(const Lookup& lookup, NodeId node);
   // `rank` is the first process of the rank that the caller belongs to.
-  void on_lookup(const Lookup& lookup, NodeId node, pid_t rank);
+  void note_if_missing(const Lookup& lookup, NodeId node, pid_t rank);
   void on_changed_by_job(const std::string& path);
 
   // A checkpoint takes these steps in order. Only the first needs the processes to be parked.
@@ -90,6 +91,9 @@ class Inputs {
   std::set<std::string> changed_;
   std::map<Key, AliasEntry> aliases_;
   std::map<Key, AliasEntry> aliases_at_cut_;
+  // Paths with symbolic links that a node has resolved, by their real paths. See `note_links`.
+  std::map<Key, std::set<std::string>> resolved_;
+  std::string working_folder_ = resolve_path(".");
   std::set<std::string> made_names_;  // See NodeRecord.
   std::set<std::string> new_names_;   // Those of this version, which may have gone again.
 };

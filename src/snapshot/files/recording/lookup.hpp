@@ -4,17 +4,19 @@
 
 namespace tocsin::snapshot::files {
 
-// A system call that is about to look up a path, and changes nothing.
+// A system call that is about to look up a path.
 struct Lookup {
   enum class Kind {
     tests,     // It shows whether the file is there: `stat`, `access`, or an open for reading.
     resolves,  // Later calls can bypass the path's symbolic links: `readlink`, or a folder's open.
     enters,    // The same, by `chdir`.
+    discards,  // It removes the file if there is one, so the program has no use for it: `rm -f`.
   };
 
   std::string path;  // Absolute, with its symbolic links.
   long call = 0;     // The system call's number.
   Kind kind = Kind::tests;
+  bool is_from_working_folder = false;  // The program gave a path relative to that.
 };
 
 }  // namespace tocsin::snapshot::files
