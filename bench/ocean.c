@@ -1,0 +1,137 @@
+// The program that goodput.py runs: a stand-in for an ocean model that knows nothing of faults.
+//
+//   ocean STEPS MIB_PER_RANK
+//
+// Each step swaps halos of uneven sizes with four neighbours, mixes them into the fields, and ends
+// in an allreduce. The fields are random bits. 70% of them are rewritten every few steps, and the
+// rest are only read, as a grid is. A wrong bit anywhere changes the final checksum.
+//
+//   out/log            rank 0 appends a line in every step
+//   out/history        all ranks add a record with MPI-IO
+//   out/restart.RANK   each rank writes a new one, and renames it over the last
+#include <mpi.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+enum {
+  sides = 4,
+  halo_words_max = 16384,
+  steps_per_sweep = 4,
+  steps_per_history = 100,
+  steps_per_restart = 1000,
+  history_share = 1024,  // A record holds one word in so many of the fields.
+  restart_share = 64,
+};
+
+static int rank, size;
+
+static void require(int holds, const char* what) {
+  if (holds) return;
+  fprintf(stderr, "ocean: rank %d could not %s\n", rank, what);
+  MPI_Abort(MPI_COMM_WORLD, 3);
+}
+
+// One to one in each argument, so that a difference never dies out.
+static uint64_t mix(uint64_t a, uint64_t b) {
+  uint64_t x = (a + 1) * 0x9e3779b97f4a7c15u + b * 0xbf58476d1ce4e5b9u;
+  x = (x ^ x >> 31) * 0x94d049bb133111ebu;
+  return x ^ x >> 29;
+}
+
+static uint64_t digest(const uint64_t* words, size_t count) {
+  uint64_t sum = 0;
+  for (size_t index = 0; index < count; ++index) sum += mix(words[index], index);
+  return sum;
+}
+
+// The ranks form a torus, as nearly square as their number allows.
+static int neighbour(int side) {
+  int width = 1;
+  for (int each = 1; each * each <= size; ++each) {
+    if (size % each == 0) width = each;
+  }
+  const int height = size / width, x = rank % width, y = rank / width;
+  if (side < 2) return y * width + (x + (side == 1 ? 1 : width - 1)) % width;
+  return (y + (side == 3 ? 1 : height - 1)) % height * width + x;
+}
+
+// Halos are from 1 to 128 KiB. Returns a digest of those that have arrived.
+static uint64_t swap_halos(const uint64_t* edge) {
+  static uint64_t halos[sides][halo_words_max];
+  MPI_Request requests[2 * sides];
+  MPI_Status statuses[2 * sides];
+  for (int side = 0; side < sides; ++side) {
+    const int count = halo_words_max >> mix(rank, side) % 8;
+    MPI_Irecv(halos[side], halo_words_max, MPI_UINT64_T, neighbour(side), side ^ 1, MPI_COMM_WORLD,
+              &requests[side]);
+    MPI_Isend(edge, count, MPI_UINT64_T, neighbour(side), side, MPI_COMM_WORLD,
+              &requests[sides + side]);
+  }
+  MPI_Waitall(2 * sides, requests, statuses);
+  uint64_t sum = 0;
+  for (int side = 0, count = 0; side < sides; ++side) {
+    MPI_Get_count(&statuses[side], MPI_UINT64_T, &count);
+    sum = mix(sum, digest(halos[side], count));
+  }
+  return sum;
+}
+
+static void write_history(long record, const uint64_t* words, int count) {
+  MPI_File file;
+  const MPI_Offset offset = (record * size + rank) * count * (MPI_Offset)sizeof *words;
+  require(!MPI_File_open(MPI_COMM_WORLD, "out/history", MPI_MODE_WRONLY | MPI_MODE_CREATE,
+                         MPI_INFO_NULL, &file) &&
+              !MPI_File_write_at_all(file, offset, words, count, MPI_UINT64_T, MPI_STATUS_IGNORE) &&
+              !MPI_File_close(&file),
+          "write the history");
+}
+
+static void write_restart(const uint64_t* words, size_t count) {
+  char name[64], draft[64];
+  snprintf(name, sizeof name, "out/restart.%d", rank);
+  snprintf(draft, sizeof draft, "out/restart.%d.new", rank);
+  FILE* file = fopen(draft, "wb");
+  require(file && fwrite(words, sizeof *words, count, file) == count && !fclose(file) &&
+              !rename(draft, name),
+          "write its restart file");
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  require(argc == 3 && atol(argv[1]) > 0 && atol(argv[2]) > 0, "read STEPS and MIB_PER_RANK");
+  const long steps = atol(argv[1]);
+  const size_t words = (size_t)atol(argv[2]) << 17;
+  const size_t slice_words = words * 7 / 10 / steps_per_sweep;
+  uint64_t* fields = malloc(words * sizeof *fields);
+  FILE* log = rank == 0 ? fopen("out/log", "a") : NULL;
+  require(fields && (log || rank != 0), "get its memory and its log");
+  for (size_t index = 0; index < words; ++index) fields[index] = mix(rank, index);
+  const uint64_t* grid = fields + words - slice_words;
+
+  uint64_t total = 0;
+  for (long step = 1; step <= steps; ++step) {
+    uint64_t* slice = fields + step % steps_per_sweep * slice_words;
+    uint64_t carry = mix(total, swap_halos(slice));
+    for (size_t index = 0; index < slice_words; ++index)
+      slice[index] = carry = mix(carry, slice[index] + grid[index]);
+    MPI_Allreduce(&carry, &total, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+
+    if (step % steps_per_history == 0)
+      write_history(step / steps_per_history - 1, slice, (int)(words / history_share));
+    if (step % steps_per_restart == 0 || step == steps) write_restart(slice, words / restart_share);
+    if (rank != 0) continue;
+    require(fprintf(log, "%ld %016lx\n", step, total) > 0 && !fflush(log), "write the log");
+    printf("step %ld\n", step);
+    fflush(stdout);
+  }
+
+  const uint64_t own = digest(fields, words);
+  MPI_Reduce(&own, &total, 1, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
+  if (rank == 0)
+    require(fprintf(log, "checksum %016lx\n", total) > 0 && !fclose(log), "end the log");
+  free(fields);
+  return MPI_Finalize();
+}
