@@ -96,8 +96,8 @@ std::optional<store::PossibleCommits> CheckpointServerHost::set_commits_frozen(b
   return std::nullopt;
 }
 
-void CheckpointServerHost::dial_server(NodeId node) {
-  context_.loop.post([this, node] { connections_.dial(node, CheckpointServerLink{}); });
+void CheckpointServerHost::dial_server(NodeId node, store::ChannelId channel) {
+  context_.loop.post([=, this] { connections_.dial(node, CheckpointServerLink{channel}); });
 }
 
 void CheckpointServerHost::on_link_stalled(NodeId node, Instant since) {
@@ -157,6 +157,7 @@ store::ServerInterface& CheckpointServerHost::server() {
         .pool_held_locks = std::bind_front(&CheckpointServerHost::pool_held_locks, this)};
     store::RoomSettings room = settings.checkpoint_room;
     room.nodes_on_machine = settings.nodes_on_machine;
+    room.core_count = (settings.usable_cores - 1) / settings.nodes_on_machine + 1;
     room.location = location_of(settings);
     server_ =
         store::start_server(*this, settings.self, settings.nodes.size(), timeouts, room, user);

@@ -58,7 +58,7 @@ class CheckpointServerHost final : store::AgentInterface {
  private:
   void check_spill_disk();
   std::set<std::string> pool_held_locks(const std::set<std::string>& held);
-  void dial_server(NodeId node) override;
+  void dial_server(NodeId node, store::ChannelId channel) override;
   void on_link_stalled(NodeId node, Instant since) override;
   void on_bytes_moved(std::uint64_t bytes) override { bytes_moved_ += bytes; }
   [[nodiscard]] Instant traffic_held_until() const override { return traffic_held_until_; }

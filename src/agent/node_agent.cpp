@@ -326,8 +326,9 @@ void NodeAgent::on_connected(bool dialled_here, const ConnectRequest& request, D
       [&](const ProcessLink& link) {
         job_.attempt().on_link(link, std::move(socket), dialled_here);
       },
-      [&](CheckpointServerLink) {
-        checkpoint_server_.server().adopt_connection(peer, std::move(socket), dialled_here);
+      [&](CheckpointServerLink link) {
+        checkpoint_server_.server().adopt_connection(peer, link.channel, std::move(socket),
+                                                     dialled_here);
       },
       [&](SentinelLink) { sentinels_.adopt(peer, std::move(socket)); },
       [&](TcpTest) { tcp_tester_.adopt(peer, std::move(socket), dialled_here); },

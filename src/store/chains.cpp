@@ -5,43 +5,59 @@
 namespace tocsin::store {
 namespace {
 
-// When a whole group encodes, this is also about what each link has under way. A rebuild has the
-// group to itself, and needs a block for each of its links, several times over.
-constexpr std::uint64_t encoding_window = 2 << 20;
-constexpr std::uint64_t fetching_window = 12 << 20;
+// The window on a slow network. When a whole group encodes, this is also about what each link has
+// under way. A rebuild has the group to itself, and needs a block for each of its links, several
+// times over.
+constexpr std::uint64_t encoding_window_min = 2 << 20;
+constexpr std::uint64_t fetching_window_min = 12 << 20;
+// On a fast one the window grows for as long as blocks come back within the target, so the store
+// adds no more than that to any queue which the program's messages share.
+constexpr Duration round_trip_target = 25ms;
+constexpr std::uint64_t window_per_worker_max = 6 << 20;
+// A task uses one worker for this much, since each costs connections.
+constexpr std::uint64_t bytes_per_worker_min = 2 << 20;
 
 }  // namespace
 
 Chains::TaskId Chains::start(Task task) {
+  const std::lock_guard lock(mutex_);
+  if (tasks_.empty()) window_ = encoding_window_min;
   const std::uint64_t begin = task.begin;
   tasks_.emplace(++last_id_, Running{std::move(task), begin});
   return last_id_;
 }
 
 void Chains::cancel(TaskId id) {
-  const auto entry = tasks_.extract(id);
-  if (!entry) return;
-  for (const auto& [offset, block] : entry.mapped().under_way) bytes_under_way_ -= block.size;
+  if (tasks_.contains(id)) std::ignore = remove(id);
+}
+
+Chains::Running Chains::remove(TaskId id) {
+  const auto closed = gate_.close();
+  const std::lock_guard lock(mutex_);
+  Running running = std::move(tasks_.extract(id).mapped());
+  for (const auto& [offset, sent] : running.under_way) release(sent);
+  return running;
 }
 
 void Chains::advance() {
-  const auto has_ended = [](const auto& entry) {
-    return entry.second.broken_at || entry.second.done() >= entry.second.task.end;
-  };
   for (;;) {
-    for (const bool is_encoding : {false, true}) {
-      for (auto& [id, running] : tasks_) {
-        if (running.task.is_encoding == is_encoding) send_more(id, running);
-      }
-    }
-    const auto ended = std::ranges::find_if(tasks_, has_ended);
+    std::unique_lock lock(mutex_);
+    send_more();
+    const auto ended =
+        std::ranges::find_if(tasks_, [](const auto& entry) { return entry.second.has_ended(); });
     if (ended == tasks_.end()) return;
-    Running& running = ended->second;
-    const auto on_end = std::move(running.task.on_end);
-    const auto outcome =
-        running.broken_at ? std::optional(Break{*running.broken_at, running.done()}) : std::nullopt;
-    cancel(ended->first);
-    on_end(outcome);
+    lock.unlock();
+    const Running running = remove(ended->first);
+    running.task.on_end(running.broken_at ? std::optional(Break{*running.broken_at, running.done()})
+                                          : std::nullopt);
+  }
+}
+
+void Chains::send_more() {
+  for (const bool is_encoding : {false, true}) {
+    for (auto& [id, running] : tasks_) {
+      if (running.task.is_encoding == is_encoding) send_more(id, running);
+    }
   }
 }
 
@@ -49,76 +65,89 @@ void Chains::advance() {
 // the others.
 void Chains::send_more(TaskId id, Running& running) {
   const Task& task = running.task;
-  const std::uint64_t window = task.is_encoding ? encoding_window : fetching_window;
+  const std::uint64_t window = task.is_encoding ? window_ : std::max(window_, fetching_window_min);
   while (!running.broken_at && running.next < task.end &&
          (running.under_way.empty() || bytes_under_way_ < window)) {
-    Block block = task.block_at(running.next);
-    for (const Term& term : block.terms) {
+    Sent sent{task.block_at(running.next), choose_channel(task), Clock::now()};
+    const auto& [size, terms] = sent.block;
+    for (const Term& term : terms) {
       if (!view_.is_live(term.host)) running.broken_at = term.seat;
     }
-    if (running.broken_at) return;
-    forward({self_,
-             id,
-             running.next,
-             block.size,
-             task.layout,
-             task.is_encoding,
-             {block.terms.rbegin(), block.terms.rend()}},
-            {});
-    bytes_under_way_ += block.size;
-    const std::uint64_t offset = std::exchange(running.next, running.next + block.size);
-    running.under_way.emplace(offset, std::move(block));
+    if (running.broken_at) return handlers_.request_advance();
+    handlers_.send(sent.channel, terms.empty() ? self_ : terms.front().host,
+                   Chain{self_,
+                         id,
+                         running.next,
+                         size,
+                         task.layout,
+                         task.is_encoding,
+                         {terms.rbegin(), terms.rend()}});
+    bytes_under_way_ += size;
+    loads_[sent.channel] += size;
+    const std::uint64_t offset = std::exchange(running.next, running.next + size);
+    running.under_way.emplace(offset, std::move(sent));
   }
 }
 
-void Chains::on_chain(Chain chain, Bytes sum) {
-  if (chain.size > block_size) return;
-  if (sum.size() != chain.size) {
-    sum = blocks_.take(chain.size);
-    std::ranges::fill(sum, std::byte{0});
-  }
-  for (; !chain.terms.empty() && chain.terms.back().host == self_; chain.terms.pop_back()) {
-    if (holdings_.add_term(chain.layout, chain.terms.back(), sum)) continue;
-    return send_(chain.requester, BrokenChain{chain.task, chain.terms.back().seat}, {});
-  }
-  if (!chain.terms.empty() || chain.requester != self_) {
-    return forward(std::move(chain), std::move(sum));
-  }
-  accept(chain, sum);
-  blocks_.give_back(std::move(sum));
+// A task of one block is not worth a thread, so a job with small checkpoints starts none.
+ChannelId Chains::choose_channel(const Task& task) const {
+  if (task.end <= block_size) return server_channel;
+  const std::size_t count =
+      std::clamp<std::size_t>(task.end / bytes_per_worker_min, 1, loads_.size() - 1);
+  const auto first = loads_.begin() + 1;
+  return std::min_element(first, first + static_cast<std::ptrdiff_t>(count)) - loads_.begin();
 }
 
-void Chains::forward(Chain chain, Bytes sum) {
-  const NodeId next = chain.terms.empty() ? chain.requester : chain.terms.back().host;
-  send_(next, std::move(chain), std::move(sum));
+void Chains::release(const Sent& sent) {
+  bytes_under_way_ -= sent.block.size;
+  loads_[sent.channel] -= sent.block.size;
+}
+
+// In one round trip the window doubles, or else halves.
+void Chains::adjust_window(const Sent& answered) {
+  const std::uint64_t size = answered.block.size;
+  const bool is_prompt = Clock::now() - answered.time < round_trip_target;
+  window_ = std::clamp(is_prompt ? window_ + size : window_ - std::min(window_, size / 2),
+                       encoding_window_min, window_per_worker_max * (loads_.size() - 1));
 }
 
 void Chains::accept(const Chain& chain, ByteView sum) {
+  std::unique_lock lock(mutex_);
   const auto task = tasks_.find(chain.task);
   if (task == tasks_.end()) return;
   Running& running = task->second;
-  const auto block = running.under_way.find(chain.offset);
-  if (block == running.under_way.end() || block->second.size != sum.size()) return;
-  running.task.buffer->write(chain.offset, sum);
-  bytes_under_way_ -= sum.size();
-  running.under_way.erase(block);
+  const auto awaited = running.under_way.find(chain.offset);
+  if (awaited == running.under_way.end() || awaited->second.block.size != sum.size()) return;
+  release(awaited->second);
+  adjust_window(awaited->second);
+  running.under_way.erase(awaited);
+  send_more();
+  if (running.has_ended()) handlers_.request_advance();
+  // The task cannot be removed while this thread is inside the gate.
+  lock.unlock();
+  running.task.on_sum(chain.offset, sum);
 }
 
 void Chains::on_broken_chain(const BrokenChain& notice) {
+  const std::lock_guard lock(mutex_);
   const auto task = tasks_.find(notice.task);
-  if (task != tasks_.end()) task->second.broken_at = notice.seat;
+  if (task == tasks_.end()) return;
+  task->second.broken_at = notice.seat;
+  handlers_.request_advance();
 }
 
 void Chains::on_eviction(NodeId node) {
+  const std::lock_guard lock(mutex_);
   for (auto& [id, running] : tasks_) {
-    for (const auto& [offset, block] : running.under_way) {
-      const auto term = std::ranges::find(block.terms, node, &Term::host);
-      if (term != block.terms.end()) running.broken_at = term->seat;
+    for (const auto& [offset, sent] : running.under_way) {
+      const auto term = std::ranges::find(sent.block.terms, node, &Term::host);
+      if (term != sent.block.terms.end()) running.broken_at = term->seat;
     }
   }
 }
 
 Work Chains::work() const {
+  const std::lock_guard lock(mutex_);
   Work work;
   for (const auto& [id, running] : tasks_) {
     (running.task.is_encoding ? work.to_encode : work.to_restore) +=

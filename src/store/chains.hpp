@@ -2,21 +2,25 @@
 
 #include <functional>
 #include <map>
+#include <mutex>
 #include <optional>
 
 #include "protocol/checkpoints/view.hpp"
-#include "store/block_pool.hpp"
-#include "store/holdings.hpp"
+#include "store/interfaces.hpp"
+#include "store/messages.hpp"
+#include "store/worker_gate.hpp"
 
 namespace tocsin::store {
 
-// Fills buffers with weighted sums of other nodes' bytes, and adds this node's terms to theirs.
-// That one operation copies a shard, computes a parity and rebuilds a lost shard.
+// Asks other nodes for weighted sums of their bytes, block by block. That one operation copies a
+// shard, computes a parity and rebuilds a lost shard. This is the requester's side; see Relay for
+// the other.
 //
 // Each block of a sum passes through the nodes that have its terms, as in repair pipelining (Li et
 // al., USENIX ATC 2017). So a sum of many terms costs each link one block, where gathering the
-// terms would cost the requester's link all of them. The other nodes keep no state, and the
-// requester has a bounded number of bytes under way, which bounds every queue.
+// terms would cost the requester's link all of them. The requester has a bounded number of bytes
+// under way, which bounds every queue. It gives each block to its least busy channel, so a worker
+// that shares its core with a busy rank just gets fewer.
 class Chains {
  public:
   using TaskId = std::uint64_t;  // Never 0.
@@ -32,52 +36,79 @@ class Chains {
   struct Task {
     DecisionId layout;
     bool is_encoding = false;  // Other tasks go first, since a process may be waiting for them.
-    BufferPointer buffer;
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
+    // Workers call these two as well, inside the gate, and several may be in `on_sum` at once.
     std::function<Block(std::uint64_t offset)> block_at;
-    // Never called from `start`.
+    std::function<void(std::uint64_t offset, ByteView sum)> on_sum;
+    // Called from `advance`, after the last `on_sum` has returned.
     std::function<void(std::optional<Break>)> on_end;
   };
+  // Both may be called on any thread, and must not call back at once.
+  struct Handlers {
+    std::function<void(ChannelId channel, NodeId to, PeerMessage message)> send;
+    std::function<void()> request_advance;
+  };
 
-  Chains(NodeId self, const View& view, const Holdings& holdings, BlockPool& blocks, Sender send)
-      : self_(self), view_(view), holdings_(holdings), blocks_(blocks), send_(std::move(send)) {}
+  Chains(NodeId self, const View& view, const WorkerGate& gate, std::size_t worker_count,
+         Handlers handlers)
+      : self_(self),
+        view_(view),
+        gate_(gate),
+        handlers_(std::move(handlers)),
+        loads_(worker_count + 1) {}
 
+  // These are for the server's thread, outside the gate.
   [[nodiscard]] TaskId start(Task task);
   void cancel(TaskId id);
   // Sends more chains, and ends tasks. Call it after any other call.
   void advance();
-
-  void on_chain(Chain chain, Bytes sum);
-  void on_broken_chain(const BrokenChain& notice);
   void on_eviction(NodeId node);
-
   [[nodiscard]] Work work() const;
 
+  // These are for any thread, inside the gate.
+  void accept(const Chain& chain, ByteView sum);
+  void on_broken_chain(const BrokenChain& notice);
+
  private:
+  struct Sent {
+    Block block;
+    ChannelId channel = 0;
+    Instant time;
+  };
   struct Running {
     Task task;
     std::uint64_t next = 0;
-    std::map<std::uint64_t, Block> under_way;  // By offset.
+    std::map<std::uint64_t, Sent> under_way;  // By offset.
     std::optional<NodeId> broken_at;
 
     [[nodiscard]] std::uint64_t done() const {
       return under_way.empty() ? next : under_way.begin()->first;
     }
+    [[nodiscard]] bool has_ended() const { return broken_at || done() >= task.end; }
   };
 
+  // Takes an existing task out, once no worker is in its `on_sum`.
+  [[nodiscard]] Running remove(TaskId id);
+  // The rest need `mutex_`.
+  void send_more();
   void send_more(TaskId id, Running& running);
-  void forward(Chain chain, Bytes sum);
-  void accept(const Chain& chain, ByteView sum);
+  [[nodiscard]] ChannelId choose_channel(const Task& task) const;
+  void release(const Sent& sent);
+  void adjust_window(const Sent& answered);
 
   NodeId self_;
   const View& view_;
-  const Holdings& holdings_;
-  BlockPool& blocks_;
-  Sender send_;
+  const WorkerGate& gate_;
+  Handlers handlers_;
+
+  // Only the server's thread adds and removes tasks, so it can look one up without the mutex.
+  mutable std::mutex mutex_;
   std::map<TaskId, Running> tasks_;
   TaskId last_id_ = 0;
+  std::vector<std::uint64_t> loads_;  // The bytes under way on each channel.
   std::uint64_t bytes_under_way_ = 0;
+  std::uint64_t window_ = 0;
 };
 
 }  // namespace tocsin::store

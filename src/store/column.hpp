@@ -12,6 +12,10 @@ namespace tocsin::store {
 // The unit of striping and of transfer. It stays in the cache between a socket and the arithmetic.
 inline constexpr std::uint64_t block_size = 256 << 10;
 
+[[nodiscard]] inline std::size_t block_count(std::uint64_t size) {
+  return size / block_size + (size % block_size != 0 ? 1 : 0);
+}
+
 // The shards of one column, in order. Every node that holds parity of the column keeps a copy.
 struct Manifest {
   DecisionId layout;

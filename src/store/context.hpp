@@ -3,8 +3,8 @@
 #include "base/event_loop.hpp"
 #include "protocol/checkpoints/commit.hpp"
 #include "store/buffer_pool.hpp"
-#include "store/chains.hpp"
 #include "store/interfaces.hpp"
+#include "store/workers.hpp"
 
 namespace tocsin::store {
 
@@ -18,11 +18,27 @@ struct ServerContext {
   const BufferPool& buffers;
   Holdings& holdings;
   Chains& chains;
+  Workers& workers;
   Sender send;
+  std::function<void(Shard shard)> take_in;  // See Intake::add.
   // Has the server step its protocol again, after a change that no message or request caused.
   std::function<void()> note_change;
 
   [[nodiscard]] const Watermarks& watermarks() const { return commit.watermarks(); }
+  // As BufferPool::give_memory_back.
+  bool give_memory_back() const {
+    const auto closed = holdings.gate().close();
+    return buffers.give_memory_back(holdings.buffers());
+  }
+  // Has a worker compare a shard with its checksum, unless it is small. `done` is never called at
+  // once.
+  void verify(const Shard& shard, std::function<void(bool is_intact)> done) const {
+    if (shard.info.size <= block_size)
+      return loop.post(std::bind_front(std::move(done), shard.is_intact()));
+    const auto is_intact = std::make_shared<bool>();
+    workers.run([shard, is_intact] { *is_intact = shard.is_intact(); },
+                [done = std::move(done), is_intact] { done(*is_intact); });
+  }
   void log_bad_copy(const Version& version, std::string cause) const {
     agent.log(checkpoint_event(version, "bad_copy", std::move(cause)));
   }

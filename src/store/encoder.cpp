@@ -16,8 +16,9 @@ constexpr Duration retry_interval = 200ms;
 }  // namespace
 
 void Encoder::on_manifest(Manifest manifest) {
-  Seat& seat = context_.holdings.own_seat(manifest.layout);
-  if (seat.manifest_of(manifest.owner) == nullptr) seat.manifests.push_back(std::move(manifest));
+  context_.holdings.change_own_seat(manifest.layout, [&](Seat& seat) {
+    if (seat.manifest_of(manifest.owner) == nullptr) seat.manifests.push_back(std::move(manifest));
+  });
 }
 
 void Encoder::advance() {
@@ -45,16 +46,13 @@ bool Encoder::begin(const Layout& layout) {
   const NodeId self = context_.self;
   Manifest manifest{layout.id, self};
   for (const std::uint32_t number : numbers_in(layout.owners.shards_of(self))) {
-    const ShardKey key{layout.version(), number};
-    // Parity of a damaged shard would replace the parity that can still rebuild it.
-    if (key.version == context_.watermarks().committed.version() &&
-        context_.holdings.drop_if_damaged(key)) {
-      context_.log_bad_copy(key.version, fmt::format("shard {} is damaged in memory", number));
-    }
-    const Shard* shard = context_.holdings.find(key);
+    const Shard* shard = context_.holdings.find({layout.version(), number});
     if (shard == nullptr) return false;
     manifest.shards.push_back(shard->info);
   }
+  // Parity of a damaged shard would replace the parity that can still rebuild it.
+  if (layout.version() == context_.watermarks().committed.version() && !is_verified(manifest))
+    return false;
 
   const ParitySets sets(layout);
   std::set<NodeId> holders;
@@ -64,8 +62,8 @@ bool Encoder::begin(const Layout& layout) {
   for (const NodeId holder : holders) context_.send(holder, manifest, {});
   on_manifest(std::move(manifest));
 
-  Seat& seat = context_.holdings.own_seat(layout.id);
-  seat.layout = layout;
+  context_.holdings.change_own_seat(layout.id, [&](Seat& seat) { seat.layout = layout; });
+  const Seat& seat = *context_.holdings.find(layout.id, self);
   for (ParitySet& set : sets.held_by(self)) {
     if (std::ranges::count(seat.parity, set.number, &Parity::set) == 0) {
       pending_.push_back({std::move(set)});
@@ -75,9 +73,24 @@ bool Encoder::begin(const Layout& layout) {
   return true;
 }
 
+// The first call for a layout starts the checks.
+bool Encoder::is_verified(const Manifest& manifest) {
+  if (std::exchange(checked_for_, manifest.layout) == manifest.layout) return checks_left_ == 0;
+  for (const ShardInfo& info : manifest.shards) {
+    ++checks_left_;
+    context_.verify(*context_.holdings.find(info.key), [this, key = info.key](bool is_intact) {
+      if (!is_intact && context_.holdings.drop_if_damaged(key))
+        context_.log_bad_copy(key.version,
+                              fmt::format("shard {} is damaged in memory", key.number));
+      if (--checks_left_ == 0) context_.note_change();
+    });
+  }
+  return checks_left_ == 0;
+}
+
 void Encoder::compute(std::list<Pending>::iterator pending) {
   const ParitySet& set = pending->set;
-  const Seat& seat = context_.holdings.own_seat(layout_);
+  const Seat& seat = *context_.holdings.find(layout_, context_.self);
   std::vector<std::uint64_t> sizes;
   for (const Lane& lane : set.lanes) {
     const Manifest* manifest = seat.manifest_of(lane.owner);
@@ -91,6 +104,7 @@ void Encoder::compute(std::list<Pending>::iterator pending) {
     if (context_.buffers.would_crowd_out_ranks(size)) return;
     try {
       pending->parity = {.set = set.number, .size = size, .buffer = context_.buffers.take(size)};
+      pending->parity.block_checksums.resize(block_count(size));
     } catch (const NoRoom& problem) {
       return context_.holdings.refuse(layout_.version, problem.what());
     }
@@ -111,10 +125,10 @@ void Encoder::compute(std::list<Pending>::iterator pending) {
   pending->task =
       context_.chains.start({.layout = layout_,
                              .is_encoding = true,
-                             .buffer = pending->parity.buffer,
                              .begin = pending->done,
                              .end = size,
                              .block_at = std::move(block_at),
+                             .on_sum = std::bind_front(&Parity::write_block, &pending->parity),
                              .on_end = std::bind_front(&Encoder::on_end, this, pending)});
 }
 
@@ -124,8 +138,8 @@ void Encoder::on_end(std::list<Pending>::iterator pending, std::optional<Chains:
     pending->done = broken->done;
     return retry_.start(retry_interval);
   }
-  pending->parity.checksum = checksum(pending->parity.bytes());
-  context_.holdings.own_seat(layout_).parity.push_back(std::move(pending->parity));
+  context_.holdings.change_own_seat(
+      layout_, [&](Seat& seat) { seat.parity.push_back(std::move(pending->parity)); });
   pending_.erase(pending);
   context_.note_change();
 }

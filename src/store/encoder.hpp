@@ -29,6 +29,7 @@ class Encoder {
 
   void stop();
   [[nodiscard]] bool begin(const Layout& layout);
+  [[nodiscard]] bool is_verified(const Manifest& manifest);
   void compute(std::list<Pending>::iterator pending);
   void on_end(std::list<Pending>::iterator pending, std::optional<Chains::Break> broken);
 
@@ -36,6 +37,8 @@ class Encoder {
   DecisionId layout_;  // Empty while there is none to work on.
   bool is_complete_ = false;
   std::list<Pending> pending_;
+  DecisionId checked_for_;
+  std::size_t checks_left_ = 0;
   Timer retry_{context_.loop, context_.note_change};
 };
 

@@ -237,7 +237,8 @@ Descriptor Folder::open_to_change(const OpenFolder& folder, const Flush& flush) 
 
 void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
                    const std::function<bool()>& stop_requested) const {
-  const Bytes head = encode_part_head(flush, seat);
+  const Seat sealed = seat.sealed();
+  const Bytes head = encode_part_head(flush, sealed);
   std::vector<ByteView> pieces{head};
   const auto add_piece = [&](ByteView bytes, std::uint64_t expected) {
     if (stop_requested()) throw Error("the job is over");
@@ -246,7 +247,7 @@ void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard
     on_progress_(0);
   };
   for (const Shard& shard : shards) add_piece(shard.bytes(), shard.info.checksum);
-  for (const Parity& parity : seat.parity) add_piece(parity.bytes(), parity.checksum);
+  for (const Parity& parity : sealed.parity) add_piece(parity.bytes(), parity.checksum);
 
   files_.run([&] {
     const OpenFolder folder = open(FolderUse::write);

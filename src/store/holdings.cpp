@@ -5,16 +5,13 @@
 #include <algorithm>
 
 #include "store/compression.hpp"
-#include "store/erasure_code.hpp"
 
 namespace tocsin::store {
 namespace {
 
-// What lies beyond the end of `source` counts as zeros.
-void add_from(ByteView source, std::uint64_t offset, std::uint8_t weight,
-              std::span<std::byte> sum) {
-  if (offset >= source.size()) return;
-  multiply_add(sum, weight, source.subspan(offset, std::min(sum.size(), source.size() - offset)));
+ByteView clip(ByteView source, std::uint64_t offset, std::size_t size) {
+  source = source.subspan(std::min(offset, source.size()));
+  return source.first(std::min(size, source.size()));
 }
 
 }  // namespace
@@ -24,12 +21,36 @@ const Manifest* Seat::manifest_of(NodeId owner) const {
   return found == manifests.end() ? nullptr : &*found;
 }
 
+Seat Seat::sealed() const {
+  Seat copy = *this;
+  for (Parity& each : copy.parity) {
+    if (each.block_checksums.size() != block_count(each.size)) continue;  // It has one from disk.
+    RunningChecksum whole;
+    for (std::size_t index = 0; index < each.block_checksums.size(); ++index) {
+      const ByteView block = clip(each.bytes(), index * block_size, block_size);
+      whole.add(block);
+      if (checksum(block) != each.block_checksums[index])
+        throw Error("a copy in memory is damaged");
+    }
+    each.checksum = whole.finish();
+  }
+  return copy;
+}
+
+std::size_t Holdings::drop_if(auto& map, const auto& predicate) {
+  if (std::ranges::none_of(map, predicate)) return 0;
+  const auto closed = gate_.close();
+  return std::erase_if(map, predicate);
+}
+
 void Holdings::add(Shard shard) {
+  const auto closed = gate_.close();
   const auto [entry, is_new] = shards_.try_emplace(shard.info.key);
   if (is_new) entry->second = std::move(shard);
 }
 
 void Holdings::add_loaded(Seat seat) {
+  const auto closed = gate_.close();
   const std::pair key(seat.layout.id, seat.node);
   loaded_seats_[key] = std::move(seat);
 }
@@ -46,8 +67,9 @@ const Seat* Holdings::find(const DecisionId& layout, NodeId seat) const {
   return own != seats_.end() && seat == self_ ? &own->second : nullptr;
 }
 
-Seat& Holdings::own_seat(const DecisionId& layout) {
-  return seats_.try_emplace(layout, Seat{.node = self_}).first->second;
+void Holdings::change_own_seat(const DecisionId& layout, const std::function<void(Seat&)>& change) {
+  const auto closed = gate_.close();
+  change(seats_.try_emplace(layout, Seat{.node = self_}).first->second);
 }
 
 void Holdings::expand(const ShardKey& key, const BufferPool& buffers) {
@@ -58,7 +80,8 @@ bool Holdings::drop_if_damaged(const ShardKey& key) {
   const auto found = shards_.find(key);
   if (found == shards_.end()) return false;
   Shard& shard = found->second;
-  if (!shard.is_intact()) return shards_.erase(key) > 0;
+  if (!shard.is_intact())
+    return drop_if(shards_, [&](const auto& entry) { return entry.first == key; }) > 0;
   if (!shard.original) return false;
   const auto [size, expected] = *shard.info.original;
   if (checksum(shard.original->bytes().first(size)) != expected) shard.original = nullptr;
@@ -67,14 +90,14 @@ bool Holdings::drop_if_damaged(const ShardKey& key) {
 
 void Holdings::drop_obsolete(const Watermarks& watermarks) {
   const auto is_dropped = retention_.advance(watermarks);
-  std::erase_if(shards_, [&](const auto& entry) { return is_dropped(entry.first.version); });
-  std::erase_if(refusals_, [&](const auto& entry) { return is_dropped(entry.first); });
-  std::erase_if(seats_, [&](const auto& entry) { return watermarks.is_obsolete(entry.first); });
-  if (!watermarks.is_searching()) loaded_seats_.clear();
+  drop_if(shards_, [&](const auto& entry) { return is_dropped(entry.first.version); });
+  drop_if(refusals_, [&](const auto& entry) { return is_dropped(entry.first); });
+  drop_if(seats_, [&](const auto& entry) { return watermarks.is_obsolete(entry.first); });
+  if (!watermarks.is_searching()) drop_if(loaded_seats_, [](const auto&) { return true; });
 }
 
 bool Holdings::drop_copies(const Layout& layout, const Watermarks& watermarks) {
-  return std::erase_if(shards_, [&](const auto& entry) {
+  return drop_if(shards_, [&](const auto& entry) {
            const ShardKey& key = entry.first;
            const auto is_given_here = [&](const Version& version, const Directory& directory) {
              return version == key.version && directory.node_of(key.number) == self_;
@@ -90,37 +113,37 @@ void Holdings::refuse(const Version& version, const std::string& reason) {
   refusals_.try_emplace(version, fmt::format("node {} {}", index_of(self_), reason));
 }
 
-bool Holdings::add_term(const DecisionId& layout, const Term& term,
-                        std::span<std::byte> sum) const {
+bool Holdings::read(const DecisionId& layout, const Term& term, std::size_t size,
+                    const Reader& reader) const {
   if (term.kind == Term::Kind::shard) {
     const Shard* shard = find({layout.version, term.number});
-    if (shard != nullptr) add_from(shard->bytes(), term.offset, term.weight, sum);
+    if (shard != nullptr) reader(0, clip(shard->bytes(), term.offset, size));
     return shard != nullptr;
   }
   const Seat* seat = find(layout, term.seat);
   if (seat == nullptr) return false;
   if (term.kind == Term::Kind::column) {
     const Manifest* manifest = seat->manifest_of(term.seat);
-    return manifest != nullptr && add_column(*manifest, term, sum);
+    return manifest != nullptr && read_column(*manifest, term.offset, size, reader);
   }
   const auto parity = std::ranges::find(seat->parity, term.number, &Parity::set);
-  if (parity != seat->parity.end()) add_from(parity->bytes(), term.offset, term.weight, sum);
+  if (parity != seat->parity.end()) reader(0, clip(parity->bytes(), term.offset, size));
   return parity != seat->parity.end();
 }
 
-bool Holdings::add_column(const Manifest& manifest, const Term& term,
-                          std::span<std::byte> sum) const {
-  std::uint64_t offset = term.offset;
+bool Holdings::read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,
+                           const Reader& reader) const {
+  std::size_t done = 0;
   for (const ShardInfo& info : manifest.shards) {
-    if (sum.empty()) break;
+    if (done == size) break;
     if (offset >= info.size) {
       offset -= info.size;
       continue;
     }
     const Shard* shard = find(info.key);
     if (shard == nullptr) return false;
-    add_from(shard->bytes(), offset, term.weight, sum);
-    sum = sum.subspan(std::min(sum.size(), info.size - std::exchange(offset, 0)));
+    const ByteView piece = clip(shard->bytes(), std::exchange(offset, 0), size - done);
+    reader(std::exchange(done, done + piece.size()), piece);
   }
   return true;
 }

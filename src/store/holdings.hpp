@@ -9,16 +9,23 @@
 #include "protocol/checkpoints/retention.hpp"
 #include "store/buffer_pool.hpp"
 #include "store/messages.hpp"
+#include "store/worker_gate.hpp"
 
 namespace tocsin::store {
 
 struct Parity {
   std::uint32_t set = 0;
   std::uint64_t size = 0;
-  std::uint64_t checksum = 0;
+  std::uint64_t checksum = 0;  // Of all its bytes. Only a flush needs it: see Seat::sealed.
   BufferPointer buffer;
+  std::vector<std::uint64_t> block_checksums;  // Empty if it was read from disk.
 
   [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(size); }
+  // Several threads may write different blocks at once.
+  void write_block(std::uint64_t offset, ByteView block) {
+    block_checksums[offset / block_size] = tocsin::checksum(block);
+    buffer->write(offset, block);
+  }
   static auto fields(auto& self) { return std::tie(self.set, self.size, self.checksum); }
 };
 
@@ -30,15 +37,22 @@ struct Seat {
   std::vector<Parity> parity;       // Only what is complete.
 
   [[nodiscard]] const Manifest* manifest_of(NodeId owner) const;
+  // A copy in which each parity has its `checksum`. Throws Error if one is damaged.
+  [[nodiscard]] Seat sealed() const;
   static auto fields(auto& self) {
     return std::tie(self.layout, self.node, self.manifests, self.parity);
   }
 };
 
 // All that one node keeps of checkpoints: shards, and its seats in layouts.
+//
+// Workers may use the const methods while they are inside `gate()`. The other methods are for the
+// server's thread, and close the gate. So must whoever moves or overwrites a buffer that is held.
 class Holdings {
  public:
   explicit Holdings(NodeId self) : self_(self) {}
+
+  [[nodiscard]] const WorkerGate& gate() const { return gate_; }
 
   void add(Shard shard);
   void add_loaded(Seat seat);
@@ -46,8 +60,8 @@ class Holdings {
   // Gives a compressed shard its original. Throws NoRoom.
   void expand(const ShardKey& key, const BufferPool& buffers);
   [[nodiscard]] const Seat* find(const DecisionId& layout, NodeId seat) const;
-  // This node's seat, which is made if need be.
-  [[nodiscard]] Seat& own_seat(const DecisionId& layout);
+  // Changes this node's seat, which is made if need be.
+  void change_own_seat(const DecisionId& layout, const std::function<void(Seat&)>& change);
   // Drops the shard, or else its original, if that is damaged. Returns whether either was.
   [[nodiscard]] bool drop_if_damaged(const ShardKey& key);
   // Drops all that the watermarks show to be of no more use.
@@ -63,9 +77,11 @@ class Holdings {
     return refusals_.contains(version);
   }
 
-  // Adds the term to `sum`. Returns false if this node lacks what it names.
-  [[nodiscard]] bool add_term(const DecisionId& layout, const Term& term,
-                              std::span<std::byte> sum) const;
+  // Passes the first `size` bytes of the term to `reader`, in order and in one piece for each shard
+  // that they span. They may end early. Returns false if this node lacks what the term names.
+  using Reader = std::function<void(std::size_t offset, ByteView piece)>;
+  [[nodiscard]] bool read(const DecisionId& layout, const Term& term, std::size_t size,
+                          const Reader& reader) const;
   [[nodiscard]] Description describe(const Describe& question) const;
 
   [[nodiscard]] std::vector<Holding> report() const;
@@ -83,10 +99,13 @@ class Holdings {
 
  private:
   [[nodiscard]] std::uint64_t bytes_of(const Version& version) const;
-  [[nodiscard]] bool add_column(const Manifest& manifest, const Term& term,
-                                std::span<std::byte> sum) const;
+  [[nodiscard]] bool read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,
+                                 const Reader& reader) const;
+  // As std::erase_if. It closes the gate only if there is something to erase.
+  std::size_t drop_if(auto& map, const auto& predicate);
 
   NodeId self_;
+  WorkerGate gate_;
   std::map<ShardKey, Shard> shards_;
   std::map<DecisionId, Seat> seats_;
   std::map<std::pair<DecisionId, NodeId>, Seat> loaded_seats_;  // From disk, during a search.

@@ -20,12 +20,17 @@
 
 namespace tocsin::store {
 
+// Two servers are joined by several channels, each with its own thread and connections. The first
+// carries the protocol, and the rest are the workers'.
+using ChannelId = std::uint8_t;
+inline constexpr ChannelId server_channel = 0;
+
 // The agent, as the server sees it. May be called from any thread.
 class AgentInterface {
  public:
   // Asks for a connection to another node's server. The agent keeps trying until it has called
   // `adopt_connection` on both servers, or that node is evicted.
-  virtual void dial_server(NodeId node) = 0;
+  virtual void dial_server(NodeId node, ChannelId channel) = 0;
   // Called about once a second while no data has reached that node for 2 s or more. A receiver that
   // is only slow to read does not count.
   virtual void on_link_stalled(NodeId node, Instant since) = 0;
@@ -86,7 +91,8 @@ class ServerInterface {
   // Turns on flushing to disk. The server itself then tells the user when that goes wrong.
   virtual void use_folder(const std::string& name) = 0;
   // An authenticated, nonblocking TCP connection. `dialled` says whether this end asked for it.
-  virtual void adopt_connection(NodeId peer, Descriptor socket, bool dialled) = 0;
+  virtual void adopt_connection(NodeId peer, ChannelId channel, Descriptor socket,
+                                bool dialled) = 0;
   // From now on, nothing that `node` sends may be accepted.
   virtual void on_eviction(NodeId node) = 0;
   [[nodiscard]] virtual Confirmed confirmed() const = 0;

@@ -1,6 +1,7 @@
 // The messages between checkpoint servers.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -87,6 +88,10 @@ struct ForwardedList {
 
 using PeerMessage = std::variant<Chain, BrokenChain, Manifest, Describe, Description, Recheck,
                                  Report, Watermarks, ForwardedList, Response>;
+
+// Only these travel on the workers' channels.
+template <typename Message>
+concept PartOfSum = std::same_as<Message, Chain> || std::same_as<Message, BrokenChain>;
 
 // Sends to any node, this one included, and never calls back at once. What is for an evicted node
 // is dropped.

@@ -114,7 +114,8 @@ void OutboundStream::fill_window() {
 
 void OutboundStream::dial() {
   if (socket_) abort_connection(socket_.release());
-  if (!unacknowledged_.empty() && !std::exchange(is_dialling_, true)) agent_.dial_server(peer_);
+  if (!unacknowledged_.empty() && !std::exchange(is_dialling_, true))
+    agent_.dial_server(peer_, channel_);
 }
 
 void OutboundStream::transmit() {

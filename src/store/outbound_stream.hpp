@@ -23,8 +23,9 @@ class OutboundStream {
  public:
   static constexpr std::uint64_t window = 4 << 20;
 
-  OutboundStream(EventLoop& loop, AgentInterface& agent, BlockPool& blocks, NodeId peer)
-      : loop_(loop), agent_(agent), blocks_(blocks), peer_(peer) {}
+  OutboundStream(EventLoop& loop, AgentInterface& agent, BlockPool& blocks, NodeId peer,
+                 ChannelId channel = server_channel)
+      : loop_(loop), agent_(agent), blocks_(blocks), peer_(peer), channel_(channel) {}
   OutboundStream(const OutboundStream&) = delete;
   OutboundStream& operator=(const OutboundStream&) = delete;
 
@@ -67,6 +68,7 @@ class OutboundStream {
   AgentInterface& agent_;
   BlockPool& blocks_;
   NodeId peer_;
+  ChannelId channel_;
 
   IoWatcher socket_;
   bool is_dialling_ = false;

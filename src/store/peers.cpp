@@ -12,14 +12,14 @@ namespace {
 constexpr Duration turn_interval = 2ms;
 constexpr Duration surplus_interval = 10ms;
 
-// In each direction. The least is enough for the peers that every checkpoint needs.
-std::ptrdiff_t connections_max() { return std::max(::sysconf(_SC_OPEN_MAX) / 8, 16L); }
-
 }  // namespace
 
-Peers::Peers(NodeId self, const View& view, EventLoop& loop, AgentInterface& agent,
-             BlockPool& blocks, Receiver receiver)
+std::ptrdiff_t Peers::connections_max() { return std::max(::sysconf(_SC_OPEN_MAX) / 8, 16L); }
+
+Peers::Peers(NodeId self, ChannelId channel, const View& view, EventLoop& loop,
+             AgentInterface& agent, BlockPool& blocks, Receiver receiver)
     : self_(self),
+      channel_(channel),
       view_(view),
       loop_(loop),
       agent_(agent),
@@ -100,7 +100,7 @@ void Peers::on_eviction(NodeId node) {
 }
 
 OutboundStream& Peers::outbound(NodeId peer) {
-  return outbound_.try_emplace(peer, loop_, agent_, blocks_, peer).first->second;
+  return outbound_.try_emplace(peer, loop_, agent_, blocks_, peer, channel_).first->second;
 }
 
 void Peers::deliver_to_self() {

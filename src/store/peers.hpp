@@ -11,7 +11,7 @@
 
 namespace tocsin::store {
 
-// The streams between this checkpoint server and the others, each made on first use.
+// The streams of one channel between this checkpoint server and the others, each made on first use.
 //
 // Every node of a job may ask one server for the same shard. So the connections in each direction
 // get only a share of the process's descriptors, and streams take turns at them.
@@ -19,8 +19,11 @@ class Peers {
  public:
   using Receiver = std::function<void(NodeId from, PeerMessage message, Bytes payload)>;
 
-  Peers(NodeId self, const View& view, EventLoop& loop, AgentInterface& agent, BlockPool& blocks,
-        Receiver receiver);
+  Peers(NodeId self, ChannelId channel, const View& view, EventLoop& loop, AgentInterface& agent,
+        BlockPool& blocks, Receiver receiver);
+
+  // In each direction. The least is enough for the peers that every checkpoint needs.
+  [[nodiscard]] static std::ptrdiff_t connections_max();
 
   // As Sender. A Report or Watermarks replaces the last one, if that is still waiting.
   void send(NodeId to, PeerMessage message, Bytes payload);
@@ -38,6 +41,7 @@ class Peers {
   void log_corruption(NodeId peer);
 
   NodeId self_;
+  ChannelId channel_;
   const View& view_;
   EventLoop& loop_;
   AgentInterface& agent_;

@@ -13,8 +13,7 @@ void PressureWatch::advance() {
 
 // One buffer at a time, so that the server's other work goes on in between.
 void PressureWatch::check() {
-  if (context_.buffers.holds_too_much() &&
-      context_.buffers.give_memory_back(context_.holdings.buffers())) {
+  if (context_.buffers.holds_too_much() && context_.give_memory_back()) {
     timer_.start(Duration{});
   }
 }

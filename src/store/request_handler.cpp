@@ -4,7 +4,6 @@
 
 #include "base/overloaded.hpp"
 #include "store/client.hpp"
-#include "store/compression.hpp"
 #include "store/salvage.hpp"
 #include "store/wording.hpp"
 
@@ -200,10 +199,7 @@ Reply RequestHandler::publish(Publish request) {
   }
   Shard shard{{request.key, request.size, 0, std::move(request.summary)}, entry.mapped().buffer};
   shard.buffer->take_back();
-  shard.info.checksum = checksum(shard.bytes());
-  compress_if_worthwhile(shard, context_.buffers);
-  // A process that was killed for a rollback may have its last request read after the rollback.
-  if (!context_.watermarks().is_abandoned(version)) context_.holdings.add(std::move(shard));
+  context_.take_in(std::move(shard));
   return {};
 }
 
@@ -355,8 +351,7 @@ std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
     return Reply{{.failure_text = fetcher_.failure_of(request.key)}};
   }
   // The reader is about to take its memory, and a buffer that it has open can no longer be freed.
-  if (context_.buffers.holds_too_much() &&
-      context_.buffers.give_memory_back(context_.holdings.buffers())) {
+  if (context_.buffers.holds_too_much() && context_.give_memory_back()) {
     context_.note_change();
     return std::nullopt;
   }

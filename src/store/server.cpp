@@ -1,8 +1,6 @@
 #include "store/server.hpp"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <map>
@@ -16,24 +14,18 @@
 #include "store/disk_warnings.hpp"
 #include "store/encoder.hpp"
 #include "store/flusher.hpp"
+#include "store/intake.hpp"
 #include "store/loader.hpp"
 #include "store/peers.hpp"
 #include "store/pressure_watch.hpp"
 #include "store/progress_display.hpp"
+#include "store/relay.hpp"
 #include "store/request_handler.hpp"
 
 namespace tocsin::store {
 namespace {
 
 constexpr Duration work_report_interval = 1s;
-
-// Against a rank that computes, this leaves the server a quarter of a core. Much less would starve
-// it, since ranks that wait may spin, and the thread cannot take its priority back for a restore.
-void give_way_to_ranks() {
-  constexpr int niceness = 5;
-  const auto thread = static_cast<id_t>(::syscall(SYS_gettid));
-  ::setpriority(PRIO_PROCESS, thread, ::getpriority(PRIO_PROCESS, thread) + niceness);
-}
 
 class CheckpointServer final : public ServerInterface {
  public:
@@ -43,7 +35,7 @@ class CheckpointServer final : public ServerInterface {
   void adopt_process(ProcessId process, Descriptor socket) override;
   void submit(Operation operation, std::function<void(Reply)> on_reply) override;
   void use_folder(const std::string& name) override;
-  void adopt_connection(NodeId peer, Descriptor socket, bool dialled) override;
+  void adopt_connection(NodeId peer, ChannelId channel, Descriptor socket, bool dialled) override;
   void on_eviction(NodeId node) override;
   [[nodiscard]] Confirmed confirmed() const override;
   [[nodiscard]] Inventory inventory() const override;
@@ -61,6 +53,10 @@ class CheckpointServer final : public ServerInterface {
  private:
   void on_request(ProcessId process, Request request);
   void on_peer_message(NodeId from, PeerMessage message, Bytes payload);
+  void handle(std::optional<ProcessId> requester, Operation operation,
+              std::function<void(Reply)> respond);
+  void send_on(ChannelId channel, NodeId to, PeerMessage message);
+  void on_close(ProcessId process);
   void after_round();
   void step();
   void carry_out(CommitProtocol::Effects effects);
@@ -71,6 +67,7 @@ class CheckpointServer final : public ServerInterface {
   AgentInterface& agent_;
   NodeId self_;
   Location location_;
+  std::size_t worker_count_;
   EventLoop loop_;
   // Most rounds only pass blocks along chains, and need no step of the protocol.
   bool has_changed_ = false;
@@ -80,9 +77,20 @@ class CheckpointServer final : public ServerInterface {
   BufferPool buffers_;
   BlockPool blocks_;
   Holdings holdings_{self_};
-  Peers peers_{self_,  view_,   loop_,
-               agent_, blocks_, std::bind_front(&CheckpointServer::on_peer_message, this)};
-  Chains chains_{self_, view_, holdings_, blocks_, std::bind_front(&Peers::send, &peers_)};
+  Peers peers_{self_,
+               server_channel,
+               view_,
+               loop_,
+               agent_,
+               blocks_,
+               std::bind_front(&CheckpointServer::on_peer_message, this)};
+  Chains chains_{
+      self_,
+      view_,
+      holdings_.gate(),
+      worker_count_,
+      {std::bind_front(&CheckpointServer::send_on, this), [this] { loop_.post([] {}); }}};
+  Relay relay_{self_, holdings_, chains_, blocks_, std::bind_front(&Peers::send, &peers_)};
   ServerContext context_{self_,
                          loop_,
                          agent_,
@@ -91,8 +99,11 @@ class CheckpointServer final : public ServerInterface {
                          buffers_,
                          holdings_,
                          chains_,
+                         workers_,
                          std::bind_front(&Peers::send, &peers_),
+                         std::bind_front(&Intake::add, &intake_),
                          [this] { has_changed_ = true; }};
+  Intake intake_{context_};
   Encoder encoder_{context_};
   Fetcher fetcher_{context_};
   Disk disk_;
@@ -123,6 +134,8 @@ class CheckpointServer final : public ServerInterface {
   std::atomic<bool> is_indispensable_ = false;
   std::vector<NodeId> evicted_;  // Used only on the agent's thread.
 
+  // The threads come last, so that they end before anything that they use.
+  Workers workers_;
   EventLoopThread thread_{
       loop_,
       "checkpoints",
@@ -135,16 +148,16 @@ CheckpointServer::CheckpointServer(AgentInterface& agent, NodeId self, std::size
     : agent_(agent),
       self_(self),
       location_{self, room.location.kernel, room.location.address},
+      worker_count_(Workers::count_for(room.core_count)),
       view_(node_count),
       commit_(self, view_, timeouts),
       buffers_(room),
-      disk_(context_, timeouts, user, node_count) {
-  loop_.post(give_way_to_ranks);
-}
+      disk_(context_, timeouts, user, node_count),
+      workers_({self_, loop_, agent_, view_, holdings_, chains_}, worker_count_) {}
 
 void CheckpointServer::adopt_process(ProcessId process, Descriptor socket) {
   loop_.post([this, process, held = std::make_shared<Descriptor>(std::move(socket))] {
-    if (clients_.erase(process) > 0) requests_.on_close(process);
+    if (clients_.erase(process) > 0) on_close(process);
     clients_.try_emplace(process, loop_, agent_.waits(), std::move(*held),
                          std::bind_front(&CheckpointServer::on_request, this, process));
   });
@@ -152,8 +165,9 @@ void CheckpointServer::adopt_process(ProcessId process, Descriptor socket) {
 
 void CheckpointServer::submit(Operation operation, std::function<void(Reply)> on_reply) {
   loop_.post([this, operation = std::move(operation), on_reply = std::move(on_reply)] {
-    requests_.handle(std::nullopt, operation, on_reply);
-    has_changed_ = true;
+    const auto proceed = [=, this] { handle(std::nullopt, operation, on_reply); };
+    // The thread that a spill disk has stalled may be a worker.
+    std::holds_alternative<TouchSpilled>(operation) ? workers_.after_all(proceed) : proceed();
   });
 }
 
@@ -181,8 +195,11 @@ void CheckpointServer::expect_ranks(std::optional<std::size_t> count) {
   });
 }
 
-void CheckpointServer::adopt_connection(NodeId peer, Descriptor socket, bool dialled) {
-  loop_.post([this, peer, dialled, held = std::make_shared<Descriptor>(std::move(socket))] {
+void CheckpointServer::adopt_connection(NodeId peer, ChannelId channel, Descriptor socket,
+                                        bool dialled) {
+  loop_.post([=, this, held = std::make_shared<Descriptor>(std::move(socket))] {
+    if (channel != server_channel)
+      return workers_.adopt_connection(channel, peer, std::move(*held), dialled);
     peers_.adopt_connection(peer, std::move(*held), dialled);
   });
 }
@@ -191,7 +208,11 @@ void CheckpointServer::on_eviction(NodeId node) {
   if (node == self_) return;  // The agent is about to exit.
   evicted_.push_back(node);
   loop_.post([this, node] {
-    view_.evict(node);
+    {
+      const auto closed = holdings_.gate().close();
+      view_.evict(node);
+    }
+    workers_.on_eviction(node);
     peers_.on_eviction(node);
     chains_.on_eviction(node);
     fetcher_.on_eviction(node);
@@ -208,15 +229,36 @@ void CheckpointServer::on_request(ProcessId process, Request request) {
       client->second.send(reply);
     }
   };
-  requests_.handle(process, std::move(request.operation), respond);
-  has_changed_ = true;
+  handle(process, std::move(request.operation), respond);
+}
+
+// A request waits until the shards that were published before it are hashed. Those that ranks are
+// parked for need not: a Publish, and the agent's Reserve.
+void CheckpointServer::handle(std::optional<ProcessId> requester, Operation operation,
+                              std::function<void(Reply)> respond) {
+  const bool is_urgent = std::holds_alternative<Publish>(operation) ||
+                         (!requester && std::holds_alternative<Reserve>(operation));
+  auto action = [this, requester, operation = std::move(operation),
+                 respond = std::move(respond)]() mutable {
+    requests_.handle(requester, std::move(operation), std::move(respond));
+    has_changed_ = true;
+  };
+  is_urgent ? action() : intake_.when_done(std::move(action));
+}
+
+void CheckpointServer::on_close(ProcessId process) {
+  intake_.when_done([this, process] { requests_.on_close(process); });
+}
+
+void CheckpointServer::send_on(ChannelId channel, NodeId to, PeerMessage message) {
+  if (channel != server_channel) return workers_.send(channel, to, std::move(message));
+  loop_.post([this, to, message = std::move(message)] { peers_.send(to, message, {}); });
 }
 
 void CheckpointServer::on_peer_message(NodeId from, PeerMessage message, Bytes payload) {
   has_changed_ |= !std::holds_alternative<Chain>(message);
   const Overloaded visitor{
-      [&](Chain& chain) { chains_.on_chain(std::move(chain), std::move(payload)); },
-      [&](BrokenChain& notice) { chains_.on_broken_chain(notice); },
+      [&](PartOfSum auto&) { relay_.on_message(std::move(message), std::move(payload)); },
       [&](Manifest& manifest) { encoder_.on_manifest(std::move(manifest)); },
       [&](Describe& question) { peers_.send(from, holdings_.describe(question), {}); },
       [&](Description& answer) { fetcher_.on_description(from, answer); },
@@ -227,7 +269,9 @@ void CheckpointServer::on_peer_message(NodeId from, PeerMessage message, Bytes p
       [&](Watermarks& watermarks) {
         if (watermarks.is_valid()) commit_.merge(watermarks);
       },
-      [&](ForwardedList& request) { requests_.on_forwarded(from, request); },
+      [&](ForwardedList& request) {
+        intake_.when_done([=, this] { requests_.on_forwarded(from, request); });
+      },
       [&](Response& response) { requests_.on_response(std::move(response)); }};
   std::visit(visitor, message);
 }
@@ -247,7 +291,7 @@ void CheckpointServer::after_round() {
     work_timer_.start(work_report_interval);
   }
   std::erase_if(clients_, [this](const auto& client) {
-    if (client.second.closed()) requests_.on_close(client.first);
+    if (client.second.closed()) on_close(client.first);
     return client.second.closed();
   });
 }
@@ -260,6 +304,7 @@ void CheckpointServer::step() {
   agent_.on_writing(flusher_.is_writing());
   holdings_.drop_obsolete(watermarks);
   peers_.withdraw_obsolete(watermarks);
+  workers_.withdraw_obsolete(watermarks);
   const Version& to_restore =
       watermarks.is_searching() ? watermarks.loading.flush.version : watermarks.newest_safe();
   buffers_.set_aside_for_ranks(

@@ -22,6 +22,7 @@ struct RoomSettings {
   std::uint32_t nodes_on_machine = 1;  // They draw on the same memory.
   // Keeps the redundancy of a node's checkpoints off its own machine.
   checkpoints::Location location;
+  std::size_t core_count = 2;  // This node's share of the machine's.
 };
 
 // The job on whose behalf a node holds a checkpoint folder.

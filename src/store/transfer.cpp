@@ -98,15 +98,18 @@ void Transfer::copy_from(NodeId holder) {
         static_cast<std::uint32_t>(std::min(block_size, shard_.info.size - offset)),
         {{holder, holder, Term::Kind::shard, key_.number, offset}}};
   };
-  const auto on_end = [this, holder](std::optional<Chains::Break> broken) {
-    if (!broken && shard_.is_intact()) return end(Outcome::arrived);
-    if (!broken) context_.send(holder, Recheck{key_.version}, {});
+  const auto on_checked = [this, holder](bool is_intact) {
+    if (is_intact) return end(Outcome::arrived);
+    context_.send(holder, Recheck{key_.version}, {});
     ask_next();
   };
+  const auto on_end = [this, on_checked](std::optional<Chains::Break> broken) {
+    broken ? ask_next() : context_.verify(shard_, lifetime_.guard(on_checked));
+  };
   task_ = context_.chains.start({.layout = {.version = key_.version},
-                                 .buffer = shard_.buffer,
                                  .end = shard_.info.size,
                                  .block_at = block_at,
+                                 .on_sum = std::bind_front(&Buffer::write, shard_.buffer.get()),
                                  .on_end = on_end});
 }
 
@@ -149,10 +152,10 @@ void Transfer::rebuild_from(std::uint64_t offset) {
     return block;
   };
   task_ = context_.chains.start({.layout = rebuild.layout,
-                                 .buffer = shard_.buffer,
                                  .begin = offset,
                                  .end = shard_.info.size,
                                  .block_at = std::move(block_at),
+                                 .on_sum = std::bind_front(&Buffer::write, shard_.buffer.get()),
                                  .on_end = std::bind_front(&Transfer::on_rebuilt, this)});
 }
 
@@ -165,9 +168,14 @@ void Transfer::on_rebuilt(std::optional<Chains::Break> broken) {
     rebuild.cleared.clear();
     return rebuild_from(had_suspect ? 0 : broken->done);
   }
+  context_.verify(shard_, lifetime_.guard(std::bind_front(&Transfer::on_rebuild_checked, this)));
+}
+
+void Transfer::on_rebuild_checked(bool is_intact) {
+  const Rebuild& rebuild = *rebuild_;
   // Its damage may be in what was kept from before the break.
-  if (!shard_.is_intact() && rebuild.began_at != 0) return rebuild_from(0);
-  if (!shard_.is_intact()) return try_next_suspect();
+  if (!is_intact && rebuild.began_at != 0) return rebuild_from(0);
+  if (!is_intact) return try_next_suspect();
   if (rebuild.suspect) {
     context_.log_bad_copy(key_.version, fmt::format("node {} has damaged bytes, so shard {} was "
                                                     "rebuilt without it",

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "base/lifetime.hpp"
 #include "store/context.hpp"
 
 namespace tocsin::store {
@@ -49,6 +50,7 @@ class Transfer {
   void copy_from(NodeId holder);
   void rebuild_from(std::uint64_t offset);
   void on_rebuilt(std::optional<Chains::Break> broken);
+  void on_rebuild_checked(bool is_intact);
   void try_next_suspect();
   void end(Outcome outcome, std::string reason = {});
 
@@ -63,6 +65,7 @@ class Transfer {
   std::optional<Rebuild> rebuild_;
   Shard shard_;
   Chains::TaskId task_ = 0;
+  Lifetime lifetime_;
   Timer start_{context_.loop, [this] { ask_next(); }};
 };
 

@@ -18,7 +18,7 @@ using namespace tocsin::store;
 namespace {
 
 struct IdleAgent final : AgentInterface {
-  void dial_server(NodeId /*node*/) override {}
+  void dial_server(NodeId /*node*/, ChannelId /*channel*/) override {}
   void on_link_stalled(NodeId /*node*/, Instant /*since*/) override {}
   [[nodiscard]] Instant traffic_held_until() const override { return {}; }
   void log(LogEvent /*event*/) override {}
@@ -73,7 +73,7 @@ void try_server(fuzz::Input input, const std::string& folder) {
   rank.call(Publish{rank.call(Reserve{100}).response.ticket, {{1, 0, 1}, 0}, 100});
 
   fuzz::RemoteEnd far_end;
-  server->adopt_connection(peer, far_end.connect(), false);
+  server->adopt_connection(peer, server_channel, far_end.connect(), false);
   for (std::uint64_t number = 0; !input.empty(); ++number) {
     far_end.write(draw_frame(input, number));
     Acknowledgement acknowledgement;

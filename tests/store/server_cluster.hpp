@@ -112,15 +112,15 @@ class ServerCluster {
   struct Node final : AgentInterface {
     Node(ServerCluster& owner, std::size_t number) : all(owner), index(number) {}
 
-    void dial_server(NodeId peer) override {
+    void dial_server(NodeId peer, ChannelId channel) override {
       const std::lock_guard lock(all.mutex_);
       ServerInterface* other = all.nodes_[index_of(peer)].server.get();
       if (!server || other == nullptr) return;
       std::array<int, 2> ends{};
       ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data());
       all.sockets_.emplace_back(::dup(ends[0]));
-      server->adopt_connection(peer, Descriptor(ends[0]), true);
-      other->adopt_connection(node_at(index), Descriptor(ends[1]), false);
+      server->adopt_connection(peer, channel, Descriptor(ends[0]), true);
+      other->adopt_connection(node_at(index), channel, Descriptor(ends[1]), false);
     }
     void on_link_stalled(NodeId /*peer*/, Instant /*since*/) override {}
     void print(std::string /*text*/) override {}

@@ -104,7 +104,7 @@ class Relay {
 
 class StreamTest : public testing::Test, public AgentInterface {
  protected:
-  void dial_server(NodeId /*node*/) override {
+  void dial_server(NodeId /*node*/, ChannelId /*channel*/) override {
     loop_.post([this] {
       auto [dialling, accepting] = connect_over_loopback();
       ++dials_;

@@ -14,7 +14,7 @@ void send_as(NodeId peer, ServerInterface& server, const PeerMessage& message) {
   std::array<int, 2> ends{};
   checked(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), "connect");
   const Descriptor own(ends[0]);
-  server.adopt_connection(peer, Descriptor(ends[1]), false);
+  server.adopt_connection(peer, server_channel, Descriptor(ends[1]), false);
   const Bytes frame = encode_frame(0, wire::encode(message), {});
   ASSERT_EQ(::send(own.get(), frame.data(), frame.size(), 0), std::ssize(frame));
   pollfd acknowledged{.fd = own.get(), .events = POLLIN};

@@ -29,7 +29,10 @@ struct ProcessLink {
 
   static auto fields(auto& self) { return std::tie(self.from, self.to, self.number); }
 };
-struct CheckpointServerLink {};
+struct CheckpointServerLink {
+  std::uint8_t channel = 0;  // A store::ChannelId.
+  static auto fields(auto& self) { return std::tie(self.channel); }
+};
 struct SentinelLink {};
 struct TcpTest {};
 using ConnectionPurpose = std::variant<ProcessLink, CheckpointServerLink, SentinelLink, TcpTest>;

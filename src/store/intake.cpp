@@ -1,0 +1,36 @@
+#include "store/intake.hpp"
+
+#include "store/compression.hpp"
+
+namespace tocsin::store {
+
+void Intake::add(Shard shard) {
+  if (shard.info.size <= block_size) {
+    shard.info.checksum = checksum(shard.bytes());
+    return finish(std::move(shard));
+  }
+  ++unfinished_;
+  const auto shared = std::make_shared<Shard>(std::move(shard));
+  const auto prepare = [shared, buffers = context_.buffers] {
+    shared->info.checksum = checksum(shared->bytes());
+    compress_if_worthwhile(*shared, buffers);
+  };
+  context_.workers.run(prepare, [this, shared] {
+    finish(std::move(*shared));
+    for (--unfinished_; unfinished_ == 0 && !waiting_.empty(); waiting_.pop_front())
+      waiting_.front()();
+  });
+}
+
+void Intake::when_done(std::function<void()> action) {
+  unfinished_ == 0 ? action() : waiting_.push_back(std::move(action));
+}
+
+void Intake::finish(Shard shard) {
+  // A process that was killed for a rollback may have its last request read after the rollback.
+  if (!context_.watermarks().is_abandoned(shard.info.key.version))
+    context_.holdings.add(std::move(shard));
+  context_.note_change();
+}
+
+}  // namespace tocsin::store

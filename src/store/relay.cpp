@@ -1,0 +1,52 @@
+#include "store/relay.hpp"
+
+#include <algorithm>
+
+#include "base/copy_bytes.hpp"
+#include "store/erasure_code.hpp"
+
+namespace tocsin::store {
+
+void Relay::on_message(PeerMessage message, Bytes payload) {
+  if (auto* chain = std::get_if<Chain>(&message)) {
+    on_chain(std::move(*chain), std::move(payload));
+  } else if (const auto* notice = std::get_if<BrokenChain>(&message)) {
+    chains_.on_broken_chain(*notice);
+  }
+}
+
+void Relay::on_chain(Chain chain, Bytes sum) {
+  if (chain.size > block_size) return;
+  // How much of `sum` is set. The rest stands for zeros, so the first term can just be copied.
+  std::size_t known = sum.size();
+  if (sum.size() != chain.size) {
+    sum = blocks_.take(chain.size);
+    known = 0;
+  }
+  const auto set_zeros = [&] {
+    std::ranges::fill(std::span(sum).subspan(std::exchange(known, sum.size())), std::byte{0});
+  };
+  for (; !chain.terms.empty() && chain.terms.back().host == self_; chain.terms.pop_back()) {
+    const Term& term = chain.terms.back();
+    const auto add = [&](std::size_t offset, ByteView piece) {
+      if (term.weight == 1 && offset == known) {
+        copy_bytes(piece, sum.data() + offset);
+        known += piece.size();
+      } else {
+        set_zeros();
+        multiply_add(std::span(sum).subspan(offset), term.weight, piece);
+      }
+    };
+    if (!holdings_.read(chain.layout, term, chain.size, add))
+      return send_(chain.requester, BrokenChain{chain.task, term.seat}, {});
+  }
+  set_zeros();
+  if (!chain.terms.empty() || chain.requester != self_) {
+    const NodeId next = chain.terms.empty() ? chain.requester : chain.terms.back().host;
+    return send_(next, std::move(chain), std::move(sum));
+  }
+  chains_.accept(chain, sum);
+  blocks_.give_back(std::move(sum));
+}
+
+}  // namespace tocsin::store
