@@ -26,6 +26,6 @@ A revealed folder gets the mode that `mkdir` asks for. If its owner, group or ex
 
 **What it costs.** After such a rollback, each look-up by path stops once, and the tracer resolves its path while any note is left. An undo writes one link for each folder, and on a file server syncs it.
 
-**Left.** A process in another pid namespace that works in an empty local folder, which the job never makes again, loses it at the job's end. A rename of a folder above removes a hidden one. The folder above counts a hidden one in its `st_nlink`.
+**Left.** A process in another pid namespace that works in an empty local folder, which the job never makes again, loses it at the job's end. A rename of a folder above removes a hidden one.
 
 Tests: `tests/snapshot/files/test_left_folders.py`, which compares random calls after rollbacks with an unwatched process, and `tests/jobs/protected_runs/test_protect_working_folders.py`.

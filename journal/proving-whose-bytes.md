@@ -63,6 +63,19 @@ A hook inside the process can make the same records later: they need only the bu
 - **A resume that is refused after its undo** has destroyed bytes that were provably the job's, and that nothing will write again. When the check before the undo is in doubt about an output, the undo
   holds copies of those too, until the next checkpoint.
 
+## Writes after the last look
+
+| The write | Option | Verdict |
+|---|---|---|
+| Comes through a descriptor of a file that the undo has removed | Search `/proc` for holders | Sees one user on one host |
+| | **Keep the emptied inode by a link in the journal** | It takes no room, and any size at the job's end is somebody else's. On a local disk a lease proves at once that nobody has it, and the link goes |
+| Falls between the look and the cut | **Hold a write lease from before the look until after the cut** | Every other `open` waits. It is granted only on a local disk, and only if nobody has the file open |
+| | Never cut, and always put a copy in place | Closes the rest, but every rollback would copy every log and history file whole, and `tail -f` would go silent |
+| | Look again after the cut | The cut has set the size and both times, so nothing is left to see |
+| | A lock | Only a writer that locks would wait. NFS has no truncate that is conditional on the size, as far as a client can ask |
+
+So the instant stays open on a file server, and for a file that is already open.
+
 ## A lost writer without a copy
 
 A silent node's open files were all replaced by copies, which takes each file's room and time again. On a local disk each write now looks for the fence. So if the node's write log shows no call under way

@@ -40,6 +40,20 @@ Only a copy that was made while a node was active is in doubt. What shows a copy
 
 A node counts as active from its first process, so a spare that was lost no longer makes a clean stop look like a crash.
 
+## A backup over a later run
+
+A clean backup that was unpacked over a finished run used to be accepted, and the job then met that run's other files.
+
+| Option | Verdict |
+|---|---|
+| The finished run leaves a mark | A job leaves no file behind. An extended attribute is missing on NFS 3, and outlasts the emptying of the folder |
+| The stop lists the working folder, and a copy must have the same names | Every stop would walk the tree, and each new `slurm-N.out` would refuse |
+| **Refuse if anything was made between the stop and the copy** | A stop costs one symbolic link, and only the resume from a copy walks the tree. What the archive has brought is older than its inode, or newer than the copy |
+
+The user's own file from that time refuses too, since nothing tells it apart. So may a log that `cp -r` has copied just before the journal. The message names the file and `--adopt-files`.
+The first attempt refused a backup that lay in a subfolder, an archive that was put back beside a new note, and `cp -r` into an empty folder. So a folder that holds the same journal is skipped,
+and the extended attribute came back, but only to acquit: where the folder can have one and shows no later start, nothing is refused.
+
 ## What went wrong on the way
 
 - A renamed folder first failed the next checkpoint. That ended a job which could have finished, and renaming the folder back would have broken the records that had been made meanwhile.
@@ -51,7 +65,7 @@ A node counts as active from its first process, so a spare that was lost no long
 
 ## What is left
 
-A backup from a clean stop that is unpacked over the files of a run that has since finished is accepted, and that run's other files stay. They look like files that the user has put there.
+A later run's file goes unnoticed beside a backup if that run gave it an old time, as `cp -p` does, or only renamed it, and left nothing else.
 A job that removes empty files from its checkpoint folder removes the marks that confirm its checkpoints, and cannot resume until the next is on disk.
 
 ## Cost

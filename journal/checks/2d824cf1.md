@@ -58,7 +58,7 @@ and rotated logs and bytecode only by name.
 | A resume missed a relinked input, and an addition to a closed one | Yes | Cured by 1dc66953 |
 | A resume misses a relinked folder that a rank had entered | Yes | [Cured later](../bugs/look-ups-go-unnoticed.md) |
 | A resume misses a new input that the run had looked for | Yes | [Cured later](../bugs/look-ups-go-unnoticed.md) |
-| A hidden folder counts among its parent's links | No | [Open](../../tests/known_bugs/undo/hidden-folder-is-counted-by-stat) |
+| A hidden folder counts among its parent's links | No | [Cured later](../bugs/hidden-folder-is-counted-by-stat.md) |
 | `hidden/..` was found before the job had made `hidden` again | No | Cured by 9952bde4 |
 | A hidden quota still loses the output of a `recovery.h` program | Yes | [Open](../../tests/known_bugs/store/flush-reaches-hidden-quota) |
 

@@ -20,6 +20,7 @@
 #include "launch/run_journal.hpp"
 #include "launch/upgrades/hand_over.hpp"
 #include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/journal/later_files.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
 #include "store/files.hpp"
 #include "store/folder.hpp"
@@ -280,6 +281,8 @@ void note_journal(const CheckedFolder& folder, RunOptions& options) {
   settings.journal = locate_journal(options, folder.journal_name());
   snapshot::files::check_not_exposed(settings.journal);  // It would seem to be missing.
   settings.journal_state = snapshot::files::inspect_journal(settings.journal);
+  settings.journal_state.later_file =
+      snapshot::files::find_later_file(settings.journal, settings.folder, settings.ignored_paths);
   settings.has_begun = folder.has(snapshot::files::list_copy_name);
 }
 

@@ -9,7 +9,8 @@ JournalFinding JournalFinding::of(const ProtectSettings& settings, std::uint64_t
           .has_journal = !settings.journal_state.versions.empty(),
           .reaches_version = settings.journal_state.versions.contains(version),
           .is_unclean_copy = settings.journal_state.is_unclean_copy,
-          .is_folder_renamed = settings.journal_state.is_folder_renamed};
+          .is_folder_renamed = settings.journal_state.is_folder_renamed,
+          .has_later_file = !settings.journal_state.later_file.empty()};
 }
 
 void JournalFinding::add(const JournalFinding& other) {
@@ -18,6 +19,7 @@ void JournalFinding::add(const JournalFinding& other) {
   reaches_version |= other.reaches_version;
   is_unclean_copy |= other.is_unclean_copy;
   is_folder_renamed |= other.is_folder_renamed;
+  has_later_file |= other.has_later_file;
 }
 
 JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t version,
@@ -47,6 +49,13 @@ JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t ver
         "If they and the files were copied together while no job ran, as after a crash, add "
         "--adopt-files.",
         settings.journal)};
+  }
+  if (all_hosts.has_later_file) {
+    const std::string& file = settings.journal_state.later_file;
+    return refuse(
+        "are a backup that was put among newer files" +
+            (file.empty() ? " on another host" : ", such as " + file),
+        "A later run may have left those, so empty the working folder and unpack it again.");
   }
   if (version != 0 && !all_hosts.has_journal) {
     return refuse(

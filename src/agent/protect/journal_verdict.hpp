@@ -8,6 +8,7 @@
 //   no checkpoint                               undoes to the start  the same
 //   a journal that reaches back to it           undoes               the same
 //   the same, but an unclean copy of it         is refused           undoes what the copy has
+//   a clean copy, unpacked over later files     is refused           undoes what the copy has
 //   a journal that does not reach back to it    is refused           drops the records
 //   no journal                                  is refused           undoes on other file systems
 #pragma once
@@ -27,6 +28,7 @@ struct JournalFinding {
   bool reaches_version = false;
   bool is_unclean_copy = false;
   bool is_folder_renamed = false;
+  bool has_later_file = false;
 
   [[nodiscard]] static JournalFinding of(const ProtectSettings& settings, std::uint64_t version);
   // Each of these holds for the job if it holds for any host.
@@ -34,7 +36,7 @@ struct JournalFinding {
 
   static auto fields(auto& self) {
     return std::tie(self.has_begun, self.has_journal, self.reaches_version, self.is_unclean_copy,
-                    self.is_folder_renamed);
+                    self.is_folder_renamed, self.has_later_file);
   }
 };
 

@@ -16,6 +16,12 @@ struct Extent {
   static auto fields(auto& self) { return std::tie(self.begin, self.end); }
 };
 
+[[nodiscard]] inline std::uint64_t size_of(const std::vector<Extent>& extents) {
+  std::uint64_t size = 0;
+  for (const auto [begin, end] : extents) size += end - begin;
+  return size;
+}
+
 // A set of offsets in a file.
 class Extents {
  public:

@@ -304,6 +304,12 @@ Bytes read_at(int file, std::uint64_t offset, std::size_t size, std::string_view
   return bytes;
 }
 
+std::uint64_t next_data_in(int file, std::uint64_t offset) {
+  const off_t found = ::lseek(file, offset, SEEK_DATA);
+  if (found >= 0) return found;
+  return errno == ENXIO ? UINT64_MAX : offset;
+}
+
 void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path) {
   while (!bytes.empty()) {
     const ssize_t count = ::pwrite(file, bytes.data(), bytes.size(), offset);

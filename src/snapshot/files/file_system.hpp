@@ -134,6 +134,8 @@ void make_private_folder(const std::string& path);
 // Fewer bytes than `size` if the file ends first. `path` is for the error.
 [[nodiscard]] Bytes read_at(int file, std::uint64_t offset, std::size_t size,
                             std::string_view path);
+// The first offset from `offset` on that is not in a hole. UINT64_MAX if there is none.
+[[nodiscard]] std::uint64_t next_data_in(int file, std::uint64_t offset);
 void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path);
 void sync_file(int file, std::string_view path);
 // Syncs the regular file or the folder at `path`, if there is one that can be read.

@@ -9,6 +9,7 @@
 
 #include "snapshot/image/call_filter.hpp"
 #include "snapshot/image/clocks.hpp"
+#include "snapshot/image/hidden_links.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/image/old_change_times.hpp"
@@ -202,6 +203,9 @@ long wait_until(SystemCall call, std::size_t index, Caller caller) {
 }
 
 void show_old_status(auto* status) {
+  leave_out_hidden_links(*status, [](HiddenLinksQuery& query) {
+    system_call(SYS_write, HiddenLinksQuery::address, &query, sizeof query);
+  });
   show_old_change_time(*status);
   show_old_inode(*status);
 }
@@ -400,13 +404,16 @@ void divert_calls() {
   *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(),
               real_pid(),     as_argument(&pid_aliases()),    as_argument(&thread_aliases())};
 
-  if (must_stop_lookups()) stop_lookups();
+  const bool stops_lookups = must_stop_lookups();
+  if (stops_lookups) stop_lookups();
   std::array<CallPattern, rules.size()> patterns;
   std::size_t count = 0;
   for (const Rule& rule : rules) {
     if (uses_signalfd(rule)) continue;
     if (is_about_relatives(rule) && !has_relatives()) continue;
-    if (rule.use == Use::returns_status && !has_old_inodes() && !has_old_change_times()) continue;
+    if (rule.use == Use::returns_status && !stops_lookups && !has_old_inodes() &&
+        !has_old_change_times())
+      continue;
     if (rule.use == Use::lists_folder && !has_old_listings()) continue;
     if (!needs_shifted_clocks(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;
   }

@@ -8,7 +8,9 @@
 #include "base/overloaded.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/undo/place.hpp"
+#include "snapshot/image/hidden_links.hpp"
 #include "snapshot/image/lookup_calls.hpp"
+#include "snapshot/tracer/change_times.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -67,6 +69,10 @@ mode_t mode_for_new(const Place& folder, mode_t asked, pid_t thread) {
   const auto umask = std::strtoul(proc_field(thread, "status", "Umask").c_str(), nullptr, 8);
   const bool has_list = ::getxattr(folder.c_str(), "system.posix_acl_default", nullptr, 0) > 0;
   return (asked & (has_list ? now : ~umask) & ACCESSPERMS) | (asked & S_ISVTX) | (now & S_ISGID);
+}
+
+void count_hidden_links(image::HiddenLinksQuery& query) {
+  query.count = left_folders().count_hidden_in({query.device, query.inode});
 }
 
 }  // namespace
@@ -130,6 +136,20 @@ bool looks_up_hidden_path(long number, const Tracee& call) {
   } catch (const LookupError&) {
     return false;  // The call fails by itself, and changes nothing if it does not.
   }
+}
+
+void show_visible_links(pid_t thread, const user_regs_struct& call) {
+  if (left_folders().is_empty()) return;
+  edit_returned_status(thread, call, [](auto& status) {
+    return image::leave_out_hidden_links(status, count_hidden_links);
+  });
+}
+
+void answer_hidden_links_query(pid_t thread, std::uint64_t address) {
+  auto query = family::read_remote<image::HiddenLinksQuery>(thread, address);
+  if (!query) return;
+  count_hidden_links(*query);
+  family::write_remote(thread, address, &*query, sizeof *query);
 }
 
 }  // namespace tocsin::snapshot::files

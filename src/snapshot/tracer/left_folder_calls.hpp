@@ -2,6 +2,8 @@
 // (files/journal/left_folders.hpp). These functions throw Error.
 #pragma once
 
+#include <sys/user.h>
+
 #include <sys/types.h>
 
 #include <optional>
@@ -34,5 +36,11 @@ void stand_in_for(const LeftFolderCall& call, pid_t thread);
 // For any trapped call. If it only looks up a path (image/lookup_calls.hpp), this brings the node's
 // cache of that path up to date (files/missing_names.hpp), and tells whether the path is hidden.
 [[nodiscard]] bool looks_up_hidden_path(long number, const Tracee& call);
+
+// At the return of any call. If it is stat or its kin, this takes the hidden folders out of the
+// count of links (image/hidden_links.hpp).
+void show_visible_links(pid_t thread, const user_regs_struct& call);
+// `address` is that of the query in the thread's memory.
+void answer_hidden_links_query(pid_t thread, std::uint64_t address);
 
 }  // namespace tocsin::snapshot::files

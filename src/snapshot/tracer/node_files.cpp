@@ -193,6 +193,7 @@ NodeFiles::Work NodeFiles::serve(const Request& request) {
 
 NodeFiles::Work NodeFiles::on(const Cut& cut) {
   has_cut_ = true;
+  if (outputs_.is_durable()) outputs_.states().before_save(contents().changed_ranges());
   const std::multimap<std::uint64_t, Contents::Mapped> mapped = contents().end_all();
   const std::set<FileId> locked = recorder_.end_version();
   unsynced_.merge(outputs_.take_unsynced());

@@ -11,6 +11,7 @@
 #include "base/unwatched.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/image/hidden_links.hpp"
 #include "snapshot/image/inspection.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/true_name.hpp"
@@ -152,7 +153,7 @@ void Tracer::on_trap(pid_t thread) {
   if (*data != foreign_call && !attempt(thread, [&] { offsets_.on_call(thread, r); })) return;
   if (r.orig_rax == SYS_uname || r.orig_rax == SYS_rt_sigpending || SignalReads::is_watched(r))
     return resume_until_return(thread);
-  if (change_times_.is_watched(r)) return resume_until_return(thread);
+  if (extra_traps().status && is_status_call(r)) return resume_until_return(thread);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
   if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
@@ -185,6 +186,11 @@ void Tracer::on_trap(pid_t thread) {
       answer_change_query(thread, r.rsi);
       return resume(thread);
     }
+    if (watched->number == SYS_write &&
+        static_cast<int>(r.rdi) == image::HiddenLinksQuery::address) {
+      answer_hidden_links_query(thread, r.rsi);
+      return resume(thread);
+    }
     if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::OffsetQuery::address) {
       offsets_.answer_query(thread, r.rsi);
       return resume(thread);
@@ -208,7 +214,7 @@ void Tracer::on_trap(pid_t thread) {
 }
 
 ExtraTraps Tracer::extra_traps() const {
-  return {.status = !change_times_.is_empty(),
+  return {.status = !change_times_.is_empty() || !left_folders().is_empty(),
           .lookups = !left_folders().is_empty() || !missing_names_.is_empty()};
 }
 
@@ -302,6 +308,7 @@ void Tracer::on_call_returned(pid_t thread) {
       on_signal_taken(thread, *registers, *info);
   }
   if (registers) change_times_.on_returned(thread, *registers);
+  if (registers && !attempt(thread, [&] { show_visible_links(thread, *registers); })) return;
   if (registers && SignalReads::is_watched(*registers)) {
     on_signal_descriptor_used(thread, *registers);
     watch_copy_of_inherited(thread, *registers);

@@ -239,6 +239,26 @@ def test_one_that_was_made_after_a_clean_stop_does_not_even_if_a_spare_was_lost(
     assert ends_right(start())
 
 
+@pytest.mark.parametrize(("packing", "unpacking"), [
+    ("tar -cf backup.tar -C work .", "tar -xf backup.tar -C work"),
+    ("cp -a work backup", "cp -a backup/. work"),
+], ids=["tar", "cp"])
+def test_a_clean_backup_that_is_unpacked_over_a_finished_run_is_refused(next_run, packing, unpacking):
+    def start():
+        return next_run().start(STEPS, "0:mkdir parts", "@../a", "0:cd parts; " + TAKE_FIRST_FREE_NAME[2:], flags=[*ON_DISK, "--wdir", "work"])
+
+    (next_run().folder / "work").mkdir()
+    job = start()
+    stop_at(job, "../a")
+    shell(job, f"cp -a saved saved-backup; {packing}; touch a")
+    assert start().wait() == 0
+    shell(job, f"rm -r saved; mv saved-backup saved; {unpacking}")
+    refused = start()
+    assert asks_for_adoption(refused) and f"such as {job.folder}/work/parts/part-1" in refused.stderr
+    shell(job, f"find work -mindepth 1 -delete; {unpacking}; echo notes > work/notes")
+    assert start().wait() == 0 and os.listdir(job.folder / "work/parts") == ["part-1"]
+
+
 @pytest.mark.parametrize("file_system", [None, pytest.param("ramfs", marks=needs_root)], ids=["with-attributes", "without"])
 @pytest.mark.parametrize("is_emptied", [False, True])
 def test_a_run_that_has_finished_from_a_copy_looks_like_a_working_folder_that_was_emptied(job, file_system, is_emptied):

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import sys
 
 import pytest
 from protecting import kill_rank, needs_images, tocsin
@@ -189,3 +190,22 @@ def test_scratch_folders_end_as_they_would_without_a_fault(job):
     kill_rank(job, 0)
     (job.folder / "b").touch()
     assert job.wait() == 0 and not [path for path in job.folder.iterdir() if path.is_dir()]
+
+
+def test_a_restored_script_and_its_commands_do_not_count_a_hidden_folder(job):
+    script = f"""import os, subprocess
+count = lambda: print("links", os.stat("parent").st_nlink, subprocess.getoutput("stat -c %h parent"), flush=True)
+count()
+steps = subprocess.Popen(["{STEPS}", "@a", "0:test -e again || mkdir results parent/made", "@b"], close_fds=False)
+steps.wait()
+count()"""
+    (job.folder / "parent").mkdir()
+    job.start(sys.executable, "-c", script, flags=ON_DEMAND)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    go_back(job)
+    for name in "again", "b", "a":
+        (job.folder / name).touch()
+    assert job.wait() == 0
+    before, after = [line for line in job.stdout.splitlines() if line.startswith("links")]
+    assert before == after

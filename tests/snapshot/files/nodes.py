@@ -32,6 +32,12 @@ def wait_until(condition):
     return result
 
 
+def preloading(source, library):
+    """Compiles `source`, and returns the `enter` of a node whose tracer calls those functions in place of the C library's."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, text=True, check=True)
+    return ["env", f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0", f"LD_PRELOAD={library}"]
+
+
 def hidden_folders(folder):
     """The paths of those that a rollback has left in place, as the nodes have them."""
     notes = [os.readlink(link).split(" ", 4) for link in Path(folder).glob(f"{JOURNAL}/left/*") if "." not in link.name]

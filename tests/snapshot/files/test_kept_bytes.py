@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from harness import processes
-from nodes import JOURNAL, Cluster, Refused, tree, wait_until
+from nodes import JOURNAL, Cluster, Refused, preloading, tree, wait_until
 
 # Each line differs from any other, as if it had a timing in it.
 LOG_FOREVER = "while True: os.write(log, b'step took %s ms\\n' % os.urandom(1 + os.urandom(1)[0] % 9).hex().encode())"
@@ -197,3 +197,47 @@ def test_an_edit_is_kept_if_the_jobs_hashes_are_lost(new_node, folder):
     second = Cluster([new_node(folder, 0, job=2, durable=True)])
     second.roll_back(0)
     assert second.end_run() == {folder / "out": bytes(5) + b"theirs\n"}
+
+
+@pytest.mark.parametrize("making", ["echo ours > out", "echo ours > scratch/draft; mv scratch/draft out"])
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_write_through_a_descriptor_of_a_removed_file_is_kept(new_cluster, folder, making, is_written):
+    (folder / "scratch").mkdir()
+    cluster = new_cluster(ignored=["scratch"])
+    cluster[0].shell(f"{making}; echo ours > unused")
+    with (folder / "out").open("a") as theirs:
+        cluster.roll_back(0)
+        assert set(tree(folder)) == {"scratch"} and len(list((folder / JOURNAL).glob("kept/.removed/*.path"))) == 1
+        cluster.cut(1)
+        cluster.all("forget", version=1)
+        theirs.write("theirs\n" * is_written)
+    assert cluster.end_run() == ({folder / "out": b"theirs\n"} if is_written else {})
+    assert len(os.listdir(folder)) == 1 + is_written
+
+
+WAITS_BEFORE_CUTTING = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int ftruncate(int file, off_t size) {
+  if (size == 4 && unlink("../armed") == 0)
+    while (access("../open", F_OK) != 0) usleep(1000);
+  return syscall(SYS_ftruncate, file, size);
+}
+"""
+
+
+def test_a_write_in_the_instant_before_a_file_is_cut_stays(new_node, folder, tmp_path):
+    (folder / "log").write_text("old\n")
+    cluster = Cluster([new_node(folder, 0, enter=preloading(WAITS_BEFORE_CUTTING, tmp_path / "waits.so"))])
+    cluster[0].shell("echo ours >> log")
+    cluster.quiesce(0)
+    (tmp_path / "armed").touch()
+    cluster[0].send("undo", **cluster.undo_request(0))
+    wait_until(lambda: not (tmp_path / "armed").exists())
+    with subprocess.Popen("echo theirs >> log", shell=True, cwd=folder) as theirs:
+        try:
+            wait_until(lambda: theirs.poll() is not None or processes.state(theirs.pid) == "S")
+        finally:
+            (tmp_path / "open").touch()
+    cluster[0].receive()
+    assert (folder / "log").read_text() == "old\ntheirs\n"

@@ -96,3 +96,16 @@ def test_random_calls_after_rollbacks_give_what_they_would_unwatched(new_node, t
     assert tree(folder) == tree(plain_folder)
     plain.close()
     started[0].wait()
+
+
+def test_the_folder_above_does_not_count_a_hidden_one(new_cluster, folder):
+    (folder / "parent/old").mkdir(parents=True)
+    before = (folder / "parent").stat().st_nlink
+    cluster = new_cluster(2)
+    cluster[0].shell("mkdir parent/one parent/two")
+    step = ((folder / "parent").stat().st_nlink - before) // 2  # Btrfs counts no folders.
+    cluster.roll_back(0)
+    worker = cluster[1].worker()
+    for made, making in enumerate(["true", "mkdir parent/one", "mkdir parent/two"]):
+        cluster[0].shell(f"{making}; test $(stat -c %h parent) = {before + made * step}")
+        assert worker("result = os.stat('parent').st_nlink, os.fstat(os.open('parent', 0)).st_nlink") == [before + made * step] * 2

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <set>
+#include <string>
 
 namespace tocsin::snapshot::files {
 
@@ -9,6 +10,9 @@ namespace tocsin::snapshot::files {
 struct JournalState {
   std::set<std::uint64_t> versions;  // Empty if there is no journal, or no job has run with it.
   bool is_unclean_copy = false;
+  // If the journal is a copy from a clean stop: a file beside it that was made after that stop, and
+  // before the copy was put here. A later run may have left it.
+  std::string later_file;
   bool is_folder_renamed = false;
   std::int64_t last_saved_ns = 0;  // When the newest of `versions` was marked.
 };

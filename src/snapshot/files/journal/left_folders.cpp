@@ -104,6 +104,7 @@ bool is_hidden_from_job(const std::string& folder, std::string_view name) {
 
 void LeftFolders::read_notes_of(const Journal& journal) {
   const std::string notes = journal.path(left_folders_entry);
+  hidden_while_noted_.clear();
   std::set<std::string> unknown;
   if (look_up(notes)) {
     for (std::string& link : notes_in(notes)) unknown.insert(std::move(link));
@@ -161,6 +162,31 @@ bool LeftFolders::holds_only_hidden(const std::string& folder) const {
          std::ranges::all_of(list_folder(folder), [&](const std::string& name) {
            return is_hidden(join(folder, name));
          });
+}
+
+std::uint64_t LeftFolders::count_hidden_in(FileId folder) {
+  std::map<std::string, bool> is_that_folder;
+  std::map<const Journal*, std::set<std::string>> listed;
+  std::uint64_t count = 0;
+  for (const auto& [path, journal] : journals_) {
+    const auto [parent, is_new_parent] = is_that_folder.try_emplace(parent_of(path));
+    if (is_new_parent)
+      parent->second = cached_status_of(parent->first).value_or(Status()).id == folder;
+    if (!parent->second) continue;
+    const auto [links, is_new_journal] = listed.try_emplace(journal);
+    if (is_new_journal) {
+      for (std::string& link : notes_in(journal->path(left_folders_entry)))
+        links->second.insert(std::move(link));
+    }
+    if (!links->second.contains(link_for(*journal, path))) continue;
+    if (hidden_while_noted_.contains(path)) {
+      count += cached_status_of(path).value_or(Status()).is_folder() ? 1 : 0;
+    } else if (is_hidden(path)) {
+      ++count;
+      if (note_of(path).value_or(Note()).spared_removals == 0) hidden_while_noted_.insert(path);
+    }
+  }
+  return count;
 }
 
 void LeftFolders::undo_creation(const Journal& journal, const std::string& path) {

@@ -39,6 +39,8 @@ class LeftFolders {
   // Whether any note is about `path` or something in it.
   [[nodiscard]] bool has_any_at_or_under(const std::string& path) const;
   [[nodiscard]] bool holds_only_hidden(const std::string& folder) const;
+  // How many subfolders of `folder` are hidden.
+  [[nodiscard]] std::uint64_t count_hidden_in(FileId folder);
 
   // These two undo a mkdir and a rmdir. The second is false if `path` is not hidden.
   void undo_creation(const Journal& journal, const std::string& path);
@@ -66,6 +68,9 @@ class LeftFolders {
 
   // By the folder's path. Another node may have removed the note since.
   std::map<std::string, const Journal*> journals_;
+  // Folders that were found hidden with no spared removal. Until the next undo, such a note can
+  // only go, so a listing of the notes tells as much as reading each.
+  std::set<std::string> hidden_while_noted_;
 };
 
 // The tracer's own. Each look at a name for an undo goes by it (undo/place.hpp).

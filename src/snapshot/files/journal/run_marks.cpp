@@ -9,16 +9,16 @@
 
 #include "base/mark_file.hpp"
 
+#include "snapshot/files/journal/later_files.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::string_view saved_prefix = "saved.";
 constexpr std::string_view origin_prefix = "origin.";
 constexpr std::string_view active_prefix = "active.";
+constexpr std::string_view stopped_prefix = "stopped.";
 constexpr const char* renamed_mark = "renamed";
-// A file's birth and its first modification are two readings of a coarse clock.
-constexpr std::int64_t time_slack_ns = 20'000'000;
-
 std::uint64_t version_in(const std::string& mark) {
   return std::strtoull(&mark[mark.rfind('.') + 1], nullptr, 10);
 }
@@ -63,8 +63,7 @@ struct Origin {
 bool has_entry_from_backup(const std::string& folder, std::int64_t since_ns) {
   return std::ranges::any_of(list_folder(folder), [&](const std::string& name) {
     const std::optional<Status> status = status_of(join(folder, name));
-    return status && status->born_ns > since_ns &&
-           status->born_ns > status->stamp.modified_ns + time_slack_ns;
+    return status && status->born_ns > since_ns && is_from_backup(*status);
   });
 }
 
@@ -95,6 +94,22 @@ JournalState inspect_journal(const std::string& folder) {
         std::max(state.last_saved_ns, status_of(mark).value_or(Status{}).stamp.modified_ns);
   }
   return state;
+}
+
+std::optional<TimeRange> time_away(const std::string& folder) {
+  std::pair<std::int64_t, std::string> last_stop;
+  for (const std::string& mark : Journal::files_in(folder, stopped_prefix))
+    last_stop = std::max(last_stop, {std::atoll(read_link(mark).value_or("").c_str()), mark});
+  const auto& [stopped_ns, mark] = last_stop;
+  const auto is_original = [&](const std::string& each) {
+    return Origin::noted_in(each).matches(Origin::of(folder, Journal::writer_of(each)));
+  };
+  // A job that has run with this very copy has accepted it.
+  if (stopped_ns == 0 || is_original(mark) ||
+      std::ranges::any_of(Journal::files_in(folder, active_prefix), is_original)) {
+    return std::nullopt;
+  }
+  return TimeRange{stopped_ns, made_ns(status_of(mark).value_or(Status()))};
 }
 
 // Of the nodes that share the journal, the one that makes the mark also syncs it.
@@ -137,7 +152,9 @@ void RunMarks::before_first_process() {
   const std::string origin = home_.path(std::string(origin_prefix) + home_.writer());
   if (::symlink(("writer." + home_.writer()).c_str(), origin.c_str()) != 0 && errno != EEXIST)
     throw_system_error("make " + home_.name_of(origin));
-  const std::string mark = Origin::of(home_.path(), home_.writer()).mark_for(home_.writer());
+  const Origin made = Origin::of(home_.path(), home_.writer());
+  note_start(home_.path(".."), static_cast<std::int64_t>(made.changed_ns));
+  const std::string mark = made.mark_for(home_.writer());
   if (!leave_mark(home_.path(), mark)) throw_system_error("write in " + home_.folder());
   active_mark_ = mark;
 }
@@ -145,7 +162,16 @@ void RunMarks::before_first_process() {
 // If a loss of power brings the mark back, a copy of the journal is only doubted.
 void RunMarks::on_end() const {
   if (active_mark_.empty()) return;
-  ::unlink(home_.path(active_mark_).c_str());
+  const std::string active = home_.path(active_mark_);
+  ::utimensat(AT_FDCWD, active.c_str(), nullptr, 0);
+  const std::string now = std::to_string(status_of(active).value_or(Status()).stamp.modified_ns);
+  const std::string stopped =
+      home_.path(std::string(stopped_prefix) + active_mark_.substr(active_prefix.size()));
+  // The mark has gone if the journal is being removed, and nothing may be added to it then.
+  if (now != "0" && ::symlink(now.c_str(), stopped.c_str()) == 0 && ::unlink(active.c_str()) != 0) {
+    ::unlink(stopped.c_str());
+    ::rmdir(shown(home_.path()).c_str());
+  }
 }
 
 }  // namespace tocsin::snapshot::files

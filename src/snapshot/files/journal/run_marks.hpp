@@ -7,10 +7,13 @@
 //   origin.WRITER           A symbolic link, which every program that copies files makes anew.
 //   active.WRITER.CTIME-ID  That node has started a process, and its tracer has yet to end. The
 //                           last part is the ctime and the identity of its `origin` link.
+//   stopped.WRITER.CTIME-ID Takes the place of that mark at a clean stop. It is a symbolic link
+//                           whose text is the time of the stop, by this file system's clock.
 //   renamed                 The checkpoint folder has been renamed while the latest job ran.
 //
 // A copy that was made while a node was active may lack the records of changes that it has, or the
-// other way round. One that was made after a clean stop is as good as the original.
+// other way round. One that was made after a clean stop is as good as the original,
+// unless it has been unpacked over the files of a later run (later_files.hpp).
 // See journal/undo-records-beside-files.md.
 #pragma once
 
@@ -23,6 +26,8 @@ namespace tocsin::snapshot::files {
 
 // Changes nothing. Throws Error.
 [[nodiscard]] JournalState inspect_journal(const std::string& folder);
+// If that journal is a copy from a clean stop: the time from the stop until the copy was made.
+[[nodiscard]] std::optional<TimeRange> time_away(const std::string& folder);
 
 // One node's part in keeping the marks. Members throw Error.
 class RunMarks {

@@ -314,6 +314,13 @@ void Contents::flush_open_bursts() {
   for (const FileId id : bursting_) flush(files_.at(id));
 }
 
+std::map<FileId, ChangedRanges> Contents::changed_ranges() const {
+  std::map<FileId, ChangedRanges> ranges;
+  for (const auto& [id, file] : files_)
+    ranges[id] = {file.first_size, file.saved, file.hashes.exactly_written()};
+  return ranges;
+}
+
 std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {
   std::multimap<std::uint64_t, Mapped> mapped;
   for (auto& [id, handle] : std::exchange(mapped_read_only_, {})) {

@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "snapshot/files/extents.hpp"
+#include "snapshot/files/recording/changed_ranges.hpp"
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/target.hpp"
 #include "snapshot/files/recording/write_hashes.hpp"
@@ -66,6 +67,8 @@ class Contents {
   void end_idle_bursts(Instant now);
   // Writes back what a file server lacks of the bursts that are not idle, such as of mapped files.
   void flush_open_bursts();
+  // Where this node has changed each file since the cut.
+  [[nodiscard]] std::map<FileId, ChangedRanges> changed_ranges() const;
   // Also forgets what has been saved. No write may be under way. Returns a handle of each file that
   // has been mapped, by its inode.
   std::multimap<std::uint64_t, Mapped> end_all();

@@ -4,52 +4,34 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
 #include <ranges>
-
-#include "base/checksum.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
 using Use = OutputState::Use;
 
-constexpr std::uint64_t sample_count = 8;
-constexpr std::uint64_t sample_size = 8 << 10;
-constexpr std::uint64_t whole_size_max = sample_count * sample_size;
-
-// Of the file's first `size` bytes: all of them, or samples from the first to the last. Zero if it
-// cannot be read.
-std::uint64_t fingerprint_of(const Preview& file, std::uint64_t size) {
-  if (size <= whole_size_max) {
-    const std::optional<Bytes> bytes = file.read(0, size);
-    return bytes ? checksum(*bytes) : 0;
-  }
-  RunningChecksum sum;
-  const std::uint64_t stride = (size - sample_size) / (sample_count - 1);
-  for (std::uint64_t index = 0; index < sample_count; ++index) {
-    const std::optional<Bytes> bytes = file.read(index * stride, sample_size);
-    if (!bytes) return 0;
-    sum.add(*bytes);
-  }
-  return sum.finish();
-}
+// Hosts that share a file on a server each read their own part of it. But if no more than this has
+// been added by others, a host reads that too, since it may not be the job's.
+constexpr std::uint64_t others_bytes_max = 16 << 20;
 
 // `longer` is somebody else's addition, since the undo has taken back the job's own.
-enum class Difference : std::uint8_t { none, longer, time, contents, gone };
+enum class Difference : std::uint8_t { none, longer, unknown, contents, gone };
 
 Difference compare(const OutputState& state, const Preview& file) {
+  using enum BlockChecksums::Verdict;
   const std::optional<Stamp>& stamp = file.stamp();
   if (!stamp) return Difference::gone;
   const std::uint64_t size = state.stamp.size;
   if (stamp->size < size) return Difference::contents;
   // The size and the time may be right only because an undo has set them.
   const bool has_stamp = *stamp == state.stamp;
-  const std::uint64_t fingerprint = fingerprint_of(file, size);
-  const bool is_unreadable = fingerprint == 0 || state.fingerprint == 0;
-  if (is_unreadable ? !has_stamp : fingerprint != state.fingerprint) return Difference::contents;
-  if (has_stamp) return Difference::none;
-  if (stamp->size > size) return Difference::longer;
-  return size <= whole_size_max ? Difference::none : Difference::time;
+  if (has_stamp && file.is_untouched_since(state.inode, state.changed_ns)) return Difference::none;
+  const BlockChecksums::Verdict verdict = state.all_checksums->compare(file, size);
+  if (verdict == unknown) return Difference::unknown;
+  if (verdict == different || (verdict == unreadable && !has_stamp)) return Difference::contents;
+  return stamp->size > size ? Difference::longer : Difference::none;
 }
 
 Difference compare(const OutputState& state) { return compare(state, Preview(state.path)); }
@@ -62,17 +44,20 @@ StatesByPath index_by_path(const std::vector<OutputState>& states) {
   return by_path;
 }
 
-// Hosts that write one file each see it at their cut. Only the last sees all of the writes, and
-// even its cache may have old bytes.
-bool is_as_left(const StatesByPath& by_path, const std::string& path, const Preview& file) {
+// Hosts that write one file each see it at their cut, and only the last sees its final size.
+bool is_as_left(const StatesByPath& by_path, const std::string& path, const Preview& file,
+                const Exemptions& exemptions) {
   const auto [first, last] = by_path.equal_range(path);
-  const bool has_many_writers = std::count_if(first, last, [](const auto& each) {
-                                  return each.second->use != Use::changed;
-                                }) > 1;
-  return std::any_of(first, last, [&](const auto& each) {
-    return (has_many_writers && file.stamp() == each.second->stamp) ||
-           compare(*each.second, file) == Difference::none;
-  });
+  const std::optional<Stamp>& stamp = file.stamp();
+  const OutputState* latest = nullptr;
+  for (const OutputState* state : std::ranges::subrange(first, last) | std::views::values) {
+    if (!stamp || state->stamp.size != stamp->size) continue;
+    if (latest == nullptr || state->changed_ns > latest->changed_ns) latest = state;
+  }
+  if (latest == nullptr) return false;
+  const Difference difference = compare(*latest, file);
+  return difference == Difference::none ||
+         (difference == Difference::unknown && exemptions.is_vouched_for(path));
 }
 
 bool may_go_on(const OutputState& state, Difference difference) {
@@ -82,15 +67,16 @@ bool may_go_on(const OutputState& state, Difference difference) {
 }
 
 [[noreturn]] void refuse(const OutputState& state, Difference difference) {
-  constexpr std::int64_t second = 1'000'000'000;
-  const std::int64_t time_ns = state.stamp.modified_ns;
-  throw Error(fmt::format(
-      "{} {} since the checkpoint, which stands on it\n  {}, or name it with --protect-ignore.",
-      state.path, difference == Difference::gone ? "has gone" : "has been changed",
-      difference == Difference::time
-          ? fmt::format("If only its time has, set that back with `touch -d @{}.{:09}`",
-                        time_ns / second, time_ns % second)
-          : "Put it back as it was"));
+  if (difference == Difference::unknown) {
+    throw Error(fmt::format(
+        "{} has bytes that the job did not write, and they may have changed since the checkpoint\n"
+        "  If they have not, name it with --same-files.",
+        state.path));
+  }
+  throw Error(
+      fmt::format("{} {} since the checkpoint, which stands on it\n"
+                  "  Put it back as it was, or name it with --protect-ignore.",
+                  state.path, difference == Difference::gone ? "has gone" : "has been changed"));
 }
 
 std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
@@ -101,6 +87,24 @@ std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
     std::ranges::move(*decoded, std::back_inserter(states));
   }
   return states;
+}
+
+// For all hosts' states of one file. An outdated state may have the only checksums of some blocks,
+// so the others inherit those.
+void share_checksums(const std::vector<OutputState*>& states, const auto& is_outdated) {
+  std::vector<const BlockChecksums*> all;
+  std::vector<const BlockChecksums*> outdated;
+  for (const OutputState* state : states) {
+    all.push_back(&state->checksums);
+    if (is_outdated(*state)) outdated.push_back(&state->checksums);
+  }
+  const auto merged = std::make_shared<BlockChecksums>(BlockChecksums::merge(all));
+  const BlockChecksums inherited = BlockChecksums::merge(outdated);
+  for (OutputState* state : states) {
+    state->all_checksums = merged;
+    if (!is_outdated(*state))
+      state->checksums = BlockChecksums::merge({&state->checksums, &inherited});
+  }
 }
 
 // A host notes a closed file only when it changes it. So where hosts share a disk, the newest word
@@ -127,6 +131,17 @@ void drop_outdated(std::vector<OutputState>& own, std::vector<OutputState>& othe
     }
     return false;
   };
+  std::map<std::string_view, std::vector<OutputState*>> shared;
+  for (auto* states : {&own, &others}) {
+    for (OutputState& state : *states) {
+      if (is_on_our_disk(state)) {
+        shared[state.path].push_back(&state);
+      } else {
+        state.all_checksums = std::make_shared<BlockChecksums>(state.checksums);
+      }
+    }
+  }
+  for (const auto& states : shared | std::views::values) share_checksums(states, is_outdated);
   std::erase_if(own, is_outdated);
   std::erase_if(others, is_outdated);
 }
@@ -159,16 +174,24 @@ void add_nodes(OutputState& state, const std::set<pid_t>& users,
 }  // namespace
 
 OutputStates::OutputStates(const Journals& journals, const Settings& settings)
-    : journals_(journals), writer_(writer_name(settings.job, settings.host)) {}
+    : journals_(journals),
+      exemptions_(journals, settings),
+      writer_(writer_name(settings.job, settings.host)),
+      has_other_hosts_(settings.host_count > 1),
+      started_ns_(std::chrono::system_clock::now().time_since_epoch() / 1ns) {}
 
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
   const auto [entry, is_new] = known_.try_emplace(path);
   Known& known = entry->second;
-  const bool was_there = is_new ? cached_status_of(path).value_or(Status{}).is_regular()
-                                : known.was_there || !known.is_stale;
-  known = {.state = {path, journal.folder(), writer_, {}, {}, 0, std::move(known.state.nodes)},
-           .was_there = was_there,
-           .families = std::move(known.families)};
+  if (is_new) {
+    const Status found = cached_status_of(path).value_or(Status{});
+    known.was_there = found.is_regular();
+    known.predates_job = known.was_there && found.stamp.modified_ns < started_ns_;
+  }
+  known.was_there |= !std::exchange(known.is_stale, true);
+  known.state.path = path;
+  known.state.journal = journal.folder();
+  known.state.writer = writer_;
   // The job has made it anew, and may yet remove it.
   if (const auto doubt = doubts_.find(path); doubt != doubts_.end() && !doubt->second.found)
     doubts_.erase(doubt);
@@ -193,8 +216,15 @@ void OutputStates::on_rename(const std::string& from, const std::string& to) {
     removed_[from] = {from, source->second.state.journal, writer_, Use::removed};
   for (Known& known : moved) {
     known.state.path.replace(0, from.size(), to);
+    known.has_new_name = true;
     known_[known.state.path] = known;
   }
+  on_new_name(to);
+}
+
+void OutputStates::on_new_name(const std::string& path) {
+  if (const auto known = known_.find(path); known != known_.end())
+    known->second.has_new_name = true;
 }
 
 bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
@@ -226,13 +256,57 @@ bool OutputStates::bring_up_to_date(Known& known, std::uint64_t version) {
   removed_.erase(state.path);
   // An output whose inode is not known, and so zero, may be one of those names too.
   if (known.is_stale && status->links > 1) linked_inodes_.insert({status->id.inode, 0});
+  if (std::exchange(known.is_stale, false) || status->stamp != state.stamp)
+    update_checksums(known, *status, version);
   known.inode = status->id.inode;
   state.version = version;
-  if (std::exchange(known.is_stale, false) || status->stamp != state.stamp) {
-    state.stamp = status->stamp;
-    state.fingerprint = fingerprint_of(Preview(state.path), state.stamp.size);
-  }
+  state.stamp = status->stamp;
+  state.inode = status->id.inode;
+  state.changed_ns = status->changed_ns;
   return true;
+}
+
+// `known` is still as the last cut has left it, and `status` is the file's now.
+void OutputStates::update_checksums(Known& known, const Status& status, std::uint64_t version) {
+  constexpr Extent whole{0, UINT64_MAX};
+  OutputState& state = known.state;
+  const ChangedRanges& changed = changed_[status.id];
+  const std::uint64_t size = status.stamp.size;
+  // Other hosts' checksums of a renamed file are filed under its old name.
+  const bool is_unknown = std::exchange(known.has_new_name, false) &&
+                          (has_other_hosts_ || known.inode != status.id.inode);
+  const bool reads_all =
+      std::exchange(known.predates_job, false) || is_unknown || size <= BlockChecksums::block_size;
+  const Descriptor file(
+      ::open(ShortPath(state.path).c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!file) {
+    state.checksums = {};
+    known.predates_job = true;  // So it is read whole once it can be.
+    return;
+  }
+  std::uint64_t noted_size = std::min(state.stamp.size, size);
+  if (changed.first_size == 0) {
+    state.checksums.clear(version);
+    noted_size = known.own_size = 0;
+  }
+
+  Extents to_read = changed.overwritten;
+  if (reads_all) to_read.add(whole);
+  const Journal* journal = journals_.find(state.journal);
+  Extents cached;
+  if (!has_other_hosts_ || journal == nullptr || !journal->is_networked()) {
+    cached.add(whole);
+    to_read.add({std::min(noted_size, changed.first_size), UINT64_MAX});
+    return state.checksums.update(file.get(), size, to_read, cached, version);
+  }
+  cached = changed.written.value_or(Extents());
+  for (const Extent run : cached.runs()) to_read.add(run);
+  if (!changed.written) to_read.add({changed.first_size, UINT64_MAX});
+  cached.add({0, known.own_size});
+  known.own_size = cached.contains({0, 1}) ? cached.first_from(0).end : 0;
+  if (size_of(Extents(to_read).add({noted_size, size})) <= others_bytes_max)
+    to_read.add({noted_size, UINT64_MAX});
+  state.checksums.update(file.get(), size, to_read, cached, version);
 }
 
 Bytes OutputStates::save(const std::map<std::string, int>& open_files,
@@ -251,6 +325,7 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files,
   // A write by one name changes the file under its others too.
   look_at([&](const Known& known) { return linked_inodes_.contains(known.inode); });
   linked_inodes_.clear();
+  changed_.clear();
   for (Known& known : known_ | std::views::values) {
     add_nodes(known.state, std::exchange(known.families, {}), families);
     const auto open = open_files.find(known.state.path);
@@ -294,7 +369,8 @@ void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) const
       continue;
     }
     const auto will_do = [&](const Preview& file) {
-      return is_as_left(by_path, state.path, file) || may_go_on(state, compare(state, file));
+      return is_as_left(by_path, state.path, file, exemptions_) ||
+             may_go_on(state, compare(state, file));
     };
     if (will_do(Preview(state.path))) continue;
     const std::optional<Preview> undone = forecast.preview(state.path);
@@ -325,17 +401,22 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     // Another host's file matters only if this one shares its disk.
     if (!is_own && (is_open || !needs_look || !Journal::is_signed_by(state.journal, state.writer)))
       continue;
-    const bool differs = needs_look && !is_as_left(by_path, state.path, Preview(state.path));
+    const bool differs =
+        needs_look && !is_as_left(by_path, state.path, Preview(state.path), exemptions_);
     if (differs && is_own && state.use != Use::changed) check(state, warnings);
     // An empty file may be only a mark, which the user may well remove.
     if (differs && !is_open && state.stamp.size > 0) {
       Doubt& doubt = doubts_[state.path] = {state, status_of(state.path)};
+      doubt.state.checksums = *state.all_checksums;
       doubt.state.use = Use::changed;
       doubt.state.was_gone = !doubt.found;
       has_doubted_inode_ |= doubt.found.has_value();
     } else if (is_own) {
-      known_[state.path] = {.state = state, .is_stale = differs};
-      known_[state.path].state.was_gone = false;
+      Known& known = known_[state.path];  // The ranks of two hosts that wrote it may now run here.
+      BlockChecksums checksums = BlockChecksums::merge({&known.state.checksums, &state.checksums});
+      known = {.state = state, .is_stale = differs};
+      known.state.checksums = std::move(checksums);
+      known.state.was_gone = false;
     }
   }
   return warnings;

@@ -1,11 +1,15 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <ranges>
 #include <set>
 
 #include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/block_checksums.hpp"
+#include "snapshot/files/recording/changed_ranges.hpp"
 #include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/undo/forecast.hpp"
 
 namespace tocsin::snapshot::files {
@@ -25,17 +29,22 @@ struct OutputState {
   std::string writer;
   Use use = Use::closed;
   Stamp stamp;
-  std::uint64_t fingerprint = 0;
+  BlockChecksums checksums;  // Of the blocks that this writer has read.
   // The logical nodes that have used it. A host that has taken over another's ranks saves one list,
   // and they may be apart again when the job resumes. Empty stands for all of that host's.
   std::vector<NodeId> nodes;
   // The checkpoint at which it was last looked at. Another host may have a newer state of the file.
   std::uint64_t version = 0;
   bool was_gone = false;  // For `changed`: there was no file at all.
+  // A file that still has this inode and ctime need not be read.
+  std::uint64_t inode = 0;
+  std::int64_t changed_ns = 0;
+  // Not stored. In a restore: the checksums of all of the file's writers.
+  std::shared_ptr<const BlockChecksums> all_checksums;
 
   static auto fields(auto& self) {
-    return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.fingerprint,
-                    self.nodes, self.version, self.was_gone);
+    return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.checksums,
+                    self.nodes, self.version, self.was_gone, self.inode, self.changed_ns);
   }
 };
 
@@ -56,10 +65,13 @@ struct OutputState {
 class OutputStates {
   struct Known {
     OutputState state;
-    bool is_stale = true;    // The job has changed it since its fingerprint was taken.
+    bool is_stale = true;       // The job has changed it since its checksums were taken.
+    bool has_new_name = false;  // By a link or a rename, since the last cut.
+    bool predates_job = false;  // Until this host first changed it. No host may have read it.
     bool was_there = false;  // Before the first of those changes, so other hosts may have noted it.
-    std::uint64_t inode = 0;   // Zero if it has not been looked at since a restore.
-    std::set<pid_t> families;  // That have used it since the last cut.
+    std::uint64_t inode = 0;     // Zero if it has not been looked at since a restore.
+    std::uint64_t own_size = 0;  // On a file server: this host has written all bytes below it.
+    std::set<pid_t> families;    // That have used it since the last cut.
   };
 
   // A closed output that is not as the job left it. Any host may be the next to open it.
@@ -77,6 +89,7 @@ class OutputStates {
   // `family` is its first process.
   void on_used(const std::string& path, pid_t family);
   void on_rename(const std::string& from, const std::string& to);
+  void on_new_name(const std::string& path);
   // Throws Error if the job would go on with a file that has been changed.
   void before_open(const change::Open& open);
 
@@ -84,6 +97,7 @@ class OutputStates {
     return known_ | std::views::values | std::views::transform(&Known::state);
   }
   [[nodiscard]] bool knows(const std::string& path) const { return known_.contains(path); }
+  void before_save(std::map<FileId, ChangedRanges> changed) { changed_ = std::move(changed); }
   // For a checkpoint. `open_files` has the flags of each file that is open. It looks only at those,
   // and at the ones that this host has changed since the last.
   [[nodiscard]] Bytes save(const std::map<std::string, int>& open_files,
@@ -100,10 +114,15 @@ class OutputStates {
  private:
   // False if there is no longer a regular file.
   [[nodiscard]] bool bring_up_to_date(Known& known, std::uint64_t version);
+  void update_checksums(Known& known, const Status& status, std::uint64_t version);
   void check(const OutputState& state, std::vector<std::string>& warnings) const;
 
   const Journals& journals_;
+  Exemptions exemptions_;
   std::string writer_;
+  bool has_other_hosts_;
+  std::int64_t started_ns_;
+  std::map<FileId, ChangedRanges> changed_;  // During `save`.
   std::map<std::string, Known> known_;
   std::map<std::string, OutputState> removed_;  // A version of zero stands for the next cut.
   // During `save`: of the changed files that have other names.

@@ -84,7 +84,10 @@ void Outputs::after_recording(const change::Change& change,
   }
   const pid_t family = changed_.empty() ? 0 : find_family();
   for (const std::string& path : changed_) states_.on_used(path, family);
-  if (const auto* create = std::get_if<change::Create>(&change)) sync_if_ignored(create->path);
+  if (const auto* create = std::get_if<change::Create>(&change)) {
+    sync_if_ignored(create->path);
+    states_.on_new_name(create->path);
+  }
   const auto* rename = std::get_if<change::Rename>(&change);
   if (rename == nullptr) return;
   on_rename(rename->path, rename->to);

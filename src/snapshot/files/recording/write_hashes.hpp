@@ -42,6 +42,10 @@ class WriteHashes {
   void before_burst_end(Handle handle);
 
   [[nodiscard]] bool is_idle() const { return under_way_ == 0; }
+  // See ChangedRanges::written.
+  [[nodiscard]] std::optional<Extents> exactly_written() const {
+    return is_exact_ ? std::optional(written_) : std::nullopt;
+  }
 
  private:
   [[nodiscard]] Call plan(Handle handle, const change::Write& write, std::uint64_t begin);

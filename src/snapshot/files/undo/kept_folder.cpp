@@ -8,6 +8,7 @@
 #include <random>
 
 #include "snapshot/files/journal/pieces.hpp"
+#include "snapshot/files/undo/lease.hpp"
 #include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
@@ -17,6 +18,8 @@ constexpr std::uint32_t note_format = 1;
 constexpr std::string_view claim_prefix = ".claim.";
 constexpr std::string_view hold_name = ".hold";
 constexpr std::string_view replaced_infix = ".replaced-";
+constexpr std::string_view removed_folder = ".removed";
+constexpr std::string_view path_suffix = ".path";
 constexpr std::string_view list_name = "README";
 constexpr std::uint64_t copy_size = 1 << 20;
 
@@ -25,12 +28,6 @@ std::string stem_of(const std::string& path) {
   constexpr std::size_t size_max = 160;
   std::string stem = path.substr(path.rfind('/') + 1, size_max);
   return stem.starts_with('.') ? "_" + stem : stem;
-}
-
-std::uint64_t size_of(const std::vector<Extent>& extents) {
-  std::uint64_t size = 0;
-  for (const auto [begin, end] : extents) size += end - begin;
-  return size;
 }
 
 // In ranges of at most `copy_size`, which begin at whole blocks where they can.
@@ -49,6 +46,16 @@ Descriptor open_regular(const std::string& path) {
   const std::optional<Status> status = status_of(path);
   if (!status || !status->is_regular()) return {};
   return Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+}
+
+// False if the file system has no hard links. `name` is for the error.
+bool link_if_possible(int file, const std::string& link, const std::string& name) {
+  if (::linkat(AT_FDCWD, path_through(file).c_str(), AT_FDCWD, link.c_str(), AT_SYMLINK_FOLLOW) ==
+          0 ||
+      errno == EEXIST)
+    return true;
+  if (errno == EPERM || errno == EXDEV || errno == ENOTSUP || errno == ENOSYS) return false;
+  throw_system_error("keep " + name);
 }
 
 // Takes out of `left` each block's part that `file` holds just as `kept` does.
@@ -170,17 +177,62 @@ std::optional<std::string> KeptFolder::keep_file(int file,
   for (const Written* write : PieceMatcher(file, writes).find_absent())
     note.known.push_back(*write);
   write_note(entry, note);
-  if (::linkat(AT_FDCWD, path_through(file).c_str(), AT_FDCWD, join(path_, entry).c_str(),
-               AT_SYMLINK_FOLLOW) != 0) {
-    const int error = errno;
+  try {
+    if (link_if_possible(file, join(path_, entry), names.front())) {
+      sync_path(path_);
+      return entry;
+    }
+  } catch (const Error&) {
     drop(entry);
-    if (error == EPERM || error == EXDEV || error == ENOTSUP || error == ENOSYS)
-      return std::nullopt;
-    errno = error;
-    throw_system_error("keep " + names.front());
+    throw;
   }
-  sync_path(path_);
-  return entry;
+  drop(entry);
+  return std::nullopt;
+}
+
+// Nothing is synced, since the file is empty. Whoever writes to it and syncs commits the link too.
+void KeptFolder::keep_emptied(int file, const std::string& name) {
+  const std::string folder = join(path_, removed_folder);
+  if (!has_removed_folder_) {
+    make();
+    make_private_folder(folder);
+    has_removed_folder_ = true;
+  }
+  const std::string link =
+      join(folder, std::to_string(cached_status_of(file).value_or(Status()).id.inode));
+  if (link_if_possible(file, link, name))
+    std::ignore = ::symlink(name.c_str(), (link + std::string(path_suffix)).c_str());
+}
+
+void KeptFolder::review_emptied(bool is_final) const {
+  const std::string folder = join(path_, removed_folder);
+  for (const std::string& inode : list_folder(folder)) {
+    if (inode.ends_with(path_suffix)) continue;
+    const std::string link = join(folder, inode);
+    const std::string path_link = link + std::string(path_suffix);
+    // In this order, since a writer may close the file at any time.
+    const bool is_unused =
+        is_final || (!journal_.is_networked() && try_to_lease(open_regular(link).get()));
+    const Status status = look_up(link).value_or(Status());
+    if (status.stamp.size > 0 && status.links == 1) {
+      const std::string name = read_link(path_link).value_or("file");
+      const std::string entry = fmt::format("{}{}{}", stem_of(name), replaced_infix, inode);
+      write_note(entry, {.names = {name}, .replaced = Stamp()});
+      checked(::rename(link.c_str(), join(path_, entry).c_str()), "keep " + name);
+    } else if (is_unused || status.links > 1) {
+      ::unlink(link.c_str());
+    } else {
+      continue;
+    }
+    ::unlink(path_link.c_str());
+  }
+  ::rmdir(folder.c_str());
+}
+
+void KeptFolder::after_undo() const {
+  if (journal_.is_networked() || !has_removed_folder_) return;
+  review_emptied(false);
+  ::rmdir(path_.c_str());
 }
 
 void KeptFolder::ask_to_hold() const {
@@ -279,6 +331,7 @@ void KeptFolder::on_end(const ListKept& end, bool has_had_checkpoint,
     reported = Clock::now();
   };
   try {
+    review_emptied(end.is_final);
     drop_rewritten(end.is_final || has_had_checkpoint, on_progress);
     for (const std::string& entry : end.is_final ? entries() : std::vector<std::string>())
       drop_if_unwritten(entry, on_progress);
@@ -320,8 +373,8 @@ KeptFile KeptFolder::describe(const std::string& entry, const std::optional<Note
     kept.description = fmt::format("{} has bytes that a rollback has kept", kept.place);
   } else if (note->replaced) {
     kept.description = fmt::format(
-        "{} was written to after a rollback had put a copy in its place. The old file is {}",
-        kept.path, kept.place);
+        "{} was written to after a rollback had {}. The old file is {}", kept.path,
+        note->replaced == Stamp() ? "removed it" : "put a copy in its place", kept.place);
   } else {
     kept.size = size_of(note->extents);
     kept.description = fmt::format(

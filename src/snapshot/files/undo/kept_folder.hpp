@@ -3,6 +3,10 @@
 //
 //   NAME.TAG            Bytes of the file NAME, at their old offsets, with holes between them.
 //   NAME.replaced-INODE The file itself, whose place a copy has taken. Somebody may have it open.
+//   .removed/INODE      A file that an undo has emptied and removed, and that somebody may have
+//   open.
+//                       `INODE.path` is a symbolic link to its old path. If it has been written to
+//                       by the end of the run, it becomes NAME.replaced-INODE.
 //   .ENTRY.note         What one of those is, and what would show that it is not needed.
 //   .claim.OCCASION     Whoever creates it looks through the folder on that occasion.
 //   .hold               The resume that is under way may be refused after its undo.
@@ -32,6 +36,10 @@ class KeptFolder {
   // node's may yet arrive. Returns the entry, or nothing if the file system has no links.
   std::optional<std::string> keep_file(int file, const std::vector<const Written*>& writes,
                                        const Names& names);
+  // Gives `file`, which is empty, a name here before it loses its last one.
+  void keep_emptied(int file, const std::string& name);
+  // Lets go of those that provably nobody has open.
+  void after_undo() const;
   void drop(const std::string& entry) const;
 
   // Asks the next undo to hold what it destroys, though that be the job's.
@@ -51,6 +59,7 @@ class KeptFolder {
 
   void make() const;
   [[nodiscard]] bool claim(std::string_view occasion) const;
+  void review_emptied(bool is_final) const;
   void move_out();
   void tidy_up(const Kept& kept) const;
   [[nodiscard]] std::vector<std::string> entries() const;
@@ -63,6 +72,7 @@ class KeptFolder {
 
   const Journal& journal_;
   std::string path_;
+  bool has_removed_folder_ = false;
   Descriptor moved_;  // `path_` leads through it once the folder has left the journal.
 };
 

@@ -65,7 +65,10 @@ std::optional<std::uint64_t> InodeCache::inode_at(const std::string& path) {
 
 Preview::Preview(std::string path) : place_(std::move(path)) {
   const std::optional<Status> status = status_of(place_);
-  if (status && status->is_regular()) stamp_ = status->stamp;
+  if (!status || !status->is_regular()) return;
+  stamp_ = status->stamp;
+  inode_ = status->id.inode;
+  changed_ns_ = status->changed_ns;
 }
 
 std::optional<Preview> Preview::after_undo(const History& history, const std::string& path,
@@ -111,6 +114,16 @@ std::optional<Bytes> Preview::read(std::uint64_t offset, std::size_t size) const
     if (first < end) std::copy_n(&old.bytes[first - start], end - first, &bytes[first - offset]);
   }
   return bytes;
+}
+
+std::uint64_t Preview::next_data(std::uint64_t offset) const {
+  const Descriptor file(::open(place_.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  std::uint64_t next = next_data_in(file.get(), offset);
+  for (const Step* step : old_bytes_) {
+    const std::uint64_t start = std::get<OldBytes>(step->entry).offset;
+    if (start + step->old_size > offset) next = std::min(next, std::max(start, offset));
+  }
+  return next;
 }
 
 bool moves_a_namesake(const Step& step, const std::string& path, InodeCache& cache) {

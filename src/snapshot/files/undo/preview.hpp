@@ -29,12 +29,20 @@ class Preview {
   [[nodiscard]] const std::optional<Stamp>& stamp() const { return stamp_; }
   // Empty if the file cannot be opened. Throws Error.
   [[nodiscard]] std::optional<Bytes> read(std::uint64_t offset, std::size_t size) const;
+  // As `next_data_in`.
+  [[nodiscard]] std::uint64_t next_data(std::uint64_t offset) const;
+  // Whether the file has that inode and ctime, and no undo will touch it.
+  [[nodiscard]] bool is_untouched_since(std::uint64_t inode, std::int64_t changed_ns) const {
+    return history_ == nullptr && changed_ns != 0 && changed_ns == changed_ns_ && inode == inode_;
+  }
 
  private:
   Preview() = default;
 
   std::string place_;  // Where the file is now.
   std::optional<Stamp> stamp_;
+  std::uint64_t inode_ = 0;
+  std::int64_t changed_ns_ = 0;
   const History* history_ = nullptr;
   std::vector<const History::Step*> old_bytes_;  // Newest first.
 };

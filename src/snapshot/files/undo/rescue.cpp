@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/undo/lease.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
@@ -15,6 +17,7 @@ using Step = History::Step;
 
 // How often a file is read again that somebody changes while it is being read.
 constexpr int readings_max = 3;
+constexpr int lease_tries_max = 10;
 
 void keep_or_explain(const std::string& path, const std::function<void()>& keep) {
   try {
@@ -75,23 +78,34 @@ void Rescue::rescue(const File& file, int opened, const std::string& path, bool 
   }
 }
 
-void Rescue::rescue_until_still(const File& file, int handle, const std::string& path,
-                                bool loses_all) {
+// The last look at the file's stamp comes after the lease, so no write can follow that look.
+void Rescue::rescue_and_lease(const File& file, int handle, const std::string& path,
+                              bool loses_all) {
   for (int readings = 0; readings < readings_max; ++readings) {
     const Status status = status_through(handle, path);
-    if (status.stamp.size == 0) return;
-    Descriptor opened;
-    keep_or_explain(path, [&] { opened = open_to_undo(handle, path, O_RDONLY); });
-    rescue(file, opened.get(), path, loses_all);
+    if (status.stamp.size > 0 && ((loses_all && file.is_old) || !is_rescued(file, status))) {
+      Descriptor opened;
+      keep_or_explain(path, [&] { opened = open_to_undo(handle, path, O_RDONLY); });
+      rescue(file, opened.get(), path, loses_all);
+    }
+    if (!journal_.is_networked()) lease(handle, status.id);
     if (status_through(handle, path).stamp == status.stamp) return;
+    ::fcntl(handle, F_SETLEASE, F_UNLCK);
   }
   throw_changed_by_others(path);
 }
 
+// A command such as `echo >> log` has the file open only for a moment, and is waited for.
+void Rescue::lease(int handle, FileId id) {
+  for (int tries = 0; !try_to_lease(handle) && errno == EAGAIN && !held_open_.contains(id);
+       ++tries) {
+    if (tries == lease_tries_max) held_open_.insert(id);
+    std::this_thread::sleep_for(100us);
+  }
+}
+
 void Rescue::before_change(const Step& step, int handle, const std::string& path) {
-  const File& file = file_of(step);
-  if (discards_ || is_rescued(file, status_through(handle, path))) return;
-  rescue_until_still(file, handle, path, false);
+  if (!discards_) rescue_and_lease(file_of(step), handle, path, false);
 }
 
 void Rescue::after_change(const Step& step, int file) {
@@ -104,8 +118,17 @@ void Rescue::before_removal(const Step& step, const std::string& path) {
   const Place place(path);
   const std::optional<Status> status = discards_ ? std::nullopt : place.status();
   if (!status || !status->is_regular() || status->links > 1) return;
-  if (!file.is_old && is_rescued(file, *status)) return;
-  rescue_until_still(file, place.handle().get(), path, true);
+  const Descriptor handle = place.handle();
+  const KeptFolder::Names names = names_of(file, path);
+  // The undo of its writes has emptied it, unless the job had moved it in with its contents.
+  if (status->stamp.size > 0) {
+    const Descriptor writable(::open(path_through(handle.get()).c_str(), O_WRONLY | O_CLOEXEC));
+    rescue_and_lease(file, writable ? writable.get() : handle.get(), path, true);
+    journal_.check_fence();
+    if (!writable) return;
+    checked(::ftruncate(writable.get(), 0), "remove " + path);
+  }
+  keep_or_explain(path, [&] { folder_.keep_emptied(handle.get(), names.front()); });
 }
 
 // The file is noted before its bytes are examined, so a write at any moment is found by one or the

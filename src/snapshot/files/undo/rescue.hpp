@@ -15,10 +15,14 @@ class Rescue {
   // With `discards` it does nothing: the user has given --protect-discard.
   Rescue(const Journal& journal, const Authorship& authorship, bool discards);
 
-  // Only a file's first step reads it, unless somebody changes it between two steps.
+  // Only a file's first step reads it, unless somebody changes it between two steps. Here
+  // `handle` is open for writing. Where it can be, it is leased, which holds off other writers
+  // until it is closed.
   void before_change(const History::Step& step, int handle, const std::string& path);
   void after_change(const History::Step& step, int file);
+  // The file keeps a name, since somebody may yet write to it through a descriptor.
   void before_removal(const History::Step& step, const std::string& path);
+  void after_undo() const { folder_.after_undo(); }
   // Calls `replace`, which puts a copy in the file's place. The file keeps a name, since a program
   // that this host cannot see may have it open.
   void around_replacement(const History::Step& step, int handle, const std::string& path,
@@ -33,7 +37,8 @@ class Rescue {
   [[nodiscard]] const File& file_of(const History::Step& step) const;
   [[nodiscard]] KeptFolder::Names names_of(const File& file, const std::string& path) const;
   [[nodiscard]] bool is_rescued(const File& file, const Status& status) const;
-  void rescue_until_still(const File& file, int handle, const std::string& path, bool loses_all);
+  void lease(int handle, FileId id);
+  void rescue_and_lease(const File& file, int handle, const std::string& path, bool loses_all);
   void rescue(const File& file, int opened, const std::string& path, bool loses_all);
 
   const Journal& journal_;
@@ -43,6 +48,7 @@ class Rescue {
   bool holds_;
   File unknown_file_;  // For a step that the lineage has no file for.
   std::map<std::pair<const File*, FileId>, Stamp> rescued_;  // As the undo has left each.
+  std::set<FileId> held_open_;  // By other processes, for longer than `lease` waits.
   std::vector<KeptFile> kept_;
 };
 

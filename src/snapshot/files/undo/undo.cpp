@@ -178,6 +178,7 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
   Pass(journal, history, rescue, request.version, request.round, std::move(may_wake),
        std::move(stamps), find_kept_by_others(journal, lineage))
       .run();
+  rescue.after_undo();
   return rescue.kept();
 }
 

@@ -1,0 +1,41 @@
+// A folder's `st_nlink` counts its subfolders, and so also those that a rollback has hidden from
+// the job (files/journal/left_folders.hpp). The results of stat and its kin have to leave them out.
+#pragma once
+
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <cstdint>
+
+namespace tocsin::image {
+
+// A restored process translates its own calls, and asks the tracer as it does with a NameQuery.
+struct HiddenLinksQuery {
+  static constexpr int address = -0x7c5f;
+
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t count = 0;  // The answer: how many subfolders of that folder are hidden.
+};
+
+// `answer` fills in a HiddenLinksQuery. It is called only for a folder that has subfolders. Returns
+// whether `status` has changed.
+template <typename Status>
+bool leave_out_hidden_links(Status& status, const auto& answer) {
+  const auto subtract = [&](auto& links, mode_t mode, HiddenLinksQuery query) {
+    constexpr std::uint64_t own_links = 2;  // The folder's name, and its entry ".".
+    if (!S_ISDIR(mode) || links <= own_links) return false;
+    answer(query);
+    links -= std::min(query.count, links - own_links);
+    return query.count > 0;
+  };
+  if constexpr (requires { status.st_nlink; }) {
+    return subtract(status.st_nlink, status.st_mode, {status.st_dev, status.st_ino});
+  } else {
+    return subtract(status.stx_nlink, status.stx_mode,
+                    {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino});
+  }
+}
+
+}  // namespace tocsin::image
