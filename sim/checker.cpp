@@ -12,7 +12,10 @@ namespace tocsin::sim {
 
 using namespace protocol;
 
-Checker::Checker(Cluster& cluster) : cluster_(cluster), view_reported_(cluster.options().nodes) {}
+Checker::Checker(Cluster& cluster)
+    : cluster_(cluster),
+      view_reported_(cluster.options().nodes),
+      admitted_in_(cluster.options().nodes) {}
 
 void Checker::on_event(NodeId node, const Event& event) {
   std::visit(
@@ -73,12 +76,16 @@ void Checker::check(NodeId node, const ViewChanged& change) {
   if (change.view != ++view_reported_[index_of(node)]) cluster_.fail(node, "it skips a view");
   if (change.view <= views_.size()) {
     const ViewChanged& first = views_[change.view - 1];
-    if (first.evictions != change.evictions) {
+    if (first.evictions != change.evictions || first.admissions != change.admissions) {
       cluster_.fail(node, "another node has reported " + describe(first));
     }
     return;
   }
   views_.push_back(change);
+  for (const auto& [seat, claim] : change.admissions) {
+    if (!admitted_nonces_.insert(claim.nonce).second)
+      cluster_.fail(node, describe(seat) + " is a machine's second seat");
+  }
   for (const Eviction& eviction : change.evictions) {
     if (!evicted_in_.emplace(eviction.node, change.view).second) {
       cluster_.fail(node, describe(eviction.node) + " is evicted twice");
@@ -141,7 +148,8 @@ void Checker::check_validity(NodeId node, const AgreementKey& key, const Agreeme
 // Also asks each node, since a node applies an eviction shortly before it reports the new view.
 bool Checker::is_evicted_anywhere(NodeId node) const {
   return is_evicted(node) || std::ranges::any_of(cluster_.machines(), [&](const Machine& machine) {
-           return machine.node().is_evicted(node);
+           return machine.node().view() >= admitted_in_[index_of(node)] &&
+                  machine.node().is_evicted(node);
          });
 }
 

@@ -26,6 +26,11 @@ class Checker {
   void on_context_id_allocated(NodeId allocator, ContextId group);
   void on_joined(ProcessId process, ContextId group);
   void on_voted(ProcessId voter, const AgreementKey& key, const Members& members, const Vote& vote);
+  // The next seat has been taken in that view.
+  void on_admitted(std::uint32_t view) {
+    view_reported_.push_back(view);
+    admitted_in_.push_back(view);
+  }
   void on_event(NodeId node, const protocol::Event& event);
 
   // Every view that any node has reported, in order.
@@ -55,6 +60,8 @@ class Checker {
   std::vector<protocol::ViewChanged> views_;
   std::map<NodeId, std::uint32_t> evicted_in_;
   std::vector<std::uint32_t> view_reported_;  // By node.
+  std::vector<std::uint32_t> admitted_in_;    // By node. 0 for a founder.
+  std::set<std::uint64_t> admitted_nonces_;
   std::map<AgreementKey, Agreement> agreements_;
 };
 

@@ -85,6 +85,71 @@ void Cluster::free_group(ContextId group) {
   }
 }
 
+std::shared_ptr<const std::optional<NodeId>> Cluster::join(Duration lifetime) {
+  const protocol::SeatClaim claim{random_.bits(), "newcomer.example", Bytes(16)};
+  const auto joiner = std::make_shared<Joiner>(Joiner{{options_.nodes, claim}, now() + lifetime});
+  ask_to_join(joiners_[claim.nonce] = joiner);
+  return {joiner, &joiner->seat};
+}
+
+void Cluster::ask_to_join(const std::shared_ptr<Joiner>& joiner) {
+  const protocol::SeatClaim& claim = joiner->applicant.request().claim;
+  if (!joiner->seat && now() < joiner->gives_up) {
+    if (const Nodes live = live_nodes(); !live.empty())
+      send_join_request(joiner, random_.pick(live));
+    return scheduler_.after(protocol::Applicant::request_interval,
+                            [=, this] { ask_to_join(joiner); });
+  }
+  joiners_.erase(claim.nonce);
+  if (joiner->seat) return;
+  for (const protocol::ViewChange& change : views_) {
+    for (const protocol::Admission& admission : change.admissions) {
+      if (admission.claim == claim) machine(admission.node).power_off();
+    }
+  }
+}
+
+void Cluster::send_join_request(const std::shared_ptr<Joiner>& joiner, NodeId member) {
+  const auto on_reply = [=, this](const protocol::JoinReply& reply) {
+    if (now() >= joiner->gives_up || !joiner->applicant.on_reply(reply)) return;
+    joiner->applicant.seat() ? take_seat(*joiner) : send_join_request(joiner, member);
+  };
+  transmit([=, this, request = joiner->applicant.request()] {
+    machine(member).submit([=, this](protocol::Node& node, Instant local_time) {
+      transmit(std::bind_front(on_reply, node.on_join_request(local_time, request)));
+    });
+  });
+}
+
+void Cluster::transmit(std::function<void()> arrive) {
+  const Conditions& conditions = network_.conditions();
+  if (!random_.chance(conditions.loss))
+    scheduler_.after(conditions.delay + random_.up_to(conditions.jitter), std::move(arrive));
+}
+
+void Cluster::take_seat(Joiner& joiner) {
+  const std::span<const protocol::ViewChange> copied = joiner.applicant.log().changes();
+  if (std::ranges::mismatch(copied, views_).in1 != copied.end())
+    fail(NodeId{}, "a machine has taken a seat from a log that no member has");
+  joiner.seat = joiner.applicant.seat();
+  machine(*joiner.seat).resume();
+  has_events_ = true;
+}
+
+void Cluster::add_newcomers(const protocol::ViewChanged& change) {
+  if (change.view <= views_.size()) return;
+  views_.push_back({change.evictions, change.admissions});
+  protocol::Settings settings = machines_.front().node().settings();
+  for (const auto& [node, claim] : change.admissions) {
+    settings.self = node;
+    checker_.on_admitted(change.view);
+    Machine& newcomer = machines_.emplace_back(*this, settings, views_);
+    network_.attach(newcomer);
+    joiners_.contains(claim.nonce) ? newcomer.pause() : newcomer.power_off();
+    for (const auto& observer : newcomer_observers_) observer(node);
+  }
+}
+
 Nodes Cluster::all_nodes() const {
   Nodes nodes;
   for (const Machine& machine : machines_) nodes.push_back(machine.id());
@@ -98,6 +163,7 @@ Nodes Cluster::live_nodes() const {
 }
 
 std::span<Rank> Cluster::ranks_on(NodeId node) {
+  if (index_of(node) >= options_.nodes) return {};
   return ranks().subspan(index_of(node) * options_.ranks_per_node, options_.ranks_per_node);
 }
 

@@ -3,6 +3,9 @@
 #include <cstddef>
 #include <deque>
 #include <functional>
+#include <map>
+#include <memory>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string_view>
@@ -50,6 +53,14 @@ class Cluster {
   ContextId create_group(const Members& members);
   void free_group(ContextId group);
 
+  // Starts a machine that asks the job to let it in, for at most `lifetime`. The result is set once
+  // it has a seat and runs. If it is admitted only after it has given up, its node is dead from the
+  // start.
+  std::shared_ptr<const std::optional<NodeId>> join(Duration lifetime = 1h);
+  void observe_newcomers(std::function<void(NodeId)> observer) {
+    newcomer_observers_.push_back(std::move(observer));
+  }
+
   void observe(Observer observer) { observers_.push_back(std::move(observer)); }
 
   [[nodiscard]] Instant now() const { return scheduler_.now(); }
@@ -63,6 +74,8 @@ class Cluster {
   [[nodiscard]] Machine& machine(NodeId node) { return machines_[index_of(node)]; }
   [[nodiscard]] const Machine& machine(NodeId node) const { return machines_[index_of(node)]; }
   [[nodiscard]] const std::deque<Machine>& machines() const { return machines_; }
+  // Every view that any node has entered, even if it has not reported it yet.
+  [[nodiscard]] const std::vector<protocol::ViewChange>& views() const { return views_; }
   [[nodiscard]] Nodes all_nodes() const;
   [[nodiscard]] Nodes live_nodes() const;
 
@@ -77,12 +90,28 @@ class Cluster {
   [[nodiscard]] std::uint64_t total(std::uint64_t protocol::Counters::*counter) const;
 
   // For the parts of the simulator.
+  // Makes a machine for each new seat, which stays paused until its applicant has found that seat.
+  void add_newcomers(const protocol::ViewChanged& change);
   void publish(NodeId node, const protocol::Event& event);
   void trace(NodeId node, std::string_view text) const;
   [[noreturn]] void fail(NodeId node, std::string_view what) const;
 
  private:
+  struct Joiner {
+    protocol::Applicant applicant;
+    Instant gives_up;
+    std::optional<NodeId> seat;
+  };
+  void ask_to_join(const std::shared_ptr<Joiner>& joiner);
+  void send_join_request(const std::shared_ptr<Joiner>& joiner, NodeId member);
+  void take_seat(Joiner& joiner);
+  // Runs `arrive` when a datagram would arrive, unless it is lost. An applicant is behind no cut.
+  void transmit(std::function<void()> arrive);
+
   Options options_;
+  std::vector<protocol::ViewChange> views_;
+  std::map<std::uint64_t, std::shared_ptr<Joiner>> joiners_;  // Those still asking, by nonce.
+  std::vector<std::function<void(NodeId)>> newcomer_observers_;
   Scheduler scheduler_;
   Random random_;
   SimulatedNetwork network_;

@@ -35,6 +35,7 @@ const char* name_of(EvictionCause cause) {
 
 std::string describe_view(const ViewChanged& change) {
   std::string text = fmt::format("view {}", change.view);
+  for (const Admission& admission : change.admissions) text += ", with " + describe(admission.node);
   for (const Eviction& eviction : change.evictions) {
     text += fmt::format(", without {} ({})", describe(eviction.node), name_of(eviction.cause));
   }

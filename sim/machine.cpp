@@ -19,10 +19,10 @@ constexpr std::size_t socket_capacity = 4096;
 
 }  // namespace
 
-Machine::Machine(Cluster& cluster, const Settings& settings)
+Machine::Machine(Cluster& cluster, const Settings& settings, std::span<const ViewChange> history)
     : cluster_(cluster),
       clock_offset_(1h + cluster.random().up_to(24h)),
-      node_(settings, secret, local_time()) {
+      node_(settings, secret, local_time(), history) {
   wake_for_input();
 }
 
@@ -139,6 +139,9 @@ void Machine::run_protocols() {
   for (const Input& input : std::exchange(inputs_, {})) input(node_, now);
 
   node_.flush(now, effects_);
+  for (const Event& event : effects_.events) {
+    if (const auto* change = std::get_if<ViewChanged>(&event)) cluster_.add_newcomers(*change);
+  }
   node_.set_frozen_commits(node_.wants_commits_frozen() ? std::optional(possible_commits_)
                                                         : std::nullopt);
   if (!effects_.saved_state.empty()) saved_state_ = std::exchange(effects_.saved_state, {});

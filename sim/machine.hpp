@@ -34,7 +34,8 @@ class Machine final : public SimulatedNetwork::Port {
     protocol::Event event;
   };
 
-  Machine(Cluster& cluster, const protocol::Settings& settings);
+  Machine(Cluster& cluster, const protocol::Settings& settings,
+          std::span<const protocol::ViewChange> history = {});
 
   // The agent applies `input` to its protocol::Node the next time that it runs.
   void submit(Input input);

@@ -193,8 +193,12 @@ void SimulatedNetwork::inject(NodeId to, Bytes bytes) {
 }
 
 bool SimulatedNetwork::applies(const Cut& cut, NodeId from, NodeId to, PacketInfo packet) {
-  const bool crosses = (cut.from[index_of(from)] && cut.to[index_of(to)]) ||
-                       (cut.both_ways && cut.from[index_of(to)] && cut.to[index_of(from)]);
+  // The last element stands for all the nodes that have joined since the cut was made.
+  const auto has = [](const std::vector<bool>& set, NodeId node) -> bool {
+    return set[std::min(index_of(node), set.size() - 1)];
+  };
+  const bool crosses = (has(cut.from, from) && has(cut.to, to)) ||
+                       (cut.both_ways && has(cut.from, to) && has(cut.to, from));
   if (!crosses) return false;
   using enum PacketFilter::Kind;
   const PacketFilter& filter = cut.filter;
@@ -279,7 +283,7 @@ std::string SimulatedNetwork::describe_cut(CutId id) const {
 }
 
 std::vector<bool> SimulatedNetwork::as_set(const Nodes& nodes) const {
-  std::vector<bool> set(ports_.size());
+  std::vector<bool> set(ports_.size() + 1);
   for (const NodeId node : nodes) set[index_of(node)] = true;
   return set;
 }

@@ -33,6 +33,14 @@ void JobChecker::check_plan(NodeId host, const protocol::Plan& plan) {
 
   for (const NodeId other : cluster_.all_nodes()) {
     if (is_fenced(other)) continue;
+    const bool is_founder = index_of(other) < policy_.shape.host_count;
+    const bool had_vote =
+        is_founder ||
+        (run != runs_.begin() && std::ranges::count(std::prev(run)->second.plan.hosts, other) > 0);
+    if (!had_vote) {
+      if (std::ranges::count(plan.hosts, other) > 0) run->second.hosts.push_back(other);
+      continue;
+    }
     run->second.hosts.push_back(other);
     const auto frozen = frozen_.find(other);
     if (frozen == frozen_.end()) {

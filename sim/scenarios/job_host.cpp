@@ -25,6 +25,10 @@ JobHost::JobHost(Cluster& cluster, JobChecker& checker, NodeId self,
       protect_(policy.protect),
       timing_(timing),
       recovery_(*this, self, policy) {
+  for (std::uint32_t view = 0; const protocol::ViewChange& change : cluster.views()) {
+    recovery_.on_view({++view, change.evictions, change.admissions});
+    for (const auto& eviction : change.evictions) evicted_.push_back(eviction.node);
+  }
   submit([this] { recovery_.start(); });
 }
 
@@ -33,6 +37,7 @@ void JobHost::submit(std::function<void()> action) {
     node_ = &node;
     action();
     recovery_.advance();
+    if (recovery_.is_orphaned()) cluster_.machine(self_).kill_agent();
   });
 }
 
@@ -51,8 +56,13 @@ void JobHost::on_event(const protocol::Event& event) {
       },
       [this](const protocol::ViewChanged& change) {
         submit([this, change] {
+          recovery_.on_view(change);
           for (const auto& eviction : change.evictions) evicted_.push_back(eviction.node);
         });
+      },
+      [this](const protocol::Received& received) {
+        if (const auto briefing = wire::decode<protocol::Recovery::Briefing>(received.payload))
+          submit([this, briefing] { recovery_.on_briefing(*briefing); });
       },
       [this](const protocol::Decided& decided) {
         if (decided.key.group != agents_group) return;
@@ -103,6 +113,10 @@ void JobHost::agree(ProcessId voter, const AgreementKey& key, const std::vector<
                     const Vote& vote) {
   cluster_.checker().on_voted(voter, key, voters, vote);
   node_->agree(voter, key, voters, vote);
+}
+
+void JobHost::brief(NodeId newcomer, const protocol::Recovery::Briefing& briefing) {
+  node_->send(newcomer, wire::encode(briefing));
 }
 
 void JobHost::enter(Phase phase) {

@@ -39,6 +39,8 @@ class JobHost final : protocol::Recovery::Host {
   void agree(ProcessId voter, const AgreementKey& key, const std::vector<ProcessId>& voters,
              const Vote& vote) override;
   void enter(protocol::Phase phase) override;
+  void brief(NodeId newcomer, const protocol::Recovery::Briefing& briefing) override;
+  void adopt_plan() override {}
 
   void prepare();
   void finish(protocol::Phase phase);

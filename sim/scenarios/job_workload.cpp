@@ -30,6 +30,8 @@ JobWorkload::JobWorkload(Cluster& cluster, const protocol::Recovery::Policy& pol
   for (const NodeId node : cluster.all_nodes()) {
     hosts_.emplace_back(cluster, checker_, node, policy, timing);
   }
+  cluster.observe_newcomers(
+      [=, this](NodeId node) { hosts_.emplace_back(cluster_, checker_, node, policy, timing); });
   cluster.observe(
       [this](NodeId node, const protocol::Event& event) { host(node).on_event(event); });
 }
@@ -47,11 +49,15 @@ bool JobWorkload::is_in(Generation generation, protocol::Phase phase) const {
 
 bool JobWorkload::is_finished() const {
   return std::ranges::all_of(cluster_.live_nodes(), [&](NodeId node) {
-    return hosts_[index_of(node)].recovery().phase() == protocol::Phase::end;
+    // A real agent without a vote learns of the end from its neighbors, outside this protocol.
+    const protocol::Recovery& recovery = hosts_[index_of(node)].recovery();
+    return recovery.phase() == protocol::Phase::end || !recovery.is_voter(node);
   });
 }
 
-void run_recoveries(std::uint64_t seed, bool trace) {
+namespace {
+
+void run_job_among_faults(std::uint64_t seed, bool trace, bool with_joins) {
   Random random(seed);
   Options options{
       .nodes = random.between(1, random.pick({4, 8, 16})), .seed = seed, .trace = trace};
@@ -74,8 +80,19 @@ void run_recoveries(std::uint64_t seed, bool trace) {
   }
   if (random.chance(0.3)) at_random([&] { job.any_host().make_unfit(); });
   if (random.chance(0.1)) at_random([&] { job.any_host().stop(); });
+  for (auto joins = with_joins ? random.between(1, 12) : 0; joins > 0; --joins) {
+    at_random([&] { cluster.join(random.pick<Duration>({100ms, 1s, 10s, 10s})); });
+    if (random.chance(0.3))
+      at_random([&] { cluster.machine(random.pick(cluster.all_nodes())).kill_agent(); });
+  }
   cluster.run_for(duration);
   cluster.settle(180s, [&](const Cluster&) { return job.is_finished(); });
 }
+
+}  // namespace
+
+void run_recoveries(std::uint64_t seed, bool trace) { run_job_among_faults(seed, trace, false); }
+
+void run_joins(std::uint64_t seed, bool trace) { run_job_among_faults(seed, trace, true); }
 
 }  // namespace tocsin::sim

@@ -29,5 +29,7 @@ class JobWorkload {
 
 // A JobWorkload whose ranks crash often, among other faults. Throws Violation.
 void run_recoveries(std::uint64_t seed, bool trace = false);
+// The same, while machines ask to join. Some give up before they learn that they were admitted.
+void run_joins(std::uint64_t seed, bool trace = false);
 
 }  // namespace tocsin::sim

@@ -28,6 +28,7 @@ std::map<std::string, SweepScenario> scenarios() {
   return {{"chaos", run_chaos},
           {"checkpoints", run_checkpoints},
           {"forwarders", run_dying_forwarders},
+          {"joins", run_joins},
           {"recoveries", run_recoveries}};
 }
 

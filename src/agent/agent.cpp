@@ -11,14 +11,27 @@
 
 namespace tocsin::agent {
 
+void AgentSettings::set_newcomers(std::span<const protocol::ViewChange> views) {
+  nodes.resize(founder_count());
+  newcomer_count = 0;
+  for (const protocol::ViewChange& change : views) add_newcomers(change.admissions);
+}
+
+void AgentSettings::add_newcomers(std::span<const protocol::Admission> admissions) {
+  for (const auto& [node, claim] : admissions)
+    nodes.push_back({claim.name, SocketAddress::from_bytes(claim.address)});
+  newcomer_count += admissions.size();
+}
+
 protocol::JobShape shape_of(const AgentSettings& settings) {
-  return {settings.nodes.size(), settings.spare_nodes, settings.rank_count, settings.block_sizes};
+  return {settings.founder_count(), settings.spare_nodes, settings.rank_count,
+          settings.block_sizes};
 }
 
 protocol::Settings protocol_settings(const AgentSettings& settings, NodeId self) {
   return {.job = settings.job,
           .self = self,
-          .node_count = settings.nodes.size(),
+          .node_count = settings.founder_count(),
           .pause_tolerance = settings.pause_tolerance,
           .stall_timeout = settings.stall_timeout,
           .outage_timeout = settings.outage_timeout,

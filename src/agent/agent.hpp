@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "agent/app_context.hpp"
+#include "agent/bootstrap/hello.hpp"
 #include "agent/children/inherited_files.hpp"
 #include "agent/children/input_spool.hpp"
 #include "agent/network/address.hpp"
@@ -25,6 +26,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "base/wire.hpp"
+#include "protocol/membership/view_log.hpp"
 #include "protocol/recovery/placement.hpp"
 #include "protocol/settings.hpp"
 #include "store/settings.hpp"
@@ -38,7 +40,10 @@ struct AgentSettings {
   // The same on every node.
   JobId job{};
   Bytes key;  // The contents of the key file.
+  // By seat, evicted nodes included. The agent appends each node that joins, so other threads must
+  // not read this.
   std::vector<NodeAddress> nodes;
+  std::size_t newcomer_count = 0;  // The last so many of `nodes` joined after the job had formed.
   std::uint32_t rank_count = 1;
   std::uint32_t spare_nodes = 0;
   std::vector<std::uint32_t> block_sizes;  // See protocol::JobShape.
@@ -55,6 +60,10 @@ struct AgentSettings {
   std::vector<AppContext> app_contexts;
 
   NodeId self{};
+  // If this node has joined a running job: the views up to the one that admitted it, and how long
+  // the job had run by then.
+  std::vector<protocol::ViewChange> history;
+  Duration job_age_at_start{};
   // How many nodes one mpiexec has forked. That is all of them, if the hosts are loopback
   // addresses.
   std::uint32_t nodes_per_mpiexec = 1;
@@ -71,6 +80,11 @@ struct AgentSettings {
   std::uint32_t nodes_on_machine = 1;
   std::size_t usable_cores = 1;
   std::vector<cpu_set_t> core_shares;  // To bind this node's ranks to, one each. May be empty.
+
+  [[nodiscard]] std::size_t founder_count() const { return nodes.size() - newcomer_count; }
+  // Leaves in `nodes` the founders, and the nodes that these views admit.
+  void set_newcomers(std::span<const protocol::ViewChange> views);
+  void add_newcomers(std::span<const protocol::Admission> admissions);
 };
 
 [[nodiscard]] protocol::JobShape shape_of(const AgentSettings& settings);
@@ -104,6 +118,8 @@ struct Resources {
   std::function<std::optional<Instant>()> output_busy_since;
   // Sees each datagram first, and returns true if it belongs to the bootstrap protocol.
   std::function<bool(int socket, const SocketAddress& sender, ByteView datagram)> answer_bootstrap;
+  // What a machine must have been started with, in order to join. If empty, none can.
+  std::vector<JobParameter> join_parameters;
 
   // These are set if the agent's parent is a supervisor. The pipe closes when the supervisor
   // dies, and the node then leaves the job. The first function stores the Paxos acceptor state

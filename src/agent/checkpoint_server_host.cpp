@@ -60,8 +60,11 @@ void CheckpointServerHost::check_spill_disk() {
 }
 
 void CheckpointServerHost::on_eviction(NodeId node) {
-  evicted_.push_back(node);
-  if (server_) server_->on_eviction(node);
+  server_ ? server_->on_eviction(node) : changes_before_start_.push_back({node, false});
+}
+
+void CheckpointServerHost::on_admission(NodeId node) {
+  server_ ? server_->on_admission(node) : changes_before_start_.push_back({node, true});
 }
 
 void CheckpointServerHost::salvage() {
@@ -160,8 +163,9 @@ store::ServerInterface& CheckpointServerHost::server() {
     room.core_count = (settings.usable_cores - 1) / settings.nodes_on_machine + 1;
     room.location = location_of(settings);
     server_ =
-        store::start_server(*this, settings.self, settings.nodes.size(), timeouts, room, user);
-    for (const NodeId node : evicted_) server_->on_eviction(node);
+        store::start_server(*this, settings.self, settings.founder_count(), timeouts, room, user);
+    for (const auto& [node, is_admission] : std::exchange(changes_before_start_, {}))
+      is_admission ? server_->on_admission(node) : server_->on_eviction(node);
     if (are_commits_frozen_) std::ignore = server_->freeze_commits();
     spill_timer_.start(spill_check_interval);
   }

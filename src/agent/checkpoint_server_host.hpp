@@ -34,6 +34,7 @@ class CheckpointServerHost final : store::AgentInterface {
   // Starts the server on first use.
   store::ServerInterface& server();
   void on_eviction(NodeId node);
+  void on_admission(NodeId node);
   // Some node has found another job's lock held in its checkpoint folder (store/lock_files.hpp).
   void on_held_lock(const protocol::Announcement& announcement);
   // Writes this node's part of the newest checkpoint, for a node that has lost its majority.
@@ -75,7 +76,11 @@ class CheckpointServerHost final : store::AgentInterface {
   std::function<void(const std::string&)> stop_job_;
   std::atomic<Instant> traffic_held_until_;
   std::atomic<std::uint64_t> bytes_moved_ = 0;
-  std::vector<NodeId> evicted_;  // In the order of the views.
+  struct MembershipChange {
+    NodeId node{};
+    bool is_admission = false;
+  };
+  std::vector<MembershipChange> changes_before_start_;  // In the order of the views.
   std::mutex held_locks_mutex_;
   std::set<std::string> held_locks_;
   bool are_commits_frozen_ = false;

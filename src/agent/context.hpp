@@ -28,6 +28,9 @@ struct AgentContext {
   [[nodiscard]] const std::string& name_of(NodeId other) const {
     return settings.nodes[index_of(other)].name;
   }
+  [[nodiscard]] Duration job_age(Instant now) const {
+    return now - started + settings.job_age_at_start;
+  }
   // Such as "node 3 (h3)".
   [[nodiscard]] std::string describe(NodeId other) const {
     return fmt::format("node {} ({})", index_of(other), name_of(other));

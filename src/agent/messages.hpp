@@ -10,6 +10,7 @@
 
 #include "agent/status/reports.hpp"
 #include "board/messages.hpp"
+#include "protocol/recovery/recovery.hpp"
 #include "snapshot/files/messages.hpp"
 
 namespace tocsin::agent {
@@ -59,7 +60,18 @@ struct JournalReceipt {
   static auto fields(auto& self) { return std::tie(self.number); }
 };
 
-using AgentMessage =
-    std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, JournalOffer, JournalReceipt>;
+// Brings a node that has joined up to date.
+struct Welcome {
+  protocol::Recovery::Briefing briefing;
+  // The flood brings these too, but maybe later. They name the job's undo records and its code,
+  // which a host must know before it runs ranks.
+  std::vector<protocol::Announcement> announcements;
+  std::uint64_t run = 0;  // Of a protected job. See protect/stamps.hpp.
+
+  static auto fields(auto& self) { return std::tie(self.briefing, self.announcements, self.run); }
+};
+
+using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, JournalOffer,
+                                  JournalReceipt, Welcome>;
 
 }  // namespace tocsin::agent

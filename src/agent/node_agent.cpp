@@ -34,14 +34,16 @@ Duration leave_timeout(const AgentSettings& settings) { return settings.pause_to
 
 }  // namespace
 
-NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
-    : resources_(std::move(resources)),
-      log_(settings.events_path, settings.self),
-      node_(protocol_settings(settings, settings.self), settings.key, Clock::now()),
+NodeAgent::NodeAgent(AgentSettings settings, Resources resources)
+    : settings_(std::move(settings)),
+      resources_(std::move(resources)),
+      log_(settings_.events_path, settings_.self),
+      node_(protocol_settings(settings_, settings_.self), settings_.key, Clock::now(),
+            settings_.history),
       watcher_(
-          settings.protect
+          settings_.protect
               ? make_watcher(
-                    loop_, settings, *resources_.inherited_files,
+                    loop_, settings_, *resources_.inherited_files,
                     {.on_refusal = std::bind_front(&NodeAgent::on_refusal, this),
                      .on_exit =
                          [this](const snapshot::files::Exit& exit) {
@@ -57,12 +59,12 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                          },
                      .on_kept = [this](const auto& kept) { report_kept(context_, kept); }})
               : nullptr),
-      context_{settings,      loop_,  node_,
+      context_{settings_,     loop_,  node_,
                log_,          waits_, std::bind_front(&NodeAgent::print_message, this),
                watcher_.get()},
       protocol_deadline_(loop_, [] {}),
       program_(context_, resources_.inherited_files),
-      datagrams_(loop_, std::move(resources_.datagram_socket), settings.nodes,
+      datagrams_(loop_, std::move(resources_.datagram_socket), settings_.nodes,
                  {.on_datagram = std::bind_front(&NodeAgent::on_datagram, this),
                   .on_port_unreachable = std::bind_front(&NodeAgent::on_port_unreachable, this)}),
       connections_(context_, std::move(resources_.stream_socket),
@@ -105,12 +107,17 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
 NodeExit NodeAgent::run() {
   const AgentSettings& settings = context_.settings;
   log_.record({"agent_start",
-               "the job formed",
+               settings.history.empty() ? "the job formed" : "it joined the running job",
                {{"pid", ::getpid()},
                 {"job", fmt::format("{:016x}", static_cast<std::uint64_t>(settings.job))},
                 {"name", context_.name_of(settings.self)},
                 {"node_count", std::ssize(settings.nodes)},
                 {"rank_count", settings.rank_count}}});
+  for (std::uint32_t view = 0; const protocol::ViewChange& change : settings.history) {
+    const protocol::ViewChanged earlier{++view, change.evictions, change.admissions};
+    apply_view(earlier);
+    status_history_.note(earlier, wall_clock_ns());
+  }
   sentinels_.follow_overlay();
   job_.start();
   flush();  // Saves the acceptor state before any rank runs.
@@ -210,7 +217,9 @@ void NodeAgent::close_log() {
 
 void NodeAgent::run_once() {
   loop_.run_once();
+  const std::vector<Welcome> welcomes = std::exchange(welcomes_, {});
   flush();
+  for (const Welcome& welcome : welcomes) job_.on_welcome(welcome);
   if (!is_over()) {
     job_.advance();
     if (const auto notice = job_.attempt().termination().take_notice()) print_message(*notice);
@@ -222,7 +231,7 @@ void NodeAgent::run_once() {
     shutdown_->advance();
     flush();  // This iteration may be the last.
   }
-  protocol_deadline_.start(node_.next_deadline());
+  protocol_deadline_.start(welcomes_.empty() ? node_.next_deadline() : Clock::now());
   publish_lease();
   status_server_.catch_up();
   job_.attempt().local_processes().await_woken_ranks();
@@ -243,6 +252,13 @@ void NodeAgent::flush() {
   node_.flush(Clock::now(), effects_);
   if (!effects_.saved_state.empty() && resources_.save_acceptor_state)
     resources_.save_acceptor_state(effects_.saved_state);
+  // Some of the datagrams may be for nodes that have only now been admitted.
+  for (const protocol::Event& event : effects_.events) {
+    if (const auto* change = std::get_if<protocol::ViewChanged>(&event)) {
+      settings_.add_newcomers(change->admissions);
+      connections_.set_seat_count(settings_.nodes.size());
+    }
+  }
   datagrams_.send(effects_.datagrams);
   if (effects_.events.empty()) return;
 
@@ -286,8 +302,9 @@ void NodeAgent::act_on(const protocol::Event& event) {
             host_health_.on_death_notice(died.death.process);
           },
           [&](const protocol::Decided& decided) {
-            const bool is_on_protection = protection_ && (is_checkpoint_group(decided.key.group) ||
-                                                          decided.key.group == departures_group);
+            const bool is_on_protection =
+                protection_ && (is_checkpoint_group(decided.key.group) ||
+                                decided.key.group.id == departures_group(0).id);
             is_on_protection ? protection_->on_decided(decided) : job_.on_decided(decided);
           },
           [&](const protocol::Announced& update) { on_announced(update.announcement); },
@@ -311,6 +328,7 @@ void NodeAgent::act_on(const protocol::Event& event) {
 void NodeAgent::on_datagram(const SocketAddress& sender, ByteView datagram) {
   const auto& bootstrap = resources_.answer_bootstrap;
   if (bootstrap && bootstrap(datagrams_.get(), sender, datagram)) return;
+  if (!is_over() && join_server_.answer(datagrams_.get(), sender, datagram)) return;
   node_.on_datagram(Clock::now(), datagram);
 }
 
@@ -382,6 +400,7 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
                  [&](const JournalReceipt& receipt) {
                    if (protection_) protection_->files().journals().on_receipt(from, receipt);
                  },
+                 [&](const Welcome& welcome) { on_welcome(welcome); },
                  [&](const JobResult& result) {
                    conclude(result);
                    if (shutdown_) shutdown_->on_result(from, result);
@@ -390,7 +409,30 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
              *message);
 }
 
+void NodeAgent::on_welcome(Welcome welcome) {
+  for (const protocol::Announcement& known : std::exchange(welcome.announcements, {}))
+    node_.announce(known);
+  welcomes_.push_back(std::move(welcome));
+}
+
 void NodeAgent::on_view(const protocol::ViewChanged& change) {
+  apply_view(change);
+  if (!change.admissions.empty()) spare_check_.on_code_announced();
+  if (protection_ && !is_over()) protection_->demands().on_view();
+  sentinels_.follow_overlay();
+  if (is_over() || context_.first_live_node() != settings_.self) return;
+  for (const protocol::Admission& admission : change.admissions)
+    print_message(fmt::format("{} has joined the job as node {}", admission.claim.name,
+                              index_of(admission.node)));
+}
+
+void NodeAgent::apply_view(const protocol::ViewChanged& change) {
+  job_.on_view(change);
+  for (const protocol::Admission& admission : change.admissions) {
+    host_health_.on_admission();
+    checkpoint_server_.on_admission(admission.node);
+    if (protection_) protection_->files().journals().advance();
+  }
   for (const protocol::Eviction& eviction : change.evictions) {
     if (eviction.node == context_.settings.self) continue;  // MustExit follows.
     if (!is_over()) evicted_.push_back(eviction.node);
@@ -400,8 +442,6 @@ void NodeAgent::on_view(const protocol::ViewChanged& change) {
     connections_.on_eviction(eviction.node);
     checkpoint_server_.on_eviction(eviction.node);
   }
-  if (protection_ && !is_over()) protection_->demands().on_view();
-  sentinels_.follow_overlay();
 }
 
 void NodeAgent::on_probe_result(NodeId node, protocol::ProbeResult result) {

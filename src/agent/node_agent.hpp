@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/bootstrap/joining.hpp"
 #include "agent/code/spare_check.hpp"
 #include "agent/job/job.hpp"
 #include "agent/job/shutdown_handshake.hpp"
@@ -24,7 +25,7 @@ namespace tocsin::agent {
 // reads all input, and then acts in order of urgency: other nodes, local ranks, the log.
 class NodeAgent {
  public:
-  NodeAgent(const AgentSettings& settings, Resources resources);
+  NodeAgent(AgentSettings settings, Resources resources);
 
   [[nodiscard]] NodeExit run();
 
@@ -52,6 +53,9 @@ class NodeAgent {
   void on_announced(const protocol::Announcement& announcement);
   void on_message(NodeId from, ByteView payload);
   void on_view(const protocol::ViewChanged& change);
+  // Tells the components of a view. For those from before this node joined, that is all to do.
+  void apply_view(const protocol::ViewChanged& change);
+  void on_welcome(Welcome welcome);
   void on_probe_result(NodeId node, protocol::ProbeResult result);
   void on_must_exit(const protocol::MustExit& exit);
   void hold_traffic(Instant until);
@@ -71,6 +75,7 @@ class NodeAgent {
   }
   void print_message(const std::string& text) const;
 
+  AgentSettings settings_;
   Resources resources_;
   EventLoop loop_;
   EventLog log_;
@@ -82,6 +87,7 @@ class NodeAgent {
   Timer protocol_deadline_;
 
   Program program_;
+  JoinServer join_server_{context_, resources_.join_parameters};
   DatagramSocket datagrams_;
   ConnectionManager connections_;
   Prober prober_;
@@ -103,6 +109,7 @@ class NodeAgent {
   InputRecord input_record_{context_};
   Job job_;
 
+  std::vector<Welcome> welcomes_;  // Waiting until their announcements have been acted on.
   std::optional<ShutdownHandshake> shutdown_;
   std::optional<JobResult> departure_;  // Set if this node exits while the job may go on.
   Timer leave_timeout_;

@@ -34,6 +34,12 @@ void log_event(const AgentContext& context, const protocol::Placement& placement
         record(std::move(line));
       },
       [&](const protocol::ViewChanged& change) {
+        for (const auto& [node, claim] : change.admissions) {
+          record(
+              {"admission",
+               "it asked to join",
+               {{"subject", number(index_of(node))}, {"view", change.view}, {"name", claim.name}}});
+        }
         for (const protocol::Eviction& eviction : change.evictions) {
           const std::vector<std::uint32_t> ranks = placement.ranks_on(eviction.node);
           record({"eviction",

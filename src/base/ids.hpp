@@ -14,13 +14,17 @@ namespace tocsin {
 enum class JobId : std::uint64_t {};
 
 // Identifies a host, that is, one agent, from its start until it leaves the job for good. The hosts
-// that form the job are numbered as in its host list. A logical node, which is a block of ranks
-// that move together, has the number of the host that it began on
+// that form the job, its founders, are numbered as in its host list. A machine that joins later
+// gets the next number that was never used, which is called its seat. A logical node, which is a
+// block of ranks that move together, has the number of the host that it began on
 // (protocol/recovery/placement.hpp).
 enum class NodeId : std::uint16_t {};
 
 [[nodiscard]] constexpr std::size_t index_of(NodeId node) { return static_cast<std::size_t>(node); }
 [[nodiscard]] constexpr NodeId node_at(std::size_t index) { return static_cast<NodeId>(index); }
+
+// How many nodes can join one run of a job: one a minute for almost three days.
+inline constexpr std::size_t admissions_max = 4096;
 
 // Each restart or rollback of the whole job begins the next generation, with new processes, a new
 // board and new links. So nothing that an older generation sent can reach them.
@@ -48,11 +52,18 @@ struct ContextId {
   static auto fields(auto& self) { return std::tie(self.id, self.epoch); }
 };
 
-// Ids below this are reserved. Id `first_dynamic_context_id + k` belongs to node `k % node_count`.
+// Ids below this are reserved. Up to `context_id_limit`, id `first_dynamic_context_id + k` belongs
+// to founder `k % node_count`.
 inline constexpr std::uint32_t first_dynamic_context_id = 8;
 
 [[nodiscard]] constexpr std::uint32_t context_id_limit(std::size_t node_count) {
   return static_cast<std::uint32_t>((1U << 20) + node_count * (1U << 14));
+}
+
+// Each node that joins later owns a range of this many ids, above those of the founders.
+inline constexpr std::uint32_t context_ids_per_newcomer = 2048;
+[[nodiscard]] constexpr std::uint32_t context_id_count(std::size_t founder_count) {
+  return context_id_limit(founder_count) + admissions_max * context_ids_per_newcomer;
 }
 
 // MPI_COMM_WORLD: the ranks that an attempt starts with.
@@ -66,7 +77,9 @@ inline constexpr ContextId parent_group{3, 1};
 // The MPI_COMM_WORLD of a replacement process, which is its only member.
 inline constexpr ContextId replacement_world_group{4, 1};
 // The agents of a protected job, which agree on whose turn it is to leave.
-inline constexpr ContextId departures_group{6, 1};
+[[nodiscard]] constexpr ContextId departures_group(std::size_t newcomer_count) {
+  return {6, static_cast<std::uint32_t>(newcomer_count + 1)};
+}
 // The agents of a protected job, which agree on when a checkpoint begins and ends.
 [[nodiscard]] constexpr ContextId checkpoint_group(Generation generation) {
   return {7, generation + 1U};

@@ -28,6 +28,10 @@ class AgentClient {
   // `channel`, whose board takes the place of the old one. The calling thread must never end.
   void reattach(Descriptor channel);
 
+  // The founders and the nodes that have joined so far, evicted or not.
+  [[nodiscard]] std::uint32_t seat_count() {
+    return startup_info().node_count + board().newcomer_count();
+  }
   [[nodiscard]] const StartupInfo& startup_info() const { return startup_info_; }
   // The processes that this attempt started with, by world rank.
   [[nodiscard]] std::vector<ProcessId> first_processes() const;

@@ -17,7 +17,7 @@ constexpr std::uint64_t board_version = 15;
 
 Board Board::create(std::size_t node_count) {
   Descriptor memory(checked(memfd_create("tocsin-board", MFD_CLOEXEC), "make the node's board"));
-  const std::size_t size = sizeof(Layout) + context_id_limit(node_count) * sizeof(std::uint32_t);
+  const std::size_t size = sizeof(Layout) + context_id_count(node_count) * sizeof(std::uint32_t);
   checked(ftruncate(memory.get(), static_cast<off_t>(size)), "size the node's board");
   checked(pwrite(memory.get(), &board_version, sizeof board_version, 0), "write the node's board");
   return {std::move(memory), Descriptor(make_eventfd())};

@@ -63,6 +63,9 @@ class Board {
   // Posting wakes nobody, so that a batch of events costs one `wakeups::wake_all`.
   void post_revoke(ContextId group);
   void post_failure(const FailureRecord& failure);  // The agent alone calls this.
+  // How many nodes have joined the running job. Their ids follow those of its founders.
+  [[nodiscard]] std::uint32_t newcomer_count() const { return shared_->newcomer_count; }
+  void set_newcomer_count(std::uint32_t count) { shared_->newcomer_count = count; }
   [[nodiscard]] WakeupState& wakeup_state() { return shared_->wakeup_state; }
 
   // Until this time, the agent guarantees that the node has not been evicted.
@@ -112,6 +115,7 @@ class Board {
     std::atomic<std::uint64_t> event_generation;
     std::atomic<std::uint32_t> failure_count;
     std::atomic<std::uint32_t> slots_opened;
+    std::atomic<std::uint32_t> newcomer_count;
     std::atomic<bool> oversubscribed;
     std::atomic<Instant> traffic_held_until;
     std::atomic<ContextId> last_revoke;

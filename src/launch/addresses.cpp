@@ -116,15 +116,24 @@ bool same_machine(const NodeAddress& one, const NodeAddress& other) {
          without_port(one.address) == without_port(other.address);
 }
 
-// For a local destination, the kernel picks that same address as the source. Nothing is sent.
-bool is_this_machine(const NodeAddress& node) {
+// Connecting a UDP socket sends nothing.
+std::optional<SocketAddress> source_address_towards(const NodeAddress& node) {
   SocketAddress target = node.address;
   target.set_port(default_first_port);
   SocketAddress source{.length = sizeof(sockaddr_storage)};
   const Descriptor socket(::socket(target.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return is_loopback(node) || (::connect(socket.get(), target.get(), target.length) == 0 &&
-                               ::getsockname(socket.get(), source.get(), &source.length) == 0 &&
-                               without_port(source) == without_port(target));
+  if (::connect(socket.get(), target.get(), target.length) < 0 ||
+      ::getsockname(socket.get(), source.get(), &source.length) < 0) {
+    return std::nullopt;
+  }
+  return source;
+}
+
+// For a local destination, the kernel picks that same address as the source.
+bool is_this_machine(const NodeAddress& node) {
+  if (is_loopback(node)) return true;
+  const std::optional<SocketAddress> source = source_address_towards(node);
+  return source && without_port(*source) == without_port(node.address);
 }
 
 SocketAddress address_of_interface(const std::string& name) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,9 @@ inline constexpr std::uint16_t default_first_port = 7470;
 [[nodiscard]] bool all_on_loopback(const std::vector<agent::NodeAddress>& nodes);
 [[nodiscard]] bool same_machine(const agent::NodeAddress& one, const agent::NodeAddress& other);
 
+// The address that this machine would send from, in order to reach that node.
+[[nodiscard]] std::optional<agent::SocketAddress> source_address_towards(
+    const agent::NodeAddress& node);
 [[nodiscard]] bool is_this_machine(const agent::NodeAddress& node);
 [[nodiscard]] agent::SocketAddress address_of_interface(const std::string& name);
 

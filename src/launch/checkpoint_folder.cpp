@@ -314,7 +314,7 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
 
 agent::InputDigest recorded_input(const RunOptions& options) {
   // Of hosts that are started one by one, only the first is sure to be given the input.
-  if (options.host_index.value_or(0) != 0) return {};
+  if (!options.is_first_host()) return {};
   const CheckedFolder folder(options);
   if (!folder.has(job_record)) return {};
   agent::InputDigest longest;
@@ -405,7 +405,8 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
 
   CheckedFolder folder(options);
   if (!folder.has(job_record)) throw Error("the --checkpoint-dir " + name + " has been replaced");
-  const auto stale_locks = store::await_vacancy(folder.get(), std::nullopt);
+  const auto stale_locks =
+      options.joins ? std::vector<std::string>() : store::await_vacancy(folder.get(), std::nullopt);
   if (!stale_locks)
     throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", name));
   options.job.protect->was_stopped = folder.has(agent::stopped_mark);
@@ -420,15 +421,15 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
 
   // Of the hosts that share a folder, one makes the copy. The first host makes up for one that
   // could not, in a later run.
-  const bool is_due =
-      is_creator || (first_node == 0 && !options.job.protect->markers_at_launch.empty());
+  const bool is_due = is_creator || (first_node == 0 && !options.joins &&
+                                     !options.job.protect->markers_at_launch.empty());
   if (is_due && folder.label().build == RuntimeLabel::own().build) keep_runtime_in(folder.route());
 
   for (const CaseMark& mark : case_marks(options)) {
     options.job.protect->case_marks.push_back(mark.name);
     if (!mark.alias.empty()) options.job.protect->case_marks.push_back(mark.alias);
   }
-  if (options.host_index.value_or(0) == 0) {
+  if (options.is_first_host()) {
     for (const agent::InputDigest& digest : options.inherited.input_digests)
       options.job.protect->case_marks.push_back(agent::InputRecord::name_of(digest));
   }

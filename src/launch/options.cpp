@@ -136,6 +136,7 @@ std::vector<Flag> flags_for(Given& given) {
      [&](Words values) { job.checksums = means_on(values[0]); }},
     {{"--node-index"}, {"INDEX"}, "Which of the hosts this machine is, from 0",
      number_into(options.host_index, 0, node_count_max)},
+    {{"--join"}, {}, "Ask the running job to let this machine in, as a new node", [&](auto) { options.joins = true; }},
     {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",
      text_into(options.key_path)},
     {{"--port"}, {"PORT"}, "The first UDP and TCP port; a machine uses one for each node (7470)",
@@ -295,6 +296,10 @@ std::vector<std::string> with_programs_from(const std::string& path, Words words
 }
 
 void check_hosts(const RunOptions& options) {
+  if (options.joins && (options.hosts.empty() || options.key_path.empty())) {
+    throw Error(
+        "--join needs the job's own command, with its --hosts or --hostfile, and its --key-file");
+  }
   if (!options.host_index) return;
   if (options.hosts.empty()) throw Error("--node-index needs --hosts or --hostfile");
   if (!options.interface.empty()) {
@@ -355,7 +360,7 @@ void count_ranks_per_node(const Binding& binding, RankRequest& request) {
 }
 
 Layout layout_for(Given& given, const std::optional<Allocation>& allocation) {
-  given.layout.has_node_index = given.options.host_index.has_value();
+  given.layout.has_node_index = given.options.is_started_alone();
   count_ranks_per_node(given.options.binding, given.layout.programs.front());
   for (std::size_t host = 0; allocation && host < allocation->het_group_of_host.size(); ++host)
     given.options.het_groups[allocation->hosts[host]] = allocation->het_group_of_host[host];

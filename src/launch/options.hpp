@@ -27,6 +27,7 @@ struct RunOptions {
   bool follows_slots = false;      // See Layout.
   std::uint32_t local_nodes = 1;   // On each host.
   std::optional<std::uint32_t> host_index;
+  bool joins = false;  // This machine asks to be let into a job that is running.
   std::string key_path;
   std::optional<std::uint16_t> first_port;
   Duration start_timeout = 10min;
@@ -55,6 +56,10 @@ struct RunOptions {
 
   std::string answer;  // Text to print in place of running anything: the help or the version.
 
+  // Whether other commands start the job's other hosts.
+  [[nodiscard]] bool is_started_alone() const { return host_index || joins; }
+  // Of hosts that are started one by one, only the first is sure to be given the job's input.
+  [[nodiscard]] bool is_first_host() const { return !joins && host_index.value_or(0) == 0; }
   [[nodiscard]] std::size_t node_count() const {
     return std::max<std::size_t>(hosts.size(), 1) * local_nodes;
   }

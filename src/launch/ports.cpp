@@ -84,6 +84,20 @@ agent::Resources bind_node(std::vector<NodeAddress>& nodes, NodeId node, Duratio
   }
 }
 
+agent::Resources bind_unlisted_node(NodeAddress& node, const std::vector<NodeAddress>& listed,
+                                    std::uint16_t first_port) {
+  agent::Resources sockets;
+  int error = EADDRINUSE;
+  const std::size_t last =
+      std::min<std::size_t>(first_port + listed.size() + spare_ports, UINT16_MAX);
+  for (std::size_t port = first_port; port <= last && error == EADDRINUSE; ++port) {
+    node.address.set_port(static_cast<std::uint16_t>(port));
+    if (!node_with(node.address, listed)) error = try_to_bind(node.address, sockets);
+  }
+  if (error != 0) throw_port_error(error, first_port, node.name);
+  return sockets;
+}
+
 PortRange ports_for(std::optional<std::uint16_t> chosen, std::size_t node_count) {
   const std::uint16_t first = chosen.value_or(default_first_port);
   const std::size_t last = first + node_count - 1 + (chosen ? 0 : spare_ports);

@@ -14,6 +14,12 @@ namespace tocsin::launch {
 [[nodiscard]] agent::Resources bind_node(std::vector<agent::NodeAddress>& nodes, NodeId node,
                                          Duration patience = 0s);
 
+// For a machine that asks to join. Takes the first port from `first_port` that is free, and to
+// which none of the `listed` nodes may come back, and fills it in.
+[[nodiscard]] agent::Resources bind_unlisted_node(agent::NodeAddress& node,
+                                                  const std::vector<agent::NodeAddress>& listed,
+                                                  std::uint16_t first_port);
+
 struct PortRange {
   std::uint16_t first = 0;
   std::uint16_t last = 0;

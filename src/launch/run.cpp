@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "agent/bootstrap/bootstrap.hpp"
+#include "agent/bootstrap/joining.hpp"
 #include "agent/children/async_exec.hpp"
 #include "agent/children/process_table.hpp"
 #include "agent/limits.hpp"
@@ -89,7 +90,7 @@ std::vector<agent::JobParameter> parameters_of(const agent::AgentSettings& job) 
     return fmt::format("{}", std::chrono::duration<double>(duration));
   };
   return {{"the version", fmt::format("{}, protocol {}", TOCSIN_VERSION, protocol::wire_version)},
-          {"the number of nodes", std::to_string(job.nodes.size())},
+          {"the number of nodes", std::to_string(job.founder_count())},
           {"-n", std::to_string(job.rank_count)},
           {"--spare-nodes", std::to_string(job.spare_nodes)},
           {"--max-restarts", std::to_string(job.max_restarts)},
@@ -119,16 +120,22 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   settings.core_shares = shares[index];
   if (options.libfabric) settings.fabric_host = in_numbers(settings.nodes[index].address);
   const bool first_on_host = index % options.local_nodes == 0;
-  settings.has_own_output = options.host_index && first_on_host;
+  settings.has_own_output = options.is_started_alone() && first_on_host;
+  resources.join_parameters = parameters_for_joining(settings, parameters_of(settings));
+  const auto report = [&](const std::string& text) {
+    if (first_on_host) output.print(as_message(text));
+  };
 
   std::optional<agent::Bootstrap> bootstrap;
-  if (options.host_index) {
+  if (options.joins) {
+    unblock_signals();
+    agent::join_running_job(settings, options.job.nodes[index], options.job.nodes, resources,
+                            options.start_timeout, report);
+    index = index_of(settings.self);
+  } else if (options.host_index) {
     unblock_signals();
     bootstrap.emplace(settings, parameters_of(settings));
-    settings.job =
-        bootstrap->gather(resources, options.start_timeout, [&](const std::string& text) {
-          if (first_on_host) output.print(as_message(text));
-        });
+    settings.job = bootstrap->gather(resources, options.start_timeout, report);
     resources.answer_bootstrap = std::bind_front(&agent::Bootstrap::answer, &*bootstrap);
   }
   if (!options.output_folder.empty()) {
@@ -160,6 +167,28 @@ void remove_undo_records(const agent::AgentSettings& job, const agent::NodeExit&
   if (!job.protect || has_checkpoint_folder(job)) return;
   if (!run_briefly(patience, [job] { agent::remove_journals(job); }))
     agent::close_all_and_exit(outcome.status);
+}
+
+// Until they have their seats, this machine's nodes follow the listed ones.
+int join_as_unlisted_host(RunOptions& options) {
+  agent::AgentSettings& job = options.job;
+  const std::size_t first = options.node_count();
+  prepare_to_run(options, first);
+  job.nodes = nodes_of(options);
+  job.sigterm_leaves = true;
+  job.newcomer_count = options.local_nodes;
+  const std::optional<agent::SocketAddress> here = source_address_towards(job.nodes.front());
+  if (!here) throw Error("this machine has no route to " + job.nodes.front().name);
+
+  std::vector<agent::Resources> nodes;
+  for (agent::NodeAddress node : nodes_on_this_machine(options.local_nodes, 0)) {
+    node.address = *here;
+    nodes.push_back(
+        bind_unlisted_node(node, job.nodes, options.first_port.value_or(default_first_port)));
+    job.nodes.push_back(std::move(node));
+  }
+  if (!job.events_path.empty()) prepare_event_log(job.events_path, true);
+  return run_nodes(options, plan_cores(options, first), first, std::move(nodes)).status;
 }
 
 }  // namespace
@@ -198,7 +227,7 @@ void generate_identity(agent::AgentSettings& job) {
 }
 
 std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
-  if (options.host_index) {
+  if (options.is_started_alone()) {
     return locate_nodes(options.hosts, options.local_nodes,
                         options.first_port.value_or(default_first_port));
   }
@@ -247,7 +276,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
       .keeps_all = keeps_all_input(options.job),
       .is_lazy = !options.job.protect,
       .is_compared = !relay && nodes.size() < options.job.nodes.size(),
-      .may_be_other = !relay && first != 0,
+      .may_be_other = !relay && (first != 0 || options.joins),
       .cut_signal = relay ? std::move(relay->input_cut) : options.input_comparison.cut_signal(),
       .silence_signal = relay ? std::move(relay->input_silence) : Descriptor()});
   std::shared_ptr<const agent::InheritedFiles> inherited_files;
@@ -267,7 +296,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
                       std::bind_front(run_node, std::cref(options), std::cref(shares), count));
   if (inherited_files) inherited_files->hand_back();
   // With --node-index, only the agents know the job's id.
-  if (is_whole_job && !options.host_index && !outcome.is_final)
+  if (is_whole_job && !options.is_started_alone() && !outcome.is_final)
     remove_undo_records(options.job, outcome);
   // After a failure the folder is not looked at, since its disk may have stalled.
   if (has_checkpoint_folder(options.job) && outcome.status == 0)
@@ -276,7 +305,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
 }
 
 bool needs_other_hosts(const RunOptions& options) {
-  if (options.host_index || options.hosts.empty()) return false;
+  if (options.is_started_alone() || options.hosts.empty()) return false;
   return options.through_slurm || !all_on_loopback(locate_nodes(options.hosts, 1, 0));
 }
 
@@ -284,6 +313,7 @@ int run_job(RunOptions options) {
   prepare_process();
   agent::AgentSettings& job = options.job;
   if (!options.key_path.empty()) job.key = read_key_file(options.key_path);
+  if (options.joins && !options.host_index) return join_as_unlisted_host(options);
   const std::size_t first = options.host_index.value_or(0) * options.local_nodes;
   prepare_to_run(options, first);
   job.nodes = nodes_of(options);

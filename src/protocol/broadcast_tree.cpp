@@ -6,7 +6,7 @@ namespace tocsin::protocol {
 
 void BroadcastTree::rebuild(const Overlay& overlay) {
   neighbors_.assign(overlay.neighbors().begin(), overlay.neighbors().end());
-  if (overlay.node_count() <= node_count_max) map_ = overlay.map();
+  map_ = overlay.place_count() <= node_count_max ? overlay.map() : Overlay::Map{};
   origin_ = self_;
   tree_neighbors_ = neighbors_;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <tuple>
 #include <variant>
 #include <vector>
@@ -63,11 +64,38 @@ struct Eviction {
   static auto fields(auto& self) { return std::tie(self.node, self.cause); }
 };
 
+// A machine's request for a seat. The protocols pass on its name and address without reading them.
+struct SeatClaim {
+  static constexpr std::size_t name_size_max = 80;
+  static constexpr std::size_t address_size_max = 28;  // Of a sockaddr_in6.
+
+  // Drawn at random and kept only in memory, so that a restarted agent can never take a seat in
+  // which it may have voted before.
+  std::uint64_t nonce = 0;
+  std::string name;
+  Bytes address;
+
+  [[nodiscard]] bool is_well_formed() const {
+    return name.size() <= name_size_max && address.size() <= address_size_max;
+  }
+  friend bool operator==(const SeatClaim&, const SeatClaim&) = default;
+  static auto fields(auto& self) { return std::tie(self.nonce, self.name, self.address); }
+};
+
+struct Admission {
+  NodeId node{};
+  SeatClaim claim;
+
+  friend bool operator==(const Admission&, const Admission&) = default;
+  static auto fields(auto& self) { return std::tie(self.node, self.claim); }
+};
+
 // Every node reports the same views in the same order. All processes on an evicted node count as
 // dead.
 struct ViewChanged {
   std::uint32_t view = 0;  // A job starts in view 0, which is not reported.
   std::vector<Eviction> evictions;
+  std::vector<Admission> admissions;
 };
 
 // For the event log only: suspicion has no effect on the program.

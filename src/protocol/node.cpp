@@ -8,18 +8,21 @@
 
 namespace tocsin::protocol {
 
-Node::Node(const Settings& settings, ByteView secret, Instant now)
+Node::Node(const Settings& settings, ByteView secret, Instant now,
+           std::span<const ViewChange> history)
     : settings_(settings),
       links_(settings, secret, counters_),
-      overlay_(settings),
-      membership_(*this, settings, overlay_, now),
+      overlay_(settings, history),
+      membership_(*this, settings, overlay_, now, history),
       flood_(settings.self, overlay_),
       allocator_(settings.self, settings.node_count),
       agreements_(*this, settings.self,
                   settings.degree_limit.value_or(agreement::Agreements::default_fan_out)),
       eviction_causes_(settings.node_count),
       keepalive_(now, static_cast<double>(index_of(settings.self)) /
-                          static_cast<double>(settings.node_count)) {}
+                          static_cast<double>(overlay_.node_count())) {
+  for (const ViewChange& change : history) record_seats(change);
+}
 
 void Node::flush(Instant now, Effects& out) {
   if (!has_stopped_) {
@@ -131,9 +134,9 @@ bool Node::is_well_formed(const Fact& fact) const {
   return std::visit(
       Overloaded{
           [&](ContextId group) {
-            return group.id < context_id_limit(settings_.node_count) && !is_private(group);
+            return group.id < context_id_count(settings_.node_count) && !is_private(group);
           },
-          [&](const Death& death) { return index_of(death.process.node) < settings_.node_count; },
+          [&](const Death& death) { return index_of(death.process.node) < overlay_.node_count(); },
           [](const Announcement&) { return true; },
       },
       fact);
@@ -142,7 +145,7 @@ bool Node::is_well_formed(const Fact& fact) const {
 void Node::learn(NodeId from, const Notice& notice) {
   const Fact& fact = notice.fact;
   if (has_stopped_ || !is_well_formed(fact)) return;
-  if (index_of(notice.origin) >= settings_.node_count) return;
+  if (index_of(notice.origin) >= overlay_.node_count()) return;
   const auto* death = std::get_if<Death>(&fact);
   if (death != nullptr && is_evicted(death->process.node)) return;
   if (!flood_.learn(from, fact, notice.origin)) return;
@@ -156,15 +159,19 @@ void Node::learn(NodeId from, const Notice& notice) {
              fact);
 }
 
+void Node::record_seats(const ViewChange& change) {
+  links_.set_seat_count(overlay_.node_count());
+  eviction_causes_.resize(overlay_.node_count());
+  for (const auto& [node, cause] : change.evictions) eviction_causes_[index_of(node)] = cause;
+}
+
 void Node::enter_view(const ViewChanged& change) {
-  std::vector<NodeId> evicted;
-  evicted.reserve(change.evictions.size());
-  for (const Eviction& eviction : change.evictions) evicted.push_back(eviction.node);
-  overlay_.remove(evicted);
+  const ViewChange step{change.evictions, change.admissions};
+  overlay_.apply(step);
+  record_seats(step);
   flood_.on_overlay_changed(overlay_);
   keepalive_.restart_soon();
   for (const auto& [node, cause] : change.evictions) {
-    eviction_causes_[index_of(node)] = cause;
     links_.close({node, cause});
     allocator_.on_evicted(node);
     // Some nodes may never receive this process's counts of completed collectives, so all nodes
@@ -304,6 +311,13 @@ void Node::deliver(ProcessId voter, const AgreementKey& key, const Decision& dec
 
 void Node::on_probe_result(Instant now, NodeId node, ProbeResult result) {
   membership_.on_probe_result(now, node, result);
+}
+
+JoinReply Node::on_join_request(Instant now, const JoinRequest& request) {
+  // The id shows that this is no replay of a request to an earlier job with the same key.
+  if (request.job == settings_.job && request.has_caught_up && !is_leaving_)
+    membership_.consensus().on_claim(now, request.claim);
+  return reply_to(request, settings_.job, membership_.log());
 }
 
 void Node::leave() {

@@ -19,6 +19,7 @@
 #include "protocol/effects.hpp"
 #include "protocol/flood.hpp"
 #include "protocol/links/control_links.hpp"
+#include "protocol/membership/applicant.hpp"
 #include "protocol/membership/membership.hpp"
 #include "protocol/message.hpp"
 #include "protocol/overlay.hpp"
@@ -29,7 +30,7 @@ namespace tocsin::protocol {
 
 // All of one node's protocols, as one state machine:
 //
-//   membership/    Paxos on views, evictions and the lease
+//   membership/    Paxos on views, evictions, admissions and the lease
 //   detector/      heartbeats and suspicion
 //   paths/         tests for gray failures, and whom to blame for them
 //   flood.hpp      reliable broadcast of revokes and deaths, over overlay.hpp
@@ -50,8 +51,10 @@ class Node final : private Flood::NoticeSender,
                    private agreement::AgreementHost,
                    private Membership::Host {
  public:
-  // `secret` is the content of the job's key file.
-  Node(const Settings& settings, ByteView secret, Instant now);
+  // `secret` is the content of the job's key file. A node that has joined passes the views up to
+  // the one that admitted it (see Applicant), and reports only later ones.
+  Node(const Settings& settings, ByteView secret, Instant now,
+       std::span<const ViewChange> history = {});
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 
@@ -106,6 +109,8 @@ class Node final : private Flood::NoticeSender,
   void agree(ProcessId process, const AgreementKey& key, const std::vector<ProcessId>& members,
              const Vote& vote);
 
+  // Answers a machine that asks to be let in. The caller has authenticated the request.
+  [[nodiscard]] JoinReply on_join_request(Instant now, const JoinRequest& request);
   // Asks to be evicted at once. Keep driving the node until `MustExit`, or for a short while.
   void leave();
   // Call about once a second for as long as a connection attempt or a data link to `node` makes no
@@ -129,6 +134,7 @@ class Node final : private Flood::NoticeSender,
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] std::uint32_t view() const { return membership_.view(); }
+  // Also true of a seat that is still vacant in this view.
   [[nodiscard]] bool is_evicted(NodeId node) const { return !overlay_.contains(node); }
   [[nodiscard]] bool is_dead(ProcessId process) const override;
   [[nodiscard]] bool is_revoked(ContextId group) const { return flood_.facts().is_revoked(group); }
@@ -164,6 +170,7 @@ class Node final : private Flood::NoticeSender,
   void learn(const Fact& fact) { learn(settings_.self, {fact, settings_.self}); }
   void learn(NodeId from, const Notice& notice);
   void enter_view(const ViewChanged& change) override;
+  void record_seats(const ViewChange& change);
   void release_future_view_messages();
   void report(Event event) override;
   void stop(MustExit exit) override;

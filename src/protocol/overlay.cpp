@@ -21,15 +21,54 @@ std::size_t ring_count(const Settings& settings) {
 
 }  // namespace
 
-Overlay::Overlay(const Settings& settings)
+Overlay::Overlay(const Settings& settings, std::span<const ViewChange> history)
     : self_(settings.self),
+      job_(settings.job),
+      place_count_(settings.node_count),
       present_(settings.node_count, true),
       present_count_(settings.node_count) {
-  for (std::uint64_t ring = 0; ring < ring_count(settings); ++ring) {
-    rings_.emplace_back(settings.node_count,
-                        static_cast<std::uint64_t>(settings.job) + (ring << 32));
+  draw_rings(ring_count(settings));
+  if (contains(self_)) neighbors_ = neighbors_of(self_);
+  for (const ViewChange& change : history) apply(change);
+}
+
+void Overlay::draw_rings(std::size_t count) {
+  rings_.clear();
+  for (std::uint64_t ring = 0; ring < count; ++ring)
+    rings_.emplace_back(place_count_, static_cast<std::uint64_t>(job_) + (ring << 32));
+}
+
+void Overlay::apply(const ViewChange& change) {
+  for (const Admission& admission : change.admissions) add(admission.node);
+  std::vector<NodeId> evicted(change.evictions.size());
+  std::ranges::transform(change.evictions, evicted.begin(), &Eviction::node);
+  remove(evicted);
+}
+
+void Overlay::add(NodeId node) {
+  TOCSIN_ASSERT(index_of(node) == present_.size());
+  std::size_t place = 0;
+  while (place < place_count_ && contains(node_in(place))) ++place;
+  if (place == place_count_) {
+    ++place_count_;
+    draw_rings(rings_.size());
+  } else {
+    place_by_newcomer_.erase(node_in(place));
   }
-  neighbors_ = neighbors_of(self_);
+  newcomer_by_place_[place] = node;
+  place_by_newcomer_[node] = place;
+  present_.push_back(true);
+  ++present_count_;
+}
+
+NodeId Overlay::node_in(std::size_t place) const {
+  const auto found = newcomer_by_place_.find(place);
+  return found != newcomer_by_place_.end() ? found->second : node_at(place);
+}
+
+std::size_t Overlay::place_of(NodeId node) const {
+  const auto found = place_by_newcomer_.find(node);
+  return found != place_by_newcomer_.end() ? found->second : index_of(node);
 }
 
 void Overlay::remove(std::span<const NodeId> nodes) {
@@ -49,7 +88,7 @@ std::vector<NodeId> Overlay::neighbors_of(NodeId node) const {
   }
   for (const Permutation& ring : rings_) {
     neighbors.push_back(next_on(ring, node, 1));
-    neighbors.push_back(next_on(ring, node, present_.size() - 1));
+    neighbors.push_back(next_on(ring, node, place_count_ - 1));
   }
   std::ranges::sort(neighbors);
   neighbors.erase(std::ranges::unique(neighbors).begin(), neighbors.end());
@@ -61,7 +100,7 @@ std::vector<NodeId> Overlay::neighbors_beyond(std::span<const NodeId> suspects) 
   std::vector<NodeId> beyond;
   if (is_complete()) return beyond;
   for (const Permutation& ring : rings_) {
-    for (const std::size_t step : {std::size_t{1}, present_.size() - 1}) {
+    for (const std::size_t step : {std::size_t{1}, place_count_ - 1}) {
       NodeId node = next_on(ring, self_, step);
       for (int position = 0; position < distance_max && std::ranges::binary_search(suspects, node);
            ++position) {
@@ -90,8 +129,8 @@ Overlay::Map Overlay::map() const {
   // Walking each ring once costs a quarter of calling `neighbors_of` for every node.
   for (std::size_t ring = 0; ring < rings_.size(); ++ring) {
     std::vector<NodeId> order;
-    for (std::size_t position = 0; position < node_count(); ++position) {
-      const NodeId node_there = node_at(rings_[ring].backward(position));
+    for (std::size_t position = 0; position < place_count_; ++position) {
+      const NodeId node_there = node_in(rings_[ring].backward(position));
       if (contains(node_there)) order.push_back(node_there);
     }
     for (std::size_t position = 0; position < order.size(); ++position) {
@@ -104,9 +143,9 @@ Overlay::Map Overlay::map() const {
 }
 
 NodeId Overlay::next_on(const Permutation& ring, NodeId node, std::size_t step) const {
-  for (std::size_t position = ring.forward(index_of(node));;) {
-    position = (position + step) % present_.size();
-    const NodeId node_there = node_at(ring.backward(position));
+  for (std::size_t position = ring.forward(place_of(node));;) {
+    position = (position + step) % place_count_;
+    const NodeId node_there = node_in(ring.backward(position));
     if (contains(node_there)) return node_there;
   }
 }

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <span>
 #include <vector>
 
 #include "base/ids.hpp"
+#include "protocol/membership/view_log.hpp"
 #include "protocol/permutation.hpp"
 #include "protocol/settings.hpp"
 
@@ -20,6 +22,10 @@ namespace tocsin::protocol {
 // never exceeds two per ring, and no link between survivors is dropped. In a job too small to fill
 // that degree, the graph is complete.
 //
+// A node that joins takes the lowest vacant place on the rings, so it gets the links of a node that
+// was lost. If no place is vacant the rings are drawn again, one longer, and other links may
+// change.
+//
 // Links are symmetric, and nodes in the same view compute the same graph.
 class Overlay {
  public:
@@ -34,12 +40,16 @@ class Overlay {
     }
   };
 
-  explicit Overlay(const Settings& settings);
+  explicit Overlay(const Settings& settings, std::span<const ViewChange> history = {});
 
   void remove(std::span<const NodeId> nodes);
 
+  void apply(const ViewChange& change);
+
   // Includes evicted nodes.
   [[nodiscard]] std::size_t node_count() const { return present_.size(); }
+  // The length of each ring: the most nodes that were ever present at once.
+  [[nodiscard]] std::size_t place_count() const { return place_count_; }
   [[nodiscard]] bool contains(NodeId node) const {
     return index_of(node) < present_.size() && present_[index_of(node)];
   }
@@ -57,8 +67,19 @@ class Overlay {
   // The next node that is present, going round the ring from `node` in steps of `step` positions.
   [[nodiscard]] NodeId next_on(const Permutation& ring, NodeId node, std::size_t step) const;
 
+  void add(NodeId node);
+  void draw_rings(std::size_t count);
+  // The last node to take that place, which may have been evicted since.
+  [[nodiscard]] NodeId node_in(std::size_t place) const;
+  [[nodiscard]] std::size_t place_of(NodeId node) const;
+
   NodeId self_;
-  std::vector<Permutation> rings_;  // Each maps a node's index to its position on the ring.
+  JobId job_;
+  std::size_t place_count_;
+  // A founder's place is its index, so these two hold only the nodes that have joined.
+  std::map<std::size_t, NodeId> newcomer_by_place_;
+  std::map<NodeId, std::size_t> place_by_newcomer_;
+  std::vector<Permutation> rings_;  // Each maps a node's place to its position on the ring.
   std::vector<bool> present_;
   std::size_t present_count_;
   std::vector<NodeId> neighbors_;

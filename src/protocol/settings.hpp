@@ -12,7 +12,7 @@ namespace tocsin::protocol {
 struct Settings {
   JobId job{};
   NodeId self{};
-  std::size_t node_count = 1;
+  std::size_t node_count = 1;  // The founders. Nodes that join later do not count.
 
   // A node may be silent for this long without being evicted.
   Duration pause_tolerance = 3s;

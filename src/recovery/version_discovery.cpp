@@ -34,7 +34,7 @@ VersionDiscovery::VersionDiscovery(Communicator& comm, CheckpointClient& server,
 
 std::optional<Version> VersionDiscovery::find_newest(RestoreScope scope) {
   auto version = search_memory();
-  if (working_nodes_.size() < comm_.engine().agent_client().startup_info().node_count) {
+  if (working_nodes_.size() < comm_.engine().agent_client().seat_count()) {
     if (is_conclusive(version.value_or(Version{}))) return version;
     add_nodes_without_ranks();
     version = search_memory();
@@ -62,7 +62,7 @@ bool VersionDiscovery::is_conclusive(const Version& found) {
 
 void VersionDiscovery::add_nodes_without_ranks() {
   if (std::exchange(queries_all_nodes_, true)) return;
-  const std::size_t node_count = comm_.engine().agent_client().startup_info().node_count;
+  const std::size_t node_count = comm_.engine().agent_client().seat_count();
   for (std::size_t index = comm_.rank(); index < node_count; index += comm_.size()) {
     const NodeId node = node_at(index);
     if (!std::ranges::binary_search(working_nodes_, node)) queried_nodes_.push_back(node);

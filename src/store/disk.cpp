@@ -28,7 +28,13 @@ void Disk::use_folder(const std::string& folder, bool is_local) {
   context_.commit.merge({.folder = folder});
 }
 
+void Disk::on_admission() {
+  ++node_count_;
+  for (auto& [path, lock] : locks_) lock.on_admission();
+}
+
 void Disk::on_eviction(NodeId node) {
+  --node_count_;
   for (auto& [path, lock] : locks_) lock.on_eviction(node);
 }
 

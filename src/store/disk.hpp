@@ -39,6 +39,7 @@ class Disk {
   [[nodiscard]] const FolderUser& user() const { return user_; }
   [[nodiscard]] bool has_folder() const { return !folder_.empty(); }
   void on_eviction(NodeId node);
+  void on_admission();
 
   // `purpose` goes between "the disk, to" and the folder's name.
   TaskId run(std::string_view purpose, Task task, Completion done = {});

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
@@ -101,6 +102,8 @@ class FolderLock::Shared {
     changed_.notify_all();
     return changed_.wait_for(lock, write_patience, [&] { return threads_done_ == thread_count; });
   }
+
+  void on_admission() { ++node_count_; }
 
   void on_eviction(NodeId node) {
     const std::lock_guard lock(mutex_);
@@ -245,7 +248,7 @@ class FolderLock::Shared {
   const std::string route_;
   const FolderUser user_;
   const std::string name_;
-  const std::size_t node_count_;
+  std::atomic<std::size_t> node_count_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -282,6 +285,8 @@ FolderLock::~FolderLock() {
   const bool are_done = shared_->release(threads_.size());
   for (std::thread& thread : threads_) are_done ? thread.join() : thread.detach();
 }
+
+void FolderLock::on_admission() { shared_->on_admission(); }
 
 void FolderLock::on_eviction(NodeId node) { shared_->on_eviction(node); }
 

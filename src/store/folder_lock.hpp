@@ -26,6 +26,7 @@ class FolderLock {
 
   // Removes that node's lock. It then keeps no later job out, and can remove no checkpoint.
   void on_eviction(NodeId node);
+  void on_admission();
 
   // When the making or the renewal that is under way began, if any.
   [[nodiscard]] std::optional<Instant> busy_since() const;

@@ -95,6 +95,9 @@ class ServerInterface {
                                 bool dialled) = 0;
   // From now on, nothing that `node` sends may be accepted.
   virtual void on_eviction(NodeId node) = 0;
+  // A node has joined, with an empty store. Its own server is first told of every earlier eviction
+  // and admission, in the order of the views.
+  virtual void on_admission(NodeId node) = 0;
   [[nodiscard]] virtual Confirmed confirmed() const = 0;
   // Returns a snapshot, so it never blocks. May be called from any thread.
   [[nodiscard]] virtual Inventory inventory() const = 0;

@@ -37,6 +37,7 @@ class CheckpointServer final : public ServerInterface {
   void use_folder(const std::string& name) override;
   void adopt_connection(NodeId peer, ChannelId channel, Descriptor socket, bool dialled) override;
   void on_eviction(NodeId node) override;
+  void on_admission(NodeId node) override;
   [[nodiscard]] Confirmed confirmed() const override;
   [[nodiscard]] Inventory inventory() const override;
   [[nodiscard]] PossibleCommits freeze_commits() override;
@@ -132,7 +133,8 @@ class CheckpointServer final : public ServerInterface {
   std::uint64_t thawed_ = 0;
   bool is_safe_version_committed_ = true;
   std::atomic<bool> is_indispensable_ = false;
-  std::vector<NodeId> evicted_;  // Used only on the agent's thread.
+  std::vector<NodeId> evicted_;     // Used only on the agent's thread.
+  std::size_t admitted_count_ = 0;  // Likewise.
 
   // The threads come last, so that they end before anything that they use.
   Workers workers_;
@@ -218,6 +220,15 @@ void CheckpointServer::on_eviction(NodeId node) {
     fetcher_.on_eviction(node);
     requests_.on_eviction(node);
     disk_.on_eviction(node);
+    has_changed_ = true;
+  });
+}
+
+void CheckpointServer::on_admission(NodeId node) {
+  ++admitted_count_;
+  loop_.post([this, node] {
+    view_.admit(node);
+    disk_.on_admission();
     has_changed_ = true;
   });
 }
@@ -409,7 +420,8 @@ void CheckpointServer::thaw_commits() {
 bool CheckpointServer::is_fully_redundant() const {
   const std::lock_guard lock(published_mutex_);
   const DecisionId& layout = inventory_.committed.id;
-  return is_safe_version_committed_ && (!layout || layout.view == evicted_.size());
+  return is_safe_version_committed_ &&
+         (!layout || layout.view == evicted_.size() + admitted_count_);
 }
 
 Inventory CheckpointServer::inventory() const {

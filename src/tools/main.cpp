@@ -68,7 +68,7 @@ int run(std::string_view command, launch::Words given) {
     fmt::print(stderr, "{}", launch::as_message(launch::describe_finish(options)));
     return options.skips_if_finished ? EXIT_SUCCESS : EXIT_FAILURE;
   }
-  if (has_checkpoint_folder(options.job) && options.host_index.value_or(0) == 0) {
+  if (has_checkpoint_folder(options.job) && options.is_first_host()) {
     if (const std::string text = launch::describe_allowed_variables(options); !text.empty())
       fmt::print(stderr, "{}", launch::as_message(text));
   }

@@ -38,7 +38,8 @@ BootstrapProtocol::Settings bootstrap_settings(const AgentSettings& settings,
                                                std::vector<JobParameter> parameters) {
   std::vector<std::string> names;
   names.reserve(settings.nodes.size());
-  for (const NodeAddress& node : settings.nodes) names.push_back(node.name);
+  for (const NodeAddress& node : std::span(settings.nodes).first(settings.founder_count()))
+    names.push_back(node.name);
   parameters.push_back({"the digest of the host list", fmt::format("{:x}", digest_of(names))});
   std::vector<std::string> counts{fmt::format("{}", fmt::join(settings.block_sizes, ","))};
   std::vector<std::string> commands = settings.command;
@@ -51,12 +52,34 @@ BootstrapProtocol::Settings bootstrap_settings(const AgentSettings& settings,
           random_number};
 }
 
-// A failed send counts as a lost datagram, which the protocol tolerates.
+}  // namespace
+
+std::vector<JobParameter> parameters_for_joining(const AgentSettings& settings,
+                                                 std::vector<JobParameter> flags) {
+  BootstrapProtocol::Settings all = bootstrap_settings(settings, std::move(flags));
+  all.parameters.push_back(
+      {"the digest of the program and its arguments", fmt::format("{:x}", all.command_digest)});
+  return all.parameters;
+}
+
 void send_to(int socket, const SocketAddress& address, const Bytes& datagram) {
   ::sendto(socket, datagram.data(), datagram.size(), MSG_DONTWAIT, address.get(), address.length);
 }
 
-}  // namespace
+void receive_until(int socket, Instant deadline, const DatagramHandler& handle) {
+  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  pollfd readable{.fd = socket, .events = POLLIN};
+  ::poll(&readable, 1, static_cast<int>(std::max<std::int64_t>(wait.count(), 0)));
+
+  std::array<std::byte, 2048> buffer;
+  for (int count = 0; count < batch_max; ++count) {
+    SocketAddress sender{.length = sizeof(sockaddr_storage)};
+    const ssize_t size = ::recvfrom(socket, buffer.data(), buffer.size(), MSG_DONTWAIT,
+                                    sender.get(), &sender.length);
+    if (size < 0 || !handle(sender, ByteView(buffer.data(), static_cast<std::size_t>(size))))
+      return;
+  }
+}
 
 Bootstrap::Bootstrap(const AgentSettings& settings, std::vector<JobParameter> parameters)
     : settings_(settings),
@@ -114,19 +137,10 @@ bool Bootstrap::answer(int socket, const SocketAddress& sender, ByteView datagra
 }
 
 void Bootstrap::receive_until(int socket, Instant deadline) {
-  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
-  pollfd readable{.fd = socket, .events = POLLIN};
-  ::poll(&readable, 1, static_cast<int>(std::max<std::int64_t>(wait.count(), 0)));
-
-  std::array<std::byte, 2048> buffer;
-  for (int count = 0; count < batch_max && protocol_.started() == nullptr; ++count) {
-    SocketAddress sender{.length = sizeof(sockaddr_storage)};
-    const ssize_t size = ::recvfrom(socket, buffer.data(), buffer.size(), MSG_DONTWAIT,
-                                    sender.get(), &sender.length);
-    if (size < 0) return;
-    const ByteView datagram(buffer.data(), static_cast<std::size_t>(size));
+  agent::receive_until(socket, deadline, [&](const SocketAddress& sender, ByteView datagram) {
     if (!answer(socket, sender, datagram)) take_hint(sender, datagram);
-  }
+    return protocol_.started() == nullptr;
+  });
 }
 
 void Bootstrap::take_hint(const SocketAddress& sender, ByteView datagram) {

@@ -9,6 +9,16 @@
 
 namespace tocsin::agent {
 
+// Adds digests of the host list, the rank counts and the command to the job's `flags`.
+[[nodiscard]] std::vector<JobParameter> parameters_for_joining(const AgentSettings& settings,
+                                                               std::vector<JobParameter> flags);
+
+// For a node's UDP socket, outside the agent's event loop. A failed send counts as a lost datagram.
+void send_to(int socket, const SocketAddress& address, const Bytes& datagram);
+// Waits for datagrams, and passes on one batch of them, or fewer if `handle` returns false.
+using DatagramHandler = std::function<bool(const SocketAddress& sender, ByteView datagram)>;
+void receive_until(int socket, Instant deadline, const DatagramHandler& handle);
+
 // Runs the BootstrapProtocol on the node's sockets until the agent takes them over. Afterwards it
 // answers the hellos of nodes that are late.
 class Bootstrap {

@@ -35,6 +35,8 @@ void add(MissingNodes& sum, const MissingNodes& part) {
   sum.unknown_descendants += part.unknown_descendants;
 }
 
+}  // namespace
+
 std::string explain_difference(const std::string& one, const std::vector<JobParameter>& ones,
                                const std::string& other, const std::vector<JobParameter>& others) {
   const auto [first, second] = std::ranges::mismatch(ones, others);
@@ -45,8 +47,6 @@ std::string explain_difference(const std::string& one, const std::vector<JobPara
                                second->value, other)
                  : fmt::format("{} and {} run different versions", one, other));
 }
-
-}  // namespace
 
 bool BootstrapProtocol::TreeNeighbor::present(Instant now) const {
   return heard && now - *heard < silence_max;

@@ -25,6 +25,12 @@
 
 namespace tocsin::agent {
 
+// An error message that names the first parameter in which two nodes differ.
+[[nodiscard]] std::string explain_difference(const std::string& one,
+                                             const std::vector<JobParameter>& ones,
+                                             const std::string& other,
+                                             const std::vector<JobParameter>& others);
+
 class BootstrapProtocol {
  public:
   static constexpr std::size_t fan_out = 32;

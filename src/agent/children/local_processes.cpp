@@ -96,7 +96,8 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       observer_(observer),
       on_start_failure_(std::move(on_start_failure)),
       input_handlers_(std::move(input_handlers)),
-      board_(std::make_shared<board::Board>(board::Board::create(context.settings.nodes.size()))),
+      board_(
+          std::make_shared<board::Board>(board::Board::create(context.settings.founder_count()))),
       channel_broker_(context.loop, std::bind_front(&LocalProcesses::channel_of_descendant, this)),
       starter_(context.loop, [this] { start_next(); }),
       ticker_(context.loop, [this] { tick(); }),
@@ -253,7 +254,7 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
   const auto old_name = old_node_names_.find(name.node);
   const board::StartupInfo startup_info{
       .self = name,
-      .node_count = static_cast<std::uint32_t>(settings.nodes.size()),
+      .node_count = static_cast<std::uint32_t>(settings.founder_count()),
       .world = world_,
       .initial_world = initial_world_,
       .parent = parent ? std::optional(names_.for_ranks(*parent)) : std::nullopt,
@@ -267,7 +268,7 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .slot_offset = serials.offset,
       .is_protected = settings.protect.has_value(),
       .job = settings.job,
-      .job_start_ns = wall_clock_ns() - (Clock::now() - context_.started) / 1ns,
+      .job_start_ns = wall_clock_ns() - context_.job_age(Clock::now()) / 1ns,
       .outage_timeout_ms = settings.outage_timeout / 1ms,
       .program = appnum,
       .appnum = rank ? appnum : 0};

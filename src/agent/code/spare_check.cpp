@@ -19,7 +19,8 @@ SpareCheck::SpareCheck(const AgentContext& context, Program& program,
       }) {}
 
 void SpareCheck::on_code_announced() {
-  if (context_.settings.spare_nodes > 0) timer_.start(settling_time);
+  if (context_.settings.spare_nodes > 0 || context_.settings.newcomer_count > 0)
+    timer_.start(settling_time);
 }
 
 void SpareCheck::on_files_visible() {

@@ -78,6 +78,8 @@ class Attempt final : Process::Observer {
 
   [[nodiscard]] std::uint16_t number() const { return number_; }
   [[nodiscard]] const protocol::Placement& placement() const { return placement_; }
+  // Spares included, but not the nodes that have joined since this attempt was planned.
+  [[nodiscard]] std::span<const NodeId> hosts() const { return recovery_.plan().hosts; }
   // Ranks whose original process was reported dead, on any node. Evictions are not included.
   [[nodiscard]] const std::set<std::uint32_t>& dead_ranks() const { return dead_ranks_; }
   // For each rank that has died on this node, its latest death.

@@ -139,7 +139,7 @@ std::size_t HostHealth::count_involving(std::uint32_t rank) const {
 double HostHealth::other_hosts() const {
   const AgentSettings& settings = context_.settings;
   const std::size_t working = std::min(exclusions_.live_hosts() - exclusions_.in_force().size(),
-                                       settings.nodes.size() - settings.spare_nodes);
+                                       settings.founder_count() - settings.spare_nodes);
   const double by_hosts = std::max(1.0, static_cast<double>(working) - 1);
   if (ranks_here_ == 0 || ranks_here_ >= settings.rank_count) return by_hosts;
   return std::min(by_hosts, settings.rank_count / static_cast<double>(ranks_here_) - 1);

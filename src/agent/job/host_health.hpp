@@ -39,6 +39,7 @@ class HostHealth {
   // A death after MPI_Finalize causes no notice, so its host announces it.
   void announce_late_death(Generation generation, std::uint32_t rank);
   void on_late_death(const protocol::Announcement& announcement);
+  void on_admission() { exclusions_.on_admission(); }
   void on_eviction(NodeId host) { exclusions_.on_eviction(host); }
 
   // This host cannot run `ranks`, which are sorted. True if it is now excluded, so that they will

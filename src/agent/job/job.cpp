@@ -30,6 +30,7 @@ void Job::advance() {
         "systems may not be answering.");
   }
   recovery_.advance();
+  if (recovery_.is_orphaned()) throw Error("all older nodes were lost before it had caught up");
   attempt_->early_exits().advance();
   attempt_->termination().advance();
 }
@@ -49,8 +50,34 @@ void Job::on_eviction(const protocol::Eviction& eviction) {
   attempt_->on_eviction(eviction);
 }
 
+void Job::on_view(const protocol::ViewChanged& change) {
+  recovery_.on_view(change);
+  post_newcomer_count();
+}
+
+// The ranks of a protected job see only logical nodes.
+void Job::post_newcomer_count() {
+  if (rollback_ == nullptr)
+    attempt_->local_processes().board().set_newcomer_count(context_.settings.newcomer_count);
+}
+
+void Job::brief(NodeId newcomer, const protocol::Recovery::Briefing& briefing) {
+  Welcome welcome{.briefing = briefing, .run = rollback_ != nullptr ? rollback_->run() : 0};
+  for (protocol::Fact& fact : context_.node.facts()) {
+    if (auto* known = std::get_if<protocol::Announcement>(&fact))
+      welcome.announcements.push_back(std::move(*known));
+  }
+  context_.node.send(newcomer, wire::encode(AgentMessage{std::move(welcome)}));
+}
+
+void Job::on_welcome(const Welcome& welcome) {
+  if (rollback_ != nullptr && !recovery_.knows_plan()) rollback_->join_run(welcome.run);
+  recovery_.on_briefing(welcome.briefing);
+}
+
 void Job::on_spawn_request(const SpawnRequest& request) {
-  if (request.parent.attempt > attempt_->number()) return early_spawns_.push_back(request);
+  if (!recovery_.knows_plan() || request.parent.attempt > attempt_->number())
+    return early_spawns_.push_back(request);
   attempt_->spawner().on_spawn_request(request);
 }
 
@@ -116,14 +143,9 @@ void Job::enter(Phase phase) {
 
 // Another host may have had the Plan long before this one, so the protocols may already have
 // reported revokes, deaths and announcements of the new generation.
-void Job::replace_attempt() {
-  const protocol::Plan& plan = recovery_.plan();
-  const bool is_first = plan.generation == attempt_->number();
-  if (is_first && plan.placement == attempt_->placement()) return;
-
-  const std::string crash = attempt_->attribution().crash();
-  const protocol::Placement earlier = attempt_->placement();
+void Job::make_attempt() {
   attempt_ = std::make_unique<Attempt>(context_, services_, recovery_, attempt_.get());
+  post_newcomer_count();
   attempt_->on_lease(lease_);
   hold_traffic(traffic_held_until_);
   for (const protocol::Eviction& eviction : evictions_) attempt_->on_eviction(eviction);
@@ -133,6 +155,16 @@ void Job::replace_attempt() {
       [&](const protocol::Announcement& known) { attempt_->on_announced(known); },
   };
   for (const protocol::Fact& fact : context_.node.facts()) std::visit(replay, fact);
+}
+
+void Job::replace_attempt() {
+  const protocol::Plan& plan = recovery_.plan();
+  const bool is_first = plan.generation == attempt_->number();
+  if (is_first && plan.placement == attempt_->placement()) return;
+
+  const std::string crash = attempt_->attribution().crash();
+  const protocol::Placement earlier = attempt_->placement();
+  make_attempt();
   const bool is_stopped = attempt_->attribution().status_flags().has(protocol::StatusFlag::stopped);
   if (!is_first && !is_stopped) report_recovery(crash);
   if (!is_stopped) warn_of_sharing(earlier);
@@ -195,7 +227,10 @@ void Job::begin_rollback_phase(Phase phase) {
 
 void Job::freeze() {
   const auto done = [this, generation = attempt_->number()](std::uint64_t newest_version) {
-    recovery_.on_frozen(generation, {newest_version, services_.host_health.statement()});
+    protocol::Recovery::Frozen frozen{newest_version, services_.host_health.statement()};
+    if (rollback_ != nullptr && rollback_->hands_over_ranks())
+      frozen.crowded = context_.settings.self;
+    recovery_.on_frozen(generation, std::move(frozen));
   };
   rollback_ != nullptr ? rollback_->freeze(attempt_->number(), done) : done(0);
 }

@@ -28,6 +28,8 @@ class Job final : protocol::Recovery::Host {
   // Events from the protocols.
   void on_decided(const protocol::Decided& decided);
   void on_eviction(const protocol::Eviction& eviction);
+  void on_view(const protocol::ViewChanged& change);
+  void on_welcome(const Welcome& welcome);
   void on_lease(Instant until) { attempt_->on_lease(lease_ = until); }
   void hold_traffic(Instant until) {
     attempt_->local_processes().board().hold_traffic(traffic_held_until_ = until);
@@ -45,9 +47,13 @@ class Job final : protocol::Recovery::Host {
   void agree(ProcessId voter, const AgreementKey& key, const std::vector<ProcessId>& voters,
              const Vote& vote) override;
   void enter(protocol::Phase phase) override;
+  void brief(NodeId newcomer, const protocol::Recovery::Briefing& briefing) override;
+  void adopt_plan() override { make_attempt(); }
 
   void serve_early_spawns();
   void replace_attempt();
+  void make_attempt();
+  void post_newcomer_count();
   void report_recovery(const std::string& crash) const;
   void mark_earlier_run(protocol::Phase phase);
   void warn_of_sharing(const protocol::Placement& earlier) const;

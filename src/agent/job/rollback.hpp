@@ -37,6 +37,11 @@ class Rollback {
   virtual void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
                      std::function<void(PhaseResult)> done) = 0;
   virtual void resume(const protocol::Plan& plan, Attempt& attempt) = 0;
+  // The first stamp of this run of the job, which a node that joins must be told.
+  [[nodiscard]] virtual std::uint64_t run() const = 0;
+  virtual void join_run(std::uint64_t run) = 0;
+  // Whether this host has ended the generation in order to hand logical nodes to idle hosts.
+  [[nodiscard]] virtual bool hands_over_ranks() const = 0;
   // False if the processes have been parked ever since that version, as for a drain.
   [[nodiscard]] virtual bool repeats_work(std::uint64_t version) const = 0;
   // The local processes have ended by themselves. False until what they wrote is as safe as a

@@ -12,6 +12,18 @@ namespace tocsin::agent {
 
 static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
 
+SocketAddress SocketAddress::from_bytes(ByteView bytes) {
+  SocketAddress address;
+  address.length = std::min(bytes.size(), sizeof address.storage);
+  std::copy_n(bytes.begin(), address.length, reinterpret_cast<std::byte*>(&address.storage));
+  return address;
+}
+
+Bytes SocketAddress::as_bytes() const {
+  const auto* first = reinterpret_cast<const std::byte*>(&storage);
+  return {first, first + length};
+}
+
 std::uint16_t SocketAddress::port() const {
   return ntohs(reinterpret_cast<const sockaddr_in&>(storage).sin_port);
 }
@@ -31,9 +43,10 @@ SocketAddress address_of(int socket) {
 }
 
 std::optional<NodeId> node_with(const SocketAddress& address, std::span<const NodeAddress> nodes) {
-  const auto found = std::ranges::find(nodes, address, &NodeAddress::address);
-  if (found == nodes.end()) return std::nullopt;
-  return node_at(static_cast<std::size_t>(found - nodes.begin()));
+  for (std::size_t index = nodes.size(); index-- > 0;) {
+    if (nodes[index].address == address) return node_at(index);
+  }
+  return std::nullopt;
 }
 
 }  // namespace tocsin::agent

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/ids.hpp"
+#include "base/wire.hpp"
 
 namespace tocsin::agent {
 
@@ -17,6 +18,8 @@ struct SocketAddress {
 
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   [[nodiscard]] sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+  [[nodiscard]] static SocketAddress from_bytes(ByteView bytes);
+  [[nodiscard]] Bytes as_bytes() const;
   [[nodiscard]] std::uint16_t port() const;
   void set_port(std::uint16_t port);
 
@@ -31,6 +34,7 @@ struct NodeAddress {
 // What the socket is bound to. Throws Error.
 [[nodiscard]] SocketAddress address_of(int socket);
 
+// The newest one, since a host that has come back has the address of its evicted self.
 [[nodiscard]] std::optional<NodeId> node_with(const SocketAddress& address,
                                               std::span<const NodeAddress> nodes);
 

@@ -26,6 +26,7 @@ class ConnectionManager {
   void dial(NodeId node, const ConnectionPurpose& purpose) { dialler_.dial(node, purpose); }
   // Call it before ranks are told of a death. The dead may have left a message on a new connection.
   void hand_over_arrivals() { listener_.read_confirmations(); }
+  void set_seat_count(std::size_t count) { handshake_.set_seat_count(count); }
   void on_eviction(NodeId node) { dialler_.forget(node); }
 
  private:

@@ -20,7 +20,7 @@ constexpr int buffer_size = 8 << 20;
 }  // namespace
 
 DatagramSocket::DatagramSocket(EventLoop& loop, Descriptor socket,
-                               std::span<const NodeAddress> nodes, Handlers handlers)
+                               const std::vector<NodeAddress>& nodes, Handlers handlers)
     : nodes_(nodes), handlers_(std::move(handlers)) {
   // Each of these may be refused: the forced sizes need privilege, and a socket has one family.
   for (const int name : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {

@@ -21,7 +21,8 @@ class DatagramSocket {
     std::function<void(NodeId node)> on_port_unreachable;
   };
 
-  DatagramSocket(EventLoop& loop, Descriptor socket, std::span<const NodeAddress> nodes,
+  // `nodes` must outlive the socket, and may grow.
+  DatagramSocket(EventLoop& loop, Descriptor socket, const std::vector<NodeAddress>& nodes,
                  Handlers handlers);
 
   void send(std::span<const protocol::Datagram> datagrams);
@@ -35,7 +36,7 @@ class DatagramSocket {
   void receive();
   void receive_errors();
 
-  std::span<const NodeAddress> nodes_;
+  const std::vector<NodeAddress>& nodes_;
   Handlers handlers_;
   IoWatcher socket_;
   std::vector<Buffer> buffers_{batch_size};

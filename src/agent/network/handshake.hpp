@@ -57,6 +57,8 @@ class Handshake {
   static constexpr std::size_t frame_size = 64;
 
   Handshake(ByteView secret, JobId job, NodeId self, std::size_t node_count);
+  // For when nodes have joined.
+  void set_seat_count(std::size_t count) { peers_.resize(count); }
 
   [[nodiscard]] ConnectRequest next_request(NodeId to, const ConnectionPurpose& purpose);
   // Seals the request itself or, given `reply`, the reply to it.

@@ -32,7 +32,7 @@ SentinelConnections::~SentinelConnections() {
 }
 
 void SentinelConnections::follow_overlay() {
-  // Neighbors stay neighbors for as long as both are in the job.
+  // A connection outlives an admission that parts two neighbors, since closing it signals a death.
   std::erase_if(sentinels_,
                 [this](const auto& sentinel) { return context_.node.is_evicted(sentinel.first); });
   for (const NodeId node : context_.node.neighbors()) {

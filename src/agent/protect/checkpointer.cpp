@@ -72,7 +72,8 @@ protocol::Placement placement_after_departure(const ProtectServices& services) {
   for (std::size_t index = 0; index < context.settings.nodes.size(); ++index) {
     const NodeId node = node_at(index);
     if (node != context.settings.self &&
-        (context.node.is_evicted(node) || services.demands.has_turn(node)))
+        (context.node.is_evicted(node) ||
+         (services.demands.has_turn(node) && services.demands.is_any_leaving())))
       unavailable.insert(node);
   }
   return services.attempt.placement().without(unavailable);
@@ -373,8 +374,9 @@ void Checkpointer::check_departure() {
   question_ = Question::movable;
   const snapshot::files::CheckDeparture check{.is_leaving = is_leaving()};
   // Only now can a full disk do no harm: all ranks are parked, and no parity is being made.
-  const auto load =
-      check.is_leaving ? checkpoints::Load{} : load_after_departure(services_, bytes_of_host_);
+  const auto load = check.is_leaving || !services_.demands.is_any_leaving()
+                        ? checkpoints::Load{}
+                        : load_after_departure(services_, bytes_of_host_);
   room_trial_ = services_.store.try_room(load, lifetime_, [this, check](bool fits) {
     if (!fits) return vote_on_moving(no_room_excuse);
     services_.files.check_departure(check, lifetime_, [this, check](const std::string& error) {
@@ -497,7 +499,7 @@ void Checkpointer::on_place_regions(Process& process, const board::PlaceRegions&
 
 void Checkpointer::vote(const Vote& vote) {
   const ContextId group = checkpoint_group(services_.attempt.number());
-  vote_as_host(context_, {.group = group, .sequence = round_}, vote);
+  vote_as_host(context_, services_.attempt.hosts(), {.group = group, .sequence = round_}, vote);
 }
 
 }  // namespace tocsin::agent

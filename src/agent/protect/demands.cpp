@@ -65,6 +65,11 @@ void Demands::refuse_to_leave(const std::string& reason) {
   announce(index_of(turn_->host), encode({turn_->attempt, State::refused, reason}));
 }
 
+void Demands::withdraw(NodeId host) {
+  announce(index_of(host), encode({departure_of(host).attempt, State::refused,
+                                   "its ranks were being moved, so ask again"}));
+}
+
 void Demands::refuse_to_stop(std::uint64_t attempt, const std::string& reason) {
   announce(stop_subject, encode({attempt, State::refused, reason}));
 }
@@ -108,7 +113,18 @@ void Demands::on_decided(const Decision& decision) {
   on_change_();
 }
 
-void Demands::on_view() { pass_turn(); }
+void Demands::on_view() {
+  if (newcomer_count_ != context_.settings.newcomer_count) {
+    newcomer_count_ = context_.settings.newcomer_count;
+    round_ = 0;
+    has_voted_ = false;
+    // Some hosts may never learn the last decision of the old series, so it is made again.
+    if (const std::optional<Turn> held = std::exchange(turn_, std::nullopt))
+      vote_for({false, held->state, held->host, held->attempt});
+  }
+  pass_turn();
+  on_change_();
+}
 
 // A scheduler signals every host. Without a folder the job would be lost, so it then goes on for as
 // long as any host stays.
@@ -135,17 +151,27 @@ void Demands::pass_turn() {
   std::optional<Turn> next;
   for (const auto& [host, demand] : departures_) {
     if (!demand.stands() || context_.node.is_evicted(host)) continue;
-    const Turn turn{demand.state, host, demand.attempt};
+    const Turn turn{true, demand.state, host, demand.attempt};
     if (!next || turn < *next) next = turn;
   }
-  if (!next || std::exchange(has_voted_, true)) return;
-  vote_as_host(context_, {.group = departures_group, .sequence = round_},
-               {.notes = {wire::encode(*next)}});
+  if (next && !has_voted_) vote_for(*next);
+}
+
+void Demands::vote_for(const Turn& turn) {
+  has_voted_ = true;
+  vote_as_host(context_, first_seats(context_.settings.founder_count() + newcomer_count_),
+               {.group = group(), .sequence = round_}, {.notes = {wire::encode(turn)}});
 }
 
 Demand Demands::departure_of(NodeId host) const {
   const auto found = departures_.find(host);
   return found != departures_.end() ? found->second : Demand{};
+}
+
+bool Demands::is_any_leaving() const {
+  return std::ranges::any_of(departures_, [this](const auto& each) {
+    return each.second.is_to_leave() && !context_.node.is_evicted(each.first);
+  });
 }
 
 bool Demands::halts(const protocol::Placement& placement) const {
@@ -161,7 +187,7 @@ std::uint64_t Demands::refusal_count() const {
 bool Demands::stays_any_but(NodeId host) const {
   for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
     const NodeId other = node_at(index);
-    if (other != host && !context_.node.is_evicted(other) && !departure_of(other).stands())
+    if (other != host && !context_.node.is_evicted(other) && !departure_of(other).is_to_leave())
       return true;
   }
   return false;

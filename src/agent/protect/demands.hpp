@@ -15,7 +15,8 @@ namespace tocsin::agent {
 // A request to stop the job, or for one host to leave.
 struct Demand {
   // Of two announcements about one attempt, the earlier of these prevails.
-  enum class State : std::uint8_t { refused, signalled, asked };
+  // A `crowded` host stays, and only hands over some of its ranks (rebalancer.hpp).
+  enum class State : std::uint8_t { refused, signalled, asked, crowded };
 
   std::uint64_t attempt = 0;  // Counts from 1. A demand that was refused may be made again.
   State state = State::refused;
@@ -23,6 +24,7 @@ struct Demand {
   std::string text;
 
   [[nodiscard]] bool stands() const { return state != State::refused; }
+  [[nodiscard]] bool is_to_leave() const { return stands() && state != State::crowded; }
 };
 
 // What has been asked of a protected job from outside, by a signal, a command or the clock. Any
@@ -49,10 +51,12 @@ class Demands {
   // A stop that cannot be refused: the job ends even if it cannot be saved.
   void ask_to_terminate(const std::string& cause);
   void refuse_to_leave(const std::string& reason);
+  void withdraw(NodeId host);
   void refuse_to_stop(std::uint64_t attempt, const std::string& reason);
 
   void on_announced(const protocol::Announcement& announcement);
-  // For an agreement in `departures_group`.
+  // The group of the agreements on turns. Decisions in earlier groups are to be dropped.
+  [[nodiscard]] ContextId group() const { return departures_group(newcomer_count_); }
   void on_decided(const Decision& decision);
   void on_view();
 
@@ -62,6 +66,8 @@ class Demands {
   [[nodiscard]] bool is_stopping() const { return termination_ || stop_.stands(); }
   [[nodiscard]] Demand departure_of(NodeId host) const;
   [[nodiscard]] bool has_turn(NodeId host) const { return turn_ && turn_->host == host; }
+  // Whether a live host has been asked to leave, in this turn or a later one.
+  [[nodiscard]] bool is_any_leaving() const;
   // Whether the ranks are to stay parked after the next checkpoint.
   [[nodiscard]] bool halts(const protocol::Placement& placement) const;
   // Grows with each refusal.
@@ -72,12 +78,15 @@ class Demands {
  private:
   // The least goes first: a host that was signalled may soon be killed.
   struct Turn {
+    bool is_new = true;  // If not, it was given before the latest admission, and goes on.
     Demand::State state = Demand::State::asked;
     NodeId host{};
     std::uint64_t attempt = 0;
 
     friend auto operator<=>(const Turn&, const Turn&) = default;
-    static auto fields(auto& self) { return std::tie(self.state, self.host, self.attempt); }
+    static auto fields(auto& self) {
+      return std::tie(self.is_new, self.state, self.host, self.attempt);
+    }
   };
 
   void announce(std::uint64_t subject, Bytes payload);
@@ -85,6 +94,7 @@ class Demands {
                     const std::string& cause);
   void terminate_if_most_are_signalled();
   void pass_turn();
+  void vote_for(const Turn& turn);
 
   const AgentContext& context_;
   std::function<void()> on_change_;
@@ -94,7 +104,9 @@ class Demands {
   std::optional<std::string> termination_;
 
   std::optional<Turn> turn_;
-  std::uint64_t round_ = 0;  // How many turns have been given.
+  // Each admission changes the voters, and so begins a new series of agreements.
+  std::size_t newcomer_count_ = context_.settings.newcomer_count;
+  std::uint64_t round_ = 0;  // How many turns have been given in this series.
   bool has_voted_ = false;
 };
 

@@ -30,7 +30,8 @@ class DiskResumption {
       outcome_ = {found.version, run_after(found.status.search_result.newest_stamp),
                   found.failure_text};
       const Note note{outcome_.run, JournalFinding::of(settings_, found.version.stamp)};
-      vote_as_host(context, key, {.notes = {wire::encode(note)}});
+      vote_as_host(context, first_seats(context.settings.founder_count()), key,
+                   {.notes = {wire::encode(note)}});
     });
   }
 

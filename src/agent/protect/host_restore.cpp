@@ -106,7 +106,8 @@ void HostRestore::send_image(ProcessId process) {
   const NodeId node = placement().logical(process).node;
   const AgentSettings& settings = services_.context.settings;
   const NodeId first_here = node_at(machine_of(settings.self) * settings.nodes_per_mpiexec);
-  const bool has_moved = first_machine_of(node) != first_machine_of(first_here);
+  const bool has_moved =
+      !settings.history.empty() || first_machine_of(node) != first_machine_of(first_here);
   const bool is_parted = std::ranges::any_of(placement().blocks(), [&](const auto& block) {
     return first_machine_of(block.node) == first_machine_of(node) &&
            machine_of(block.host) != machine_of(settings.self);
@@ -147,7 +148,10 @@ void HostRestore::share_file(ProcessId process, const std::string& key, Descript
 }
 
 std::size_t HostRestore::machine_of(NodeId host) const {
-  return index_of(host) / services_.context.settings.nodes_per_mpiexec;
+  const AgentSettings& settings = services_.context.settings;
+  // The nodes of one mpiexec that has joined need not have consecutive seats.
+  if (index_of(host) >= settings.founder_count()) return index_of(host);
+  return index_of(host) / settings.nodes_per_mpiexec;
 }
 
 std::size_t HostRestore::first_machine_of(NodeId node) const {

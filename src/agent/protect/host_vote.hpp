@@ -6,14 +6,19 @@
 
 namespace tocsin::agent {
 
-// Casts this host's vote in an agreement among all hosts, in a `checkpoint_group` or in
-// `departures_group`.
-inline void vote_as_host(const AgentContext& context, const AgreementKey& key, const Vote& vote) {
+[[nodiscard]] inline std::vector<NodeId> first_seats(std::size_t count) {
+  std::vector<NodeId> seats(count);
+  for (std::size_t index = 0; index < count; ++index) seats[index] = node_at(index);
+  return seats;
+}
+
+// Casts this host's vote in a `checkpoint_group` or a `departures_group`. Each of `hosts` must pass
+// the same list for the same key, whatever it knows of later admissions.
+inline void vote_as_host(const AgentContext& context, std::span<const NodeId> hosts,
+                         const AgreementKey& key, const Vote& vote) {
   constexpr std::uint32_t serial = 0xfffffffe;  // No real process has it.
   std::vector<ProcessId> voters;
-  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index) {
-    voters.push_back({node_at(index), 0, serial});
-  }
+  for (const NodeId host : hosts) voters.push_back({host, 0, serial});
   context.node.agree({context.settings.self, 0, serial}, key, voters, vote);
 }
 

@@ -70,7 +70,7 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
   const NodeId self = context_.settings.self;
   const Demand demand = demands_.departure_of(self);
   poll_.start(poll_interval);
-  if (!demand.stands() || demand.attempt <= refused_attempt_) return;
+  if (!demand.is_to_leave() || demand.attempt <= refused_attempt_) return;
   if (!turn_) {
     turn_ = {demand.attempt, Clock::now()};
     turn_wait_ =

@@ -90,6 +90,15 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
   });
 }
 
+// A node is welcomed only once the job has run, so all checks of a resume are over.
+void Protection::join_run(std::uint64_t run) {
+  run_ = run;
+  has_just_joined_ = has_undone_ = true;
+  files_.on_ranks_running();
+  if (has_checkpoint_folder(context_.settings))
+    store_.use_folder(context_.settings.protect->folder);
+}
+
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
                        std::function<void(PhaseResult)> done) {
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
@@ -169,6 +178,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   current_->restore.reset();
   store_.expect_ranks(std::nullopt);
   view_of_last_retry_.reset();
+  has_just_joined_ = false;
   parked_since_.reset();
   current_->checkpointer.emplace(
       services(), interval_,
@@ -245,6 +255,7 @@ void Protection::on_demand() {
   Checkpointer* checkpointer =
       current_ && current_->checkpointer ? &*current_->checkpointer : nullptr;
   if (checkpointer != nullptr) checkpointer->on_demand();
+  if (current_) rebalancer_.advance(current_->attempt, checkpointer);
   exits_.advance(current_ ? &current_->attempt.placement() : nullptr, checkpointer);
 }
 
@@ -265,7 +276,7 @@ void Protection::announce_interval() {
 }
 
 void Protection::on_decided(const protocol::Decided& decided) {
-  if (decided.key.group == departures_group) return demands().on_decided(decided.decision);
+  if (decided.key.group == demands().group()) return demands().on_decided(decided.decision);
   if (decided.key == DiskResumption::key) return resumption_->on_decided(decided.decision);
   if (current_ && current_->checkpointer) current_->checkpointer->on_decided(decided);
 }

@@ -11,6 +11,7 @@
 #include "agent/protect/host_restore.hpp"
 #include "agent/protect/last_flush.hpp"
 #include "agent/protect/planned_exits.hpp"
+#include "agent/protect/rebalancer.hpp"
 #include "agent/status/reports.hpp"
 
 namespace tocsin::agent {
@@ -27,8 +28,13 @@ class Protection final : public Rollback {
              std::function<void(PhaseResult)> done) override;
   void resume(const protocol::Plan& plan, Attempt& attempt) override;
   [[nodiscard]] bool secure_results() override;
+  [[nodiscard]] std::uint64_t run() const override { return run_.value_or(0); }
+  void join_run(std::uint64_t run) override;
+  [[nodiscard]] bool hands_over_ranks() const override {
+    return rebalancer_.has_ended_generation();
+  }
   [[nodiscard]] bool repeats_work(std::uint64_t version) const override {
-    return version != parked_since_;
+    return version != parked_since_ && !has_just_joined_;
   }
 
   [[nodiscard]] FileRollback& files() { return files_; }
@@ -82,6 +88,7 @@ class Protection final : public Rollback {
   std::optional<Duration> announced_interval_;
   PlannedExits exits_;
   Commands commands_{context_, store_, exits_.demands()};
+  Rebalancer rebalancer_{context_, exits_.demands()};
   LastFlush last_flush_{context_, store_};
   std::optional<DiskResumption> resumption_;
   store::Stamp last_confirmed_ = 0;
@@ -91,6 +98,7 @@ class Protection final : public Rollback {
   std::optional<store::Stamp> parked_since_;  // If no process has run since that version.
   FullDisks full_disks_{context_};
   bool has_undone_ = false;
+  bool has_just_joined_ = false;  // It has joined, and has yet to carry out its first Plan.
   std::unique_ptr<Current> current_;
 
   // When the program last was in the state of the newest confirmed checkpoint.

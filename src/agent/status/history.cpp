@@ -22,23 +22,22 @@ NodeSnapshot StatusHistory::snapshot(Attempt& attempt,
   const Instant now = Clock::now();
   const protocol::Counters& counters = context_.node.counters();
   const store::Confirmed checkpoints = checkpoint_server.confirmed();
-  NodeSnapshot snapshot{
-      .job = context_.settings.job,
-      .node = context_.settings.self,
-      .attempt = attempt.number(),
-      .view = context_.node.view(),
-      .seconds_running = static_cast<std::uint64_t>((now - context_.started) / 1s),
-      .has_lease = attempt.local_processes().board().lease() > now,
-      .processes = live_processes(attempt.local_processes(), now),
-      .suspects = context_.node.suspects(),
-      .datagrams_sent = counters.datagrams_sent,
-      .datagrams_rejected = counters.datagrams_rejected,
-      .resends = counters.resends,
-      .dead_ranks = {attempt.dead_ranks().begin(), attempt.dead_ranks().end()},
-      .evictions = evictions_,
-      .revokes = revokes_,
-      .in_memory = checkpoints.in_memory,
-      .on_disk = checkpoints.on_disk};
+  NodeSnapshot snapshot{.job = context_.settings.job,
+                        .node = context_.settings.self,
+                        .attempt = attempt.number(),
+                        .view = context_.node.view(),
+                        .seconds_running = static_cast<std::uint64_t>(context_.job_age(now) / 1s),
+                        .has_lease = attempt.local_processes().board().lease() > now,
+                        .processes = live_processes(attempt.local_processes(), now),
+                        .suspects = context_.node.suspects(),
+                        .datagrams_sent = counters.datagrams_sent,
+                        .datagrams_rejected = counters.datagrams_rejected,
+                        .resends = counters.resends,
+                        .dead_ranks = {attempt.dead_ranks().begin(), attempt.dead_ranks().end()},
+                        .evictions = evictions_,
+                        .revokes = revokes_,
+                        .in_memory = checkpoints.in_memory,
+                        .on_disk = checkpoints.on_disk};
 
   for (const protocol::Placement::Block& block : attempt.placement().blocks()) {
     snapshot.placement.push_back({block.host, block.count});

@@ -20,15 +20,9 @@ struct NodeEndpoint {
   Bytes socket_address;
 
   [[nodiscard]] static NodeEndpoint of(const NodeAddress& node) {
-    const auto* first = reinterpret_cast<const std::byte*>(node.address.get());
-    return {node.name, {first, first + node.address.length}};
+    return {node.name, node.address.as_bytes()};
   }
-  [[nodiscard]] SocketAddress address() const {
-    SocketAddress address;
-    address.length = std::min(socket_address.size(), sizeof address.storage);
-    std::copy_n(socket_address.begin(), address.length, reinterpret_cast<std::byte*>(&address));
-    return address;
-  }
+  [[nodiscard]] SocketAddress address() const { return SocketAddress::from_bytes(socket_address); }
 
   static auto fields(auto& self) { return std::tie(self.name, self.socket_address); }
 };

@@ -73,6 +73,7 @@ void StatusServer::on_message(std::uint64_t number, const std::optional<Bytes>& 
   }
   const auto task = [this, number, asked = wire::decode<Query>(*query).value_or(Query{})] {
     StatusReply answer{take_snapshot_()};
+    if (asked.wants_job_info) answer.job_info = job_info_of(context_.settings);
     if (asked.command) answer.result = obey_(*asked.command);
     loop_.post([this, number, asked, answer = std::move(answer)]() mutable {
       reply(number, std::move(answer), asked.wants_job_info);
@@ -87,11 +88,7 @@ void StatusServer::reply(std::uint64_t number, StatusReply answer, bool with_job
   for (LiveProcess& process : answer.snapshot.processes) {
     process.stopped = stop_signature(process.pid, context_.watcher).has_value();
   }
-  if (with_job_info) {
-    answer.job_info = job_info_of(context_.settings);
-  } else {
-    answer.snapshot.placement.clear();
-  }
+  if (!with_job_info) answer.snapshot.placement.clear();
   ClientConnection& client = found->second;
   client.stream.send(
       authenticator_.seal(StatusAuthenticator::Step::reply, client.session, wire::encode(answer)));

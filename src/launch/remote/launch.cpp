@@ -64,7 +64,8 @@ agent::AgentSettings contact_nodes_of(const ProxySet& proxies, const JobSpec& jo
 std::vector<HostIndex> unreported_hosts(const ProxySet& proxies, const RunOptions& options) {
   std::vector<std::uint32_t> nodes_left(proxies.hosts().size(), options.local_nodes);
   for (const NodeId node : proxies.outcome().value_or(agent::NodeExit{}).evicted)
-    --nodes_left.at(index_of(node) / options.local_nodes);
+    if (index_of(node) < options.node_count())
+      --nodes_left.at(index_of(node) / options.local_nodes);
   std::vector<HostIndex> hosts;
   for (HostIndex host = 0; host < nodes_left.size(); ++host) {
     if (nodes_left[host] > 0 && !proxies.hosts()[host].exit) hosts.push_back(host);
@@ -78,7 +79,7 @@ std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, const RunOptions
   for (const HostIndex host : unreported_hosts(proxies, options)) hosts.insert(host);
   for (const NodeId node : proxies.outcome().value_or(agent::NodeExit{}).unconfirmed) {
     const auto host = static_cast<HostIndex>(index_of(node) / options.local_nodes);
-    if (!proxies.hosts().at(host).exit) hosts.insert(host);
+    if (index_of(node) < options.node_count() && !proxies.hosts().at(host).exit) hosts.insert(host);
   }
   for (HostIndex host = 0; host < proxies.hosts().size(); ++host) {
     if (proxies.hosts()[host].has_dropped_output) hosts.insert(host);

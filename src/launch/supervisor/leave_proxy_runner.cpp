@@ -12,12 +12,19 @@ Descriptor reopen(const agent::SocketAddress& port) {
   return socket;
 }
 
+std::vector<agent::NodeAddress> nodes_after(std::span<const protocol::ViewChange> views,
+                                            agent::AgentSettings job) {
+  job.set_newcomers(views);
+  return std::move(job.nodes);
+}
+
 }  // namespace
 
 LeaveProxyRunner::LeaveProxyRunner(EventLoop& loop, const agent::AgentSettings& job, NodeId node,
                                    const agent::SocketAddress& port, ByteView saved_state)
     : leave_proxy_(agent::protocol_settings(job, node), job.key, saved_state, Clock::now()),
-      socket_(loop, reopen(port), job.nodes,
+      nodes_(nodes_after(leave_proxy_.history(), job)),
+      socket_(loop, reopen(port), nodes_,
               {.on_datagram =
                    [this](const agent::SocketAddress&, ByteView datagram) {
                      leave_proxy_.on_datagram(datagram);

@@ -20,6 +20,7 @@ class LeaveProxyRunner {
   void flush();
 
   protocol::LeaveProxy leave_proxy_;
+  std::vector<agent::NodeAddress> nodes_;
   agent::DatagramSocket socket_;
   Timer deadline_;
 };

@@ -50,7 +50,8 @@ std::optional<ProcessId> Ports::process_of(const std::string& address) const {
   process.node = NodeId{node};
   const board::StartupInfo& own = mailbox_.engine().agent_client().startup_info();
   const bool is_of_this_job = JobId{job} == own.job || JobId{job} == first_job_;
-  if (!is_of_this_job || node >= own.node_count || process.attempt != own.self.attempt)
+  const std::uint32_t seat_count = mailbox_.engine().agent_client().seat_count();
+  if (!is_of_this_job || node >= seat_count || process.attempt != own.self.attempt)
     return std::nullopt;
   return process;
 }

@@ -64,8 +64,10 @@ void check_arguments(const SpawnCommand& command) {
 }  // namespace
 
 std::vector<bool> nodes_not_evicted(Engine& engine) {
-  std::vector<bool> live(engine.agent_client().startup_info().node_count, true);
-  for (const board::FailureRecord& failure : engine.agent_client().board().failures()) {
+  // Read first, since a node is counted before its eviction is posted.
+  const std::span<const board::FailureRecord> failures = engine.agent_client().board().failures();
+  std::vector<bool> live(engine.agent_client().seat_count(), true);
+  for (const board::FailureRecord& failure : failures) {
     if (failure.whole_node) live[index_of(failure.death.process.node)] = false;
   }
   return live;

@@ -17,6 +17,11 @@ void View::evict(NodeId node) {
   if (std::erase(live_, node) > 0) evicted_.insert(std::ranges::lower_bound(evicted_, node), node);
 }
 
+void View::admit(NodeId node) {
+  live_.push_back(node);
+  ++admitted_count_;
+}
+
 bool View::is_live(NodeId node) const { return std::ranges::binary_search(live_, node); }
 
 std::optional<NodeId> View::parent(NodeId node) const {

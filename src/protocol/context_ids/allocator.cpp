@@ -8,13 +8,20 @@
 namespace tocsin::protocol {
 
 ContextIdAllocator::ContextIdAllocator(NodeId self, std::size_t node_count)
-    : node_count_(node_count), next_fresh_id_(first_dynamic_context_id + index_of(self)) {}
+    : id_stride_(node_count),
+      next_fresh_id_(first_dynamic_context_id + index_of(self)),
+      id_limit_(context_id_limit(node_count)) {
+  if (index_of(self) < node_count) return;
+  id_stride_ = 1;
+  next_fresh_id_ = id_limit_ + (index_of(self) - node_count) * context_ids_per_newcomer;
+  id_limit_ = next_fresh_id_ + context_ids_per_newcomer;
+}
 
 std::optional<ContextId> ContextIdAllocator::allocate(std::vector<ProcessId> members) {
   if (free_.empty()) {
-    if (next_fresh_id_ >= context_id_limit(node_count_)) return std::nullopt;
+    if (next_fresh_id_ >= id_limit_) return std::nullopt;
     free_.push_back({.id = static_cast<std::uint32_t>(next_fresh_id_), .epoch = 1});
-    next_fresh_id_ += node_count_;
+    next_fresh_id_ += id_stride_;
   }
   const ContextId context_id = free_.back();
   free_.pop_back();

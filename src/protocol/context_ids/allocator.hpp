@@ -57,8 +57,9 @@ class ContextIdAllocator {
   Allocations::iterator remove_holder(Allocations::iterator allocation, NodeId node);
   void free_for_reuse(ContextId context_id);
 
-  std::size_t node_count_;
+  std::size_t id_stride_;
   std::size_t next_fresh_id_;
+  std::size_t id_limit_;
   Allocations allocations_;
   std::vector<ReclaimRequest> unrequested_;  // Not sent yet. Each lists all members, sorted.
   std::vector<ContextId> free_;              // Ready for reuse, with the epoch already advanced.

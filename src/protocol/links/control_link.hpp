@@ -35,7 +35,7 @@ struct ReceivedMessages {
 // One end of a reliable link between two agents, over datagrams that may be lost, duplicated or
 // reordered. It uses selective repeat, and measures the round trip by echoed timestamps like TCP
 // (RFC 7323). Unlike TCP it has no congestion window, delivers unordered messages across a gap, and
-// needs no handshake: an evicted node never rejoins, so both ends start from zero.
+// needs no handshake: a node id is never used again, so both ends start from zero.
 //
 // Unreliable messages are repeated by their senders' timers, and most often when answers are late.
 // On a congested link they are therefore paced: they wait, and then share a datagram.

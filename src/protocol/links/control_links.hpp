@@ -26,6 +26,9 @@ class ControlLinks {
  public:
   ControlLinks(const Settings& settings, ByteView secret, Counters& counters);
 
+  // Datagrams from higher seats are dropped, until this node learns of their admission.
+  void set_seat_count(std::size_t count) { node_count_ = count; }
+
   void send(NodeId to, DeliveryMode delivery, const Bytes& message);
   // For an unreliable message that should be answered. If no answer comes, detours are tried.
   void expect_answer(Instant now, NodeId from);

@@ -11,8 +11,9 @@
 namespace tocsin::protocol {
 namespace {
 
-Settings of_job(Settings settings, JobId job) {
-  settings.job = job;
+Settings as_saved(Settings settings, const paxos::SavedAcceptorState& saved) {
+  settings.job = saved.job;
+  settings.self = saved.seat.value_or(settings.self);
   return settings;
 }
 
@@ -20,24 +21,16 @@ Settings of_job(Settings settings, JobId job) {
 
 LeaveProxy::LeaveProxy(const Settings& settings, ByteView secret, ByteView saved_state, Instant now)
     : saved_state_(wire::decode<paxos::SavedAcceptorState>(saved_state).value()),
-      self_(settings.self),
-      links_(of_job(settings, saved_state_.job), secret, counters_),
+      self_(as_saved(settings, saved_state_).self),
+      links_(as_saved(settings, saved_state_), secret, counters_),
       next_resend_(now),
       give_up_(now + settings.pause_tolerance + 2s) {
-  ViewLog log(settings.node_count);
-  for (const ViewChange& change : saved_state_.changes) log.append(change);
-  std::vector<NodeId> evicted;
-  for (std::size_t index = 0; index < settings.node_count; ++index) {
-    const NodeId node = node_at(index);
-    if (!log.is_member(node)) {
-      evicted.push_back(node);
-    } else if (node != self_) {
-      recipients_[node].view = log.view();
-    }
+  const ViewLog log(settings.node_count, saved_state_.changes);
+  links_.set_seat_count(log.seat_count());
+  for (const NodeId node : log.members()) {
+    if (node != self_) recipients_[node].view = log.view();
   }
-
-  Overlay overlay(of_job(settings, saved_state_.job));
-  overlay.remove(evicted);
+  const Overlay overlay(as_saved(settings, saved_state_), saved_state_.changes);
   first_recipients_ = log.preferred_proposers(paxos::preferred_proposer_count);
   std::erase(first_recipients_, self_);
   std::ranges::copy(overlay.neighbors(), std::back_inserter(first_recipients_));

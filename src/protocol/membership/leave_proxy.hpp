@@ -25,7 +25,8 @@ namespace tocsin::protocol {
 // self-contained datagram.
 class LeaveProxy {
  public:
-  // The job id is taken from `saved_state`, not from `settings`.
+  // The job id, and the seat of a node that has joined, are taken from `saved_state`, not from
+  // `settings`.
   LeaveProxy(const Settings& settings, ByteView secret, ByteView saved_state, Instant now);
 
   void on_datagram(ByteView bytes);
@@ -35,6 +36,8 @@ class LeaveProxy {
   // The node has been evicted, or every other member has a proxy too, or this one has tried for
   // longer than the pause tolerance. "Port unreachable" ends nothing: a firewall may have sent it.
   [[nodiscard]] bool is_done() const;
+  // The views that the agent knew, which give the addresses of the nodes that have joined.
+  [[nodiscard]] std::span<const ViewChange> history() const { return saved_state_.changes; }
 
  private:
   struct Recipient {

@@ -7,17 +7,23 @@
 
 namespace tocsin::protocol {
 
-Membership::Membership(Host& host, const Settings& settings, const Overlay& overlay, Instant now)
+Membership::Membership(Host& host, const Settings& settings, const Overlay& overlay, Instant now,
+                       std::span<const ViewChange> history)
     : host_(host),
       overlay_(overlay),
       self_(settings.self),
       lease_length_(timing::lease_length(settings)),
       detector_(settings, overlay.neighbors(), now),
       paths_(settings, overlay, now, [&host](NodeId peer) { return host.congestion(peer) > 0s; }),
-      consensus_(settings, [this](NodeId node) {
-        return consensus_.log().is_member(node) ? overlay_.neighbors_of(node)
-                                                : std::vector<NodeId>{};
-      }) {}
+      consensus_(
+          settings,
+          [this](NodeId node) {
+            return consensus_.log().is_member(node) && overlay_.contains(node)
+                       ? overlay_.neighbors_of(node)
+                       : std::vector<NodeId>{};
+          },
+          history),
+      view_(consensus_.log().view()) {}
 
 void Membership::on_message(Instant now, NodeId from, const MembershipMessage& message) {
   std::visit(
@@ -42,7 +48,7 @@ void Membership::on_probe_result(Instant now, NodeId node, ProbeResult result) {
 }
 
 void Membership::request_probe(Instant now, NodeId node) {
-  if (node == self_ || !consensus_.log().is_member(node)) return;
+  if (node == self_ || !consensus_.log().is_member(node) || !overlay_.contains(node)) return;
   if (now < probe_request_allowed_[node]) return;
   probe_request_allowed_[node] = now + timing::probe_interval;
   for (const NodeId witness : overlay_.neighbors_of(node)) {
@@ -92,9 +98,12 @@ std::optional<NetworkWait> Membership::network_wait(Instant now) const {
 void Membership::enter_new_views(Instant now) {
   while (view_ < consensus_.log().view()) {
     const ViewChange& change = consensus_.log().changes()[view_++];
-    host_.enter_view({view_, change.evictions});
+    host_.enter_view({view_, change.evictions, change.admissions});
     detector_.on_neighbors_changed(now, overlay_.neighbors());
-    for (const Eviction& eviction : change.evictions) paths_.on_evicted(eviction.node);
+    for (const Eviction& eviction : change.evictions) {
+      paths_.on_evicted(eviction.node);
+      probe_request_allowed_.erase(eviction.node);
+    }
     consensus_.set_path_reports(paths_.reports(now));
     late_.reset();
   }

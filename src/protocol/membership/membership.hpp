@@ -42,7 +42,7 @@ class Membership {
     [[nodiscard]] virtual Duration congestion(NodeId peer) const = 0;
     [[nodiscard]] virtual Duration least_delay(NodeId peer) const = 0;
     [[nodiscard]] virtual Duration round_trip(NodeId peer) const = 0;
-    // Must remove the evicted nodes from the overlay.
+    // Must apply the change to the overlay.
     virtual void enter_view(const ViewChanged& change) = 0;
     virtual void report(Event event) = 0;
     virtual void stop(MustExit exit) = 0;
@@ -51,7 +51,8 @@ class Membership {
     ~Host() = default;
   };
 
-  Membership(Host& host, const Settings& settings, const Overlay& overlay, Instant now);
+  Membership(Host& host, const Settings& settings, const Overlay& overlay, Instant now,
+             std::span<const ViewChange> history);
 
   void on_message(Instant now, NodeId from, const MembershipMessage& message);
   void on_probe_result(Instant now, NodeId node, ProbeResult result);
@@ -63,6 +64,7 @@ class Membership {
   [[nodiscard]] std::vector<NodeId> suspects() const { return detector_.suspects(); }
   [[nodiscard]] std::optional<NetworkWait> network_wait(Instant now) const;
   [[nodiscard]] std::uint32_t view() const { return view_; }
+  [[nodiscard]] const ViewLog& log() const { return consensus_.log(); }
 
   // For inputs and queries that concern only one part.
   [[nodiscard]] PathMonitor& paths() { return paths_; }

@@ -23,6 +23,10 @@ namespace tocsin::protocol::paxos {
 inline constexpr std::size_t preferred_proposer_count = 4;
 inline constexpr Duration resend_interval = 100ms;
 
+// A change must fit in the single datagram of a LeaveProxy, as an accepted proposal and once more
+// as a missed view.
+inline constexpr std::size_t admissions_per_change_max = 4;
+
 struct Ballot {
   std::uint32_t round = 0;  // Counts from 1 in each view.
   NodeId proposer{};
@@ -64,11 +68,19 @@ struct LeaveNotice {
 struct SavedAcceptorState {
   JobId job{};
   std::vector<ViewChange> changes;
-  AcceptorState acceptor;  // For the view that follows `changes`.
+  AcceptorState acceptor;      // For the view that follows `changes`.
+  std::optional<NodeId> seat;  // The supervisor of a node that has joined does not know its id.
 
-  // Bounds the encoded size. A node appears at most once in `changes`, and once in `acceptor`.
-  [[nodiscard]] static std::size_t size_max(std::size_t node_count) { return 64 + 16 * node_count; }
-  static auto fields(auto& self) { return std::tie(self.job, self.changes, self.acceptor); }
+  // Bounds the encoded size. A node is evicted at most once in `changes` and once in `acceptor`,
+  // and admitted in only one of them.
+  [[nodiscard]] static std::size_t size_max(std::size_t node_count) {
+    constexpr std::size_t per_newcomer =
+        32 + SeatClaim::name_size_max + SeatClaim::address_size_max;
+    return 64 + 16 * node_count + per_newcomer * admissions_max;
+  }
+  static auto fields(auto& self) {
+    return std::tie(self.job, self.changes, self.acceptor, self.seat);
+  }
 };
 
 // Asks a preferred proposer to start a ballot.
@@ -99,10 +111,11 @@ struct Promise {
   SuspicionReport suspicion_report;
   std::vector<LeaveNotice> leave_notices;
   HealthReport health;
+  std::vector<SeatClaim> claims;  // Of the machines that are asking this acceptor to be let in.
 
   static auto fields(auto& self) {
     return std::tie(self.acceptor, self.serial, self.suspicion_report, self.leave_notices,
-                    self.health);
+                    self.health, self.claims);
   }
 };
 

@@ -46,6 +46,9 @@ void Proposer::on_promise(Instant now, NodeId from, const Promise& promise) {
   last = {promise.serial, now};
   suspicion_reports_[from] = promise.suspicion_report;
   health_[from] = promise.health;
+  for (const SeatClaim& claim : promise.claims) {
+    if (log_.may_admit(claim)) claims_.emplace(claim.nonce, claim);
+  }
   keep_latest(highest_accepted_, promise.acceptor.accepted);
 }
 
@@ -116,7 +119,8 @@ void Proposer::choose_change(Instant now, Outbox& out) {
   // Dead nodes are evicted before any blame is placed: they make paths look bad, and their copies
   // of checkpoints are lost.
   if (change.evictions.empty() && !first_declared_failed_) change.evictions = blame_bad_paths(now);
-  if (!change.evictions.empty()) return propose(now, std::move(change), out);
+  if (change.evictions.empty() && !would_blame_) change.admissions = choose_admissions();
+  if (change != ViewChange{}) return propose(now, std::move(change), out);
 
   if (!first_declared_failed_ &&
       now - phase_began_ > (is_idle() ? idle_ballot_duration_max : ballot_duration_max)) {
@@ -186,6 +190,23 @@ std::vector<Eviction> Proposer::blame_bad_paths(Instant now) {
   would_blame_ |= !verdict.evictions.empty();
   if (!frozen_commits_) return {};
   return std::move(verdict.evictions);
+}
+
+// A newcomer may fall silent at once, and counts against the majority until it is evicted. So the
+// members must all have promised, which shows that the last newcomers are alive, and must remain a
+// majority without these.
+std::vector<Admission> Proposer::choose_admissions() const {
+  const std::size_t member_count = log_.members().size();
+  if (suspicion_reports_.size() < member_count) return {};
+  const std::size_t count_max =
+      std::min(std::clamp<std::size_t>(member_count / 2, 1, admissions_per_change_max),
+               log_.vacant_seat_count());
+  std::vector<Admission> admissions;
+  for (const auto& [nonce, claim] : claims_) {
+    if (admissions.size() == count_max) break;
+    admissions.push_back({node_at(log_.seat_count() + admissions.size()), claim});
+  }
+  return admissions;
 }
 
 bool Proposer::has_bad_path() const {

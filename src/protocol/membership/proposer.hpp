@@ -75,6 +75,7 @@ class Proposer {
   void recheck_crashed(Instant now);
   [[nodiscard]] EvictionDecision evaluate_suspicions(Instant now, Outbox& out);
   [[nodiscard]] std::vector<Eviction> blame_bad_paths(Instant now);
+  [[nodiscard]] std::vector<Admission> choose_admissions() const;
   [[nodiscard]] bool has_bad_path() const;
   [[nodiscard]] bool is_idle() const;
   void propose(Instant now, ViewChange change, Outbox& out);
@@ -99,6 +100,7 @@ class Proposer {
   std::map<NodeId, SuspicionReport> suspicion_reports_;
   std::set<NodeId> rechecked_;
   HealthReports health_;
+  std::map<std::uint64_t, SeatClaim> claims_;  // By nonce.
   Instant next_blame_;
   bool would_blame_ = false;
   HoldOrder hold_order_ = HoldOrder::none;

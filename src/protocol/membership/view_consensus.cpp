@@ -13,6 +13,7 @@ namespace {
 // The number of nodes that may start a ballot doubles with each interval of this length.
 constexpr Duration proposer_stagger = 120ms;
 constexpr Duration request_lifetime = 500ms;
+constexpr Duration claim_lifetime = 1s;
 constexpr Duration defer_time = 3 * resend_all_interval + 50ms;
 // After abandoning a ballot, a proposer lets others go first for this long, since the fault may be
 // in its own links.
@@ -23,11 +24,12 @@ constexpr std::size_t catch_up_size_max = 16;
 
 }  // namespace
 
-ViewConsensus::ViewConsensus(const Settings& settings, WitnessesOf witnesses_of)
+ViewConsensus::ViewConsensus(const Settings& settings, WitnessesOf witnesses_of,
+                             std::span<const ViewChange> history)
     : job_(settings.job),
       self_(settings.self),
       witnesses_of_(std::move(witnesses_of)),
-      log_(settings.node_count),
+      log_(settings.node_count, history),
       quorum_(log_),
       quorum_loss_(settings.outage_timeout, timing::silence_limit(settings)) {
   reset_view_state();
@@ -54,6 +56,11 @@ void ViewConsensus::on_message(Instant now, NodeId from, const PaxosMessage& mes
 void ViewConsensus::on_proxy_leave(Instant now, const ProxyLeave& proxy_leave) {
   on_catch_up(proxy_leave.missed);
   on_leave_notice(now, proxy_leave.leave_notice);
+}
+
+void ViewConsensus::on_claim(Instant now, const SeatClaim& claim) {
+  const bool has_room = claims_.size() < admissions_per_change_max || claims_.contains(claim.nonce);
+  if (has_room && log_.may_admit(claim)) claims_[claim.nonce] = {claim, now + claim_lifetime};
 }
 
 void ViewConsensus::on_suspicion_report(Instant now, const SuspicionReport& report, bool isolated) {
@@ -88,6 +95,7 @@ std::vector<std::pair<NodeId, PaxosMessage>> ViewConsensus::advance(Instant now)
   // An evicted node normally exits as soon as it is fenced. This makes it exit at the outage
   // timeout if no node is left to fence it.
   if (is_being_evicted_) quorum_loss_.on_no_majority(now, 0s);
+  std::erase_if(claims_, [now](const auto& each) { return each.second.expires < now; });
   do {
     for (const PaxosMessage& message : std::exchange(to_self_, {})) on_message(now, self_, message);
     if (own_leave_notice_) {
@@ -116,7 +124,7 @@ std::optional<SavedAcceptorState> ViewConsensus::take_new_saved_state() {
   const SavedStateVersion version{log_.view(), acceptor.promised,
                                   acceptor.accepted ? acceptor.accepted->ballot : Ballot{}};
   if (std::exchange(saved_version_, version) == version) return std::nullopt;
-  return SavedAcceptorState{job_, {log_.changes().begin(), log_.changes().end()}, acceptor};
+  return SavedAcceptorState{job_, {log_.changes().begin(), log_.changes().end()}, acceptor, self_};
 }
 
 bool ViewConsensus::is_majority_alone() const {
@@ -237,13 +245,14 @@ void ViewConsensus::send_promise() {
   for (const auto& [node, notice] : quorum_.leave_notices()) {
     promise.leave_notices.push_back(notice);
   }
+  for (const auto& [nonce, open] : claims_) promise.claims.push_back(open.claim);
   send(state_->acceptor.promised.proposer, std::move(promise));
 }
 
 bool ViewConsensus::has_pending_change() const {
   return !quorum_.leave_notices().empty() ||
          (!isolated_ && (suspicion_report_.needs_proposer() || health_.has_bad_path() ||
-                         is_holding_ || state_->acceptor.accepted));
+                         is_holding_ || !claims_.empty() || state_->acceptor.accepted));
 }
 
 void ViewConsensus::request_proposal(Instant now) {
@@ -322,6 +331,7 @@ bool ViewConsensus::install(const ViewChange& change) {
     return false;
   }
   log_.append(change);
+  std::erase_if(claims_, [this](const auto& each) { return !log_.may_admit(each.second.claim); });
   quorum_.on_view_changed();
   quorum_loss_.on_majority();
   suspicion_report_ = {};

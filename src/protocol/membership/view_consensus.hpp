@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -27,14 +28,15 @@ namespace tocsin::protocol::paxos {
 // describe the departures from Paxos.
 //
 // There is no standing leader, and no traffic until some node has a pending change: a suspicion, a
-// bad path, a leave notice, or a proposal that it has accepted and not seen committed.
-// That node asks the preferred proposers to start a ballot. Each candidate waits longer
+// bad path, a leave notice, a claim to a seat, or a proposal that it has accepted and not seen
+// committed. That node asks the preferred proposers to start a ballot. Each candidate waits longer
 // the later it is in the proposer order, so that ballots seldom compete.
 //
 // Timeouts only decide when to start a ballot and what to propose. Safety does not depend on them.
 class ViewConsensus {
  public:
-  ViewConsensus(const Settings& settings, WitnessesOf witnesses_of);
+  ViewConsensus(const Settings& settings, WitnessesOf witnesses_of,
+                std::span<const ViewChange> history = {});
   ViewConsensus(const ViewConsensus&) = delete;
   ViewConsensus& operator=(const ViewConsensus&) = delete;
 
@@ -42,6 +44,8 @@ class ViewConsensus {
   void on_contact(Instant now, NodeId from, std::uint32_t senders_view);
   void on_message(Instant now, NodeId from, const PaxosMessage& message);
   void on_proxy_leave(Instant now, const ProxyLeave& proxy_leave);
+  // A machine asks to be let in. The claim is forgotten unless the machine keeps repeating it.
+  void on_claim(Instant now, const SeatClaim& claim);
   // An isolated node still replies to a Prepare, but starts no ballot for its suspicions.
   void on_suspicion_report(Instant now, const SuspicionReport& report, bool isolated);
 
@@ -122,6 +126,11 @@ class ViewConsensus {
 
   SuspicionReport suspicion_report_;
   HealthReport health_;
+  struct OpenClaim {
+    SeatClaim claim;
+    Instant expires;
+  };
+  std::map<std::uint64_t, OpenClaim> claims_;  // By nonce.
   FrozenCommits frozen_commits_;
   HoldOrder hold_order_ = HoldOrder::none;
   bool is_holding_ = false;

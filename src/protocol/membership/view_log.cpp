@@ -4,11 +4,23 @@
 
 namespace tocsin::protocol {
 
-ViewLog::ViewLog(std::size_t node_count) : is_member_(node_count, true) {
-  for (std::size_t index = 0; index < node_count; ++index) members_.push_back(node_at(index));
+ViewLog::ViewLog(std::size_t founder_count, std::span<const ViewChange> changes)
+    : is_member_(founder_count, true),
+      seat_limit_(std::min<std::size_t>(founder_count + admissions_max, UINT16_MAX)) {
+  for (std::size_t index = 0; index < founder_count; ++index) members_.push_back(node_at(index));
+  for (const ViewChange& change : changes) append(change);
+}
+
+bool ViewLog::may_admit(const SeatClaim& claim) const {
+  return vacant_seat_count() > 0 && claim.is_well_formed() &&
+         std::ranges::count(admitted_nonces_, claim.nonce) == 0;
 }
 
 bool ViewLog::may_append(const ViewChange& change) const {
+  if (change.admissions.size() > vacant_seat_count()) return false;
+  for (std::size_t seat = seat_count(); const auto& [node, claim] : change.admissions) {
+    if (index_of(node) != seat++ || !may_admit(claim)) return false;
+  }
   return std::ranges::is_sorted(change.evictions, {}, &Eviction::node) &&
          std::ranges::includes(members_, change.evictions, {}, {}, &Eviction::node);
 }
@@ -17,6 +29,11 @@ void ViewLog::append(const ViewChange& change) {
   changes_.push_back(change);
   for (const Eviction& eviction : change.evictions) {
     is_member_[index_of(eviction.node)] = false;
+  }
+  for (const auto& [node, claim] : change.admissions) {
+    is_member_.push_back(true);
+    members_.push_back(node);
+    admitted_nonces_.push_back(claim.nonce);
   }
   std::erase_if(members_, [this](NodeId node) { return !is_member(node); });
 }

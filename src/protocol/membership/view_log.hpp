@@ -14,18 +14,19 @@ namespace tocsin::protocol {
 // The step from one view to the next.
 struct ViewChange {
   std::vector<Eviction> evictions;
+  std::vector<Admission> admissions;
 
   friend bool operator==(const ViewChange&, const ViewChange&) = default;
-  static auto fields(auto& self) { return std::tie(self.evictions); }
+  static auto fields(auto& self) { return std::tie(self.evictions, self.admissions); }
 };
 
-// The committed view changes, and the members that remain. Each change evicts a node, so the log
-// stays short and is never truncated.
+// The committed view changes, and the members that remain. A node is admitted at most once and
+// evicted at most once, so the log is bounded and is never truncated.
 class ViewLog {
  public:
-  explicit ViewLog(std::size_t node_count);
+  explicit ViewLog(std::size_t founder_count, std::span<const ViewChange> changes = {});
 
-  // Whether the change evicts only members, and lists them in ascending order.
+  // Whether the change evicts only members, in ascending order, and admits to the next seats.
   [[nodiscard]] bool may_append(const ViewChange& change) const;
   void append(const ViewChange& change);
 
@@ -34,6 +35,11 @@ class ViewLog {
   // In ascending order.
   [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
   [[nodiscard]] bool is_member(NodeId node) const;
+  // How many seats have ever been taken, by members and by evicted nodes.
+  [[nodiscard]] std::size_t seat_count() const { return is_member_.size(); }
+  [[nodiscard]] std::size_t vacant_seat_count() const { return seat_limit_ - seat_count(); }
+  // Whether a seat is left for this claim, and it has not been given one before.
+  [[nodiscard]] bool may_admit(const SeatClaim& claim) const;
 
   // The order in which members start ballots. It is pseudo-random, so that losing a rack does not
   // take all the preferred proposers. It is the same in every view, so that keepalives can keep the
@@ -47,6 +53,8 @@ class ViewLog {
   std::vector<ViewChange> changes_;
   std::vector<NodeId> members_;
   std::vector<bool> is_member_;
+  std::size_t seat_limit_;
+  std::vector<std::uint64_t> admitted_nonces_;
 };
 
 }  // namespace tocsin::protocol

@@ -41,6 +41,7 @@ class Exclusions {
   // The result does not depend on the order in which statements arrive.
   void add(Exclusion exclusion);
   void on_eviction(NodeId host);
+  void on_admission() { ++live_hosts_; }
 
   // Newest first.
   [[nodiscard]] std::vector<const Exclusion*> in_force() const;

@@ -77,6 +77,7 @@ Placement Placement::without(const std::set<NodeId>& unavailable) const {
   TOCSIN_ASSERT(!loads.empty());
   Placement moved = *this;
   for (const NodeId lost : unavailable) {
+    if (!has_ranks(lost)) continue;
     for (const std::uint32_t block : std::exchange(moved.by_host_[index_of(lost)], {})) {
       const auto [load, host] = loads.extract(loads.begin()).value();
       loads.emplace(load + blocks_[block].count, host);
@@ -87,13 +88,37 @@ Placement Placement::without(const std::set<NodeId>& unavailable) const {
   return moved;
 }
 
+Placement Placement::with_seats(std::size_t seat_count) const {
+  Placement wider = *this;
+  wider.by_host_.resize(seat_count);
+  return wider;
+}
+
+Placement Placement::relieving(NodeId crowded, const std::set<NodeId>& unavailable) const {
+  Placement moved = *this;
+  for (std::size_t index = 0; index < seat_count() && moved.indexes_on(crowded).size() > 1;
+       ++index) {
+    if (has_ranks(node_at(index)) || unavailable.contains(node_at(index))) continue;
+    std::vector<std::uint32_t>& sharers = moved.by_host_[index_of(crowded)];
+    moved.blocks_[sharers.back()].host = node_at(index);
+    moved.by_host_[index] = {sharers.back()};
+    sharers.pop_back();
+  }
+  return moved;
+}
+
+std::span<const std::uint32_t> Placement::indexes_on(NodeId host) const {
+  if (index_of(host) >= by_host_.size()) return {};
+  return by_host_[index_of(host)];
+}
+
 std::uint32_t Placement::largest_block() const {
   return std::ranges::max(blocks_, {}, &Block::count).count;
 }
 
 std::vector<Placement::Block> Placement::blocks_on(NodeId host) const {
   std::vector<Block> blocks;
-  for (const std::uint32_t block : by_host_[index_of(host)]) blocks.push_back(blocks_[block]);
+  for (const std::uint32_t block : indexes_on(host)) blocks.push_back(blocks_[block]);
   return blocks;
 }
 
@@ -141,7 +166,7 @@ std::optional<std::uint32_t> Placement::rank_of(ProcessId process) const {
 }
 
 ProcessId Placement::logical(ProcessId process) const {
-  const std::vector<std::uint32_t>& sharers = by_host_[index_of(process.node)];
+  const std::span<const std::uint32_t> sharers = indexes_on(process.node);
   if (sharers.empty()) return {process.node, 0, process.serial};
   const auto stride = static_cast<std::uint32_t>(sharers.size());
   return {blocks_[sharers[process.serial % stride]].node, 0, process.serial / stride};

@@ -17,6 +17,11 @@ struct JobShape {
   // How many ranks start on each of the first hosts. Empty means equally many on all but the
   // spares.
   std::vector<std::uint32_t> block_sizes;
+
+  // The shape once nodes have joined, up to that many seats in all. Each is one more spare.
+  [[nodiscard]] JobShape with_seats(std::size_t seat_count) const {
+    return {seat_count, spare_count + seat_count - host_count, rank_count, block_sizes};
+  }
 };
 
 // Divides `total` in proportion to `weights`, of which one must be positive. What is left after
@@ -42,6 +47,9 @@ class Placement {
     std::uint32_t count = 0;
 
     friend bool operator==(const Block&, const Block&) = default;
+    static auto fields(auto& self) {
+      return std::tie(self.node, self.host, self.first_rank, self.count);
+    }
   };
   // The logical nodes of a host take its serials in turn, so that each can have any number of
   // processes: the one with index i gets serial i * stride + offset.
@@ -50,6 +58,7 @@ class Placement {
     std::uint32_t offset = 0;
   };
 
+  Placement() = default;  // For decoding.
   // Deals the ranks anew, which only processes that start from the beginning can bear. A spare
   // takes over the block of an unavailable host, so that the other ranks keep their hosts and their
   // local files. Only when the spares run out do the other blocks grow, in proportion to their
@@ -59,11 +68,19 @@ class Placement {
   // spare if there is one. Some host must be available.
   [[nodiscard]] Placement without(const std::set<NodeId>& unavailable) const;
 
+  // Adds hosts without ranks, up to that many seats in all.
+  [[nodiscard]] Placement with_seats(std::size_t seat_count) const;
+  // Moves logical nodes from `crowded`, last come first, each to an available host that has none,
+  // until `crowded` has only one or no such host is left.
+  [[nodiscard]] Placement relieving(NodeId crowded, const std::set<NodeId>& unavailable) const;
+
+  // Hosts in later seats joined after this placement was made, and have no ranks in it.
+  [[nodiscard]] std::size_t seat_count() const { return by_host_.size(); }
   [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }  // In order of rank.
   [[nodiscard]] std::uint32_t largest_block() const;                       // Its number of ranks.
   [[nodiscard]] std::vector<Block> blocks_on(NodeId host) const;
   [[nodiscard]] std::vector<std::uint32_t> ranks_on(NodeId host) const;
-  [[nodiscard]] bool has_ranks(NodeId host) const { return !by_host_[index_of(host)].empty(); }
+  [[nodiscard]] bool has_ranks(NodeId host) const { return !indexes_on(host).empty(); }
   // Null if the job has no such rank.
   [[nodiscard]] const Block* block_of_rank(std::uint32_t rank) const;
   // The host of a logical node. A host with no block stands for itself, for what is spawned there.
@@ -78,8 +95,10 @@ class Placement {
   [[nodiscard]] ProcessId first_process(std::uint32_t rank, Generation generation) const;
 
   friend bool operator==(const Placement&, const Placement&) = default;
+  static auto fields(auto& self) { return std::tie(self.blocks_, self.by_host_, self.by_node_); }
 
  private:
+  [[nodiscard]] std::span<const std::uint32_t> indexes_on(NodeId host) const;
   [[nodiscard]] const Block* block_of_node(NodeId node) const;
 
   std::vector<Block> blocks_;

@@ -16,8 +16,14 @@ struct Plan {
   // The logical nodes whose hosts were evicted since ranks last ran. Those hosts may wake and
   // write.
   std::vector<NodeId> lost;
+  // The hosts that carry out this plan, spares included. Sorted. They take the generation's
+  // checkpoints.
+  std::vector<NodeId> hosts;
 
   friend bool operator==(const Plan&, const Plan&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.generation, self.placement, self.version, self.lost, self.hosts);
+  }
 };
 
 // The life of a generation on one host, in order. Any phase may be cut short by `kill`.

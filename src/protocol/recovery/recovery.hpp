@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <tuple>
 #include <vector>
 
 #include "base/agreement_types.hpp"
+#include "protocol/effects.hpp"
 #include "protocol/recovery/death_notes.hpp"
 #include "protocol/recovery/exclusions.hpp"
 #include "protocol/recovery/plan.hpp"
@@ -32,6 +34,10 @@ namespace tocsin::protocol {
 // host does not wait for a decision to kill and freeze, so a rollback usually takes one round to
 // decide, or two if a spare had already voted. A restart has no undo and no restore, and waits for
 // nothing between prepare and run. models/recovery.pml checks the protocol.
+//
+// A node that joins has no vote at first, since all voters of one agreement must list the same
+// voters. They vote early and name the newcomers, and that decision seats them for the next round.
+// The first voter then sends each a Briefing (models/catch_up.pml).
 class Recovery {
  public:
   struct Policy {
@@ -49,6 +55,21 @@ class Recovery {
     bool is_gone = false;        // No local process exists.
   };
 
+  // All that the voters have agreed on, for a node that has joined.
+  struct Briefing {
+    Plan plan;
+    Phase agreed_phase = Phase::prepare;
+    std::uint64_t agreed_flags = 0;
+    std::uint64_t round = 0;  // The next agreement.
+    std::vector<ProcessId> voters;
+    std::uint32_t seat_count = 0;  // Each seat below this is a voter's or an evicted node's.
+
+    static auto fields(auto& self) {
+      return std::tie(self.plan, self.agreed_phase, self.agreed_flags, self.round, self.voters,
+                      self.seat_count);
+    }
+  };
+
   class Host {
    public:
     [[nodiscard]] virtual HostState state() = 0;
@@ -61,6 +82,10 @@ class Recovery {
     // Answer `freeze` with `on_frozen`. In a protected job, answer the phases before `run` with
     // `on_phase_done`.
     virtual void enter(Phase phase) = 0;
+    // Must reach `on_briefing` there, unless either node is evicted.
+    virtual void brief(NodeId newcomer, const Briefing& briefing) = 0;
+    // This node has joined, and has been told of a Plan that it took no part in deciding.
+    virtual void adopt_plan() = 0;
 
    protected:
     ~Host() = default;
@@ -71,7 +96,12 @@ class Recovery {
     std::uint64_t newest_version = 0;  // That it knows to be committed.
     std::optional<Exclusion> exclusion;
 
-    static auto fields(auto& self) { return std::tie(self.newest_version, self.exclusion); }
+    // The host itself, if it runs several logical nodes and has checked that they can move.
+    std::optional<NodeId> crowded;
+
+    static auto fields(auto& self) {
+      return std::tie(self.newest_version, self.exclusion, self.crowded);
+    }
   };
 
   Recovery(Host& host, NodeId self, const Policy& policy);
@@ -81,6 +111,9 @@ class Recovery {
   // Takes whatever step has become possible. Call it after each batch of events.
   void advance();
   void on_decided(const Decision& decision);
+  // For every view, also those from before this node joined.
+  void on_view(const ViewChanged& change);
+  void on_briefing(Briefing briefing);
   // These are ignored if the phase has been cut short.
   void on_phase_done(Generation generation, Phase phase);
   void on_frozen(Generation generation, Frozen frozen);
@@ -94,6 +127,14 @@ class Recovery {
   // The first host that no decision has found dead.
   [[nodiscard]] NodeId first_host() const { return voters_.front().node; }
   [[nodiscard]] bool has_generations_left() const;
+  [[nodiscard]] bool is_voter(NodeId host) const;
+  // False for a node that has joined, until its first Briefing.
+  [[nodiscard]] bool knows_plan() const { return has_begun_ || is_voter(self_); }
+  // This node has joined, and all older ones were lost before it caught up. It cannot carry the job
+  // on.
+  [[nodiscard]] bool is_orphaned() const {
+    return has_lost_history_ || (!is_voter(self_) && *members_.begin() == self_);
+  }
   // Whether these flags end the job, whatever other hosts may yet report.
   [[nodiscard]] bool is_final(StatusFlags flags) const;
 
@@ -104,6 +145,11 @@ class Recovery {
   [[nodiscard]] bool may_recover(StatusFlags flags) const;
   [[nodiscard]] bool has_finished_phase(const HostState& state) const;
   void vote(const HostState& state);
+  // Gives a vote to the newcomers that `notes` name. Returns the other notes.
+  std::vector<Bytes> seat_newcomers(std::vector<Bytes> notes, bool may_seat);
+  void brief_newcomers();
+  void follow_briefing();
+  [[nodiscard]] std::set<NodeId> evicted() const;
   void forget_voters(const std::vector<ProcessId>& dead);
   void make_plan(const std::vector<Bytes>& notes);
   void begin_generation();
@@ -122,12 +168,23 @@ class Recovery {
   std::optional<ProcessId> untold_death_;
   std::uint64_t round_ = 0;
   std::vector<ProcessId> voters_;
-  std::set<NodeId> evicted_;
+  std::uint32_t seat_count_;  // See Briefing.
+  NodeId first_unbriefed_;    // Lower seats have voted in a decision, or are founders.
+  bool has_run_ = false;      // Whether any generation has reached Phase::run.
 
   Phase phase_ = Phase::prepare;  // Ahead of `agreed_phase_` once this host knows of a fault.
   bool is_phase_done_ = false;
   Frozen frozen_;
   bool has_voted_ = false;
+  bool has_lost_history_ = false;
+
+  // As of this node's latest view.
+  std::uint32_t view_ = 0;
+  std::set<NodeId> members_;
+  std::uint32_t seats_in_view_;
+
+  std::map<NodeId, std::uint64_t> briefed_in_round_;  // The last Briefing sent to each newcomer.
+  std::optional<Briefing> briefing_;                  // Received, and not yet acted on.
 };
 
 }  // namespace tocsin::protocol

@@ -9,6 +9,7 @@ namespace tocsin::protocol {
 enum class StatusFlag : std::uint8_t {
   // These describe one vote.
   spawned,   // Since the last round, so some host may have voted too early.
+  early,     // Some host has not finished its phase, and votes only in order to seat a newcomer.
   running,   // Some process has yet to exit.
   unfrozen,  // Some host has not reached Phase::freeze, so its vote says nothing of a next plan.
   // These stay true for the rest of the generation.

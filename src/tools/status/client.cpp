@@ -94,6 +94,9 @@ Reachability StatusClient::ask_for_job_info(
     // A machine may know itself by a loopback address.
     addresses_[node] = contact_nodes[best - responses.begin()];
   }
+  for (std::size_t joined = addresses_.size(); joined < reply.job_info->nodes.size(); ++joined)
+    addresses_.push_back(reply.job_info->nodes[joined].address());
+  addresses_.resize(reply.job_info->nodes.size());  // This node may lag behind the last one asked.
   first_ = std::move(reply);
   return Reachability::answered;
 }

@@ -34,10 +34,12 @@ void classify_nodes(const JobPoll& poll, const Snapshots& snapshots, const NodeS
     }
   }
   for (const FailureEntry& exclusion : newest.exclusions) {
+    if (exclusion.subject >= nodes.size()) continue;  // It joined after the list was fetched.
     NodeStatus& node = nodes.at(exclusion.subject);
     if (node.health == Health::healthy) node = {node.name, Health::excluded, exclusion.cause};
   }
   for (const FailureEntry& eviction : newest.evictions) {
+    if (eviction.subject >= nodes.size()) continue;
     NodeStatus& node = nodes.at(eviction.subject);
     node = {node.name, Health::evicted, eviction.cause, eviction.time_ns};
   }

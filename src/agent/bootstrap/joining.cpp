@@ -1,0 +1,188 @@
+#include "agent/bootstrap/joining.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "base/error.hpp"
+#include "protocol/membership/applicant.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+// The first byte of these datagrams. Hellos begin with 0, and the job's own with `wire_version`.
+constexpr std::byte mark{0xff};
+
+constexpr Duration first_report_delay = 2s;
+constexpr Duration report_interval_max = 60s;
+// Members may run different programs, so a refusal is final only if no other member has accepted by
+// then.
+constexpr Duration refusal_patience = 2s;
+
+struct Application {
+  std::vector<JobParameter> parameters;
+  protocol::JoinRequest request;
+
+  static auto fields(auto& self) { return std::tie(self.parameters, self.request); }
+};
+
+struct Answer {
+  protocol::JoinReply reply;  // Only the nonce is set, if there is a refusal.
+  std::string refusal;
+  std::uint64_t job_age_ms = 0;
+
+  static auto fields(auto& self) { return std::tie(self.reply, self.refusal, self.job_age_ms); }
+};
+
+using Message = std::variant<Application, Answer>;
+
+Bytes seal(const protocol::Authenticator& authenticator, const Message& message) {
+  Bytes datagram{mark};
+  wire::Writer(datagram).put(message);
+  authenticator.seal(datagram);
+  return datagram;
+}
+
+template <typename Kind>
+std::optional<Kind> open(const protocol::Authenticator& authenticator, ByteView datagram) {
+  if (datagram.empty() || datagram.front() != mark) return std::nullopt;
+  const std::optional<ByteView> content = authenticator.open(datagram);
+  if (!content || content->empty()) return std::nullopt;
+  std::optional<Message> message = wire::decode<Message>(content->subspan(1));
+  if (!message || !std::holds_alternative<Kind>(*message)) return std::nullopt;
+  return std::get<Kind>(*std::move(message));
+}
+
+protocol::SeatClaim draw_claim(const NodeAddress& own) {
+  protocol::SeatClaim claim{.name = own.name.substr(0, protocol::SeatClaim::name_size_max),
+                            .address = own.address.as_bytes()};
+  randombytes_buf(&claim.nonce, sizeof claim.nonce);
+  return claim;
+}
+
+class JoinClient {
+ public:
+  JoinClient(const AgentSettings& settings, const NodeAddress& own, const Resources& resources)
+      : authenticator_(settings.key, JobId{}),
+        parameters_(resources.join_parameters),
+        socket_(resources.datagram_socket.get()),
+        applicant_(settings.founder_count(), draw_claim(own)) {}
+
+  // The member that answered last is asked too, since it forgets a claim that is not repeated. It
+  // is not asked alone, since it may be cut off from the majority.
+  void ask(const SocketAddress& contact) {
+    send_request(contact);
+    if (member_) send_request(*member_);
+    const Instant end = Clock::now() + protocol::Applicant::request_interval;
+    while (!applicant_.seat() && Clock::now() < end)
+      receive_until(socket_, end, std::bind_front(&JoinClient::on_datagram, this));
+    if (!member_ && refused_at_ && Clock::now() - *refused_at_ > refusal_patience)
+      throw Error(refusal_);
+    if (!applicant_.seat() && applicant_.log().vacant_seat_count() == 0) {
+      throw Error(
+          fmt::format("the job has let in {} nodes, and has no seat left\n"
+                      "  It gets new ones if it is saved and resumed.",
+                      admissions_max));
+    }
+  }
+
+  [[nodiscard]] std::string describe_wait() const {
+    if (member_) {
+      return "the job to let this machine in\n  It does so once each of its nodes answers, or has "
+             "been evicted.";
+    }
+    return "a running job to answer\n  Check that it runs, and that --hosts, --port and --key-file "
+           "are the job's own.";
+  }
+  [[nodiscard]] const protocol::Applicant& applicant() const { return applicant_; }
+  [[nodiscard]] Duration job_age() const { return job_age_; }
+
+ private:
+  void send_request(const SocketAddress& to) const {
+    send_to(socket_, to, seal(authenticator_, Application{parameters_, applicant_.request()}));
+  }
+
+  bool on_datagram(const SocketAddress& sender, ByteView datagram) {
+    const std::optional<Answer> answer = open<Answer>(authenticator_, datagram);
+    if (!answer || answer->reply.nonce != applicant_.request().claim.nonce) return true;
+    if (!answer->refusal.empty()) {
+      refusal_ = answer->refusal;
+      if (!refused_at_) refused_at_ = Clock::now();
+      return true;
+    }
+    member_ = sender;
+    job_age_ = std::chrono::milliseconds(answer->job_age_ms);
+    if (applicant_.on_reply(answer->reply) && !applicant_.seat()) send_request(sender);
+    return !applicant_.seat();
+  }
+
+  protocol::Authenticator authenticator_;
+  const std::vector<JobParameter>& parameters_;
+  int socket_;
+  protocol::Applicant applicant_;
+  std::optional<SocketAddress> member_;
+  Duration job_age_{};
+  std::string refusal_;
+  std::optional<Instant> refused_at_;
+};
+
+}  // namespace
+
+void join_running_job(AgentSettings& settings, const NodeAddress& own,
+                      std::span<const NodeAddress> contacts, const Resources& resources,
+                      Duration timeout, const Bootstrap::Report& report) {
+  JoinClient client(settings, own, resources);
+  const protocol::Applicant& applicant = client.applicant();
+  const Instant begin = Clock::now();
+  Instant next_report = begin + first_report_delay;
+  for (std::size_t turn = randombytes_random(); !applicant.seat(); ++turn) {
+    const Instant now = Clock::now();
+    if (now - begin >= timeout) throw Error("gave up waiting for " + client.describe_wait());
+    if (now >= next_report) {
+      report("still waiting for " + client.describe_wait());
+      next_report = now + std::min(2 * (now - begin), report_interval_max);
+    }
+    client.ask(contacts[turn % contacts.size()].address);
+  }
+  // Not sooner, or the members would take this machine's dead agent for a frozen one.
+  checked(::listen(resources.stream_socket.get(), SOMAXCONN), "listen for connections");
+
+  settings.job = applicant.job();
+  settings.self = *applicant.seat();
+  settings.job_age_at_start = client.job_age();
+  settings.history.assign(applicant.log().changes().begin(), applicant.log().changes().end());
+  settings.set_newcomers(settings.history);
+}
+
+JoinServer::JoinServer(const AgentContext& context, const std::vector<JobParameter>& parameters)
+    : context_(context), parameters_(parameters), authenticator_(context.settings.key, JobId{}) {}
+
+bool JoinServer::answer(int socket, const SocketAddress& sender, ByteView datagram) const {
+  std::optional<Application> application = open<Application>(authenticator_, datagram);
+  if (!application) return false;
+  protocol::JoinRequest& request = application->request;
+  const AgentSettings& settings = context_.settings;
+  const Instant now = Clock::now();
+  Answer answer{.reply = {request.claim.nonce},
+                .job_age_ms = static_cast<std::uint64_t>(context_.job_age(now) / 1ms)};
+  if (application->parameters == parameters_) {
+    // A machine that has come back quickly waits for the eviction of its old self.
+    const auto old_self =
+        node_with(SocketAddress::from_bytes(request.claim.address), settings.nodes);
+    request.has_caught_up &= !old_self || context_.node.is_evicted(*old_self);
+    answer.reply = context_.node.on_join_request(now, request);
+  } else {
+    answer.refusal = explain_difference(request.claim.name, application->parameters,
+                                        context_.describe(settings.self), parameters_);
+  }
+  send_to(socket, sender, seal(authenticator_, answer));
+  return true;
+}
+
+}  // namespace tocsin::agent

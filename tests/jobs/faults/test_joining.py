@@ -1,0 +1,48 @@
+"""`mpiexec --join`, in jobs that recover by themselves or are restarted."""
+
+import pytest
+from joining import Hosts
+from recovering import checkpoints, finish, wait_for_checkpoint, wait_until_running_without
+
+
+def test_a_program_that_repairs_itself_uses_each_returning_host_as_a_spare(job):
+    hosts = Hosts(job.start_nodes(*checkpoints(), ranks=3, nodes=4, flags=["--spare-nodes", 1]))
+    spare = 3
+    for host in range(4):
+        wait_for_checkpoint(job)
+        hosts.lose(host)
+        ranks = wait_until_running_without(job, host)
+        assert spare in {record["node"] for record in ranks.values()}
+        spare = hosts.bring_back(host)
+        wait_for_checkpoint(job)
+    finish(job, 3)
+    assert [launcher.returncode for launcher in job.launchers[4:]] == [0] * 4
+
+
+def test_a_restart_deals_ranks_to_a_host_that_has_come_back(job):
+    script = 'echo "began rank=$TOCSIN_RANK"; until [ -e stop ]; do sleep 0.05; done'
+    hosts = Hosts(job.start_nodes("sh", "-c", script, ranks=1, nodes=3, flags=["--max-restarts", 1]))
+    job.wait_for_output("^began")
+    for spare in (1, 2):
+        hosts.lose(spare)
+        hosts.bring_back(spare)
+    job.kill_rank(0)
+    job.wait_for_output("^began", 2)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+
+
+@pytest.mark.parametrize(("flags", "error"), [
+    (["--key-file", "other", "--start-timeout", "1s"], "gave up waiting for a running job to answer"),
+    (["-n", 5], "-n is 5 on"),
+])
+def test_a_machine_with_another_key_or_command_is_not_let_in(job, flags, error):
+    hosts = Hosts(job.start_nodes(*checkpoints(), ranks=2, nodes=3, flags=["--spare-nodes", 1]))
+    wait_for_checkpoint(job)
+    hosts.lose(2)
+    job.make_key("other")
+    refused = job.start_node(2, flags=["--join", *flags])
+    assert job.wait_for_exit(refused) == 1
+    assert error in refused.errors.read_text()
+    assert not job.events("admission")
+    finish(job, 2)
