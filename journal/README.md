@@ -27,7 +27,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [full-ports](full-ports.md) | Telling a port that the job keeps full from a bad one, by holding traffic back |
 | [last-resort](last-resort.md) | Leaving out a few nodes for several bad paths, and timing waits by the blocked call |
 | [majority](majority.md) | Eviction by Paxos, and which nodes count towards the quorum |
-| [joining](joining.md) | Letting a machine into a running job as a new node: the design, and what its models rule out |
+| [joining](joining.md) | Letting a machine into a running job as a new node: the design, what its models rule out, and what building it decided |
 | [saved-acceptor-state](saved-acceptor-state.md) | A leave notice on behalf of a killed agent, so that a job of two nodes survives it |
 | [leases](leases.md) | Stopping a node's processes while it cannot know that it is still in the job |
 | [cold-paths](cold-paths.md) | Keepalives, to evict in time on a network that forgets idle peers |

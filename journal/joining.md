@@ -1,7 +1,5 @@
 # Letting a machine join a running job
 
-**The design is modelled, and not built yet.**
-
 ## The problem
 
 A host that is lost never returns. Once the spares are gone, one host runs two blocks of ranks, and the whole job waits for it for the rest
@@ -10,13 +8,13 @@ agreement skips a node for good once a view has evicted it.
 
 ## The design
 
-1. **An id is never revived.** A job has a fixed number of seats, each vacant, a member's or evicted. A machine that returns gets a vacant one.
+1. **An id is never revived.** A seat is vacant, a member's or evicted. A machine that returns gets the next vacant one.
 2. **A claim is a nonce.** The new agent draws one at random, keeps it only in memory, and sends it with its address to any member, under the job's key.
 3. **The old members decide.** A view change may list admissions beside its evictions, so Paxos is unchanged. A nonce that the log already has is
    not admitted again, which makes a repeated or replayed request harmless.
 4. **The agent takes its seat from the committed log**, where it finds its own nonce. Until then it sends nothing but its request.
-5. **It votes in a recovery only after the old voters have agreed that it may.** That agreement also gives it the plan and the commit watermark. From
-   then on a checkpoint is confirmed only once the newcomer too has seen its commit.
+5. **It votes in a recovery only after the old voters have agreed that it may.** That agreement also gives it the plan. From
+   its admission on a checkpoint is confirmed only once the newcomer too has seen its commit.
 6. **Its store begins empty.** It ignores what its disk holds, and gets a place in a layout only by a repair that sends it the bytes.
 
 ## What the models rule out
@@ -41,9 +39,27 @@ Each shortcut below looked cheaper than the rule beside it. Spin finds a run tha
 
 Neither has ballots or messages, which [eviction](../models/eviction.pml) and [agreement](../models/agreement.pml) cover for any fixed set of members.
 
-## What they leave open
+## What building it decided
 
-- They check safety alone. A newcomer that falls silent at once counts against the majority until it is evicted, so one change should admit fewer
-  machines than have promised in its ballot, and one machine only so often.
-- If every voter is lost while a newcomer is still catching up, the job has to end: the newcomer knows of no checkpoint.
-- A wrong key is the datagrams' business, and needs no model. It belongs in the simulator, with the races above, once the protocol exists.
+The models check safety alone, and have no sizes. These choices came later.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How many seats? | Twice the hosts, with rings and context ids sized by seats. Eight nodes with a return each minute would use them up in eight minutes, and rings over 4,096 seats with 8 members need 500 steps to find a neighbour | Seats are numbered on, up to 4,096 beyond the founders. A newcomer takes a lost node's *place* on the rings, so the graph is the old one again. Its 2,048 context ids lie above the founders', in 32 MiB of the board that stay unallocated |
+| When may a ballot admit? | Whenever it has a majority. Machines that die while joining could then outnumber the living | Only if every member has promised, and at most half as many as there are members, or four |
+| How does the newcomer get the log? | After its admission. It would be silent for as many round trips as the log has kilobytes, while its witnesses count | Before it claims a seat |
+| Who sends it the plan? | Every voter: 512 messages of several kilobytes to one socket | The first member, and the next if that is evicted |
+| How do ranks move to it? | A rollback as soon as it has a vote. That repeats work, and strands ranks that have files on their host's disk | The crowded host takes a turn as if it were drained, so the same checks apply, and ends the generation instead of leaving |
+
+**A wrong guess.** The first version gave a newcomer its vote at the next decision of the recovery protocol, whenever that came. A program that repairs
+itself causes no such decision until it ends. When the test killed the last of four founders, the three newcomers, which ran ranks and held every checkpoint,
+all left as "not caught up". The models had allowed that ending, since it is safe. Now the voters vote early when a view admits somebody.
+
+A newcomer may then have a vote before its store has heard of any commit. The store settles a rollback only when every live node has reported,
+so it learns the watermark if any older host is alive. If none is, and it knows of no checkpoint, it leaves rather than start the program again.
+
+## What it costs
+
+- An admission changes the store's view, so the newest checkpoint is laid out again, and a flush under way begins again.
+- The view log is never cut: about 50 bytes on the wire for a loss and a return. A layout lists every evicted seat, at two bytes each.
+- Crowded hosts hand over their ranks one at a time, each with a checkpoint and a rollback.

@@ -26,7 +26,10 @@ void JobChecker::on_done(NodeId host, Generation generation, Phase phase) {
 
 void JobChecker::check_plan(NodeId host, const protocol::Plan& plan) {
   const auto [run, is_new] = runs_.try_emplace(plan.generation, Run{plan});
-  if (run->second.plan != plan) cluster_.fail(host, "another host has had another plan");
+  protocol::Plan expected = run->second.plan;
+  // A restart runs at once, which clears this list before any newcomer is told of the plan.
+  if (!policy_.protect && index_of(host) >= policy_.shape.host_count) expected.lost = plan.lost;
+  if (expected != plan) cluster_.fail(host, "another host has had another plan");
   if (!is_new) return;
   if (result_) cluster_.fail(host, "it begins a generation after the job's end");
   check_no_process_is_left(host);

@@ -10,5 +10,6 @@ void add_flood_commands(CLI::App& app);
 void add_eviction_commands(CLI::App& app);
 void add_gray_failure_command(CLI::App& app);
 void add_fault_mix_command(CLI::App& app);
+void add_churn_command(CLI::App& app);
 
 }  // namespace tocsin::sim

@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   tocsin::sim::add_eviction_commands(app);
   tocsin::sim::add_gray_failure_command(app);
   tocsin::sim::add_fault_mix_command(app);
+  tocsin::sim::add_churn_command(app);
   try {
     CLI11_PARSE(app, argc, argv);
   } catch (const tocsin::sim::Violation& violation) {

@@ -142,13 +142,15 @@ struct NodeExit {
   bool job_is_over = false;  // If not, this node left or was fenced off, and others may go on.
   bool is_final = false;     // If not, this node may have ended it alone, while cut off.
   std::vector<NodeId> evicted;
-  std::vector<NodeId> unconfirmed;  // The nodes whose last flush the launcher did not answer.
+  std::vector<NodeId> unconfirmed;     // The nodes whose last flush the launcher did not answer.
+  std::vector<std::string> newcomers;  // The names of the nodes that have joined, by seat.
 
   [[nodiscard]] bool knows_more_than(const NodeExit& other) const {
     return std::pair(job_is_over, is_final) > std::pair(other.job_is_over, other.is_final);
   }
   static auto fields(auto& self) {
-    return std::tie(self.status, self.job_is_over, self.is_final, self.evicted, self.unconfirmed);
+    return std::tie(self.status, self.job_is_over, self.is_final, self.evicted, self.unconfirmed,
+                    self.newcomers);
   }
 };
 

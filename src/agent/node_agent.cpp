@@ -140,8 +140,11 @@ NodeExit NodeAgent::run() {
   log_.record({"agent_end", result.explanation, {{"status", result.status}}});
   log_counters(context_);
   close_log();
-  return {result.status, shutdown_.has_value(), shutdown_ && shutdown_->is_final(), evicted_,
-          output_flusher_.unconfirmed()};
+  std::vector<std::string> newcomers(settings.newcomer_count);
+  std::ranges::transform(std::span(settings.nodes).last(newcomers.size()), newcomers.begin(),
+                         &NodeAddress::name);
+  return {result.status, shutdown_.has_value(),         shutdown_ && shutdown_->is_final(),
+          evicted_,      output_flusher_.unconfirmed(), newcomers};
 }
 
 std::unique_ptr<Protection> NodeAgent::make_protection() {

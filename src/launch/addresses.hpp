@@ -18,6 +18,12 @@ inline constexpr std::uint16_t default_first_port = 7470;
                                                            std::uint32_t nodes_per_host,
                                                            std::uint16_t first_port);
 
+// The inverse of how `locate_nodes` names a node.
+[[nodiscard]] inline std::string host_of_node(const std::string& name,
+                                              std::uint32_t nodes_per_host) {
+  return nodes_per_host > 1 ? name.substr(0, name.rfind('-')) : name;
+}
+
 [[nodiscard]] bool is_loopback(const agent::NodeAddress& node);
 [[nodiscard]] bool all_on_loopback(const std::vector<agent::NodeAddress>& nodes);
 [[nodiscard]] bool same_machine(const agent::NodeAddress& one, const agent::NodeAddress& other);

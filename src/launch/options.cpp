@@ -137,6 +137,7 @@ std::vector<Flag> flags_for(Given& given) {
     {{"--node-index"}, {"INDEX"}, "Which of the hosts this machine is, from 0",
      number_into(options.host_index, 0, node_count_max)},
     {{"--join"}, {}, "Ask the running job to let this machine in, as a new node", [&](auto) { options.joins = true; }},
+    {{"--readmit"}, {}, "Under ssh or Slurm, bring each lost host back in once it answers again", [&](auto) { options.readmits = true; }},
     {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",
      text_into(options.key_path)},
     {{"--port"}, {"PORT"}, "The first UDP and TCP port; a machine uses one for each node (7470)",

@@ -50,6 +50,7 @@ struct RunOptions {
   // For starting the other hosts.
   std::vector<std::string> words;  // The command line, with the programs of any -configfile.
   bool through_slurm = false;
+  bool readmits = false;  // Each lost host is brought back in once it answers again.
   std::vector<std::string> ssh{"ssh"};
   std::string interface;
   std::map<std::string, std::uint32_t> het_groups;  // By host, in a heterogeneous job of Slurm's.

@@ -313,6 +313,11 @@ int run_job(RunOptions options) {
   prepare_process();
   agent::AgentSettings& job = options.job;
   if (!options.key_path.empty()) job.key = read_key_file(options.key_path);
+  if (options.readmits && options.is_started_alone()) {
+    throw Error(
+        "--readmit is for jobs that mpiexec starts through ssh or Slurm\n"
+        "  On a host that comes back, run its command again, with --join.");
+  }
   if (options.joins && !options.host_index) return join_as_unlisted_host(options);
   const std::size_t first = options.host_index.value_or(0) * options.local_nodes;
   prepare_to_run(options, first);

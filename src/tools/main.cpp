@@ -15,6 +15,7 @@
 #include "snapshot/tracer/tracer_process.hpp"
 #include "tools/control.hpp"
 #include "tools/doctor.hpp"
+#include "tools/join.hpp"
 #include "tools/own_stack.hpp"
 #include "tools/report/command.hpp"
 #include "tools/rewind.hpp"
@@ -32,6 +33,7 @@ Tocsin runs MPI programs through crashes, pauses and partitions.
   status      Show a running job: its nodes, its dead ranks, and what it is waiting for
   checkpoint  Save a protected job now, and with --stop end it, to go on later
   drain       Move a protected job's ranks off a node, and let that node leave
+  join        Bring a rebooted or a new host into a job that runs under ssh or Slurm
   rewind      Have a saved run go on from an older checkpoint, from before a hang
   report      Draw what happened to a job, from its event logs, as one HTML page
   --help      Show this
@@ -88,6 +90,7 @@ int dispatch(launch::Words words) {
   if (command == "status") return status::command(words.subspan(1));
   if (command == "checkpoint") return run_checkpoint(words.subspan(1));
   if (command == "drain") return run_drain(words.subspan(1));
+  if (command == "join") return run_join(words.subspan(1));
   if (command == "rewind") return run_rewind(words.subspan(1));
   if (command == "report") return report::command(words.subspan(1));
   // Internal: run by the launcher, through ssh or srun.
@@ -100,8 +103,8 @@ int dispatch(launch::Words words) {
   // Internal: run by an agent, under --protect.
   if (command == snapshot::files::tracer_command) return snapshot::files::run_tracer();
   constexpr auto commands =
-      std::to_array<std::string_view>({"run", "status", "checkpoint", "drain", "rewind", "report",
-                                       "doctor", "--help", "--version"});
+      std::to_array<std::string_view>({"run", "status", "checkpoint", "drain", "join", "rewind",
+                                       "report", "doctor", "--help", "--version"});
   throw Error(
       fmt::format("there is no command `{}`.{}\n  `tocsin run` starts a program, and `tocsin "
                   "--help` lists the other commands.",

@@ -1,5 +1,7 @@
 """What the tests of `mpiexec --join` share. The jobs are those of `Job.start_nodes`."""
 
+from protecting import await_fresh_checkpoint, generation
+
 
 class Hosts:
     """Follows which node each listed host is, since one that comes back gets a new id."""
@@ -30,3 +32,12 @@ def await_newcomer(job, start):
     before = len(newcomers())
     start()
     return job.wait_until(lambda: newcomers()[before:], "a node to join")[0]
+
+
+def await_ranks_on(job, nodes):
+    def in_use():
+        newest = str(generation(job))
+        return {event["node"] for event in job.events("start") if event["process"].split(".")[1] == newest}
+
+    job.wait_until(lambda: in_use() == set(nodes), f"the ranks to be on nodes {nodes}")
+    await_fresh_checkpoint(job)

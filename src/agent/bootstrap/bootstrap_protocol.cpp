@@ -140,6 +140,7 @@ void BootstrapProtocol::on_started(Instant now, NodeId sender, JobId job) {
   conclude(now, Failed{fmt::format(
                     "{} cannot join: {} says that the job is already running\n  A node that was "
                     "restarted never resumes its old identity, and the job goes on without it.\n"
+                    "  To have it let in as a new node, add --join.\n"
                     "  To start another job beside that one, give it its own --port.",
                     describe(settings_.self), describe(sender))});
 }

@@ -4,11 +4,10 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sodium.h>
-#include <sys/un.h>
 
 #include <filesystem>
-#include <fstream>
 
+#include "agent/network/abstract_socket.hpp"
 #include "agent/status/authenticator.hpp"
 #include "base/checksum.hpp"
 #include "base/same_user_peer.hpp"
@@ -33,15 +32,6 @@ std::string current_folder() {
   return std::filesystem::current_path(ignored);
 }
 
-SocketAddress address_of(const std::string& name) {
-  SocketAddress address;
-  auto& local = reinterpret_cast<sockaddr_un&>(address.storage);
-  local.sun_family = AF_UNIX;
-  address.length = offsetof(sockaddr_un, sun_path) + 1 +
-                   name.copy(local.sun_path + 1, sizeof local.sun_path - 1);
-  return address;
-}
-
 Descriptor make_socket() {
   return Descriptor(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
@@ -63,7 +53,7 @@ DiscoveryInfo make_discovery_info(const AgentSettings& settings) {
 DiscoveryServer::DiscoveryServer(EventLoop& loop, const AgentSettings& settings)
     : discovery_info_(wire::encode(make_discovery_info(settings))),
       resume_(loop, [this] { socket_.set_events(EPOLLIN); }) {
-  const SocketAddress address = address_of(
+  const SocketAddress address = abstract_address(
       fmt::format("{}{:016x}.{}{:08x}", name_prefix(), static_cast<std::uint64_t>(settings.job),
                   tag_of(current_folder()), randombytes_random()));
   Descriptor socket = make_socket();
@@ -87,13 +77,8 @@ void DiscoveryServer::serve() {
 }
 
 std::map<std::string, std::set<std::string>> find_discovery_sockets(const std::string& id) {
-  const std::string sought = " @" + name_prefix() + id;
   std::map<std::string, std::set<std::string>> by_job;
-  std::ifstream sockets("/proc/net/unix");
-  for (std::string line; std::getline(sockets, line);) {
-    const std::size_t found = line.find(sought);
-    if (found == std::string::npos) continue;
-    const std::string name = line.substr(found + 2);
+  for (const std::string& name : abstract_sockets_named(name_prefix() + id)) {
     by_job[name.substr(0, name.rfind('.'))].insert(name);
   }
   return by_job;
@@ -106,7 +91,7 @@ bool may_have_begun_in(const std::string& socket_name, const std::string& folder
 
 std::optional<DiscoveryInfo> fetch_discovery_info(const std::string& socket_name,
                                                   Duration timeout) {
-  const SocketAddress address = address_of(socket_name);
+  const SocketAddress address = abstract_address(socket_name);
   const Descriptor socket = make_socket();
   // A blocking call waits for room in the queue, which another user may be filling.
   const timeval limit{.tv_sec = timeout / 1s, .tv_usec = timeout % 1s / 1us};

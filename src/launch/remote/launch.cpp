@@ -13,6 +13,7 @@
 #include "launch/addresses.hpp"
 #include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
+#include "launch/remote/late_hosts.hpp"
 #include "launch/remote/preflight.hpp"
 #include "launch/run.hpp"
 
@@ -60,12 +61,40 @@ agent::AgentSettings contact_nodes_of(const ProxySet& proxies, const JobSpec& jo
   return job;
 }
 
+// Empty for a node that was started by hand, and so has its own output.
+std::optional<HostIndex> host_of(NodeId node, const ProxySet& proxies, const RunOptions& options) {
+  if (index_of(node) < options.node_count()) return index_of(node) / options.local_nodes;
+  const std::string& name =
+      proxies.outcome().value().newcomers.at(index_of(node) - options.node_count());
+  const auto host = std::ranges::find(proxies.hosts(), host_of_node(name, options.local_nodes),
+                                      &ProxySet::Host::name);
+  if (host == proxies.hosts().end() || !host->is_late) return std::nullopt;
+  return host - proxies.hosts().begin();
+}
+
+// How many nodes each host had in the job at its end.
+std::vector<std::uint32_t> count_nodes_left(const ProxySet& proxies, const RunOptions& options) {
+  const agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{});
+  const std::set<NodeId> evicted(outcome.evicted.begin(), outcome.evicted.end());
+  std::vector<std::uint32_t> counts(proxies.hosts().size());
+  for (std::size_t seat = 0; seat < options.node_count() + outcome.newcomers.size(); ++seat) {
+    if (evicted.contains(node_at(seat))) continue;
+    if (const auto host = host_of(node_at(seat), proxies, options)) ++counts[*host];
+  }
+  return counts;
+}
+
+// Otherwise they would go on asking for seats until --start-timeout.
+void dismiss_hosts_without_seats(ProxySet& proxies, const RunOptions& options) {
+  const std::vector<std::uint32_t> nodes_left = count_nodes_left(proxies, options);
+  for (HostIndex host = 0; host < nodes_left.size(); ++host) {
+    if (nodes_left[host] == 0 && proxies.hosts()[host].is_late) proxies.dismiss(host);
+  }
+}
+
 // The hosts that were in the job to its end, and have not reported that.
 std::vector<HostIndex> unreported_hosts(const ProxySet& proxies, const RunOptions& options) {
-  std::vector<std::uint32_t> nodes_left(proxies.hosts().size(), options.local_nodes);
-  for (const NodeId node : proxies.outcome().value_or(agent::NodeExit{}).evicted)
-    if (index_of(node) < options.node_count())
-      --nodes_left.at(index_of(node) / options.local_nodes);
+  const std::vector<std::uint32_t> nodes_left = count_nodes_left(proxies, options);
   std::vector<HostIndex> hosts;
   for (HostIndex host = 0; host < nodes_left.size(); ++host) {
     if (nodes_left[host] > 0 && !proxies.hosts()[host].exit) hosts.push_back(host);
@@ -78,8 +107,9 @@ std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, const RunOptions
   std::set<HostIndex> hosts;
   for (const HostIndex host : unreported_hosts(proxies, options)) hosts.insert(host);
   for (const NodeId node : proxies.outcome().value_or(agent::NodeExit{}).unconfirmed) {
-    const auto host = static_cast<HostIndex>(index_of(node) / options.local_nodes);
-    if (index_of(node) < options.node_count() && !proxies.hosts().at(host).exit) hosts.insert(host);
+    const std::optional<HostIndex> host = host_of(node, proxies, options);
+    if (host && (!proxies.hosts()[*host].exit || proxies.hosts()[*host].was_lost_unheard))
+      hosts.insert(*host);
   }
   for (HostIndex host = 0; host < proxies.hosts().size(); ++host) {
     if (proxies.hosts()[host].has_dropped_output) hosts.insert(host);
@@ -100,7 +130,7 @@ bool has_ended(const ProxySet& proxies, const RunOptions& options) {
 // Once the job has ended or was told to stop, this gives up when no host has sent anything for
 // longer than a pause. A host whose last output may only be held up is given the outage timeout,
 // since after a cut TCP takes as long again to resend.
-void wait_for_job(ProxySet& proxies, const RunOptions& options) {
+void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& options) {
   const agent::AgentSettings& job = options.job;
   const Duration silence_max = job.pause_tolerance + 2s;
   bool has_named_wait = false;
@@ -108,9 +138,13 @@ void wait_for_job(ProxySet& proxies, const RunOptions& options) {
   PipeReader input(proxies.loop(), input_as_a_pipe(),
                    [&](std::string_view text) { proxies.send_input(text, is_all_kept); });
   bool input_ended = false;
+  bool is_ending = false;
   std::optional<Instant> stopped;
   while (!proxies.is_gone() || proxies.is_printing()) {
     proxies.run_once();
+    if (proxies.outcome() && proxies.outcome()->job_is_over && !std::exchange(is_ending, true))
+      dismiss_hosts_without_seats(proxies, options);
+    if (!is_ending && !stopped) late_hosts.advance();
     if (input.has_ended() && !std::exchange(input_ended, true)) {
       if (options.input_comparison.is_cut()) {
         proxies.send(StdinData{.is_cut = true});
@@ -202,18 +236,19 @@ agent::InputDigest longest_recorded_input(const ProxySet& proxies) {
 }
 
 // Every host is ready.
-int run_to_end(ProxySet& proxies, const RunOptions& options, const JobSpec& job_spec,
+int run_to_end(ProxySet& proxies, const RunOptions& options, Words words, const JobSpec& job_spec,
                std::optional<Instant> time_limit) {
   if (const auto warning = compare_processors(proxies, options)) proxies.print_message(*warning);
 
   const agent::status::DiscoveryServer discovery(proxies.loop(),
                                                  contact_nodes_of(proxies, job_spec));
-  Go go;
-  if (time_limit)
-    go.seconds_left =
-        static_cast<std::uint32_t>(std::max(*time_limit - Clock::now(), Duration()) / 1s);
-  proxies.send(go);
-  wait_for_job(proxies, options);
+  const auto make_go = [time_limit] {
+    if (!time_limit) return Go{};
+    return Go{static_cast<std::uint32_t>(std::max(*time_limit - Clock::now(), Duration()) / 1s)};
+  };
+  LateHosts late_hosts(proxies, options, words, job_spec, make_go);
+  proxies.send(make_go());
+  wait_for_job(proxies, late_hosts, options);
   agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
   if (!outcome.job_is_over) {
     proxies.print_message(
@@ -258,7 +293,7 @@ int launch_job(RunOptions options, Words words) {
     if (!proxies.signal() && problems.empty()) {
       hosts_input = longest_recorded_input(proxies);
       if (!options.input_comparison.is_due(hosts_input))
-        return run_to_end(proxies, options, job_spec, time_limit);
+        return run_to_end(proxies, options, words, job_spec, time_limit);
       proxies.terminate();
       if (!proxies.signal()) continue;
     }

@@ -92,16 +92,17 @@ LaunchCommand directly(HostIndex host, Words words) {
   return {LaunchCommand::Kind::direct, proxy_command(host, words), host};
 }
 
-LaunchCommand by_ssh(const RunOptions& options, HostIndex host, Words words) {
+LaunchCommand by_ssh(const RunOptions& options, HostIndex host, const std::string& host_name,
+                     Words words) {
   LaunchCommand launch{LaunchCommand::Kind::ssh, options.ssh, host};
   // A login must outlast any cut that the job does, and TCP's wait to resend after it.
   const auto keepalives =
       (options.job.outage_timeout + retransmission_timeout_max) / keepalive_interval;
   // ssh uses the first value of an option, so the user's options come before these.
-  append(launch.command, {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5",
-                           fmt::format("-oServerAliveInterval={}", keepalive_interval / 1s),
-                           fmt::format("-oServerAliveCountMax={}", keepalives), "--",
-                           options.hosts[host], "exec"}});
+  append(launch.command,
+         {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5",
+           fmt::format("-oServerAliveInterval={}", keepalive_interval / 1s),
+           fmt::format("-oServerAliveCountMax={}", keepalives), "--", host_name, "exec"}});
   for (const std::string& word : proxy_command(host, words)) {
     launch.command.push_back(shell_word(word));
   }
@@ -122,7 +123,8 @@ bool can_do_without_launcher(const RunOptions& options) {
 
 // One step for all hosts would be no safer than its weakest connection: srun kills the whole step
 // when one is reset, and stops all input while one takes none.
-LaunchCommand by_srun(const RunOptions& options, HostIndex host, Words words) {
+LaunchCommand by_srun(const RunOptions& options, HostIndex host, const std::string& host_name,
+                      Words words) {
   LaunchCommand launch{LaunchCommand::Kind::srun, {"env"}, host};
   for (const std::string_view name : variables_hidden_from_srun) {
     launch.command.push_back(fmt::format("--unset={}", name));
@@ -130,15 +132,13 @@ LaunchCommand by_srun(const RunOptions& options, HostIndex host, Words words) {
   if (can_do_without_launcher(options))
     launch.command.push_back(fmt::format("{}=0", keeps_step_variable));
   append(launch.command,
-         {{"srun", "--nodelist=" + options.hosts[host], "--nodes=1", "--ntasks=1",
-           "--ntasks-per-node=1",
+         {{"srun", "--nodelist=" + host_name, "--nodes=1", "--ntasks=1", "--ntasks-per-node=1",
            // Whether a node is dead is for the job to decide.
            "--no-kill", "--kill-on-bad-exit=0", "--wait=0",
            // The one task gets all that the job has on its node, to share among the ranks.
            "--whole", "--overlap", "--cpu-bind=none",  //
            "--mpi=none", "--input=all", "--export=ALL"}});
-  if (const auto group = options.het_groups.find(options.hosts[host]);
-      group != options.het_groups.end())
+  if (const auto group = options.het_groups.find(host_name); group != options.het_groups.end())
     launch.command.push_back(fmt::format("--het-group={}", group->second));
   append(launch.command, proxy_command(host, words));
   return launch;
@@ -150,15 +150,24 @@ std::vector<LaunchCommand> plan_launch_commands(const RunOptions& options, Words
   std::vector<LaunchCommand> commands;
   if (options.through_slurm) {
     for (HostIndex host = 0; host < options.hosts.size(); ++host)
-      commands.push_back(by_srun(options, host, words));
+      commands.push_back(by_srun(options, host, options.hosts[host], words));
     return commands;
   }
   const std::vector<agent::NodeAddress> hosts = locate_nodes(options.hosts, 1, 0);
   for (HostIndex host = 0; host < hosts.size(); ++host) {
-    commands.push_back(is_this_machine(hosts[host]) ? directly(host, words)
-                                                    : by_ssh(options, host, words));
+    commands.push_back(is_this_machine(hosts[host])
+                           ? directly(host, words)
+                           : by_ssh(options, host, options.hosts[host], words));
   }
   return commands;
+}
+
+LaunchCommand plan_launch_command(const RunOptions& options, HostIndex host,
+                                  const std::string& host_name, Words words) {
+  if (options.through_slurm) return by_srun(options, host, host_name, words);
+  return is_this_machine(locate_nodes({host_name}, 1, 0).front())
+             ? directly(host, words)
+             : by_ssh(options, host, host_name, words);
 }
 
 std::vector<std::string> variables_to_send(const RunOptions& options) {

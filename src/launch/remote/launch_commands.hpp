@@ -21,6 +21,10 @@ struct LaunchCommand {
 [[nodiscard]] std::vector<LaunchCommand> plan_launch_commands(const RunOptions& options,
                                                               Words words);
 
+// The same for one host, which need not be among those of `options`.
+[[nodiscard]] LaunchCommand plan_launch_command(const RunOptions& options, HostIndex host,
+                                                const std::string& host_name, Words words);
+
 // The launcher's command line, from the form in which a proxy gets it.
 [[nodiscard]] std::vector<std::string> unescape_words(Words words);
 

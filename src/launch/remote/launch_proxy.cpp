@@ -38,7 +38,9 @@ class LaunchProxy {
       : loop_(loop),
         control_(control),
         options_(adopt_options(job_spec, words)),
-        first_(std::size_t{control.host()} * options_.local_nodes) {
+        first_(std::size_t{control.host()} * options_.local_nodes),
+        start_(job_spec.late_start.value_or(LateStart{options_.hosts})) {
+    options_.joins = job_spec.late_start.has_value();
     options_.job.job = job_spec.job;
     options_.job.key = job_spec.key;
     options_.job.sigterm_leaves = true;
@@ -61,8 +63,10 @@ class LaunchProxy {
     } else {
       if (has_checkpoint_folder(options_.job)) ready.recorded_input = recorded_input(options_);
       prepare_to_run(options_, first_);
-      // No node has written to the log yet, so every host may truncate it, even if it is shared.
-      if (!options_.job.events_path.empty()) prepare_event_log(options_.job.events_path, false);
+      // Until the job forms no node writes to the log, so each may truncate it even if it is
+      // shared.
+      if (!options_.job.events_path.empty())
+        prepare_event_log(options_.job.events_path, options_.joins);
     }
     control_.send(ready);
 
@@ -92,7 +96,7 @@ class LaunchProxy {
   }
 
  private:
-  [[nodiscard]] const std::string& host_name() const { return options_.hosts[control_.host()]; }
+  [[nodiscard]] const std::string& host_name() const { return start_.hosts[control_.host()]; }
 
   // An absolute --wdir does not need the launcher's folder, which may not exist on this host.
   static void enter_folder(const std::string& folder, const std::filesystem::path& next) {
@@ -107,10 +111,12 @@ class LaunchProxy {
     const agent::SocketAddress own = options_.interface.empty()
                                          ? locate_nodes({host_name()}, 1, 0).front().address
                                          : address_of_interface(options_.interface);
-    const PortRange ports = ports_for(options_.first_port, options_.local_nodes);
+    PortRange ports = ports_for(options_.first_port, options_.local_nodes);
     std::vector<ListenAddress> endpoints;
     while (sockets_.size() < options_.local_nodes) {
       agent::NodeAddress node{host_name(), own};
+      if (!start_.old_nodes.empty())
+        ports.first = ports.last = start_.old_nodes.at(sockets_.size()).port;
       sockets_.push_back(listen_in_range(node, ports));
       endpoints.push_back({is_loopback(node) ? "" : in_numbers(own), node.address.port()});
     }
@@ -119,16 +125,17 @@ class LaunchProxy {
 
   void locate(const AddressTable& table) {
     std::vector<std::string> addresses;
-    for (std::size_t host = 0; host < options_.hosts.size(); ++host) {
+    for (std::size_t host = 0; host < start_.hosts.size(); ++host) {
       const ListenAddress& first = table.nodes.at(host * options_.local_nodes);
       const std::size_t named = first.port == 0 ? control_.host() : host;
-      addresses.push_back(first.address.empty() ? options_.hosts[named] : first.address);
+      addresses.push_back(first.address.empty() ? start_.hosts[named] : first.address);
     }
     std::vector<agent::NodeAddress>& nodes = options_.job.nodes;
     nodes = locate_nodes(addresses, options_.local_nodes, 0);
+    options_.job.newcomer_count = nodes.size() - options_.node_count();
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const std::size_t host = index / options_.local_nodes;
-      nodes[index].name.replace(0, addresses[host].size(), options_.hosts[host]);
+      nodes[index].name.replace(0, addresses[host].size(), start_.hosts[host]);
       nodes[index].address.set_port(table.nodes.at(index).port);
     }
   }
@@ -152,6 +159,7 @@ class LaunchProxy {
   ControlChannel& control_;
   RunOptions options_;
   std::size_t first_;
+  LateStart start_;  // Has only the job's own hosts, unless this one is joining.
   CoreShares shares_;
   std::vector<agent::Resources> sockets_;
 };
@@ -167,8 +175,9 @@ int run_launch_proxy(std::string_view index, Words words) {
   if (!job_spec || job_spec->version != version_line()) {
     throw Error("the launcher is gone, or is of another version than " + version_line());
   }
-  control.set_host(
-      parse_number(index, 0, static_cast<std::uint32_t>(job_spec->layout.hosts.size() - 1)));
+  const std::size_t host_count =
+      (job_spec->late_start ? job_spec->late_start->hosts : job_spec->layout.hosts).size();
+  control.set_host(parse_number(index, 0, static_cast<std::uint32_t>(host_count - 1)));
   if (job_spec->layout.through_slurm) describe_all_steps(control.host(), job_spec->layout.hosts);
 
   int status = EXIT_SUCCESS;

@@ -30,6 +30,16 @@ struct ListenAddress {
   static auto fields(auto& self) { return std::tie(self.address, self.port); }
 };
 
+// For a host that is started while the job runs.
+struct LateStart {
+  std::vector<std::string> hosts;  // The job's own list, and then those added since.
+  // Where the host listened before, if it has been in the job. It must get the same ports, which
+  // shows that its old agents are gone.
+  std::vector<ListenAddress> old_nodes;
+
+  static auto fields(auto& self) { return std::tie(self.hosts, self.old_nodes); }
+};
+
 // The program and the flags are not included. They are on the proxy's own command line.
 struct JobSpec {
   std::string version;
@@ -44,10 +54,12 @@ struct JobSpec {
   // If set, the launcher's folder says that these runs have finished the job. A host only answers
   // whether its own agrees.
   std::optional<std::vector<std::string>> finished_runs;
+  std::optional<LateStart> late_start;
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.layout, self.folder, self.environment,
-                    self.checkpoint_folder, self.inherited, self.is_check_only, self.finished_runs);
+                    self.checkpoint_folder, self.inherited, self.is_check_only, self.finished_runs,
+                    self.late_start);
   }
 };
 

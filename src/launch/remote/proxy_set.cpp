@@ -72,25 +72,83 @@ void ProxySet::start_logins() {
       std::ranges::count_if(hosts_, [](const Host& host) { return host.ready || host.problem; }));
   for (; !commands_.empty() && processes_.size() < answered + logins_at_once;
        commands_.pop_front()) {
-    const HostIndex host = commands_.front().host;
-    const auto on_message = [this, host](HostIndex, ByteView message) {
-      std::optional<ProxyMessage> report = wire::decode<ProxyMessage>(message);
-      if (report) on_report(host, std::move(*report));
-    };
     other_output_.emplace_back();
-    const LineFrameReader::Handlers handlers{on_message,
-                                             std::bind_front(&ProxySet::on_other_line, this, host)};
-    processes_.emplace_back(loop_, std::move(commands_.front()), handlers);
-    processes_.back().to_proxy().write(job_spec_);
+    processes_.push_back(log_in(std::move(commands_.front()), job_spec_));
   }
+}
+
+std::unique_ptr<ProxyProcess> ProxySet::log_in(LaunchCommand command, const std::string& job_spec) {
+  const HostIndex host = command.host;
+  const auto on_message = [this, host](HostIndex, ByteView message) {
+    std::optional<ProxyMessage> report = wire::decode<ProxyMessage>(message);
+    if (report) on_report(host, std::move(*report));
+  };
+  const LineFrameReader::Handlers handlers{on_message,
+                                           std::bind_front(&ProxySet::on_other_line, this, host)};
+  auto process = std::make_unique<ProxyProcess>(loop_, std::move(command), handlers);
+  process->to_proxy().write(job_spec);
+  return process;
+}
+
+void ProxySet::start_late(const std::string& name, LaunchCommand command, JobSpec job_spec) {
+  const HostIndex index = command.host;
+  const std::size_t count = std::max<std::size_t>(hosts_.size(), index + 1);
+  Host host{.name = name, .is_late = true};
+  if (index < hosts_.size()) {
+    const Host& old = hosts_[index];
+    host.nodes = old.nodes;
+    host.has_dropped_output = old.has_dropped_output;
+    host.was_lost_unheard = old.was_lost_unheard || (old.ready && !old.exit);
+  }
+  job_spec.late_start = {std::vector(count, name), host.nodes};
+  std::ranges::transform(hosts_, job_spec.late_start->hosts.begin(), &Host::name);
+  std::unique_ptr<ProxyProcess> process = log_in(std::move(command), framed(job_spec));
+
+  hosts_.resize(count);
+  processes_.resize(count);
+  other_output_.resize(count);
+  printers_.resize(count);
+  hosts_[index] = std::move(host);
+  processes_[index] = std::move(process);
+  other_output_[index].clear();
+  // The new proxy counts its flushes from zero.
+  waiting_flushes_.erase(index);
+  if (running_flushes_.contains(index)) running_flushes_[index].number = 0;
+}
+
+void ProxySet::let_join(HostIndex host, const Go& go) {
+  AddressTable table;
+  for (const Host& each : hosts_) {
+    const std::size_t end = table.nodes.size() + hosts_[host].nodes.size();
+    table.nodes.insert(table.nodes.end(), each.nodes.begin(), each.nodes.end());
+    table.nodes.resize(end);
+  }
+  process_of(host).to_proxy().write(framed(table) + framed(go));
+  hosts_[host].wants_input = true;
+  feed_late_host(host);
+}
+
+void ProxySet::dismiss(HostIndex host) {
+  hosts_[host].ready ? process_of(host).to_proxy().write(framed(Stop{})) : disconnect(host);
+}
+
+void ProxySet::feed_late_host(HostIndex index) {
+  Host& host = hosts_[index];
+  if (!host.wants_input) return;
+  const std::optional<StdinData> next = input_log_.read(host.input_sent);
+  awaits_input_ |= !next;
+  if (!next) return;
+  host.wants_input = false;
+  host.input_sent += next->text.size();
+  process_of(index).to_proxy().write(framed(*next));
 }
 
 void ProxySet::send(const LauncherMessage& message) {
   const std::string lines = framed(message);
   started_ |= std::holds_alternative<Go>(message);
   const bool is_heartbeat = std::holds_alternative<LauncherHeartbeat>(message);
-  for (ProxyProcess& process : processes_) {
-    if (!is_heartbeat || process.to_proxy().is_drained()) process.to_proxy().write(lines);
+  for (const auto& process : processes_) {
+    if (!is_heartbeat || process->to_proxy().is_drained()) process->to_proxy().write(lines);
   }
 }
 
@@ -98,11 +156,19 @@ void ProxySet::send_input(std::string_view text, bool is_all_kept) {
   const StdinData message{std::string(text)};
   awaits_input_ = false;
   const std::uint64_t sent_before = std::exchange(input_size_, input_size_ + text.size());
-  if (is_all_kept || input_size_ <= agent::InputSpool::short_size_max) return send(message);
-  processes_.front().to_proxy().write(framed(message));
-  if (sent_before > agent::InputSpool::short_size_max) return;
-  for (ProxyProcess& other : processes_ | std::views::drop(1))
-    other.to_proxy().write(framed(StdinData{.is_cut = true}));
+  const bool is_for_all = is_all_kept || input_size_ <= agent::InputSpool::short_size_max;
+  const StdinData cut{.is_cut = true};
+  input_log_.append(is_for_all ? message : cut);
+  const std::string lines = framed(message);
+  for (HostIndex host = 0; host < processes_.size(); ++host) {
+    if (hosts_[host].is_late) {
+      feed_late_host(host);
+    } else if (is_for_all || host == 0) {
+      process_of(host).to_proxy().write(lines);
+    } else if (sent_before <= agent::InputSpool::short_size_max) {
+      process_of(host).to_proxy().write(framed(cut));
+    }
+  }
 }
 
 void ProxySet::print_message(const std::string& text) { forwarder_.print(as_message(text)); }
@@ -115,10 +181,10 @@ agent::FlushReply ProxySet::finish_printing() {
 
 void ProxySet::terminate() {
   commands_.clear();
-  for (ProxyProcess& process : processes_) {
-    process.to_proxy().close();
-    const LaunchCommand& command = process.launch_command();
-    if (command.kind == LaunchCommand::Kind::ssh && !hosts_[command.host].ready) process.kill();
+  for (const auto& process : processes_) {
+    process->to_proxy().close();
+    const LaunchCommand& command = process->launch_command();
+    if (command.kind == LaunchCommand::Kind::ssh && !hosts_[command.host].ready) process->kill();
   }
   Timer timeout(loop_, [] {});
   for (timeout.start(termination_timeout); !is_gone() && timeout.running();) run_once();
@@ -128,15 +194,22 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
   last_heard_ = Clock::now();
   Host& host = hosts_[index];
   std::visit(Overloaded{
-                 [&](Ready& ready) { host.ready = std::move(ready); },
+                 [&](Ready& ready) {
+                   host.nodes = ready.nodes;
+                   host.ready = std::move(ready);
+                 },
                  [&](Refusal& refusal) {
-                   if (started_) print_message(fmt::format("on {}, {}", host.name, refusal.reason));
+                   if (started_ && host.ready)
+                     print_message(fmt::format("on {}, {}", host.name, refusal.reason));
                    host.problem = std::move(refusal.reason);
                  },
                  [&](Checked& checked) { host.checked = std::move(checked); },
                  [&](const OutputData& output) { on_output(index, output); },
                  [&](Flush flush) { waiting_flushes_[index] = flush; },
-                 [&](StdinAck) { awaits_input_ = true; },
+                 [&](StdinAck) {
+                   (host.is_late ? host.wants_input : awaits_input_) = true;
+                   feed_late_host(index);
+                 },
                  [&](const Ended& ended) {
                    host.exit = ended.outcome;
                    host.has_dropped_output = ended.has_dropped_output;
@@ -199,7 +272,7 @@ void ProxySet::on_flushed() {
 
 void ProxySet::on_other_line(HostIndex host, std::string_view line) {
   if (line.ends_with('\r')) line.remove_suffix(1);
-  if (started_) {
+  if (started_ && hosts_[host].ready) {
     // Once the job is over, srun only repeats the status. Before, each may say the same.
     if (outcome_ && outcome_->job_is_over) return;
     if (!line.starts_with("srun: ") || srun_lines_.emplace(line).second)
@@ -217,8 +290,8 @@ void ProxySet::on_signal(int signal) {
   while (const std::optional<agent::ChildChange> change = agent::next_child_change()) {
     const auto process = std::ranges::find(processes_, change->pid, &ProxyProcess::pid);
     if (!change->exit || process == processes_.end()) continue;
-    process->on_reaped();
-    const LaunchCommand& command = process->launch_command();
+    (*process)->on_reaped();
+    const LaunchCommand& command = (*process)->launch_command();
     Host& host = hosts_[command.host];
     if (started_ && !host.exit) on_unheard_end(change->exit->code);
     if (host.problem) continue;

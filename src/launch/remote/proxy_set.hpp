@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "agent/output/forwarder.hpp"
+#include "launch/remote/input_log.hpp"
 #include "launch/remote/proxy_process.hpp"
 
 namespace tocsin::launch {
@@ -29,6 +31,13 @@ class ProxySet {
     std::optional<agent::NodeExit> exit;  // Once it has come, so has all the host's output.
     bool has_dropped_output = false;
     bool is_unreachable = false;  // Its problem is that the login has failed or ended.
+    // Where its nodes listen, or did when it was last ready.
+    std::vector<ListenAddress> nodes;
+    // For a host that was started while the job ran.
+    bool is_late = false;
+    bool was_lost_unheard = false;  // An earlier proxy of it never reported its end.
+    std::uint64_t input_sent = 0;
+    bool wants_input = false;
 
     [[nodiscard]] bool has_refused() const { return problem && !is_unreachable; }
   };
@@ -39,6 +48,13 @@ class ProxySet {
   void run_once();
   void send(const LauncherMessage& message);
   void send_input(std::string_view text, bool is_all_kept);
+  // Starts a proxy while the job runs. Its host is the next new one, or one whose proxy has exited.
+  // Once that is ready, call `let_join`. Throws Error.
+  void start_late(const std::string& name, LaunchCommand command, JobSpec job_spec);
+  void let_join(HostIndex host, const Go& go);
+  // Ends a proxy whose nodes are not in the job.
+  void dismiss(HostIndex host);
+  void disconnect(HostIndex host) { process_of(host).kill(); }
   void print_message(const std::string& text);
   // Waits until all is written. Nothing can be printed after that.
   [[nodiscard]] agent::FlushReply finish_printing();
@@ -57,7 +73,7 @@ class ProxySet {
   [[nodiscard]] bool is_gone() const {
     return commands_.empty() && std::ranges::none_of(processes_, &ProxyProcess::is_running);
   }
-  [[nodiscard]] bool is_connected(HostIndex host) const { return processes_[host].is_running(); }
+  [[nodiscard]] bool is_connected(HostIndex host) const { return processes_[host]->is_running(); }
   [[nodiscard]] bool is_printing() const { return !busy_printers_.empty(); }
   [[nodiscard]] Instant last_heard() const { return last_heard_; }
 
@@ -69,6 +85,9 @@ class ProxySet {
   };
 
   void start_logins();
+  [[nodiscard]] std::unique_ptr<ProxyProcess> log_in(LaunchCommand command,
+                                                     const std::string& job_spec);
+  void feed_late_host(HostIndex index);
   void on_report(HostIndex host, ProxyMessage report);
   void on_output(HostIndex host, const OutputData& output);
   void on_other_line(HostIndex host, std::string_view line);
@@ -78,7 +97,7 @@ class ProxySet {
   void resume_printed();
   void begin_flush();
   void on_flushed();
-  [[nodiscard]] ProxyProcess& process_of(HostIndex host) { return processes_[host]; }
+  [[nodiscard]] ProxyProcess& process_of(HostIndex host) { return *processes_[host]; }
 
   agent::OutputForwarder forwarder_;
   EventLoop loop_;
@@ -87,7 +106,7 @@ class ProxySet {
 
   std::string job_spec_;
   std::deque<LaunchCommand> commands_;  // Not yet started.
-  std::deque<ProxyProcess> processes_;
+  std::vector<std::unique_ptr<ProxyProcess>> processes_;
   std::vector<std::string> other_output_;  // What each process printed before the job started.
   std::set<std::string> srun_lines_;       // Printed since then.
 
@@ -104,6 +123,7 @@ class ProxySet {
   bool started_ = false;
   bool awaits_input_ = true;
   std::uint64_t input_size_ = 0;
+  InputLog input_log_;
   std::optional<agent::NodeExit> outcome_;
   std::optional<int> signal_;
   Instant last_heard_ = Clock::now();

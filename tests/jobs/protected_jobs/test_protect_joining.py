@@ -4,7 +4,7 @@ import json
 
 import pytest
 from harness import tool
-from joining import Hosts, await_newcomer
+from joining import Hosts, await_newcomer, await_ranks_on
 from protecting import (
     ORDINARY,
     PROTECT,
@@ -12,21 +12,11 @@ from protecting import (
     await_fresh_checkpoint,
     check_files,
     finish,
-    generation,
     needs_images,
     tocsin,
 )
 
 pytestmark = needs_images
-
-
-def await_ranks_on(job, nodes):
-    def in_use():
-        newest = str(generation(job))
-        return {event["node"] for event in job.events("start") if event["process"].split(".")[1] == newest}
-
-    job.wait_until(lambda: in_use() == set(nodes), f"the ranks to be on nodes {nodes}")
-    await_fresh_checkpoint(job)
 
 
 @pytest.mark.parametrize("storage", [[], ["--checkpoint-dir", "saved"]], ids=["memory", "disk"])

@@ -1,0 +1,125 @@
+#include "launch/remote/late_hosts.hpp"
+
+#include <fmt/format.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <csignal>
+#include <utility>
+
+#include "base/error.hpp"
+#include "launch/remote/join_socket.hpp"
+
+namespace tocsin::launch {
+namespace {
+
+constexpr Duration check_interval = 100ms;
+constexpr Duration retry_delay_min = 1s;
+// A host that does not answer costs the job nothing, so it is tried often.
+constexpr Duration login_delay_max = 8s;
+// One that joins and is soon lost again costs two rollbacks each time.
+constexpr Duration short_stay = 30s;
+constexpr Duration readmission_delay_max = 1h;
+
+}  // namespace
+
+LateHosts::LateHosts(ProxySet& proxies, const RunOptions& options, Words words,
+                     const JobSpec& job_spec, std::function<Go()> make_go)
+    : proxies_(proxies),
+      options_(options),
+      words_(words),
+      job_spec_(job_spec),
+      make_go_(std::move(make_go)),
+      pause_(proxies.loop(), [] {}) {
+  if (Descriptor socket = listen_for_joins(job_spec.job))
+    listener_ =
+        IoWatcher(proxies.loop(), std::move(socket), EPOLLIN, [this](std::uint32_t) { accept(); });
+  if (!options.readmits) return;
+  for (const ProxySet::Host& host : proxies.hosts()) logins_.try_emplace(host.name);
+}
+
+void LateHosts::accept() {
+  Descriptor socket = accept_join_client(listener_.get());
+  if (!socket) return;
+  Client& client = clients_.emplace_back();
+  client.socket = IoWatcher(proxies_.loop(), std::move(socket), EPOLLIN,
+                            [this, &client](std::uint32_t) { on_request(client); });
+}
+
+// The client has seen that no node of the host is in the job. Its old login may not have noticed.
+void LateHosts::on_request(Client& client) {
+  client.host = receive_text(client.socket.get());
+  if (client.host.empty()) return client.socket.reset();
+  Login& login = logins_[client.host];
+  if (login.stage == Login::Stage::starting) return;
+  login = {.stage = Login::Stage::due};
+  if (const HostIndex index = index_of_host(client.host); index < proxies_.hosts().size())
+    proxies_.disconnect(index);
+}
+
+void LateHosts::advance() {
+  using enum Login::Stage;
+  std::erase_if(clients_, [](const Client& client) { return !client.socket; });
+  if (logins_.empty() || pause_.running()) return;
+  pause_.start(check_interval);
+  for (auto& [name, login] : logins_) {
+    const HostIndex index = index_of_host(name);
+    const bool is_connected = index < proxies_.hosts().size() && proxies_.is_connected(index);
+    if (login.stage == due) {
+      if (!is_connected && Clock::now() >= login.since) start(name, login);
+    } else if (login.stage != over && !is_connected) {
+      on_exit(proxies_.hosts()[index], login);
+    } else if (login.stage == starting && proxies_.hosts()[index].ready) {
+      proxies_.let_join(index, make_go_());
+      login.stage = running;
+    }
+  }
+}
+
+void LateHosts::start(const std::string& name, Login& login) {
+  login.stage = Login::Stage::starting;
+  login.since = Clock::now();
+  try {
+    proxies_.start_late(name, plan_launch_command(options_, index_of_host(name), name, words_),
+                        job_spec_);
+  } catch (const Error& error) {
+    const HostIndex index = index_of_host(name);
+    ProxySet::Host host{.name = name, .problem = error.what(), .is_unreachable = true};
+    if (index < proxies_.hosts().size()) host.nodes = proxies_.hosts()[index].nodes;
+    on_exit(host, login);
+  }
+}
+
+void LateHosts::on_exit(const ProxySet::Host& host, Login& login) {
+  const std::string problem = fmt::format(
+      "on {}, {}", host.name,
+      host.ready ? "Tocsin has ended; the job's output says why" : host.problem.value_or(""));
+  fail_clients_of(host.name, problem);
+  const bool was_sent_away = host.exit && host.exit->status == 128 + SIGTERM;
+  if (!options_.readmits || was_sent_away || host.nodes.empty()) {
+    login.stage = Login::Stage::over;
+    return;
+  }
+  if (host.has_refused() && std::exchange(login.last_refusal, problem) != problem)
+    proxies_.print_message("--readmit will try again, since " + problem);
+  if (host.ready && Clock::now() - login.since > short_stay) login.delay = {};
+  const Duration delay_max =
+      host.ready ? readmission_delay_max : std::max(login.delay, login_delay_max);
+  login.delay = std::clamp(2 * login.delay, retry_delay_min, delay_max);
+  login.stage = Login::Stage::due;
+  login.since = Clock::now() + login.delay;
+}
+
+void LateHosts::fail_clients_of(const std::string& name, const std::string& reason) {
+  for (const Client& client : clients_) {
+    if (client.host == name) send_text(client.socket.get(), reason);
+  }
+}
+
+HostIndex LateHosts::index_of_host(const std::string& name) const {
+  const std::vector<ProxySet::Host>& hosts = proxies_.hosts();
+  return static_cast<HostIndex>(std::ranges::find(hosts, name, &ProxySet::Host::name) -
+                                hosts.begin());
+}
+
+}  // namespace tocsin::launch

@@ -1,0 +1,81 @@
+#include "tools/join.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include "base/error.hpp"
+#include "launch/hosts.hpp"
+#include "launch/remote/join_socket.hpp"
+#include "tools/status/job_choice.hpp"
+
+namespace tocsin::tools {
+namespace {
+
+constexpr int poll_milliseconds = 100;
+
+constexpr std::string_view help = R"(Usage: tocsin join HOST [FLAGS]
+
+Brings a host into a job that mpiexec has started through ssh or Slurm, and waits until it has
+joined. It may be one that the job has lost, or a new one. Run this where that mpiexec runs.
+
+{}
+Examples:
+  tocsin join h17
+      After h17 has been rebooted.
+)";
+
+// With several nodes on each host, the first one is named HOST-0.
+std::optional<std::size_t> find_live_node(const agent::status::StatusReply& job,
+                                          const std::string& host) {
+  const std::vector<agent::status::NodeEndpoint>& nodes = job.job_info.value().nodes;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const bool is_there = nodes[index].name == host || nodes[index].name == host + "-0";
+    if (is_there && !job.snapshot.lists_as_evicted(index)) return index;
+  }
+  return std::nullopt;
+}
+
+// Returns the host's new node.
+std::size_t bring_in(status::StatusClient& client, const std::string& host) {
+  if (const auto node = find_live_node(client.latest(), host))
+    throw Error(fmt::format("{} is in the job already, as node {}", host, *node));
+  const Descriptor launcher = launch::connect_to_launcher(client.latest().snapshot.job);
+  if (!launcher) {
+    throw Error(
+        "no mpiexec on this machine has started that job through ssh or Slurm\n"
+        "  Run this where it runs. If the hosts were started one by one, run the job's command "
+        "on " +
+        host + ", with --join.");
+  }
+  launch::send_text(launcher.get(), host);
+  for (pollfd answer{.fd = launcher.get(), .events = POLLIN};
+       ::poll(&answer, 1, poll_milliseconds) <= 0;) {
+    std::ignore = client.renew();
+    if (const auto node = find_live_node(client.latest(), host)) return *node;
+  }
+  const std::string reason = launch::receive_text(launcher.get());
+  throw Error(reason.empty() ? "the job's mpiexec has ended" : reason);
+}
+
+}  // namespace
+
+int run_join(launch::Words words) {
+  status::JobChoice choice;
+  bool wants_help = false;
+  const std::vector<launch::Flag> flags = status::with_flags_for(
+      choice, {{{"--help", "-h"}, {}, "Show this", [&](launch::Words) { wants_help = true; }}});
+  const launch::Words rest = launch::parse_flags(flags, words);
+  const bool has_one_word = !rest.empty() && launch::parse_flags(flags, rest.subspan(1)).empty();
+  if (wants_help) {
+    fmt::print(help, launch::describe_flags(flags));
+    return EXIT_SUCCESS;
+  }
+  if (!has_one_word) throw Error("name one host to bring in");
+  const std::vector<std::string> hosts = launch::parse_hosts(rest.front());
+  status::StatusClient client = status::find_job(choice);
+  for (const std::string& host : hosts)
+    fmt::print("{} has joined as node {}.\n", host, bring_in(client, host));
+  return EXIT_SUCCESS;
+}
+
+}  // namespace tocsin::tools

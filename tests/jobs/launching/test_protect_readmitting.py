@@ -1,0 +1,68 @@
+"""`tocsin join` and `--readmit`, against a real sshd or slurmd on each host."""
+
+import os
+
+from harness import processes
+from joining import await_newcomer, await_ranks_on
+from protecting import ORDINARY, PROTECT, await_checkpoint, check_files, finish, needs_images
+
+pytestmark = needs_images
+
+FLAGS = ["-n", 4, "--events", "events.jsonl", *PROTECT]
+
+
+def run_tool(site, job, *words):
+    command = site.launch(job, "tocsin", *words, "--timeout", "60s")
+    return job.wait_for_exit(command), command.output.read_text() + command.errors.read_text()
+
+
+def kill_tocsin_on(site, host):
+    pids = [pid for pid in site.pids(host) if processes.read(pid, "cmdline").split("\0")[1:2] == ["proxy"]]
+    assert pids
+    processes.send([pid for root in pids for pid in processes.family(root)], 9)
+
+
+def finish_on(site, job):
+    (job.folder / "stop").touch()
+    job.wait_for_exit(job.launchers[0])
+    site.wait_until_clean()
+    check_files(job, 4, finish(job, 4))
+
+
+def test_a_new_host_is_brought_in_over_ssh_and_gets_the_input(new_site, job):
+    site = new_site(3).start_sshd()
+    data = os.urandom(1 << 20)
+    (job.folder / "input").write_bytes(data)
+    script = f'{ORDINARY} files </dev/null && cat >copy.$TOCSIN_RANK'
+    with (job.folder / "input").open() as file:
+        site.launch(job, "mpiexec", "--hosts", "h0,h1", *FLAGS, "sh", "-c", script, stdin=file)
+    await_checkpoint(job)
+    assert run_tool(site, job, "join", "h1") == (1, "tocsin: h1 is in the job already, as node 1\n")
+    status, text = run_tool(site, job, "join", "h9")
+    assert status == 1 and "h9" in text
+    assert run_tool(site, job, "join", "h2") == (0, "h2 has joined as node 2.\n")
+    assert run_tool(site, job, "drain", "h0")[0] == 0
+    await_ranks_on(job, [1, 2])
+    finish_on(site, job)
+    assert (job.folder / "copy.0").read_bytes() == data
+
+
+def replace_in_turn(site, job, hosts):
+    await_checkpoint(job)
+    nodes = [0, 1, 2]
+    for host in hosts:
+        nodes[host] = await_newcomer(job, lambda host=host: kill_tocsin_on(site, host))
+        await_ranks_on(job, nodes)
+    finish_on(site, job)
+
+
+def test_each_lost_host_is_readmitted_over_ssh(new_site, job):
+    site = new_site(3).start_sshd()
+    site.launch(job, "mpiexec", "--hosts", "h[0-2]", "--readmit", *FLAGS, "--checkpoint-dir", "saved", ORDINARY, "files")
+    replace_in_turn(site, job, [0, 1, 2])
+
+
+def test_a_lost_host_is_readmitted_under_slurm(new_site, job):
+    site = new_site(3).start_slurm()
+    site.launch(job, "salloc", "--nodes=3", "mpiexec", "--readmit", *FLAGS, ORDINARY, "files")
+    replace_in_turn(site, job, [1])
