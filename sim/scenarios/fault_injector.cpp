@@ -174,7 +174,7 @@ void FaultInjector::change_network_conditions() {
 
 NodeId FaultInjector::draw_victim() {
   // Coordinators are taken from the low indices.
-  const std::size_t nodes = cluster_.options().nodes;
+  const std::size_t nodes = cluster_.machines().size();
   const NodeId victim = node_at(random_.below(random_.chance(0.4) ? (nodes + 3) / 4 : nodes));
   victims_.insert(victim);
   return victim;

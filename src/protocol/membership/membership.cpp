@@ -100,10 +100,8 @@ void Membership::enter_new_views(Instant now) {
     const ViewChange& change = consensus_.log().changes()[view_++];
     host_.enter_view({view_, change.evictions, change.admissions});
     detector_.on_neighbors_changed(now, overlay_.neighbors());
-    for (const Eviction& eviction : change.evictions) {
-      paths_.on_evicted(eviction.node);
-      probe_request_allowed_.erase(eviction.node);
-    }
+    paths_.on_view(change);
+    for (const Eviction& eviction : change.evictions) probe_request_allowed_.erase(eviction.node);
     consensus_.set_path_reports(paths_.reports(now));
     late_.reset();
   }

@@ -15,21 +15,23 @@ Settings without_degree_limit(Settings settings) {
 }  // namespace
 
 PathMonitor::PathMonitor(const Settings& settings, const Overlay& overlay, Instant now,
-                         CongestionCheck is_congested)
+                         CongestionCheck is_congested, std::span<const ViewChange> history)
     : settings_(settings),
       overlay_(overlay),
-      surveyed_(without_degree_limit(settings)),
+      surveyed_(without_degree_limit(settings), history),
       is_congested_(std::move(is_congested)),
       window_(thresholds::window(settings)),
       // The nodes of a job start together, and their tests would all meet in one queue.
-      start_(now - thresholds::round * static_cast<int>(index_of(settings.self)) /
+      start_(now - thresholds::round *
+                       static_cast<int>(index_of(settings.self) % settings.node_count) /
                        static_cast<int>(settings.node_count)),
       next_round_(now),
       hold_(settings),
       loss_test_allowed_(now),
-      next_background_test_(now + thresholds::background_test_interval(settings) *
-                                      static_cast<int>(index_of(settings.self) + 1) /
-                                      static_cast<int>(settings.node_count)),
+      next_background_test_(
+          now + thresholds::background_test_interval(settings) *
+                    static_cast<int>(index_of(settings.self) % settings.node_count + 1) /
+                    static_cast<int>(settings.node_count)),
       background_tests_begun_(index_of(settings.self)) {}
 
 void PathMonitor::on_heartbeat_lost(Instant now, NodeId peer) {
@@ -86,8 +88,12 @@ void PathMonitor::on_probe(Instant now, NodeId from, const LossProbe& probe) {
   if (tests_.contains(from)) tests_.at(from).path.on_probe(now, round_at(now), probe);
 }
 
+void PathMonitor::on_view(const ViewChange& change) {
+  surveyed_.apply(change);
+  for (const Eviction& eviction : change.evictions) on_evicted(eviction.node);
+}
+
 void PathMonitor::on_evicted(NodeId node) {
-  surveyed_.remove({&node, 1});
   tests_.erase(node);
   // With only two nodes left, `place_blame` evicts one if their path is bad, having no other path
   // to compare it with. The results so far may reflect a fault of the whole network, so discard

@@ -46,7 +46,7 @@ class PathMonitor {
 
   using CongestionCheck = std::function<bool(NodeId peer)>;
   PathMonitor(const Settings& settings, const Overlay& overlay, Instant now,
-              CongestionCheck is_congested);
+              CongestionCheck is_congested, std::span<const ViewChange> history);
 
   void on_heartbeat_lost(Instant now, NodeId peer);
   void on_link_stalled(Instant now, NodeId peer, Instant since);
@@ -57,7 +57,7 @@ class PathMonitor {
   void on_segments_counted(Instant now, NodeId peer, SegmentCount segments);
   void on_ping(Instant now, NodeId from, const PathPing& ping, Duration round_trip);
   void on_probe(Instant now, NodeId from, const LossProbe& probe);
-  void on_evicted(NodeId node);
+  void on_view(const ViewChange& change);
 
   // Returns whether `reports` may have changed.
   bool advance(Instant now, Effects& out);
@@ -97,6 +97,7 @@ class PathMonitor {
   [[nodiscard]] bool drops_tails(Instant now) const;
   [[nodiscard]] bool may_load_explain_trouble(Instant now) const;
   void run_spot_tests(Instant now, Effects& out);
+  void on_evicted(NodeId node);
   void run_round(Instant now, Effects& out);
   void follow_stalled_links(Instant now, Effects& out);
   void suspect(Instant now, NodeId peer);
