@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/run_briefly.hpp"
+#include "base/shard_memory.hpp"
 #include "store/files.hpp"
 #include "store/spare_memory.hpp"
 #include "store/spill_folder.hpp"
@@ -288,6 +289,7 @@ std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity
         throw NoRoom(fmt::format("only {} can be spared", describe_size(unused + offset)));
       }
     }
+    allocate_huge_pages(file.get(), offset, std::min(allocation_step, capacity - offset));
     if (!allocate(file.get(), offset, std::min(allocation_step, capacity - offset))) {
       throw NoRoom(fmt::format("{} (see `ulimit -f`)", std::strerror(errno)));
     }

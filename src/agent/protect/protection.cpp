@@ -101,6 +101,7 @@ void Protection::join_run(std::uint64_t run) {
 
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
                        std::function<void(PhaseResult)> done) {
+  phase_starts_[phase] = Clock::now();
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
   if (phase == Phase::undo) return undo(plan, done);
   files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
@@ -210,13 +211,17 @@ void Protection::log_resumption(const protocol::Plan& plan) const {
     context_.print(fmt::format("resuming from checkpoint {} in {}", label_of(plan.version),
                                context_.settings.protect->folder));
   }
-  context_.log.record({"checkpoint",
-                       frozen_at_ ? "the job rolled back" : "the job resumed from disk",
-                       {{"version", label_of(plan.version)},
-                        {"ranks", context_.settings.rank_count},
-                        {"state", "restored"},
-                        {"microseconds", (now - frozen_at_.value_or(context_.started)) / 1us},
-                        {"lost_ms", (now - covered_until_) / 1ms}}});
+  context_.log.record(
+      {"checkpoint",
+       frozen_at_ ? "the job rolled back" : "the job resumed from disk",
+       {{"version", label_of(plan.version)},
+        {"ranks", context_.settings.rank_count},
+        {"state", "restored"},
+        {"microseconds", (now - frozen_at_.value_or(context_.started)) / 1us},
+        {"prepare_us", (phase_starts_.at(Phase::undo) - phase_starts_.at(Phase::prepare)) / 1us},
+        {"undo_us", (phase_starts_.at(Phase::restore) - phase_starts_.at(Phase::undo)) / 1us},
+        {"restore_us", (now - phase_starts_.at(Phase::restore)) / 1us},
+        {"lost_ms", (now - covered_until_) / 1ms}}});
 }
 
 void Protection::on_confirmed(const store::Version& version, Instant taken) {

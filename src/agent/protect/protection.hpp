@@ -104,7 +104,8 @@ class Protection final : public Rollback {
   // When the program last was in the state of the newest confirmed checkpoint.
   Instant covered_until_ = Clock::now();
   Duration time_lost_{};
-  std::optional<Instant> frozen_at_;  // The first freeze since the ranks last ran.
+  std::map<protocol::Phase, Instant> phase_starts_;  // Of the last rollback, for the event log.
+  std::optional<Instant> frozen_at_;                 // The first freeze since the ranks last ran.
   Lifetime lifetime_;
 };
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "snapshot/image/page_layout.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -134,10 +135,12 @@ Description Description::read(int file, std::uint64_t offset) {
 
   image.contents_offset = cursor.offset();
   for (const OpenFile& open_file : image.open_files) cursor.skip(open_file.contents_size);
-  const std::uint64_t size = cursor.offset() - offset;
-  cursor.skip(round_up_to_page(size) - size);
-  image.pages_offset = cursor.offset();
-  for (const Range& run : image.runs) cursor.skip(run.size());
+  PageLayout layout(image.runs);
+  cursor.skip(layout.padded(cursor.offset()) - cursor.offset());
+  image.run_offsets.reserve(image.runs.size());
+  for (const Range& run : image.runs)
+    image.run_offsets.push_back(cursor.offset() + layout.take_offset(run));
+  cursor.skip(layout.size());
   return image;
 }
 

@@ -37,8 +37,8 @@ struct Description {
   std::vector<MappedFile> mapped_files;
   std::vector<OpenFile> open_files;
   Bytes blob;
-  std::uint64_t contents_offset = 0;  // Where in the file the first unlinked file's bytes are.
-  std::uint64_t pages_offset = 0;     // Where in the file the first run's bytes are.
+  std::uint64_t contents_offset = 0;       // Where in the file the first unlinked file's bytes are.
+  std::vector<std::uint64_t> run_offsets;  // Where in the file each run's bytes are.
 };
 
 }  // namespace tocsin::image

@@ -2,9 +2,11 @@
 //
 //   Header | regions | runs | mapped files | open files | blob | unlinked files | pages
 //
-// It describes only what must be in place before the saved code can run: the address space, the
-// descriptors and the working folder. The saved process keeps the rest of its state, such as its
-// threads and timers, in its own memory, and puts that back itself.
+// page_layout.hpp gives the order of the pages, and the padding around them.
+//
+// The image describes only what must be in place before the saved code can run: the address space,
+// the descriptors and the working folder. The saved process keeps the rest of its state, such as
+// its threads and timers, in its own memory, and puts that back itself.
 //
 // The records are plain structs, so that they can be written without allocating. A number or an
 // enumeration in them may hold any value until description.hpp has checked it.
@@ -30,7 +32,7 @@ struct Slice {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'B'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'C'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;

@@ -4,14 +4,14 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include "base/shard_memory.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::image {
 namespace {
 
-constexpr std::uint64_t populate_write = 23;  // MADV_POPULATE_WRITE, which Linux 5.14 added.
-constexpr int guard_install = 102;            // MADV_GUARD_INSTALL, which Linux 6.13 added.
-constexpr std::uint64_t huge_page_size = 2 << 20;
+constexpr std::uint64_t populate_write = 23;      // MADV_POPULATE_WRITE, which Linux 5.14 added.
+constexpr int guard_install = 102;                // MADV_GUARD_INSTALL, which Linux 6.13 added.
 constexpr std::uint64_t read_size_max = 1 << 30;  // A read returns less than 2 GiB.
 // The kernel refuses one request for more than the host's memory, but merges many into one mapping.
 constexpr std::uint64_t request_size_max = 256 << 20;
@@ -38,8 +38,8 @@ class MemorySteps {
   MemorySteps(Script& script, const Description& image, const MemorySources& sources)
       : script_(script), image_(image), sources_(sources) {}
 
-  // The runs' bytes are at `offset` in the image's file.
-  void add_region(const Region& region, std::span<const Range> runs, std::uint64_t offset) {
+  // The runs' bytes are at `offsets` in the image's file.
+  void add_region(const Region& region, std::span<const Range> runs, const std::uint64_t* offsets) {
     const Range range = region.range;
     if ((region.flags & Region::guard) != 0) return add_guard(region);
     const std::uint64_t protection = runs.empty() ? region.protection : PROT_READ | PROT_WRITE;
@@ -51,7 +51,7 @@ class MemorySteps {
     advise_as_saved(region);
     if (region.memory_policy != 0) bind_as_saved(region);
     if (borrows_huge_pages) advise(range, MADV_HUGEPAGE);
-    read_runs(runs, offset);
+    read_runs(runs, offsets, borrows_huge_pages || (region.flags & Region::huge_pages) != 0);
     if (borrows_huge_pages) advise(range, MADV_NOHUGEPAGE);
     if (protection != region.protection) {
       script_.call(SYS_mprotect, {range.start, range.size(), region.protection});
@@ -125,11 +125,14 @@ class MemorySteps {
     }
   }
 
-  void read_runs(std::span<const Range> runs, std::uint64_t offset) {
+  // Small pages are best faulted in by one call. A huge one is best filled as soon as the kernel
+  // has cleared it, while it is in the cache.
+  void read_runs(std::span<const Range> runs, const std::uint64_t* offsets, bool has_huge_pages) {
     for (const Range& run : runs) {
+      std::uint64_t offset = *offsets++;
       for (std::uint64_t start = run.start; start < run.end; start += read_size_max) {
         const std::uint64_t size = std::min(read_size_max, run.end - start);
-        if (size > page_size) advise({start, start + size}, populate_write);
+        if (size > page_size && !has_huge_pages) advise({start, start + size}, populate_write);
         script_.call(SYS_pread64,
                      {static_cast<std::uint64_t>(sources_.image_file), start, size, offset}, size);
         offset += size;
@@ -149,14 +152,14 @@ void add_memory_steps(Script& script, const Description& image, const MemorySour
   script.begin("map and fill its memory");
   MemorySteps steps(script, image, sources);
   std::span<const Range> rest = image.runs;
-  std::uint64_t offset = image.pages_offset;
+  const std::uint64_t* offsets = image.run_offsets.data();
   for (const Region& region : image.regions) {
     const std::span<const Range> runs = rest.first(region.run_count);
     const bool is_of_vdso =
         region.kind == Region::Kind::vdso || region.kind == Region::Kind::vdso_data;
-    if (!is_of_vdso || !sources.keeps_vdso) steps.add_region(region, runs, offset);
+    if (!is_of_vdso || !sources.keeps_vdso) steps.add_region(region, runs, offsets);
     rest = rest.subspan(runs.size());
-    offset += total_size(runs);
+    offsets += runs.size();
   }
 }
 

@@ -84,8 +84,7 @@ Vdso::Vdso() {
 std::optional<std::uint64_t> Vdso::place_in(const Description& image, int image_file) const {
   std::optional<std::uint64_t> place;
   auto own = regions_.begin();
-  const Range* run = image.runs.data();
-  std::uint64_t offset = image.pages_offset;
+  std::size_t run = 0;
   for (const Region& saved : image.regions) {
     if (is_of_vdso(saved)) {
       if (!place) place = saved.range.start;
@@ -95,13 +94,14 @@ std::optional<std::uint64_t> Vdso::place_in(const Description& image, int image_
         return std::nullopt;
       }
       Bytes bytes(saved.kind == Region::Kind::vdso ? saved.range.size() : 0);
+      const std::uint64_t offset = saved.run_count > 0 ? image.run_offsets[run] : 0;
       if (::pread(image_file, bytes.data(), bytes.size(), static_cast<off_t>(offset)) < 0 ||
           !std::equal(bytes.begin(), bytes.end(), static_cast<std::byte*>(own->range.pointer()))) {
         return std::nullopt;
       }
       ++own;
     }
-    for (const Range* end = run + saved.run_count; run < end; ++run) offset += run->size();
+    run += saved.run_count;
   }
   return own == regions_.end() ? place : std::nullopt;
 }

@@ -5,6 +5,10 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <ranges>
+
+#include "base/shard_memory.hpp"
+#include "snapshot/image/page_layout.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
 
@@ -27,6 +31,23 @@ class Writer {
       dirty_ += step;
       if (dirty_ == dirty_max_) sync();
     }
+  }
+
+  // About twice as fast as `add`, for a large range and a memory file of huge pages.
+  void add_through_mapping(Range range) {
+    flush();
+    const ByteView bytes(static_cast<const std::byte*>(range.pointer()), range.size());
+    const std::size_t copied = copy_through_mapping(file_, size_, bytes);
+    size_ += static_cast<off_t>(copied);
+    add(bytes.data() + copied, bytes.size() - copied);
+  }
+
+  void pad_to(std::uint64_t offset) {
+    static constexpr std::array<std::byte, page_size> zeros{};
+    flush();
+    for (std::uint64_t next = size_; next < offset && error_ == 0; next += page_size)
+      add(zeros.data(), std::min<std::uint64_t>(page_size, offset - next));
+    flush();
   }
 
   void sync() {
@@ -91,17 +112,29 @@ bool has_name(int file) {
 
 // A node that writes images to the checkpoint folder is short of memory, and the kernel cannot
 // reclaim a page that the file server has yet to take. So a 64th of an image may be in that state.
-std::size_t dirty_limit(const Draft& draft) {
-  std::size_t bytes = 0;
-  for (const Range& run : std::span(draft.runs.data(), draft.runs.size())) bytes += run.size();
-  return round_up_to_page(std::max<std::size_t>(bytes / 64, 2 << 20));
+std::size_t dirty_limit(const PageLayout& layout) {
+  return round_up_to_page(std::max<std::size_t>(layout.size() / 64, 2 << 20));
 }
 
-void write_pages(Writer& writer, const Region& region, std::span<const Range> runs) {
-  const bool is_hidden = !runs.empty() && (region.protection & PROT_READ) == 0;
+// Writes those of a region's runs that are of one size class.
+void write_pages(Writer& writer, const Region& region, std::span<const Range> runs,
+                 std::size_t size_class, bool may_map) {
+  auto chosen =
+      runs | std::views::filter([&](Range run) { return PageLayout::class_of(run) == size_class; });
+  if (chosen.empty()) return;
+  const bool is_hidden = (region.protection & PROT_READ) == 0;
   const auto protection = static_cast<int>(region.protection);
   if (is_hidden) raw::mprotect(region.range.pointer(), region.range.size(), protection | PROT_READ);
-  for (const Range& run : runs) writer.add(run.pointer(), run.size());
+  // A shared mapping may reach beyond its file. Reading there would raise SIGBUS, where a write
+  // fails.
+  may_map &= (region.flags & Region::shared) == 0;
+  for (const Range& run : chosen) {
+    if (may_map && run.size() >= huge_page_size / 2) {
+      writer.add_through_mapping(run);
+    } else {
+      writer.add(run.pointer(), run.size());
+    }
+  }
   if (!is_hidden) return;
   writer.flush();
   raw::mprotect(region.range.pointer(), region.range.size(), protection);
@@ -117,8 +150,9 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end) {
   header.open_file_count = draft.open_files.size();
   header.blob_size = draft.blob.size();
 
+  const PageLayout layout({draft.runs.data(), draft.runs.size()});
   const bool is_in_folder = has_name(file);
-  Writer writer(file, static_cast<off_t>(end), is_in_folder ? dirty_limit(draft) : SIZE_MAX);
+  Writer writer(file, static_cast<off_t>(end), is_in_folder ? dirty_limit(layout) : SIZE_MAX);
   writer.add(&header, sizeof header);
   writer.add_table(draft.regions);
   writer.add_table(draft.runs);
@@ -128,16 +162,21 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end) {
   for (const OpenFile& open_file : draft.open_files) {
     if (open_file.contents_size > 0) writer.copy_file(open_file);
   }
-  // Whole pages are quicker to copy, both into a memory file and out of it.
-  static constexpr std::array<std::byte, page_size> padding{};
   writer.flush();
-  writer.add(padding.data(), round_up_to_page(writer.size()) - writer.size());
-  const Range* runs = draft.runs.data();
-  for (const Region& region : draft.regions) {
-    write_pages(writer, region, {runs, region.run_count});
-    runs += region.run_count;
+  writer.pad_to(layout.padded(writer.size()));
+  // A page fault that waits for a disk would hold the address space, so only memory is mapped.
+  const bool may_map =
+      raw::fcntl(file, F_GET_SEALS) >= 0 && !is_in_folder && can_have_huge_shards();
+  for (std::size_t size_class = 0; size_class < PageLayout::class_count; ++size_class) {
+    if (!layout.has_class(size_class)) continue;
+    const Range* runs = draft.runs.data();
+    for (const Region& region : draft.regions) {
+      write_pages(writer, region, {runs, region.run_count}, size_class, may_map);
+      runs += region.run_count;
+    }
   }
   writer.flush();
+  writer.pad_to(layout.padded(writer.size()));
 
   if (is_in_folder) writer.sync();
   end = writer.size();

@@ -228,12 +228,12 @@ TEST_F(Memory, LibrariesAreLoadedBeforeAndAfter) {
 // Changes a byte of the saved vDSO that nothing reads, so that it seems to be another kernel's.
 void disguise_vdso() {
   const Description image = Description::read(image_file(), 0);
-  std::uint64_t offset = image.pages_offset;
-  const Range* run = image.runs.data();
+  std::size_t run = 0;
   for (const Region& region : image.regions) {
     if (region.kind == Region::Kind::vdso) break;
-    for (std::uint32_t count = 0; count < region.run_count; ++count) offset += run++->size();
+    run += region.run_count;
   }
+  const std::uint64_t offset = image.run_offsets[run];
   TOCSIN_ASSERT(::pwrite(image_file(), "x", 1, static_cast<off_t>(offset) + 15) == 1);
 }
 
