@@ -30,8 +30,11 @@ struct ScriptReport {
   enum class Use : std::uint64_t { read, written };
 
   Use use = Use::read;
-  std::uint64_t device = 0;  // These two are set only for a read.
+  std::uint64_t device = 0;  // The rest are set only for a read.
   Edition edition;
+  // Zero unless a search by name may have led to the file. Then it identifies the main script of
+  // the process that searched, since a/run.py and b/run.py may each well have a util.py of its own.
+  std::uint64_t searcher = 0;
 };
 
 [[nodiscard]] inline bool has_script_ending(std::string_view path) {

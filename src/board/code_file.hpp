@@ -23,6 +23,7 @@ struct CodeFile {
   // See base/build_id.hpp. Zero if the file was gone, or could not be read.
   std::uint64_t checksum = 0;
   // Stands in for a missing checksum. It is taken from memory: the GNU build ID, or else a hash.
+  // A script has its ScriptReport::searcher here.
   std::string build_id;
   bool is_linked = false;  // It is the executable, or that needs it, directly or not.
   // It, or a link that leads to it, is newer than the job. Only later processes find that out.

@@ -23,6 +23,7 @@ namespace {
 using Use = ScriptReport::Use;
 
 constinit AgentSocket agent;
+std::uint64_t main_script_hash = 1;  // Of its absolute path, if this process runs one.
 
 bool is_systems(std::string_view path) {
   constexpr auto folders = std::to_array<std::string_view>(
@@ -51,6 +52,34 @@ Path absolute_path(int folder, const char* name) {
   return path_in(start.data(), name);
 }
 
+bool is_in_search_path(std::string_view path) {
+  const std::string_view folder(path.data(), path.rfind('/'));
+  const char* value = std::getenv("PATH");
+  for (std::string_view rest = value != nullptr ? value : ""; !rest.empty();) {
+    const std::string_view entry(rest.data(), std::min(rest.find(':'), rest.size()));
+    if (entry == folder) return true;
+    rest.remove_prefix(std::min(entry.size() + 1, rest.size()));
+  }
+  return false;
+}
+
+// FNV-1a, made odd.
+std::uint64_t hash_of(std::string_view path) {
+  std::uint64_t hash = 0xcbf2'9ce4'8422'2325;
+  for (const unsigned char byte : path) hash = (hash ^ byte) * 0x100'0000'01b3;
+  return hash | 1;
+}
+
+// See ScriptReport::searcher. Other kinds of script than these are read by their paths.
+std::uint64_t searcher_of(std::string_view path) {
+  constexpr auto endings = std::to_array<std::string_view>({".py", ".pm", ".rb", ".lua"});
+  const bool is_module =
+      std::ranges::any_of(endings, [&](auto ending) { return path.ends_with(ending); });
+  return is_module && hash_of(path) != main_script_hash
+             ? main_script_hash
+             : static_cast<std::uint64_t>(is_in_search_path(path));
+}
+
 [[gnu::noinline]] void send_report(Use use, int folder, const char* name) {
   Path path = absolute_path(folder, name);
   if (std::string_view(name).ends_with(".pyc")) turn_bytecode_into_source(path);
@@ -59,7 +88,8 @@ Path absolute_path(int folder, const char* name) {
       !S_ISREG(status.st_mode)) {
     return;
   }
-  ScriptReport report{use, status.st_dev, ScriptReport::Edition::of(status)};
+  ScriptReport report{use, status.st_dev, ScriptReport::Edition::of(status),
+                      searcher_of(path.data())};
   std::array parts{iovec{&report, sizeof report}, iovec{path.data(), std::strlen(path.data())}};
   agent.send(parts);
 }
@@ -125,8 +155,10 @@ const char* script_among(std::span<char* const> arguments) {
                                             next_renameat, next_renameat2);
   agent.find(script_socket_variable);
   if (!agent.is_found()) return;
-  if (const char* script = script_among({arguments, static_cast<std::size_t>(count)}))
+  if (const char* script = script_among({arguments, static_cast<std::size_t>(count)})) {
+    main_script_hash = hash_of(absolute_path(AT_FDCWD, script).data());
     send_report(Use::read, AT_FDCWD, script);
+  }
   // Under a #! line, the file that was executed is a script, whatever its name.
   const auto* executed = reinterpret_cast<const char*>(::getauxval(AT_EXECFN));
   if (executed != nullptr && !is_same_file(executed, "/proc/self/exe"))

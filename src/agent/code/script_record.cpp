@@ -82,10 +82,11 @@ void ScriptRecord::on_report(const ScriptReport& report, const std::string& path
   // Writes are reported only for names that end as a script's. For other names, the time must tell.
   const bool may_be_generated = !has_script_ending(path) && report.edition.modified_ns >= start_ns_;
   if (may_be_generated || written_.contains(path) || !read_here_.insert(path).second) return;
-  if (on_shadowing_) check_for_shadowing(report, path);
+  if (on_shadowing_ && report.searcher != 0) check_for_shadowing(report, path);
   thread_.submit(
       "read a script", [=, this, files = files_](const store::DiskThread::Context& task) {
-        const CodeFile script{Kind::script, path, checksum_as_reported(report, path)};
+        const CodeFile script{Kind::script, path, checksum_as_reported(report, path),
+                              std::to_string(report.searcher)};
         if (script.checksum == 0) return;
         files->add(script);  // A check of the files may already be queued behind this task.
         task.post([=, this] { add_and_announce(script); });
@@ -98,7 +99,9 @@ void ScriptRecord::check_for_shadowing(const ScriptReport& report, const std::st
   for (auto each = first; each != last; ++each) {
     const CodeFile& known = *each->second;
     if (known.path == path) return;
-    if (fs::path(known.path).extension() == fs::path(path).extension()) namesakes.push_back(known);
+    if (known.build_id == std::to_string(report.searcher) &&
+        fs::path(known.path).extension() == fs::path(path).extension())
+      namesakes.push_back(known);
   }
   if (namesakes.empty()) return;
   ++unjudged_count_;

@@ -108,3 +108,16 @@ def test_a_restart_may_import_an_old_namesake_of_a_module(job):
         (job.folder / folder / "util.py").write_text(f"NAME = '{folder}'\n")
     start(job, f'{sys.executable} -c "import attempt$TOCSIN_ATTEMPT.util"; {WAIT}')
     assert restart(job) == 0
+
+
+@pytest.mark.parametrize("call", ["sh $task/run.sh", ". $task/run.sh", f"{sys.executable} $task/run.py"], ids=["run", "sourced", "python"])
+def test_a_task_may_be_added_whose_scripts_have_the_names_of_anothers(job, call):
+    def add_task(name):
+        (job.folder / name).mkdir()
+        for script, text in [("run.sh", ""), ("run.py", "import util"), ("util.py", "")]:
+            (job.folder / name / script).write_text(f"# {name}\n{text}\n")
+
+    add_task("task1")
+    start(job, f"for task in task*; do {call}; done; {WAIT}")
+    add_task("task2")
+    assert restart(job) == 0
