@@ -235,9 +235,14 @@ void DescriptorTable::open_unlinked(const OpenFile& file) {
   const std::string action = fmt::format("make a file in place of {}", path);
   Descriptor created;
   if (file.other < 0) {
-    // A scratch file may be too large for memory, so it goes back to its folder if it can.
-    const std::string folder = path.substr(0, path.rfind('/'));
-    created.reset(::open(folder.c_str(), O_TMPFILE | O_RDWR, 0600));
+    // A scratch file may be too large for memory, and copy_file_range needs its old file system. So
+    // it goes back to its folder, or if that has been removed too, to the nearest one above.
+    std::filesystem::path folder = path;
+    while (!created && folder.has_relative_path()) {
+      folder = folder.parent_path();
+      created.reset(::open(folder.c_str(), O_TMPFILE | O_RDWR, 0600));
+      if (!created && errno != ENOENT && errno != ENOTDIR) break;
+    }
     if (!created) created.reset(checked(::memfd_create("unlinked", 0), action));
     auto offset = static_cast<off_t>(image_.contents_offset);
     for (const OpenFile* earlier = image_.open_files.data(); earlier != &file; ++earlier) {

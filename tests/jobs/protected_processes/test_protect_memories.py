@@ -380,3 +380,15 @@ assert size() - before < 4 << 20""")
     kill_rank(job, 0)
     open_gate(job, "a")
     assert job.wait() == 0
+
+
+def test_a_scratch_file_whose_folder_was_removed_stays_on_its_file_system(job):
+    start(job, """os.makedirs("scratch/inner")
+file = open("scratch/inner/data", "w+")
+shutil.rmtree("scratch")
+gate("a")
+assert os.fstatvfs(file.fileno()).f_fsid == os.statvfs(".").f_fsid""")
+    save_at(job, "a")
+    kill_rank(job, 0)
+    open_gate(job, "a")
+    assert job.wait() == 0
