@@ -2,7 +2,6 @@
 
 #include <emmintrin.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -47,8 +46,8 @@ class AlignedWindow {
   std::byte* start_ = nullptr;
 };
 
-// Non-temporal stores do not read the target first, which saves a third of the memory traffic.
-// memcpy uses them only above a size that depends on the processor, and may be 200 MiB.
+}  // namespace
+
 void stream_bytes(ByteView from, std::byte* to) {
   if (from.size() < streaming_size_min) return copy_bytes(from, to);
   const std::size_t head = -reinterpret_cast<std::uintptr_t>(to) % cache_line_size;
@@ -64,8 +63,6 @@ void stream_bytes(ByteView from, std::byte* to) {
   copy_bytes(from.last(from.size() % cache_line_size), reinterpret_cast<std::byte*>(target));
 }
 
-}  // namespace
-
 bool can_have_huge_shards() { return ::syscall(SYS_madvise, 0L, 0L, collapse) == 0; }
 
 void allocate_huge_pages(int file, std::uint64_t offset, std::uint64_t size) {
@@ -80,9 +77,9 @@ void allocate_huge_pages(int file, std::uint64_t offset, std::uint64_t size) {
 }
 
 std::size_t copy_through_mapping(int file, std::uint64_t offset, ByteView bytes) {
-  struct stat status {};
-  ::syscall(SYS_fstat, file, &status);
-  const std::uint64_t end = std::min<std::uint64_t>(offset + bytes.size(), status.st_size);
+  // Not by fstat: a restored process diverts that, which may map a stack in the midst of its save.
+  const long file_size = std::max(::syscall(SYS_lseek, file, 0L, SEEK_END), 0L);
+  const std::uint64_t end = std::min<std::uint64_t>(offset + bytes.size(), file_size);
   std::uint64_t position = offset;
   while (position < end) {
     const std::uint64_t first = position / huge_page_size * huge_page_size;

@@ -21,6 +21,11 @@ inline constexpr std::uint64_t huge_page_size = 2 << 20;
 // hold those. `offset` is a multiple of their size. The caller allocates whatever is left.
 void allocate_huge_pages(int file, std::uint64_t offset, std::uint64_t size);
 
+// Copies by non-temporal stores, which do not read the target first and so save a third of the
+// memory traffic. memcpy uses them only above a size that depends on the processor, and may be 200
+// MiB.
+void stream_bytes(ByteView from, std::byte* to);
+
 // Copies `bytes` to `offset` in `file`, and returns how many it has copied. That is fewer if the
 // file is too short or cannot be mapped, as under `ulimit -v`. No mapping is left afterwards, so a
 // stray store of the program's cannot reach the checkpoint.

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/mapping.hpp"
+#include "base/shard_memory.hpp"
 #include "base/stream_input.hpp"
 #include "store/files.hpp"
 
@@ -52,7 +53,7 @@ class FileWriter {
   void append(ByteView bytes) {
     while (!bytes.empty() && (!rest_.empty() || map_next_window())) {
       const ByteView piece = take_front(bytes, rest_.size());
-      copy_bytes(piece, rest_.data());
+      stream_bytes(piece, rest_.data());
       rest_ = rest_.subspan(piece.size());
     }
     store::write_at(file_, offset_, bytes, "write a checkpoint");

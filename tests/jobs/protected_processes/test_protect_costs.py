@@ -1,9 +1,12 @@
 """What checkpoints and rollbacks cost a rank, by counts that do not depend on the machine's speed."""
 
+import re
 import subprocess
+from contextlib import closing
+from pathlib import Path
 
 import pytest
-from harness import tool
+from harness import Job, tool
 from protecting import kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
@@ -58,3 +61,23 @@ def test_frequent_calls_do_not_stop_for_the_tracer_after_rollbacks(job, model):
     assert job.wait() == 0
     stops = job.records("stops")[-1]
     assert stops.pop("same") == 1 and max(stops.values()) < 100, stops
+
+
+def cost_of_checkpoint(folder, model, ranks, nodes):
+    """How often the library's threads in a rank block, or stop for the tracer."""
+    def switches():
+        return sum(int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status.read_text(), re.M)[1])
+                   for rank in range(ranks) for status in Path(f"/proc/{job.rank_pid(rank)}/task").glob("*/status")
+                   if status.parent.name != str(job.rank_pid(rank)))
+
+    folder.mkdir()
+    with closing(Job(folder)) as job:
+        job.start(model, 4, ranks=ranks, nodes=nodes, flags=ON_DEMAND).wait_for_output("^ready", count=ranks)
+        before = switches()
+        checkpoint(job)
+        return (switches() - before) / ranks
+
+
+def test_a_ranks_share_of_a_checkpoint_does_not_grow_with_the_job(tmp_path, model):
+    small, large = (cost_of_checkpoint(tmp_path / str(ranks), model, ranks, nodes) for ranks, nodes in [(2, 2), (24, 4)])
+    assert small < 250 and large < 250  # It is 60 to 90. A search of /proc by each rank makes it thousands.
