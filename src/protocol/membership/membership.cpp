@@ -14,7 +14,9 @@ Membership::Membership(Host& host, const Settings& settings, const Overlay& over
       self_(settings.self),
       lease_length_(timing::lease_length(settings)),
       detector_(settings, overlay.neighbors(), now),
-      paths_(settings, overlay, now, [&host](NodeId peer) { return host.congestion(peer) > 0s; }),
+      paths_(
+          settings, overlay, now, [&host](NodeId peer) { return host.congestion(peer) > 0s; },
+          history),
       consensus_(
           settings,
           [this](NodeId node) {
