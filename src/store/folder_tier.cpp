@@ -1,7 +1,12 @@
 #include "store/folder_tier.hpp"
 
+#include <fmt/format.h>
+
 #include <memory>
 #include <utility>
+
+#include "store/spare_memory.hpp"
+#include "store/wording.hpp"
 
 namespace tocsin::store {
 
@@ -73,12 +78,29 @@ void FolderTier::release(std::uint64_t ticket) {
       });
 }
 
+// To restore more than fits would have the kernel kill this node, and then the next heir.
 void FolderTier::fetch(const ShardInfo& info, const Responder& respond) {
-  const auto task = [key = info.key, file = *info.original](const ImageFiles& files,
-                                                            Disk::Access&) {
+  const auto task = [key = info.key, file = *info.original, total = count_restored(info)](
+                        const ImageFiles& files, Disk::Access&) {
+    if (const std::int64_t limit = memory_limit(); limit > 0 && std::cmp_greater(total, limit)) {
+      throw Error(fmt::format(
+          "it has {} of memory, and the ranks that it is to run need {} or more\n"
+          "Run the same command again, on enough hosts. More --spare-nodes would prevent this.",
+          describe_size(limit), describe_size(total)));
+    }
     return Reply{{.size = file.size, .checksum = file.checksum}, files.find(key, file.size)};
   };
   run("read a checkpoint from", task, respond);
+}
+
+// Returns the size of all the images that this rollback has asked for here.
+std::uint64_t FolderTier::count_restored(const ShardInfo& info) {
+  const Stamp rollback = context_.watermarks().rollback.next;
+  if (std::exchange(rollback_, rollback) != rollback) restored_sizes_.clear();
+  restored_sizes_[info.key.number] = info.original->size;
+  std::uint64_t total = 0;
+  for (const auto& [shard, size] : restored_sizes_) total += size;
+  return total;
 }
 
 void FolderTier::advance() {

@@ -48,6 +48,7 @@ class FolderTier {
 
   Disk::TaskId run(std::string_view purpose, Task task, Responder respond = nullptr);
   void remove_useless();
+  [[nodiscard]] std::uint64_t count_restored(const ShardInfo& info);
 
   const ServerContext& context_;
   Disk& disk_;
@@ -55,6 +56,8 @@ class FolderTier {
   bool is_proved_shared_ = false;
   std::set<std::uint64_t> tickets_;
   std::set<ShardKey> written_;  // By this node, and not yet removed.
+  Stamp rollback_ = 0;
+  std::map<std::uint32_t, std::uint64_t> restored_sizes_;  // By shard, in that rollback.
   Flush last_on_disk_;
   Disk::TaskId removal_ = 0;
   std::map<std::uint64_t, Responder> unanswered_;

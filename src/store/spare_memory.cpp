@@ -5,6 +5,7 @@
 #include <limits>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace tocsin::store {
 namespace {
@@ -44,8 +45,14 @@ constexpr CgroupFiles cgroup_v1{"sys/fs/cgroup/memory", "memory.limit_in_bytes",
                                 "memory.usage_in_bytes", "total_"};
 constexpr CgroupFiles cgroup_v2{"sys/fs/cgroup", "memory.max", "memory.current", ""};
 
-std::int64_t spare_in_cgroup(const fs::path& root, const CgroupFiles& files, fs::path group) {
-  std::int64_t spare = INT64_MAX;
+// The machine's memory, or a cgroup's.
+struct Bound {
+  std::int64_t limit = 0;
+  std::int64_t available = 0;
+};
+
+void add_cgroup(const fs::path& root, const CgroupFiles& files, fs::path group,
+                std::vector<Bound>& bounds) {
   for (;; group = group.parent_path()) {
     const fs::path folder = root / files.mount / group.relative_path();
     const auto limit = read_number(folder / files.limit);
@@ -55,28 +62,39 @@ std::int64_t spare_in_cgroup(const fs::path& root, const CgroupFiles& files, fs:
       const std::string prefix = files.stat_prefix;
       const std::int64_t cache = read_field(folder / "memory.stat", prefix + "active_file") +
                                  read_field(folder / "memory.stat", prefix + "inactive_file");
-      spare = std::min(spare, less_margin(*limit - std::max(*usage - cache, 0L), *limit));
+      bounds.push_back({*limit, *limit - std::max(*usage - cache, 0L)});
     }
-    if (!group.has_relative_path()) return spare;
+    if (!group.has_relative_path()) return;
   }
 }
 
-}  // namespace
-
-std::int64_t spare_memory(const fs::path& root) {
+std::vector<Bound> read_bounds(const fs::path& root) {
   const fs::path machine = root / "proc/meminfo";
-  std::int64_t spare = less_margin(read_field(machine, "MemAvailable:") << 10,
-                                   read_field(machine, "MemTotal:") << 10);
+  std::vector<Bound> bounds{
+      {read_field(machine, "MemTotal:") << 10, read_field(machine, "MemAvailable:") << 10}};
   // Each line is "number:controllers:path". Version 2 names no controller.
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string number, controllers, path; std::getline(groups, number, ':') &&
                                               std::getline(groups, controllers, ':') &&
                                               std::getline(groups, path);) {
     if (!controllers.empty() && controllers.find("memory") == std::string::npos) continue;
-    spare =
-        std::min(spare, spare_in_cgroup(root, controllers.empty() ? cgroup_v2 : cgroup_v1, path));
+    add_cgroup(root, controllers.empty() ? cgroup_v2 : cgroup_v1, path, bounds);
   }
+  return bounds;
+}
+
+}  // namespace
+
+std::int64_t spare_memory(const fs::path& root) {
+  std::int64_t spare = INT64_MAX;
+  for (const Bound& bound : read_bounds(root))
+    spare = std::min(spare, less_margin(bound.available, bound.limit));
   return spare;
+}
+
+std::int64_t memory_limit(const fs::path& root) {
+  return std::ranges::min(read_bounds(root), {}, &Bound::limit).limit +
+         (read_field(root / "proc/meminfo", "SwapTotal:") << 10);
 }
 
 }  // namespace tocsin::store

@@ -210,3 +210,24 @@ def test_a_folder_that_stays_full_ends_the_job_and_keeps_the_checkpoint_before(j
         start()
         job.wait_for_output("resuming from checkpoint 1")
         finish(job, 2)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
+def test_full_nodes_need_no_flag_and_take_no_ranks_that_cannot_fit(job):
+    """The job is shown a /proc/meminfo in which each rank fills most of a node."""
+    def start():
+        job.start(FILLS, job.folder, 20, ranks=3, nodes=3, flags=[*ON_DEMAND, *cramped(memory="auto")],
+                  under=["unshare", "--mount", "sh", "-c", 'mount --bind meminfo /proc/meminfo && exec "$@"', "sh"])
+
+    (job.folder / "meminfo").write_text("MemTotal: 32768 kB\nMemAvailable: 2048 kB\n")
+    start()
+    go_to_stage(job, 0)
+    checkpoint(job)
+    assert "no room" in tocsin(job, "drain", 1).stderr
+    job.kill_nodes(1)
+    assert job.wait() == 1 and "More --spare-nodes" in job.stderr
+
+    job.launchers.clear()
+    start()
+    job.wait_for_output("resuming from checkpoint")
+    finish(job, 3)
