@@ -76,6 +76,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [disk-majorities](disk-majorities.md) | Keeping a disk that was left behind from passing its version off as the newest |
 | [salvage](salvage.md) | What nodes without a majority may write before they exit, and why a job without a folder writes nothing |
 | [folder-tier](folder-tier.md) | Protecting a job that fills its nodes, by images that go straight to the checkpoint folder |
+| [delta-flushes](delta-flushes.md) | Writing to disk only what has changed, and nothing at a resume |
 | [memory-limits](memory-limits.md) | Leaving the ranks room to grow, and to come back in a rollback |
 | [run-identity](run-identity.md) | Which commands are the same run, and why a finished one is an error |
 | [undo-records-beside-files](undo-records-beside-files.md) | Why undo records left `--checkpoint-dir`, and how a resume knows that they fit its checkpoint |

@@ -105,17 +105,16 @@ void Flusher::begin(const StartedFlush& started) {
   };
   const auto outcome = std::make_shared<Outcome>();
   auto task = [flush = started.flush, previous = previous_, outcome, known = context_.watermarks(),
-               seat = *seat, shards = std::move(*column), size,
+               seat = *seat, shards = std::move(*column), size, last = last_part_,
                path = disk_.folder()](Disk::Access& access) {
-    access.folder.remove_if([&](const FoundFlush& found) {
-      return known.is_left_over(found.flush, found.is_committed || found.is_salvaged, previous);
-    });
+    access.folder.remove_left_overs(known, previous);
     if (!known.fallbacks.flushes.empty())
       remove_superseded(access.folder, known.fallbacks.flushes.back(), known.fallbacks);
     access.bytes_left = static_cast<std::int64_t>(size);
     outcome->seemed_to_fit = shown_room(path) >= size;
     try {
-      access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
+      access.folder.write(
+          flush, seat, shards, [&] { return access.thread.stop_requested(); }, last.get());
     } catch (const WouldNotFit&) {
       outcome->seemed_to_fit = false;
       throw;

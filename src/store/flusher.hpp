@@ -32,6 +32,7 @@ class Flusher {
   Disk& disk_;
   FlushProgress progress_;
   Flush previous_;  // The last that may have left a file.
+  std::shared_ptr<LastPart> last_part_ = std::make_shared<LastPart>();  // For the disk's thread.
   Flush last_failed_;
   Flush last_on_disk_;
   bool is_writing_ = false;

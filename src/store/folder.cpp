@@ -41,6 +41,13 @@ struct stat status_of(const Descriptor& file, const fs::path& path) {
   return status;
 }
 
+// All zeros if there is no such file.
+std::tuple<off_t, time_t, long> stamp_of(int folder, const fs::path& name) {
+  struct stat status {};
+  ::fstatat(folder, name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
+  return {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+}
+
 // A file that has no name until it is published, so that a crash leaves no partial file. Falls back
 // to a named file if the file system lacks O_TMPFILE.
 class PendingFile {
@@ -103,10 +110,11 @@ void await_writeback(const PendingFile& file, std::uint64_t offset) {
   ::posix_fadvise(file.get(), begin, step_size, POSIX_FADV_DONTNEED);
 }
 
-std::optional<std::uint16_t> parse_part_name(std::string_view name) {
+std::optional<std::uint16_t> parse_part_name(std::string_view name,
+                                             std::string_view prefix = "part-") {
   std::string_view rest = name;
   std::uint16_t seat = 0;
-  const bool parsed = take_number(rest, "part-", seat) && name == fmt::format("part-{}", seat);
+  const bool parsed = take_number(rest, prefix, seat) && name == fmt::format("{}{}", prefix, seat);
   return parsed && seat < UINT16_MAX ? std::optional(seat) : std::nullopt;
 }
 
@@ -137,7 +145,7 @@ std::optional<Branch> parse_branch_name(std::string_view name) {
 
 bool is_part_of_flush(std::string_view name) {
   return name == commit_record || name == salvage_record || parse_count_record(name) ||
-         parse_part_name(name) || RoomCheck::is_claim(name);
+         parse_part_name(name) || parse_part_name(name, "base-") || RoomCheck::is_claim(name);
 }
 
 // If the lookup fails for another reason, the record may exist: assume that it does.
@@ -236,7 +244,7 @@ Descriptor Folder::open_to_change(const OpenFolder& folder, const Flush& flush) 
 }
 
 void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
-                   const std::function<bool()>& stop_requested) const {
+                   const std::function<bool()>& stop_requested, LastPart* last) const {
   const Seat sealed = seat.sealed();
   const Bytes head = encode_part_head(flush, sealed);
   std::vector<ByteView> pieces{head};
@@ -255,15 +263,51 @@ void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard
       throw_system_error("make the folder " + path_of(flush).string());
     sync_folder(folder.handle.get(), path_);
     const Descriptor own = open_to_change(folder, flush);
-    write_pieces(own.get(), flush, seat, pieces, stop_requested);
+    if (last == nullptr) {
+      write_pieces(own.get(), path_of(flush, seat.node), seat, pieces, stop_requested);
+    } else {
+      *last = write_changes(folder.handle.get(), own.get(), flush, seat, pieces, stop_requested,
+                            std::exchange(*last, {}));
+    }
     sync_folder(own.get(), path_of(flush));
   });
 }
 
-void Folder::write_pieces(int folder, const Flush& flush, const Seat& seat,
+LastPart Folder::write_changes(int top, int folder, const Flush& flush, const Seat& seat,
+                               const std::vector<ByteView>& pieces,
+                               const std::function<bool()>& stop_requested, LastPart last) const {
+  const auto write_file = [&](PartFile which, const std::vector<ByteView>& contents) {
+    write_pieces(folder, path_of(flush, seat.node, which), seat, contents, stop_requested);
+  };
+  const auto name_of_file = [&](PartFile which) {
+    return name_of(flush) / path_of(flush, seat.node, which).filename();
+  };
+  const PartBlocks blocks(pieces);
+  LastPart next{blocks.checksums(), name_of_file(PartFile::base)};
+  if (blocks.suits(last.base_offsets, last.blocks) && stamp_of(top, last.base) == last.base_stamp &&
+      ::linkat(top, last.base.c_str(), folder, next.base.filename().c_str(), 0) == 0) {
+    sync(open_file(folder, next.base, O_RDONLY).get(), next.base);  // For its count of links.
+    next.base_offsets = std::move(last.base_offsets);
+  } else if (PartBlocks::File base = blocks.make_base(last.blocks); !base.pieces.empty()) {
+    write_file(PartFile::base, base.pieces);
+    next.base_offsets = std::move(base.offsets);
+  }
+
+  if (next.base_offsets.empty()) {
+    write_file(PartFile::part, pieces);
+    next.base = name_of_file(PartFile::part);
+    next.base_offsets = blocks.offsets();
+  } else {
+    Bytes head;
+    write_file(PartFile::part, blocks.make_delta(next.base_offsets, head));
+  }
+  next.base_stamp = stamp_of(top, next.base);
+  return next;
+}
+
+void Folder::write_pieces(int folder, const fs::path& path, const Seat& seat,
                           const std::vector<ByteView>& pieces,
                           const std::function<bool()>& stop_requested) const {
-  const fs::path path = path_of(flush, seat.node);
   const PendingFile file(folder, path);
   std::uint64_t size = 0;
   for (const ByteView piece : pieces) size += piece.size();
@@ -384,6 +428,12 @@ void Folder::remove_if(const std::function<bool(const FoundFlush&)>& is_useless)
   }
 }
 
+void Folder::remove_left_overs(const Watermarks& known, const Flush& previous) const {
+  remove_if([&](const FoundFlush& found) {
+    return known.is_left_over(found.flush, found.is_committed || found.is_salvaged, previous);
+  });
+}
+
 Folder::Contents Folder::list() const {
   const OpenFolder folder = open(FolderUse::read);
   Contents contents;
@@ -411,9 +461,9 @@ FoundFlush Folder::examine(const Flush& flush) const {
 }
 
 void Folder::read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
-                     std::span<std::byte> bytes) const {
+                     std::span<std::byte> bytes, PartFile which) const {
   files_.run([&] {
-    const fs::path path = path_of(flush, seat);
+    const fs::path path = path_of(flush, seat, which);
     const OpenFolder folder = open(FolderUse::read);
     const Descriptor own = open_file(folder.handle.get(), path_of(flush), O_PATH | O_DIRECTORY);
     const Descriptor file = open_file(own.get(), path, O_RDONLY);
@@ -432,8 +482,9 @@ void Folder::read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
 
 fs::path Folder::path_of(const Flush& flush) const { return path_ / name_of(flush); }
 
-fs::path Folder::path_of(const Flush& flush, NodeId seat) const {
-  return path_of(flush) / fmt::format("part-{}", index_of(seat));
+fs::path Folder::path_of(const Flush& flush, NodeId seat, PartFile which) const {
+  return path_of(flush) /
+         fmt::format("{}-{}", which == PartFile::part ? "part" : "base", index_of(seat));
 }
 
 }  // namespace tocsin::store

@@ -1,6 +1,7 @@
 // Checkpoints on disk. Each flush has a folder of its own:
 //
 //   version-200.ranks-128.<stamp>.<begun>.<job>/part-17     node 17's shards and parity
+//                                              /base-17     if that is a delta (part_delta.hpp)
 //                                              /committed   empty; made once enough are synced
 //                                              /written-20  empty; how many had been by then
 //                                              /salvaged    empty; see salvage.hpp
@@ -23,6 +24,7 @@
 #include <vector>
 
 #include "store/holdings.hpp"
+#include "store/part_delta.hpp"
 #include "store/private_file_table.hpp"
 
 namespace tocsin::store {
@@ -47,6 +49,14 @@ void sync_folder(int handle, const std::filesystem::path& path);
 [[nodiscard]] bool is_private(const Descriptor& file, const Descriptor& folder, uid_t user,
                               const std::filesystem::path& path);
 
+// What a node remembers of the last part that it wrote, so that the next can be a delta.
+struct LastPart {
+  BlockSet blocks;
+  std::filesystem::path base;  // Relative to the checkpoint folder.
+  BlockOffsets base_offsets;
+  std::tuple<off_t, time_t, long> base_stamp;  // Its size, and when it was last modified.
+};
+
 class Folder {
  public:
   // Called whenever the file system has done a step of bounded size, with the bytes that it moved.
@@ -64,7 +74,7 @@ class Folder {
 
   // When these return, what they wrote survives a loss of power.
   void write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
-             const std::function<bool()>& stop_requested) const;
+             const std::function<bool()>& stop_requested, LastPart* last = nullptr) const;
   void record_commit(const Flush& flush, std::uint32_t parts_written) const;
   // Throws unless the part that node `seat` wrote is still there. It is not if the user has removed
   // the folder meanwhile, and a slower node has made it again for its own part.
@@ -75,6 +85,7 @@ class Folder {
   // Several nodes may do these at once. Errors are ignored.
   void remove(const Flush& flush) const;
   void remove_if(const std::function<bool(const FoundFlush&)>& is_useless) const;
+  void remove_left_overs(const Watermarks& known, const Flush& previous = {}) const;
 
   struct Contents {
     std::vector<FoundFlush> flushes;
@@ -85,9 +96,10 @@ class Folder {
   // What is here of one flush. Throws Error.
   [[nodiscard]] FoundFlush examine(const Flush& flush) const;
   // Fills `bytes` from that seat's part.
-  void read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
-               std::span<std::byte> bytes) const;
-  [[nodiscard]] std::filesystem::path path_of(const Flush& flush, NodeId seat) const;
+  void read_at(const Flush& flush, NodeId seat, std::uint64_t offset, std::span<std::byte> bytes,
+               PartFile which = PartFile::part) const;
+  [[nodiscard]] std::filesystem::path path_of(const Flush& flush, NodeId seat,
+                                              PartFile which = PartFile::part) const;
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] OpenFolder open(FolderUse use) const;
@@ -95,7 +107,11 @@ class Folder {
 
  private:
   [[nodiscard]] Descriptor open_to_change(const OpenFolder& folder, const Flush& flush) const;
-  void write_pieces(int folder, const Flush& flush, const Seat& seat,
+  [[nodiscard]] LastPart write_changes(int top, int folder, const Flush& flush, const Seat& seat,
+                                       const std::vector<ByteView>& pieces,
+                                       const std::function<bool()>& stop_requested,
+                                       LastPart last) const;
+  void write_pieces(int folder, const std::filesystem::path& path, const Seat& seat,
                     const std::vector<ByteView>& pieces,
                     const std::function<bool()>& stop_requested) const;
   [[nodiscard]] std::filesystem::path path_of(const Flush& flush) const;

@@ -69,12 +69,12 @@ void Loader::load(const LoadOrder& order) {
                held = context_.holdings.shards_of(order.flush.version)](Disk::Access& access) {
     const DiskThread::Context& thread = access.thread;
     for (const NodeId node : seats) {
+      DeltaReader part([&](PartFile which, std::uint64_t offset, std::span<std::byte> bytes) {
+        if (thread.stop_requested()) throw Error("the job is over");
+        access.folder.read_at(flush, node, offset, bytes, which);
+      });
       const PartReader reader{
-          .read_at =
-              [&](std::uint64_t offset, std::span<std::byte> bytes) {
-                if (thread.stop_requested()) throw Error("the job is over");
-                access.folder.read_at(flush, node, offset, bytes);
-              },
+          .read_at = std::bind_front(&DeltaReader::read_at, &part),
           .buffers = buffers,
           .skipped = held,
           .with_parity = with_parity,
@@ -117,7 +117,12 @@ void Loader::record(const History& history) {
   if (!disk_.has_folder()) return done("");
   disk_.run(
       "note which checkpoint the job goes on from in",
-      [history](Disk::Access& access) { access.folder.record_history(history); }, done);
+      [known = context_.watermarks()](Disk::Access& access) {
+        access.folder.record_history(known.history);
+        // Otherwise the version is about to be written again, and that flush does this.
+        if (known.history.is_source_whole) access.folder.remove_left_overs(known);
+      },
+      done);
 }
 
 void Loader::on_seat(const DecisionId& order, Seat seat) {

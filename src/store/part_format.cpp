@@ -11,16 +11,17 @@
 namespace tocsin::store {
 namespace {
 
-constexpr std::array<char, 8> format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '4'};
-constexpr std::array<char, 8> format_3{'T', 'O', 'C', 'S', 'I', 'N', 'P', '3'};
+constexpr FormatName format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '4'};
+constexpr FormatName format_3{'T', 'O', 'C', 'S', 'I', 'N', 'P', '3'};
 constexpr std::uint64_t index_size_max = 1 << 30;
 
 static_assert(std::endian::native == std::endian::little);
 struct PartHeader {
-  std::array<char, 8> format;
+  FormatName format;
   std::uint64_t index_size;
   std::uint64_t index_checksum;
 };
+static_assert(sizeof(PartHeader) == index_offset);
 
 struct PartIndex {
   Flush flush;
@@ -38,9 +39,8 @@ struct PartIndex3 : PartIndex {
   }
 };
 
-std::optional<PartIndex> decode_index(const PartHeader& header, ByteView encoded) {
-  if (checksum(encoded) != header.index_checksum) return std::nullopt;
-  if (header.format == format_3) return wire::decode<PartIndex3>(encoded);
+std::optional<PartIndex> decode_index(const FormatName& name, ByteView encoded) {
+  if (name == format_3) return wire::decode<PartIndex3>(encoded);
   return wire::decode<PartIndex>(encoded);
 }
 
@@ -56,28 +56,39 @@ bool describes(const PartIndex& index, const Flush& flush, NodeId node) {
 // Returns the seat, and the offset of its first shard.
 std::pair<Seat, std::uint64_t> read_head(const PartReader& reader, const Flush& flush,
                                          NodeId node) {
-  PartHeader header{};
-  reader.read_at(0, std::as_writable_bytes(std::span(&header, 1)));
-  if (header.format != format && header.format != format_3)
+  FormatName name{};
+  reader.read_at(0, std::as_writable_bytes(std::span(name)));
+  if (name != format && name != format_3)
     throw Error("it is damaged, or from another version of Tocsin");
-  if (header.index_size > index_size_max) throw Error("its index is damaged");
-  // The last byte first, so that a damaged size allocates nothing.
-  std::array<std::byte, 1> last{};
-  reader.read_at(sizeof header + header.index_size - 1, last);
-  Bytes encoded(header.index_size);
-  reader.read_at(sizeof header, encoded);
-  std::optional<PartIndex> index = decode_index(header, encoded);
+  const Bytes encoded = read_index(reader.read_at);
+  std::optional<PartIndex> index = decode_index(name, encoded);
   if (!index) throw Error("its index is damaged");
   if (!describes(*index, flush, node)) throw Error("it belongs to another checkpoint");
-  return {std::move(index->seat), sizeof header + encoded.size()};
+  return {std::move(index->seat), index_offset + encoded.size()};
 }
 
 }  // namespace
 
 Bytes encode_part_head(const Flush& flush, const Seat& seat) {
-  const Bytes index = wire::encode(PartIndex{flush, seat});
+  return encode_index(format, wire::encode(PartIndex{flush, seat}));
+}
+
+Bytes read_index(const ReadAt& read_at) {
+  PartHeader header{};
+  read_at(0, std::as_writable_bytes(std::span(&header, 1)));
+  if (header.index_size > index_size_max) throw Error("its index is damaged");
+  // The last byte first, so that a damaged size allocates nothing.
+  std::array<std::byte, 1> last{};
+  read_at(sizeof header + header.index_size - 1, last);
+  Bytes encoded(header.index_size);
+  read_at(sizeof header, encoded);
+  if (checksum(encoded) != header.index_checksum) throw Error("its index is damaged");
+  return encoded;
+}
+
+Bytes encode_index(const FormatName& name, ByteView index) {
   if (index.size() > index_size_max) throw Error("the index of the checkpoint is over 1 GiB");
-  const PartHeader header{format, index.size(), checksum(index)};
+  const PartHeader header{name, index.size(), checksum(index)};
   Bytes head(sizeof header + index.size());
   copy_bytes(bytes_of(header), head.data());
   copy_bytes(index, head.data() + sizeof header);

@@ -16,12 +16,20 @@
 
 namespace tocsin::store {
 
+using FormatName = std::array<char, 8>;
+// Fills the bytes from that offset of a file, or throws Error.
+using ReadAt = std::function<void(std::uint64_t offset, std::span<std::byte> bytes)>;
+
+// A delta (part_delta.hpp) begins as a part does. `read_index` throws Error.
+inline constexpr std::uint64_t index_offset = 24;
+[[nodiscard]] Bytes encode_index(const FormatName& name, ByteView index);
+[[nodiscard]] Bytes read_index(const ReadAt& read_at);
+
 // Returns all that precedes the shards.
 [[nodiscard]] Bytes encode_part_head(const Flush& flush, const Seat& seat);
 
 struct PartReader {
-  // Fills the bytes from that offset of the file, or throws Error.
-  std::function<void(std::uint64_t offset, std::span<std::byte> bytes)> read_at;
+  ReadAt read_at;
   const BufferPool& buffers;
   ShardRanges skipped;  // Shards that the node has already.
   bool with_parity = false;

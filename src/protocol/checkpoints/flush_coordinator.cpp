@@ -136,6 +136,14 @@ void FlushCoordinator::begin_flush(RootStep& step) {
       version <= std::max(watermarks.on_disk, watermarks.flush_failure.flush).version;
   if (was_tried || watermarks.folder.empty() || watermarks.history.voids(version)) return;
   if (watermarks.history_settled < watermarks.history.revision) return;
+  if (const History& history = watermarks.history; history.is_source_whole &&
+                                                   history.source.version == version &&
+                                                   watermarks.history_recorded.failure.empty()) {
+    // With the history, each disk gets the source's commit record if it lacks that.
+    if (watermarks.is_recording()) return;
+    watermarks.on_disk = history.source;
+    return step.log(version, "on_disk", "it was read from there, and all its files are in place");
+  }
   if (step.now < pause_until_ && watermarks.flush_requested < version) {
     return step.wake_at(pause_until_);
   }

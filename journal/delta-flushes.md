@@ -1,0 +1,26 @@
+# Flushes that write only what has changed
+
+**The problem.** Each flush wrote every byte of a node's shards and parity, and a resume began by writing the version that it had just read. The file server is what a large job has least of.
+
+**A resume** now counts its source as on disk, if all the parts that were written are there, they are at least as many as the job has nodes, and no shard was damaged. Otherwise it writes the version again, which restores its redundancy.
+It does not read the parity, so damage there stays until the next checkpoint. The rewrite had also removed unfinished and void flushes, which a test showed; the record of the branch now does.
+
+**A flush** hashes its part in blocks of 256 KiB, and writes only those that its base lacks. The base is an earlier file, which the new folder holds by a hard link.
+
+| Option | Outcome |
+|---|---|
+| Overwrite the flush before last in place | Not built. A fenced node could then write into a live file, and only one version would be whole meanwhile |
+| Clone the old file, and patch it | Not built. Lustre and NFS 3 cannot clone |
+| A chain of deltas | Not built. A restore reads ever more files, and none can be removed |
+| A delta against the last whole part | Kept, while over half of that part is still used. A model that rewrites three quarters of its state would keep mostly dead bytes on disk |
+| A base of only the blocks that two flushes in a row share | Kept, for that model. It costs one more whole write |
+
+MiB written by successive flushes of 40 MiB (`tests/store/part_delta_test.cpp`). Before, each was 40.
+
+| Between flushes | First | Second | Later |
+|---|--:|--:|--:|
+| 3 MiB change | 40 | 3 | 3 |
+| 30 MiB change | 40 | 40 | 30 |
+
+**Cost.** One more pass of XXH3 on the disk's thread. A base may hold dead blocks, up to half of it. It is used again only if its size and time are unchanged, and is not read, so silent damage to it reaches later flushes; their parity covers that.
+Where `link` fails, every flush is whole. Images that go [straight to the folder](folder-tier.md) are still written whole.
