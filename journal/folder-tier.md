@@ -27,3 +27,14 @@ So the folder gets [the rule of a node's own disk](memory-limits.md): memory onl
 - A folder counts as shared only if a node sees the lock file of every live node in it.
 
 **Cost.** The agent reads each image once for its checksum, from the server if the page cache could not hold it. The files have no parity.
+
+## One copy in memory: not built
+
+A job at 40% would fit beside one copy of itself. These designs were worked through on paper.
+
+| Design | Obstacle |
+|---|---|
+| Keep two versions in memory, and drop them under pressure | A watcher loses to 128 cores that fault pages. All nodes would also drop a confirmed version together, which promise 12 forbids unless that very version is on disk |
+| Write to the folder's page cache, and sync after the pause | `vm.dirty_ratio` admits a fifth of the free memory, which is under a third of such a job's state. On NFS the rank's `close` writes it all anyway |
+| Copy to anonymous memory in the pause, mark it `MADV_FREE`, and write it to the folder afterwards | Promising. The kernel can take the copy at any moment, and only an unconfirmed version is then lost. It needs a checksum made in the pause, and a checkpoint that can fail and be taken again straight to the folder |
+| Compute parity from the parked ranks, commit, and then overwrite the only copy | The only design that needs no disk. Between the commit and the end of the copy, the ranks hold the only data, and a rollback kills all ranks. Their memory must outlive them, as in a frozen `fork`. At 40% it also fills 96% of the node, so there is no margin |

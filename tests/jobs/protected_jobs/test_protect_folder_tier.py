@@ -2,9 +2,10 @@
 
 import contextlib
 import os
+import subprocess
 
 import pytest
-from harness import program
+from harness import program, tool
 from harness.disks import LoopDisk
 from harness.power import PoweredDisk
 from protecting import (ORDINARY, PROTECT, await_checkpoint, check_files, finish, kill_nodes, kill_rank,
@@ -95,6 +96,24 @@ def test_the_tier_follows_the_size_of_the_ranks(job):
     checkpoint(job)
     job.wait_until(lambda: not any(name.startswith("version") for name in os.listdir(job.folder / "saved/.tocsin-images")),
                    "the older images to go")
+    finish(job, 2)
+
+
+def test_a_fallback_keeps_its_images_for_a_rewind(job):
+    def start():
+        job.start(FILLS, job.folder, 2, 3, ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped()])
+
+    start()
+    go_to_stage(job, 0)
+    checkpoint(job)
+    go_to_stage(job, 1)
+    checkpoint(job, "--stop")
+    assert job.wait() == 85
+    subprocess.run([tool("tocsin"), "rewind", "saved"], cwd=job.folder, check=True)
+
+    job.launchers.clear()
+    start()
+    job.wait_for_output("resuming from checkpoint 1")
     finish(job, 2)
 
 
