@@ -251,6 +251,10 @@ void Tracer::on_watched_call(pid_t thread,
                              const std::function<std::optional<change::Change>()>& decode) {
   // What a call means may change until its names are locked, so it is then decoded again.
   while (std::optional<change::Change> change = decode()) {
+    const auto* open = std::get_if<change::Open>(&*change);
+    if (open != nullptr && !journals().is_ignored(open->file) &&
+        reopenings_.applies_to(thread, *open))
+      return reopen(thread, *open);
     if (recorder_.must_wait(*change)) return waiting_.push_back(thread);
     const std::optional<LeftFolderCall> left = find_left_folder_call(*change);
     const NameLocks::Claim claim =
@@ -269,10 +273,20 @@ void Tracer::on_watched_call(pid_t thread,
   resume(thread);
 }
 
+void Tracer::reopen(pid_t thread, change::Open open) {
+  handlers_.before_recording(open, thread);
+  open.flags &= ~O_CREAT;
+  std::ignore = recorder_.before(open);  // It only checks the fence.
+  handlers_.after_recording(open, thread);
+  reopenings_.drop_flag(thread);
+  resume_until_return(thread);
+}
+
 void Tracer::start_change(pid_t thread, change::Change change, bool has_locks,
                           const std::optional<LeftFolderCall>& stand_in) {
   if (auto* write = std::get_if<change::Write>(&change))
     write->pushed_by = offsets_.begin_write(thread, write->size);
+  reopenings_.forget(thread);
   handlers_.before_recording(change, thread);
   Recorder::Call call = recorder_.before(change);
   handlers_.after_recording(change, thread);
@@ -298,7 +312,8 @@ void Tracer::release_names(pid_t thread) {
 }
 
 void Tracer::on_call_returned(pid_t thread) {
-  if (signal_reads_.on_returned(thread) || ordered_listings_.on_returned(thread))
+  if (reopenings_.on_returned(thread) || signal_reads_.on_returned(thread) ||
+      ordered_listings_.on_returned(thread))
     return resume(thread);
   if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
@@ -481,6 +496,7 @@ void Tracer::on_gone(pid_t thread) {
   cut_transfers_.on_gone(thread);
   signal_reads_.on_gone(thread);
   room_waits_.forget(thread);
+  reopenings_.forget(thread);
   ordered_listings_.on_gone(thread);
   renaming_.erase(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});

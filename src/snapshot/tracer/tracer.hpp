@@ -14,6 +14,7 @@
 #include "snapshot/tracer/inherited_offsets.hpp"
 #include "snapshot/tracer/left_folder_calls.hpp"
 #include "snapshot/tracer/ordered_listings.hpp"
+#include "snapshot/tracer/reopenings.hpp"
 #include "snapshot/tracer/room_waits.hpp"
 #include "snapshot/tracer/signal_reads.hpp"
 #include "snapshot/tracer/woken_calls.hpp"
@@ -86,6 +87,7 @@ class Tracer {
   void answer_change_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
+  void reopen(pid_t thread, change::Open open);
   void start_change(pid_t thread, change::Change change, bool has_locks,
                     const std::optional<LeftFolderCall>& stand_in);
   bool fails_lookup(pid_t thread);
@@ -114,6 +116,7 @@ class Tracer {
   TimedWaits timed_waits_;
   CutTransfers cut_transfers_;
   SignalReads signal_reads_;
+  Reopenings reopenings_;
   RoomWaits room_waits_;
   InheritedOffsets offsets_;
   family::Families families_;

@@ -88,3 +88,15 @@ def test_hosts_that_share_an_output_each_vouch_for_their_part(next_run, tmp_path
         shell(job, edit_unseen(server / "table", 25_000_000))
         refused = start()
         assert refused.wait() == 1 and "served/table has been changed" in refused.stderr
+
+
+def test_an_output_that_another_host_has_replaced_and_removed_is_not_missed(next_run):
+    def start():
+        return next_run().start(STEPS, "1:echo 1 >> out", "@a", "0:echo 2 > new; mv new out; rm out", "@b", "0:echo 3 >> out",
+                                ranks=2, nodes=2, flags=ON_DISK)
+
+    job = start()
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    stop_at(job, "b")
+    assert start().wait() == 0 and (job.folder / "out").read_text() == "3\n"

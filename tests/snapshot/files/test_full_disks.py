@@ -110,3 +110,19 @@ def test_data_that_a_full_server_drops_is_noticed_before_the_next_cut_ends(disk,
         disk.free()
         node.receive()
         assert "lost_writes" in node.room_events
+
+
+def test_an_undo_waits_for_room_to_put_bytes_back(new_node, disk):
+    (disk.view / "table").write_bytes(DATA)
+    (disk.view / "spare").write_bytes(bytes(20_000))
+    cluster = Cluster([start(new_node, disk)])
+    cluster[0].shell(": > table")
+    cluster.quiesce(0)
+    disk.fill()
+    (disk.view / "spare").unlink()  # That is room for the undo's own records.
+    cluster[0].send("undo", **cluster.undo_request(0))
+    wait_until(lambda: cluster[0].has_answer() or "wait_began" in cluster[0].room_events)
+    assert 0 < (disk.view / "table").stat().st_size < len(DATA)
+    disk.free()
+    cluster[0].receive()
+    assert (disk.view / "table").read_bytes() == DATA and cluster.end_run() == {}

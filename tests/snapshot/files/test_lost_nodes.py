@@ -1,5 +1,6 @@
 """Nodes that die or freeze, while they write and while they undo."""
 
+import fcntl
 import os
 import random
 import signal
@@ -9,7 +10,7 @@ import struct
 import operations
 import pytest
 from harness import processes
-from nodes import JOURNAL, Cluster, Refused, tree, wait_until
+from nodes import JOURNAL, Cluster, Refused, preloading, tree, wait_until
 
 BUSY_WRITER = """
 file = os.open('data', os.O_WRONLY)
@@ -457,3 +458,71 @@ def test_what_an_undo_makes_inherits_no_access_control_list(new_cluster, folder)
     cluster.lose_in_a_write(cluster[1], folder)
     cluster.roll_back(0)
     assert not [name for path in ("private", "removed") for name in os.listxattr(folder / path) if "acl" in name]
+
+
+WAITS_IN_A_CALL = """
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void gate(const char* from, const char* to) {
+  static int count;
+  if ((strstr(from, NAME) || strstr(to, NAME)) && access("../armed", F_OK) == 0 && ++count == COUNT && unlink("../armed") == 0)
+    while (access("../open", F_OK) != 0) usleep(1000);
+}
+int link(const char* from, const char* to) { return gate(from, to), syscall(SYS_link, from, to); }
+int rename(const char* from, const char* to) { return gate(from, to), syscall(SYS_rename, from, to); }
+int renameat2(int a, const char* from, int b, const char* to, unsigned flags) {
+  return gate(from, to), syscall(SYS_renameat2, a, from, b, to, flags);
+}
+"""
+
+
+@pytest.mark.parametrize(("work", "name", "count"), [
+    *(("mv data data.old", "/data", count) for count in (1, 2, 3)),
+    ("rm data", "/data", 1), ("mkdir made", "/left/", 1), ("rm data", "/kept.", 2)])
+def test_a_node_that_is_lost_as_its_undo_gives_a_name_back_ends_no_job_and_does_no_harm(new_node, folder, tmp_path, work, name, count):
+    (folder / "data").write_text("old")
+    before = tree(folder)
+    undoer = new_node(folder, 1, enter=preloading(f'#define NAME "{name}"\n#define COUNT {count}{WAITS_IN_A_CALL}', tmp_path / "waits.so"))
+    cluster = Cluster([new_node(folder, 0), undoer])
+    cluster[0].shell(work)
+    after = tree(folder)
+    cluster.quiesce(0)
+    (tmp_path / "armed").touch()
+    undoer.send("undo", **cluster.undo_request(0))
+    wait_until(lambda: not (tmp_path / "armed").exists())
+    try:
+        cluster.evict(undoer, may_wake=True)
+        cluster.roll_back(0)
+        assert tree(folder) == before
+        cluster[0].shell(work)
+    finally:
+        (tmp_path / "open").touch()
+    with pytest.raises(Refused):
+        undoer.receive()
+    assert tree(folder) == after
+    cluster.roll_back(0)
+    assert tree(folder) == before
+
+
+def test_a_node_that_is_lost_as_it_reopens_a_file_ends_no_job(new_cluster, folder):
+    (folder / "log").write_text("old")
+    cluster = new_cluster(2)
+    lost = cluster[1]
+    worker = lost.worker()
+    with (folder / "log").open() as leased:  # The lease holds the call in the kernel.
+        fcntl.fcntl(leased, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        worker.send("os.write(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_APPEND), b'late')")
+        wait_until(lambda: fcntl.fcntl(leased, fcntl.F_GETLEASE) == fcntl.F_UNLCK)
+        cluster.evict(lost, may_wake=True)
+        cluster.roll_back(0)
+    assert "fenced" in wait_until(lambda: lost.refusals)[0] and (folder / "log").read_text() == "old"
+
+
+def test_a_file_that_goes_as_it_is_reopened_is_made_anew(new_cluster, folder):
+    cluster = new_cluster(2)
+    cluster[1].worker().send("while True: libc.unlink(b'log')")
+    assert cluster[0].worker()("for _ in range(2000): os.close(os.open('log', os.O_WRONLY | os.O_CREAT))") is None
+    cluster.roll_back(0)
+    assert tree(folder) == {}

@@ -248,6 +248,7 @@ void LeftFolders::write(const Journal& journal, const Note& note) {
   with_room(link, [&] {
     ::unlink(draft.c_str());
     checked(::symlink(note.text().c_str(), draft.c_str()), "write " + shown(link));
+    journal.check_fence();  // Whoever fences this node removes its drafts.
     checked(::rename(draft.c_str(), link.c_str()), "write " + shown(link));
   });
   journals_[note.path] = &journal;

@@ -217,7 +217,9 @@ void OutputStates::on_rename(const std::string& from, const std::string& to) {
   for (Known& known : moved) {
     known.state.path.replace(0, from.size(), to);
     known.has_new_name = true;
-    known_[known.state.path] = known;
+    Known& replaced = known_[known.state.path];
+    known.was_there |= replaced.was_there;
+    replaced = known;
   }
   on_new_name(to);
 }

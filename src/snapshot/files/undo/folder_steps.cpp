@@ -49,6 +49,11 @@ bool is_at_or_under_any(const std::string& path, const std::set<std::string>& fo
 
 }  // namespace
 
+bool FolderSteps::only_hides(const Created& created) const {
+  return !made_anew_.contains(created.path) && created.path.size() <= noted_path_max &&
+         Place(created.path).status().value_or(Status()).is_folder();
+}
+
 void FolderSteps::prepare(const Created& created) {
   const Place place(created.path);
   if (!place.status().value_or(Status()).is_folder()) return;

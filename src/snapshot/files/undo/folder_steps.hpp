@@ -12,6 +12,8 @@ class FolderSteps {
  public:
   explicit FolderSteps(const Journal& journal) : journal_(journal) {}
 
+  // Whether `prepare` only writes a note, which a fenced node cannot do late.
+  [[nodiscard]] bool only_hides(const Created& created) const;
   // Call one of these before the record is reversed.
   void prepare(const Created& created);
   void prepare(const Removed& removed);

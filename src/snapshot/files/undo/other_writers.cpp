@@ -52,15 +52,17 @@ bool is_outsider(pid_t process, const std::vector<std::string>& writers) {
 
 // No file is examined, since it may be on a server that has stalled. The mode of a link in
 // /proc/PID/fd shows how the file was opened.
-std::map<std::string, pid_t> find_other_writers(const std::vector<std::string>& writers) {
-  std::map<std::string, pid_t> found;
+std::multimap<std::string, OtherWriter> find_other_writers(
+    const std::vector<std::string>& writers) {
+  std::multimap<std::string, OtherWriter> found;
   for (const std::string& name : list_folder("/proc")) {
     const pid_t process = std::atoi(name.c_str());
     if (process <= 0 || !is_outsider(process, writers)) continue;
     for (const std::string& descriptor : descriptors_of(process)) {
       struct stat link {};
       if (::lstat(descriptor.c_str(), &link) != 0 || (link.st_mode & S_IWUSR) == 0) continue;
-      if (const auto path = read_link(descriptor)) found.emplace(*path, process);
+      if (const auto path = read_link(descriptor))
+        found.emplace(*path, OtherWriter{process, descriptor});
     }
   }
   return found;

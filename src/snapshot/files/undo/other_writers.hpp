@@ -9,9 +9,14 @@
 
 namespace tocsin::snapshot::files {
 
-// The files that processes outside the jobs of these `writers` have open for writing, each with one
-// such process. Only this host's can be seen, and only this user's.
-[[nodiscard]] std::map<std::string, pid_t> find_other_writers(
+struct OtherWriter {
+  pid_t process = 0;
+  std::string descriptor;  // As /proc/PID/fd/NUMBER.
+};
+
+// The processes outside the jobs of these `writers` that have a file open for writing, by the path
+// that it has in their own mount namespace. Only this host's can be seen, and only this user's.
+[[nodiscard]] std::multimap<std::string, OtherWriter> find_other_writers(
     const std::vector<std::string>& writers);
 
 // The working folders of the same processes.

@@ -9,7 +9,8 @@
 #include <ranges>
 
 #include "base/overloaded.hpp"
-#include "snapshot/files/undo/other_writers.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/room.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
@@ -74,7 +75,8 @@ void Pass::run() {
   }
   renewals_.keep_times_of_others_files(journal_, version_);
   renewals_.publish(journal_, version_);
-  by_path(journal_.folder(), [this] { remove_history(); });
+  commit_progress();
+  remove_history();
   renewals_.keep_change_times(journal_, version_);
 
   progress_.reset();
@@ -88,22 +90,56 @@ void Pass::run() {
 
 template <typename Kind>
 void Pass::undo_by_path(const Step& step, const Kind& record) {
-  by_path(record.path, [&] {
-    std::map<std::string, std::optional<Sighting>> folders;  // By a name in each.
-    if constexpr (requires { record.folder; })
-      folders[record.path] = folder_without(step, record.path, record.folder);
-    if constexpr (requires { record.to_folder; })
-      folders[record.to] = folder_without(step, record.to, record.to_folder);
-    if constexpr (requires { folder_steps_.prepare(record); }) folder_steps_.prepare(record);
-    reverse(record);
-    for (const auto& [path, folder] : folders) {
-      restore_folder(path, folder);
-      if (folder && step.folders_left_ns)
-        renewals_.on_call_in(parent_of(path), *step.folders_left_ns);
-    }
-  });
-  unsynced_.insert({record.path, parent_of(record.path)});
+  commit_progress();
+  std::map<std::string, std::optional<Sighting>> folders;  // By a name in each.
+  if constexpr (requires { record.folder; })
+    folders[record.path] = folder_without(step, record.path, record.folder);
+  if constexpr (requires { record.to_folder; })
+    folders[record.to] = folder_without(step, record.to, record.to_folder);
+  bool is_done = false;
+  if constexpr (requires { reverse_revocably(record); }) is_done = reverse_revocably(record);
+  if (!is_done) {
+    by_path(record.path, [&] {
+      if constexpr (requires { folder_steps_.prepare(record); }) folder_steps_.prepare(record);
+      reverse(record);
+    });
+  }
+  for (const auto& [path, folder] : folders) {
+    restore_folder(path, folder);
+    if (folder && step.folders_left_ns)
+      renewals_.on_call_in(parent_of(path), *step.folders_left_ns);
+  }
+  unsynced_.insert(parent_of(record.path));
+  if constexpr (!std::is_same_v<Kind, Created>) unsynced_.insert(record.path);
   predecessors_.clear();
+}
+
+bool Pass::reverse_revocably(const Created& created) {
+  const Place place(created.path);
+  if (bin_.take(place) || !place.status()) return true;
+  if (!folder_steps_.only_hides(created)) return false;
+  folder_steps_.prepare(created);
+  return true;
+}
+
+bool Pass::reverse_revocably(const Removed& removed) const {
+  return removed.kept && !left_folders().has_any_at_or_under(removed.path) &&
+         bin_.link(Place(*removed.kept), Place(removed.path));
+}
+
+// The file has both names for a moment, and an undo that was interrupted may have left it so.
+bool Pass::reverse_revocably(const Renamed& renamed) const {
+  const Place from(renamed.path);
+  const Place to(renamed.to);
+  const std::optional<Status> moved = to.status();
+  if (!moved) return true;
+  if (moved->is_folder() || left_folders().has_any_at_or_under(renamed.path)) return false;
+  const std::optional<Status> present = from.status();
+  if (present ? present->id != moved->id || predecessors_.empty() : !bin_.link(to, from))
+    return false;
+  if (bin_.take(to)) return true;
+  journal_.check_fence();
+  throw Error(fmt::format("cannot rename {} back to {}", renamed.to, renamed.path));
 }
 
 // The folder of `path` as it should be once `step` is undone. A time later than the call left is
@@ -149,23 +185,10 @@ void Pass::undo_burst(const Step& step, const BurstStart& burst) {
   renewals_.on_touched(burst.path, burst.seen());
 }
 
-// A removal through the bin needs no CallStart, since it does no harm if this node is lost.
 void Pass::undo_creation(const Step& step, const Created& created) {
   check_as_audited(created.path);
   rescue_.before_removal(step, created.path);
-  const Place place(created.path);
-  const std::optional<Sighting> folder = folder_without(step, created.path, created.folder);
-  log_progress();
-  journal_.commit(*progress_);
-  if (bin_.take(place)) {
-    restore_folder(created.path, folder);
-    if (folder && step.folders_left_ns)
-      renewals_.on_call_in(parent_of(created.path), *step.folders_left_ns);
-    unsynced_.insert(parent_of(created.path));
-    predecessors_.clear();
-  } else {
-    undo_by_path(step, created);
-  }
+  undo_by_path(step, created);
   renewals_.on_removed(created.path);
 }
 
@@ -230,7 +253,7 @@ void Pass::copy_back(const Step& step, Removed removed) {
       log_restoring(id);
       return id;
     };
-    put_in_place(removed.path, make, [] { return true; });
+    with_room(removed.path, [&] { put_in_place(removed.path, make, [] { return true; }); });
   }
   undo_by_path(step, removed);  // It makes any other kind of file anew.
 }
@@ -240,7 +263,9 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
   if (is_unsure && !is_at_new_name(renamed)) return;
   const bool has_run =
       step.outcome == History::Outcome::succeeded && !history_.is_of_earlier_job(step);
-  if (step.leaves_ignored && (has_run || is_at_new_name(renamed)))
+  if (step.leaves_ignored && (has_run || is_at_new_name(renamed)) &&
+      Place(renamed.path).status().value_or(Status()).id !=
+          Place(renamed.to).status().value_or(Status()).id)
     renamed.path = vacancy_near(renamed.path);
   undo_by_path(step, renamed);
   renewals_.on_renamed(renamed.to, renamed.path);
@@ -258,22 +283,34 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
   const bool has_ended = step.outcome == History::Outcome::succeeded && predecessors_.empty();
   if (burst != nullptr && has_ended && burst->before == status->stamp) return;
 
-  if (kept_by_others_.contains(status->id)) {
-    // The job will make a new file, so nothing would ever fill this one again.
-    replace(step, path, size_needed);
-  } else if (!has_ended) {
-    replace_if_exposed(step, path, size_needed);
-  }
-  Descriptor file = open_to_undo(hold(step, path).get(), path, O_WRONLY);
-  if (!file) {  // It is a program that somebody is running.
-    replace(step, path, size_needed);
-    file = open_to_undo(hold(step, path).get(), path, O_WRONLY);
-  }
-  if (const std::optional<Status> opened = cached_status_of(file.get())) log_restoring(opened->id);
-  rescue_.before_change(step, file.get(), path);
-  journal_.check_fence();
-  restore(file.get());
-  rescue_.after_change(step, file.get());
+  with_room(path, [&] {
+    if (kept_by_others_.contains(status->id)) {
+      // The job will make a new file, so nothing would ever fill this one again.
+      replace(step, path, size_needed);
+    } else if (!has_ended) {
+      replace_if_exposed(step, path, size_needed);
+    }
+  });
+  with_room(path, [&] {
+    Descriptor file = open_to_undo(hold(step, path).get(), path, O_WRONLY);
+    if (!file) {  // It is a program that somebody is running.
+      replace(step, path, size_needed);
+      file = open_to_undo(hold(step, path).get(), path, O_WRONLY);
+    }
+    if (const std::optional<Status> opened = cached_status_of(file.get()))
+      log_restoring(opened->id);
+    rescue_.before_change(step, file.get(), path);
+    journal_.check_fence();
+    try {
+      restore(file.get());
+      // A file server says only now that it has no room.
+      if (burst == nullptr && journal_.is_networked()) sync_file(file.get(), path);
+    } catch (const NoRoom&) {
+      rescue_.after_change(step, file.get());  // The part that was written is nobody else's.
+      throw;
+    }
+    rescue_.after_change(step, file.get());
+  });
   unsynced_.insert(path);
 }
 
@@ -300,7 +337,7 @@ void Pass::free_lock(const Step& step, const Locked& locked) {
   if (status && status->is_pipe()) return free_pipe(locked, *status);
   if (!status || !status->is_regular()) return;
   const Descriptor original = hold(step, path);
-  if (!locked.is_shared) return replace(step, path, UINT64_MAX);
+  if (!locked.is_shared) return with_room(path, [&] { replace(step, path, UINT64_MAX); });
 
   // Most such files are inputs that nobody will lock exclusively. So one is copied only if it must
   // be, and the job goes on if it cannot be.
@@ -376,7 +413,7 @@ void Pass::relink_in_other_versions(const std::string& path, FileId replaced) {
       continue;
     const std::string draft = link + ".draft";
     ::unlink(draft.c_str());
-    checked(::link(path.c_str(), draft.c_str()), "make " + shown(draft));
+    with_room(draft, [&] { checked(::link(path.c_str(), draft.c_str()), "make " + shown(draft)); });
     checked(::rename(draft.c_str(), link.c_str()), "replace " + shown(link));
     unsynced_.insert(folder);
   }
@@ -392,7 +429,7 @@ void Pass::free_pipe(const Locked& locked, const Status& status) {
     make_pipe_like(status, pipe);
     return pipe.status().value_or(Status()).id;
   };
-  put_in_place(locked.path, make, [] { return true; });
+  with_room(locked.path, [&] { put_in_place(locked.path, make, [] { return true; }); });
 }
 
 void Pass::put_in_place(const std::string& path, const std::function<FileId(const Place&)>& make,
@@ -406,14 +443,14 @@ void Pass::put_in_place(const std::string& path, const std::function<FileId(cons
   journal_.commit(*progress_);
   try {
     const FileId id = make(copy);
-    by_path(path, [&] {
-      if (is_up_to_date()) checked(::rename(copy.c_str(), place.c_str()), "replace " + path);
-      restore_folder(path, folder);
-    });
+    // The next undo begins by removing the copy, so this rename cannot land late.
+    commit_progress();
+    if (is_up_to_date()) checked(::rename(copy.c_str(), place.c_str()), "replace " + path);
+    restore_folder(path, folder);
     if (copy.status()) throw_changed_by_others(path);
     copies_.insert(id);
   } catch (const Error&) {
-    ::unlink(copy.c_str());  // It may be what has filled the disk.
+    if (::unlink(copy.c_str()) == 0) restore_folder(path, folder);  // It may have filled the disk.
     throw;
   }
   unsynced_.insert(parent_of(path));
@@ -422,12 +459,17 @@ void Pass::put_in_place(const std::string& path, const std::function<FileId(cons
 // Such a process would go on writing to the original, which no longer has that name.
 void Pass::check_no_other_writer(const std::string& path) {
   if (!other_writers_) other_writers_ = find_other_writers(journal_.writers());
-  const auto writer = other_writers_->find(path);
-  if (writer == other_writers_->end()) return;
+  const auto [first, last] = other_writers_->equal_range(path);
+  // A process in a container may have another file at that path.
+  const auto writer = std::find_if(first, last, [&](const auto& each) {
+    const std::optional<Status> theirs = cached_status_of(each.second.descriptor);
+    return theirs && theirs->id == cached_status_of(path).value_or(Status()).id;
+  });
+  if (writer == last) return;
   throw Error(fmt::format(
       "{} has to be replaced by a copy, and process {} outside the job has it open for writing\n"
       "  If that file need not go back with the job, name it with --protect-ignore.",
-      path, writer->second));
+      path, writer->second.process));
 }
 
 // Such a node may have woken, or its cache have been flushed. So may one that was undoing.
@@ -447,11 +489,9 @@ bool Pass::is_copy(const std::string& path) const {
 
 // If this node is lost between the two records, the next undo knows what it may yet do.
 void Pass::by_path(const std::string& path, const std::function<void()>& action) {
-  journal_.check_fence();
-  log_progress();
   progress_->append(0, 0, CallStart{path});
   journal_.commit(*progress_);
-  action();
+  with_room(path, action);
   progress_->append(0, 0, Progress{version_});
 }
 
@@ -463,7 +503,7 @@ void Pass::log_restoring(FileId id) {
   restoring_committed_ = Clock::now();
 }
 
-void Pass::log_progress() {
+void Pass::commit_progress() {
   for (const std::string& path : std::exchange(unsynced_, {})) {
     if (journal_.is_synchronous()) sync_path(path);
   }
@@ -472,14 +512,14 @@ void Pass::log_progress() {
     progress.remainders.push_back({journal_.name_of(history_.logs[log]), size});
   }
   progress_->append(0, 0, std::move(progress));
+  journal_.commit(*progress_);
 }
 
 void Pass::remove_history() {
   for (const std::string& folder : journal_.versions(version_)) {
     for (const std::string_view kind : {"size.", "log.", "writes", "kept."}) {
       for (const std::string& path : Journal::files_in(folder, kind)) {
-        if (::unlink(path.c_str()) != 0 && errno != ENOENT)
-          throw_system_error("remove " + shown(path));
+        if (!bin_.take(Place(path))) by_path(journal_.folder(), [&] { reverse(Created{path}); });
       }
     }
     if (journal_.is_synchronous()) sync_path(folder);

@@ -6,6 +6,7 @@
 #include "snapshot/files/undo/distant_names.hpp"
 #include "snapshot/files/undo/folder_steps.hpp"
 #include "snapshot/files/undo/history.hpp"
+#include "snapshot/files/undo/other_writers.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/removal_bin.hpp"
 #include "snapshot/files/undo/renewals.hpp"
@@ -42,6 +43,11 @@ class Pass {
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const History::Step& step, const Kind& record);
+  // These use only calls that fail once this node is fenced (removal_bin.hpp), so its loss in one
+  // ends no job. They return false, and change nothing, for a step that needs any other call.
+  [[nodiscard]] bool reverse_revocably(const Created& created);
+  [[nodiscard]] bool reverse_revocably(const Removed& removed) const;
+  [[nodiscard]] bool reverse_revocably(const Renamed& renamed) const;
   [[nodiscard]] std::optional<Sighting> folder_without(const History::Step& step,
                                                        const std::string& path,
                                                        const std::optional<Sighting>& found) const;
@@ -64,7 +70,7 @@ class Pass {
   [[nodiscard]] bool is_copy(const std::string& path) const;
   void by_path(const std::string& path, const std::function<void()>& action);
   void log_restoring(FileId id);
-  void log_progress();
+  void commit_progress();
   void remove_history();
 
   const Journal& journal_;
@@ -81,7 +87,7 @@ class Pass {
   std::set<std::string> unsynced_;
   std::set<FileId> copies_;
   Renewals renewals_;
-  std::optional<std::map<std::string, pid_t>> other_writers_;
+  std::optional<std::multimap<std::string, OtherWriter>> other_writers_;
   FolderSteps folder_steps_{journal_};
   DistantNames distant_names_{history_};
   std::set<FileId> restoring_;

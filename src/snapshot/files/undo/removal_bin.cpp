@@ -1,9 +1,12 @@
 #include "snapshot/files/undo/removal_bin.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <cstdio>
+
+#include "snapshot/files/journal/left_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -30,8 +33,23 @@ bool RemovalBin::take(const Place& place) const {
   return true;
 }
 
+bool RemovalBin::link(const Place& source, const Place& place) const {
+  const std::string entry = join(path_, "file");
+  if (::link(source.c_str(), entry.c_str()) != 0) return false;
+  // NFS lacks the flag.
+  if (::renameat2(AT_FDCWD, entry.c_str(), AT_FDCWD, place.c_str(), RENAME_NOREPLACE) == 0 ||
+      (errno == EINVAL && !place.status() && ::rename(entry.c_str(), place.c_str()) == 0)) {
+    return true;
+  }
+  ::unlink(entry.c_str());
+  return false;
+}
+
 // The node has at most one call under way, which may land between the listing and the `rmdir`.
 void RemovalBin::close(const Journal& journal, const std::string& writer) {
+  for (const std::string& note : Journal::files_in(journal.path(left_folders_entry), "")) {
+    if (note.ends_with("." + writer)) ::unlink(note.c_str());
+  }
   const std::string bin = bin_of(journal, writer);
   for (int tries = 0; look_up(bin); ++tries) {
     if (tries == 2) {

@@ -2,7 +2,7 @@
 // has made its files again. An `unlink` that it had begun would then remove a new file, and no
 // fence can stop that. So an undo removes a file by renaming it into a folder of its own in the
 // journal, its *bin*. Whoever fences the node removes the bin, and a late `rename` fails, even if
-// it has already looked the folder up.
+// it has already looked the folder up. An undo gives a file a name through its bin too.
 #pragma once
 
 #include "snapshot/files/journal/journal.hpp"
@@ -20,8 +20,11 @@ class RemovalBin {
   // Removes what is at `place`, unless that is a folder. False if it is still there, as when it
   // lies on another mount than the journal.
   [[nodiscard]] bool take(const Place& place) const;
+  // Gives the file at `source` the vacant name `place` too. False if that cannot be done this way.
+  [[nodiscard]] bool link(const Place& source, const Place& place) const;
 
-  // For a writer that has been fenced. Throws Error.
+  // For a writer that has been fenced. It also removes that writer's drafts of notes on folders.
+  // Throws Error.
   static void close(const Journal& journal, const std::string& writer);
 
  private:

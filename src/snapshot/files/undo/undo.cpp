@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "snapshot/files/recording/name_locks.hpp"
+#include "snapshot/files/room.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/hidden_files.hpp"
@@ -20,9 +21,12 @@ constexpr std::string_view waiver_prefix = "waived.";
 
 bool claim(const Journal& journal, JobId job, std::uint64_t round, std::string_view part = "") {
   const std::string path = journal.path(fmt::format("claim.{}.{}{}", job_name(job), round, part));
-  const Descriptor claimed(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
-  if (!claimed && errno == EEXIST) return false;
-  if (!claimed) throw_system_error("make " + journal.name_of(path));
+  Descriptor claimed;
+  with_room(path, [&] {
+    claimed.reset(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
+    if (!claimed && errno != EEXIST) throw_system_error("make " + journal.name_of(path));
+  });
+  if (!claimed) return false;
   for (const std::string& other : Journal::files_in(journal.path(), "claim.")) {
     if (other != path) ::unlink(other.c_str());
   }

@@ -1,0 +1,22 @@
+# Calls that may land after their node is lost
+
+**Problem.** No fence stops a call by path that is already in the kernel. So a rollback ended the job if a silent node had been in any such call: 4 of 31 losses on a folder that caches as NFS does.
+Most were a model reopening its log, or the undo's own calls.
+
+| Call | Option | Verdict |
+|---|---|---|
+| `open` with `O_CREAT`, of a file that exists | Let the undo pass over it | Wrong: landing late, it makes the file again after the job has removed or renamed it |
+| | **Run it without the flag, and again with it if it fails** | It then changes nothing, so it needs no record and no lock either. The flag is put back in the register before any signal is delivered |
+| The undo renames a file back, or links a removed one | Link straight from the undo's bin | A `link` that has looked up its source lands even after the bin has gone |
+| | **Link into the bin, and rename out of it** | The fencer removes the bin, and a late `rename` fails. A rename back becomes four calls in place of one, and leaves both names for a moment, which the next undo recognizes |
+| The undo puts a copy in place | **Nothing** | It was harmless already, since the next undo first removes the copy |
+| The undo hides a folder | **The fencer removes the drafts of notes** | The node looks for the fence between writing a draft and renaming it |
+| The undo removes its records | **Through the bin** | A node that woke here would have removed the next version's `kept.INODE` |
+
+**Left.** The program's `open` that creates or truncates, its `rename` and its `unlink` can do harm, and still end the job. So do the undo's `chmod`, `utimensat`, `setxattr`, `mkdir` and renames of folders.
+A node that wakes may still set one folder's time back.
+
+## Fencing a file server's client without a copy
+
+It was not built. A client's dirty pages name the file by its handle, which is good for as long as the inode lives, and a server lets the owner write whatever the mode. So the job must go on in another inode.
+`copy_file_range` already makes that a clone where the server can. Waiting out an NFS 4 lease does not help either, as far as we know, since a client that holds no lock opens the file again and writes.
