@@ -45,19 +45,20 @@ StatesByPath index_by_path(const std::vector<OutputState>& states) {
 }
 
 // Hosts that write one file each see it at their cut, and only the last sees its final size.
-bool is_as_left(const StatesByPath& by_path, const std::string& path, const Preview& file,
+bool is_as_left(const StatesByPath& by_path, const OutputState& one, const Preview& file,
                 const Exemptions& exemptions) {
-  const auto [first, last] = by_path.equal_range(path);
+  const auto [first, last] = by_path.equal_range(one.path);
   const std::optional<Stamp>& stamp = file.stamp();
   const OutputState* latest = nullptr;
   for (const OutputState* state : std::ranges::subrange(first, last) | std::views::values) {
+    if (state->all_checksums != one.all_checksums) continue;  // It is on another host's own disk.
     if (!stamp || state->stamp.size != stamp->size) continue;
     if (latest == nullptr || state->changed_ns > latest->changed_ns) latest = state;
   }
   if (latest == nullptr) return false;
   const Difference difference = compare(*latest, file);
   return difference == Difference::none ||
-         (difference == Difference::unknown && exemptions.is_vouched_for(path));
+         (difference == Difference::unknown && exemptions.is_vouched_for(one.path));
 }
 
 bool may_go_on(const OutputState& state, Difference difference) {
@@ -371,7 +372,7 @@ void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) const
       continue;
     }
     const auto will_do = [&](const Preview& file) {
-      return is_as_left(by_path, state.path, file, exemptions_) ||
+      return is_as_left(by_path, state, file, exemptions_) ||
              may_go_on(state, compare(state, file));
     };
     if (will_do(Preview(state.path))) continue;
@@ -404,7 +405,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     if (!is_own && (is_open || !needs_look || !Journal::is_signed_by(state.journal, state.writer)))
       continue;
     const bool differs =
-        needs_look && !is_as_left(by_path, state.path, Preview(state.path), exemptions_);
+        needs_look && !is_as_left(by_path, state, Preview(state.path), exemptions_);
     if (differs && is_own && state.use != Use::changed) check(state, warnings);
     // An empty file may be only a mark, which the user may well remove.
     if (differs && !is_open && state.stamp.size > 0) {
