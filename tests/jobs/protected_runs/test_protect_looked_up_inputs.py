@@ -38,6 +38,17 @@ def test_signals_programs_caches_and_outputs_may_appear(next_run):
     assert start().wait() == 0
 
 
+def test_an_output_that_the_undo_brings_back_is_no_added_input(next_run):
+    def start():
+        return next_run().start(STEPS, "1:! cat result", "0:echo 1 >result", "@a", "0:rm result", "@b", ranks=2, nodes=2, flags=ON_DISK)
+
+    save_at(job := start(), "a")
+    go_on(job, "a", "b")
+    kill_all(job)
+    (job.folder / "b").touch()
+    assert start().wait() == 0
+
+
 def test_a_file_that_is_looked_for_once_between_checkpoints_is_polled(next_run):
     def start():
         return next_run().start(STEPS, "0:! cat STOP", "@a", "0:! cat STOP", "@b", flags=ON_DISK)

@@ -96,9 +96,8 @@ InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const
     std::erase_if(record.inputs, is_left_out);
     if (!resumes) continue;
     std::erase_if(record.aliases, [&](const Alias& alias) { return is_exempt_or_own(alias.path); });
-    std::erase_if(record.absences, [&](const Absence& absence) {
-      return cached_status_of(absence.path) && is_exempt_or_own(absence.path);
-    });
+    std::erase_if(record.absences,
+                  [&](const Absence& absence) { return is_exempt_or_own(absence.path); });
   }
 }
 
