@@ -227,7 +227,10 @@ void CheckpointServer::on_eviction(NodeId node) {
 void CheckpointServer::on_admission(NodeId node) {
   ++admitted_count_;
   loop_.post([this, node] {
-    view_.admit(node);
+    {
+      const auto closed = holdings_.gate().close();
+      view_.admit(node);
+    }
     disk_.on_admission();
     has_changed_ = true;
   });
