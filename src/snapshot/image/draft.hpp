@@ -54,6 +54,7 @@ class Draft {
   Table<Inode, 1 << 16> open_inodes;  // Of each open file. They are not written.
   Table<std::byte, 1 << 24> blob;
   std::span<const Inode> shared_inodes;  // See Exclusions.
+  bool has_protection_keys = false;      // The saving thread may then be unable to read some pages.
   bool overflowed = false;
 };
 

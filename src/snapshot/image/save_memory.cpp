@@ -83,6 +83,8 @@ class MemoryLister {
         begin_mapping(*line);
       } else if (key == "Anonymous:" || key == "Swap:") {
         has_written_pages_ |= take_number(rest) > 0;
+      } else if (key == "ProtectionKey:") {
+        draft_.has_protection_keys |= take_number(rest) != 0;
       } else if (key == "VmFlags:") {  // The last line about a mapping.
         mapping_.region.flags |= parse_flags(rest);
         note_memory_policy(mapping_.region);

@@ -125,9 +125,9 @@ void write_pages(Writer& writer, const Region& region, std::span<const Range> ru
   const bool is_hidden = (region.protection & PROT_READ) == 0;
   const auto protection = static_cast<int>(region.protection);
   if (is_hidden) raw::mprotect(region.range.pointer(), region.range.size(), protection | PROT_READ);
-  // A shared mapping may reach beyond its file. Reading there would raise SIGBUS, where a write
+  // Any other mapping may reach beyond its file. A copy would raise SIGBUS there, where a write
   // fails.
-  may_map &= (region.flags & Region::shared) == 0;
+  may_map &= region.kind == Region::Kind::anonymous && (region.flags & Region::shared) == 0;
   for (const Range& run : chosen) {
     if (may_map && run.size() >= huge_page_size / 2) {
       writer.add_through_mapping(run);
@@ -165,8 +165,8 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end) {
   writer.flush();
   writer.pad_to(layout.padded(writer.size()));
   // A page fault that waits for a disk would hold the address space, so only memory is mapped.
-  const bool may_map =
-      raw::fcntl(file, F_GET_SEALS) >= 0 && !is_in_folder && can_have_huge_shards();
+  const bool may_map = raw::fcntl(file, F_GET_SEALS) >= 0 && !is_in_folder &&
+                       can_have_huge_shards() && !draft.has_protection_keys;
   for (std::size_t size_class = 0; size_class < PageLayout::class_count; ++size_class) {
     if (!layout.has_class(size_class)) continue;
     const Range* runs = draft.runs.data();
