@@ -2,29 +2,16 @@
 
 namespace tocsin::messaging {
 
-void ThreadGate::take_mutex() {
-  if (mutex_.try_lock()) return;
+void ThreadGate::contend() {
   ++contenders_;
   mutex_.lock();
   --contenders_;
 }
 
-void ThreadGate::enter() {
-  take_mutex();
-  caller_.holds = true;
-  give_way();
-}
-
-void ThreadGate::leave() {
-  caller_.holds = false;
-  wake_sleeper();
-  mutex_.unlock();
-}
-
 void ThreadGate::enable_and_hold() {
   if (enabled_) return;  // Other threads then read it without the lock.
   enabled_ = true;
-  enter();
+  enter(caller_);
 }
 
 bool ThreadGate::lock_if_unattended() { return keep_if_unattended(std::unique_lock(mutex_)); }
@@ -33,7 +20,7 @@ bool ThreadGate::try_lock_if_unattended() {
   return keep_if_unattended(std::unique_lock(mutex_, std::try_to_lock));
 }
 
-bool ThreadGate::keep_if_unattended(std::unique_lock<std::mutex> lock) {
+bool ThreadGate::keep_if_unattended(std::unique_lock<BiasedMutex> lock) {
   if (!lock || has_sleeper_ || is_wanted_ || contenders_ > 0) return false;
   caller_ = {caller_.depth + 1, true};
   lock.release();

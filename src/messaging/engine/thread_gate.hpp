@@ -6,6 +6,8 @@
 #include <mutex>
 #include <utility>
 
+#include "messaging/engine/biased_mutex.hpp"
+
 namespace tocsin::messaging {
 
 // The library's global lock, with leader/followers waiting. It is used under MPI_THREAD_MULTIPLE,
@@ -32,12 +34,14 @@ class ThreadGate {
 
   // Calls are counted even while the lock is disabled, since a nested one may enable it.
   void lock() {
-    if (caller_.depth++ == 0 && enabled_) enter();
+    Caller& caller = own_caller();
+    if (caller.depth++ == 0 && enabled_) enter(caller);
   }
   void unlock() {
-    if (caller_.holds && caller_.depth == 1) leave();
+    Caller& caller = own_caller();
+    if (caller.holds && caller.depth == 1) leave(caller);
     // Last, so that a signal handler which calls MPI_Abort never waits for its own thread.
-    --caller_.depth;
+    --caller.depth;
   }
 
   [[nodiscard]] bool has_sleeper() const { return has_sleeper_; }
@@ -73,10 +77,28 @@ class ThreadGate {
   };
 
   void await_seizure();
-  bool keep_if_unattended(std::unique_lock<std::mutex> lock);
-  void take_mutex();
-  void enter();
-  void leave();
+  bool keep_if_unattended(std::unique_lock<BiasedMutex> lock);
+  void contend();
+  void take_mutex() {
+    if (!mutex_.try_lock()) contend();
+  }
+  void enter(Caller& caller) {
+    take_mutex();
+    caller.holds = true;
+    give_way();
+  }
+  void leave(Caller& caller) {
+    caller.holds = false;
+    wake_sleeper();
+    mutex_.unlock();
+  }
+  // Each use of `caller_` calls the dynamic linker, unless the compiler is made to keep its
+  // address.
+  [[nodiscard]] static Caller& own_caller() {
+    Caller* caller = &caller_;
+    asm("" : "+r"(caller));
+    return *caller;
+  }
 
   static inline thread_local constinit Caller caller_{};
 
@@ -85,7 +107,7 @@ class ThreadGate {
   bool has_sleeper_ = false;
   std::atomic<bool> is_wanted_ = false;
   std::atomic<int> contenders_ = 0;  // Threads that are blocked on the mutex.
-  std::mutex mutex_;
+  BiasedMutex mutex_;
   std::condition_variable_any seized_;
   std::condition_variable_any sleeper_woke_;
 };

@@ -1,0 +1,23 @@
+# A biased lock for the library
+
+**The problem.** Between checkpoints, MPI calls took 1.04 to 1.45 times as long as in an unprotected job on one node. A protected rank has a checkpoint thread, so each call
+took and released a mutex. So did each call of any job of several nodes, for the thread that resends frames. The mutex is hardly ever contended.
+
+| Option | |
+|---|---|
+| Park threads by signal wherever they are, with no lock | The image would hold the engine in the midst of a change, and a restore has to rebuild its links. Not built |
+| A spin lock that is released by a plain store | It halves the atomic instructions, but a contender could not sleep. Not built |
+| **Dekker's protocol, with `membarrier` on the rare side** | Chosen (`messaging/engine/biased_mutex.hpp`) |
+
+Nanoseconds for an `MPI_Irecv`, `MPI_Send` and `MPI_Wait` of one rank with itself. The machine was busy, and some runs took twice as long, so each figure is the best of five or more runs.
+
+| | Unprotected | Protected | Ratio |
+|---|--:|--:|--:|
+| A mutex | 114 | 163 | 1.43 |
+| The biased lock alone | 124 | 142 | 1.15 |
+| ... inlined, with one look-up of thread-local storage where there were several | 116 | 123 | 1.06 |
+
+Between two ranks the biased lock alone showed no gain (158 ns a streamed message, with either). With the inlining the best runs took 120 to 133 protected and 138 unprotected, which is within the noise.
+
+**The cost.** The library's thread interrupts the rank's core once for each revocation, four times a second at most, and the next 256 calls take the mutex.
+Where `membarrier` is forbidden, or several threads take turns calling MPI, the lock stays an ordinary mutex.
