@@ -42,4 +42,6 @@ The first rollback took 1.0 s before and 1.2 after. Its kill frees small pages (
 Those take 3 to 4 ms a MiB to touch, so allocating a buffer of 512 MiB took 1.6 to 2.4 s with them, 0.11 to 0.27 with huge pages that were just freed, and 0.22 to 0.35 with small ones.
 Buffers are allocated before the ranks are parked, and are reused.
 
+A restorer now checks its image while the files are undone. That can save the shorter of the two times, and was not measured alone.
+
 **Not done.** A rollback still reads each image twice, to check it and to load it, and has the kernel clear every page. To get under two copies, survivors must keep their pages.

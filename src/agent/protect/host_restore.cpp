@@ -82,6 +82,14 @@ void HostRestore::on_held() { count_down(); }
 
 void HostRestore::inspect(Handler done) { send_images(Kind::inspect, std::move(done)); }
 
+// An order that cannot be sent only leaves the check to the restore.
+void HostRestore::verify_images() const {
+  for (const auto& [process, part] : parts_) {
+    services_.channels.send(process, {Kind::verify, part.image.size, part.image.checksum},
+                            std::array{part.image.file.get()});
+  }
+}
+
 void HostRestore::restore(Handler done) { send_images(Kind::restore, std::move(done)); }
 
 void HostRestore::send_images(Kind order, Handler done) {

@@ -24,6 +24,8 @@ class HostRestore {
   void prepare(Handler done);
   // Has each look for what would keep it from being restored after the undo.
   void inspect(Handler done);
+  // Has the held processes check their images, so that they do so while the files are undone.
+  void verify_images() const;
   // Turns them into the saved processes, which stay parked.
   void restore(Handler done);
   void resume();

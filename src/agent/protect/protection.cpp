@@ -147,6 +147,7 @@ void Protection::inspect(const protocol::Plan& plan, const std::function<void(Ph
 // Newer versions become void before any file changes, but not for an undo that would be refused.
 void Protection::undo(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done) {
   has_undone_ = true;
+  if (current_->restore) current_->restore->verify_images();
   const auto change_files = [=, this] {
     files_.undo(plan, settled_.job, current_->lifetime, finishing(done));
   };

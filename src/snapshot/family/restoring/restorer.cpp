@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 #include "base/checksum.hpp"
 #include "base/pipe.hpp"
@@ -109,6 +110,7 @@ int run_restorer() {
   agent_end.reset();
   while (channel.has_backlog()) channel.flush();
 
+  bool is_verified = false;
   while (auto order = orders.receive()) {
     order->descriptors[0].reset(image::open_shard(order->descriptors[0].release(), O_RDONLY));
     if (order->message.kind == CheckpointMessage::Kind::inspect) {
@@ -116,7 +118,11 @@ int run_restorer() {
       orders.send({CheckpointMessage::Kind::inspected});
       continue;
     }
-    if (!is_intact(*order)) {
+    if (order->message.kind == CheckpointMessage::Kind::verify) {
+      is_verified = is_intact(*order);
+      continue;
+    }
+    if (!std::exchange(is_verified, false) && !is_intact(*order)) {
       orders.send(CheckpointMessage::with_text(CheckpointMessage::Kind::damaged,
                                                "its image arrives here damaged"));
       continue;
