@@ -140,7 +140,7 @@ Description Description::read(int file, std::uint64_t offset) {
   image.run_offsets.reserve(image.runs.size());
   for (const Range& run : image.runs)
     image.run_offsets.push_back(cursor.offset() + layout.take_offset(run));
-  cursor.skip(layout.size());
+  cursor.skip(layout.padded(layout.size()));
   return image;
 }
 
