@@ -43,5 +43,7 @@ Those take 3 to 4 ms a MiB to touch, so allocating a buffer of 512 MiB took 1.6 
 Buffers are allocated before the ranks are parked, and are reused.
 
 A restorer now checks its image while the files are undone. That can save the shorter of the two times, and was not measured alone.
+In one more run with it, at a load of 170 on 32 cores, six pauses took 2.5, 2.3, and then 1.0 to 1.1 copies, and five rollbacks 27, and then 2.9 to 4.5.
+The two long pauses came before the first rollback, while the ranks' own memory was still in small pages.
 
 **Not done.** A rollback still reads each image twice, to check it and to load it, and has the kernel clear every page. To get under two copies, survivors must keep their pages.

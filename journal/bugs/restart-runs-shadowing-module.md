@@ -7,7 +7,10 @@
 **Fix.** An interpreter reports the script on its command line, whatever its name (`preload/opened_scripts.cpp`). After a death, the job ends if a process reads a script
 that has a known one's name and other bytes, and has come to its path since the job began (`agent/code/script_record.hpp`).
 
-**Test.** The last four of tests/jobs/same_code/test_changed_scripts.py.
+**Then.** That ended a task farm whose new task had a `run.sh` of its own. Now only modules of one main script, and scripts in `PATH`, can shadow each other.
+One script that imports `a/model.py`, and after a restart a new `b/model.py`, is still ended.
+
+**Test.** The last five of tests/jobs/same_code/test_changed_scripts.py.
 
 **Left.** Each of these looks the same as something that sound jobs do, so a refusal would end those.
 

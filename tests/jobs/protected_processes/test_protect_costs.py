@@ -80,4 +80,4 @@ def cost_of_checkpoint(folder, model, ranks, nodes):
 
 def test_a_ranks_share_of_a_checkpoint_does_not_grow_with_the_job(tmp_path, model):
     small, large = (cost_of_checkpoint(tmp_path / str(ranks), model, ranks, nodes) for ranks, nodes in [(2, 2), (24, 4)])
-    assert small < 250 and large < 250  # It is 60 to 90. A search of /proc by each rank makes it thousands.
+    assert small < 600 and large < 600  # It is 60 to 90, and more if parking has to poll. A search of /proc by each rank makes it thousands.
