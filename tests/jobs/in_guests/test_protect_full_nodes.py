@@ -12,23 +12,31 @@ SIZES = {"steady": [FULL], "growing": [1, FULL // 2, FULL], "spiking": [1, FULL,
 IN_CGROUP = ["sh", "-c", 'echo $$ >/sys/fs/cgroup/job/cgroup.procs; exec "$@"', "sh"]
 
 
-@pytest.mark.parametrize("sizes", SIZES.values(), ids=SIZES)
-def test_nothing_is_killed_for_memory(job, new_guests, full, sizes):
+@pytest.fixture
+def guests(new_guests, full):
     if not full:
         pytest.skip("on an overloaded machine a guest stalls until it is evicted: pass --full")
-
-    def kills(nodes):
-        return guests.run_on_each(nodes, "grep 'oom_kill ' /sys/fs/cgroup/job/memory.events")
-
     guests = new_guests(3).start_nfs()
     guests.run(0, "modprobe nfsv3; mkdir /nfs3; mount -t nfs -o vers=3 g0:/disk/export /nfs3")
     guests.run_on_each(guests.nodes,
                        f"cd /sys/fs/cgroup; echo +memory >cgroup.subtree_control; mkdir job; echo {LIMIT}M >job/memory.max")
+    return guests
+
+
+def start(job, guests, sizes):
     job.plan(program("fills_memory"), job.folder, *sizes, ranks=2, nodes=3, network=guests,
              flags=["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "/nfs3/saved", "--wdir", "/nfs3",
                     "--spare-nodes", 1, "--outage-timeout", "5m"])
     for node in guests.nodes:
         job.start_node(node, prefix=IN_CGROUP)
+
+
+@pytest.mark.parametrize("sizes", SIZES.values(), ids=SIZES)
+def test_nothing_is_killed_for_memory(job, guests, sizes):
+    def kills(nodes):
+        return guests.run_on_each(nodes, "grep 'oom_kill ' /sys/fs/cgroup/job/memory.events")
+
+    start(job, guests, sizes)
     for stage in range(len(sizes)):
         (job.folder / f"stage.{stage}").touch()
         job.wait_for_output(f"^holding stage={stage}")
@@ -43,3 +51,15 @@ def test_nothing_is_killed_for_memory(job, new_guests, full, sizes):
     (job.folder / "stop").touch()
     assert job.wait() == 0 and len(job.records("passed")) == 2
     assert kills([0, 2]) == ["oom_kill 0\n"] * 2
+
+
+def test_a_file_server_that_stalls_amid_the_images_evicts_nobody(job, guests):
+    start(job, guests, [100])
+    job.wait_for_output("^holding")
+    job.launch(*guests.enter(0), tool("tocsin"), "checkpoint", "--timeout", "5m")
+    guests.run(0, "until find /disk/export -path '*/drafts.*' -size +4M | grep -q .; do sleep 0.1; done; rpc.nfsd 0")
+    job.wait_for_output("has waited 10 s for the disk")
+    guests.run(0, "exportfs -r; rpc.nfsd --grace-time 10 8")
+    job.wait_for_output("is on disk")
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and not job.events("eviction") and not job.events("rollback")
