@@ -22,5 +22,5 @@ MiB written by successive flushes of 40 MiB (`tests/store/part_delta_test.cpp`).
 | 3 MiB change | 40 | 3 | 3 |
 | 30 MiB change | 40 | 40 | 30 |
 
-**Cost.** One more pass of XXH3 on the disk's thread. A base may hold dead blocks, up to half of it. It is used again only if its size and time are unchanged, and is not read, so silent damage to it reaches later flushes; their parity covers that.
+**Cost.** One more pass of XXH3 on the disk's thread. It has 128 bits, since a block may match at any offset: with 64, a node of 100 GiB would collide once in 10^8 flushes. A base may hold dead blocks, up to half of it. It is used again only if its size and time are unchanged, and is not read, so silent damage to it reaches later flushes; their parity covers that.
 Where `link` fails, every flush is whole. Images that go [straight to the folder](folder-tier.md) are still written whole.

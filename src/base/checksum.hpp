@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <utility>
 
 #include "base/wire.hpp"
 
@@ -10,7 +11,11 @@ namespace tocsin {
 
 [[nodiscard]] std::uint64_t checksum(ByteView bytes);
 
-// The same value, for bytes that arrive in pieces. It takes memory only while it has some.
+// The 128-bit XXH3, for telling bytes apart among very many.
+using WideChecksum = std::pair<std::uint64_t, std::uint64_t>;
+[[nodiscard]] WideChecksum wide_checksum(ByteView bytes);
+
+// The value of `checksum`, for bytes that arrive in pieces. It takes memory only while it has some.
 class RunningChecksum {
  public:
   void add(ByteView piece);

@@ -282,7 +282,7 @@ LastPart Folder::write_changes(int top, int folder, const Flush& flush, const Se
   const auto name_of_file = [&](PartFile which) {
     return name_of(flush) / path_of(flush, seat.node, which).filename();
   };
-  const PartBlocks blocks(pieces);
+  const PartBlocks blocks(pieces, [this] { note_progress(); });
   LastPart next{blocks.checksums(), name_of_file(PartFile::base)};
   if (blocks.suits(last.base_offsets, last.blocks) && stamp_of(top, last.base) == last.base_stamp &&
       ::linkat(top, last.base.c_str(), folder, next.base.filename().c_str(), 0) == 0) {

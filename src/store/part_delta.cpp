@@ -20,13 +20,15 @@ constexpr std::uint64_t gain_min = 8 << 20;
 
 }  // namespace
 
-PartBlocks::PartBlocks(const std::vector<ByteView>& pieces) {
+PartBlocks::PartBlocks(const std::vector<ByteView>& pieces,
+                       const std::function<void()>& on_progress) {
   for (ByteView rest : pieces) {
     size_ += rest.size();
     while (!rest.empty()) {
       const ByteView bytes = take_front(rest, block_size);
-      blocks_.push_back({bytes, checksum(bytes)});
+      blocks_.push_back({bytes, wide_checksum(bytes)});
     }
+    on_progress();
   }
 }
 
@@ -37,8 +39,8 @@ BlockSet PartBlocks::checksums() const {
 }
 
 bool PartBlocks::suits(const BlockOffsets& base, const BlockSet& previous) const {
-  const auto is_in_base = [&](std::uint64_t block) { return base.contains(block); };
-  const auto is_missed = [&](std::uint64_t block) {
+  const auto is_in_base = [&](WideChecksum block) { return base.contains(block); };
+  const auto is_missed = [&](WideChecksum block) {
     return !base.contains(block) && previous.contains(block);
   };
   return size_of(is_in_base) >= gain_min && size_of(is_missed) < size_ / gain_divisor &&
@@ -47,7 +49,7 @@ bool PartBlocks::suits(const BlockOffsets& base, const BlockSet& previous) const
 
 PartBlocks::File PartBlocks::make_base(const BlockSet& previous) const {
   const std::uint64_t unchanged =
-      size_of([&](std::uint64_t block) { return previous.contains(block); });
+      size_of([&](WideChecksum block) { return previous.contains(block); });
   return unchanged >= std::max(gain_min, size_ / gain_divisor) ? select(previous) : File{};
 }
 
@@ -85,7 +87,7 @@ PartBlocks::File PartBlocks::select(const BlockSet& wanted) const {
   return file;
 }
 
-std::uint64_t PartBlocks::size_of(const std::function<bool(std::uint64_t)>& counts) const {
+std::uint64_t PartBlocks::size_of(const std::function<bool(WideChecksum)>& counts) const {
   std::uint64_t size = 0;
   for (const Block& block : blocks_) size += counts(block.checksum) ? block.bytes.size() : 0;
   return size;

@@ -11,13 +11,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <tuple>
-#include <unordered_map>
-#include <unordered_set>
 #include <vector>
 
+#include "base/checksum.hpp"
 #include "base/wire.hpp"
 
 namespace tocsin::store {
@@ -33,8 +34,8 @@ struct PartExtent {
 };
 
 // Blocks are known by their checksums.
-using BlockSet = std::unordered_set<std::uint64_t>;
-using BlockOffsets = std::unordered_map<std::uint64_t, std::uint64_t>;
+using BlockSet = std::set<WideChecksum>;
+using BlockOffsets = std::map<WideChecksum, std::uint64_t>;
 
 // A part, cut into blocks. It refers to the bytes that it was given.
 class PartBlocks {
@@ -44,7 +45,8 @@ class PartBlocks {
     BlockOffsets offsets;
   };
 
-  explicit PartBlocks(const std::vector<ByteView>& pieces);
+  // Calls `on_progress` after each piece.
+  PartBlocks(const std::vector<ByteView>& pieces, const std::function<void()>& on_progress);
 
   [[nodiscard]] BlockSet checksums() const;
   // Where the blocks are in the part, if that is written whole. It can then be the next base.
@@ -60,11 +62,11 @@ class PartBlocks {
  private:
   struct Block {
     ByteView bytes;
-    std::uint64_t checksum = 0;
+    WideChecksum checksum;
   };
 
   [[nodiscard]] File select(const BlockSet& wanted) const;
-  [[nodiscard]] std::uint64_t size_of(const std::function<bool(std::uint64_t)>& counts) const;
+  [[nodiscard]] std::uint64_t size_of(const std::function<bool(WideChecksum)>& counts) const;
 
   std::vector<Block> blocks_;
   std::uint64_t size_ = 0;
