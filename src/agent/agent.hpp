@@ -52,6 +52,9 @@ struct AgentSettings {
   Duration pause_tolerance = 3s;
   std::optional<Duration> stall_timeout = 30s;      // Empty means never.
   std::optional<Duration> progress_warning = 5min;  // Empty means never.
+  // Saves the rest of an allocation that a hang would waste. It is off because a long computation
+  // looks the same: set it if the longest time without MPI is known. journal/hung-and-slow-jobs.md.
+  std::optional<Duration> hang_timeout;
   Duration outage_timeout = 5min;
   bool checksums = true;  // Whether data between nodes is checked from end to end.
   std::optional<std::size_t> overlay_degree;  // An upper limit. Empty: chosen by job size.

@@ -48,6 +48,15 @@ struct IdleReport {
   static auto fields(auto& self) { return std::tie(self.attempt, self.processes); }
 };
 
+// See waits/hang_watch.hpp.
+struct HangReport {
+  // `empty` is a node that has long had no process between MPI_Init and MPI_Finalize.
+  enum class State : std::uint8_t { running, empty, stuck };
+  std::uint16_t attempt = 0;
+  State state = State::running;
+  static auto fields(auto& self) { return std::tie(self.attempt, self.state); }
+};
+
 // See protect/journal_exchange.hpp.
 struct JournalOffer {
   std::uint64_t number = 0;
@@ -71,7 +80,7 @@ struct Welcome {
   static auto fields(auto& self) { return std::tie(self.briefing, self.announcements, self.run); }
 };
 
-using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, JournalOffer,
+using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport, JournalOffer,
                                   JournalReceipt, Welcome>;
 
 }  // namespace tocsin::agent

@@ -165,7 +165,7 @@ status::CommandResult NodeAgent::obey(const status::Command& command) {
 status::NodeSnapshot NodeAgent::take_snapshot() {
   status::NodeSnapshot snapshot =
       status_history_.snapshot(job_.attempt(), checkpoint_server_, host_health_.exclusions());
-  if (protection_) snapshot.milliseconds_lost = protection_->time_lost() / 1ms;
+  if (protection_) snapshot.time_lost = protection_->time_lost();
   return snapshot;
 }
 
@@ -394,6 +394,7 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
   std::visit(Overloaded{
                  [&](const SpawnRequest& wanted) { job_.on_spawn_request(wanted); },
                  [&](const SpawnReply& done) { job_.attempt().spawner().on_done(done); },
+                 [&](const HangReport& hang) { job_.attempt().hang_watch().on_report(from, hang); },
                  [&](const IdleReport& report) {
                    job_.attempt().progress_monitor().on_report(from, report);
                  },

@@ -40,6 +40,9 @@ struct ProtectSettings {
   std::string journal;
   snapshot::files::JournalState journal_state;
   bool has_begun = false;
+  // Wins back the speed that one slow host takes from the job. It is off because uneven work then
+  // costs a spare: set it on a cluster whose hosts do slow down. journal/hung-and-slow-jobs.md.
+  bool replaces_slow_hosts = false;
   bool adopts_files = false;
   bool was_stopped = false;            // The folder had `stopped_mark` at the launch.
   std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.

@@ -16,6 +16,7 @@ void ProcessSlot::reset() {
   ending = Ending::unwatched;
   may_execute = false;
   operations = 0;
+  waited = Duration();
   liveness_lock.reset();
   wait.erase();
   blocked_since = Instant();

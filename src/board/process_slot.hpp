@@ -47,13 +47,17 @@ class ProcessSlot {
   // Counts the sends and receives that the process has begun, and the collectives that it has
   // finished. A process that waits, polls or spins leaves it unchanged.
   alignas(64) std::atomic<std::uint64_t> operations;
+  std::atomic<Duration> waited;  // In all, in blocking calls that had nothing to do.
 
   // Prepares the slot for a new process.
   void reset();
 
-  // Called by the process, under the library's lock, so the increment need not be atomic.
+  // Called by the process, under the library's lock, so the additions need not be atomic.
   void count_operation() {
     operations.store(operations.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
+  void count_wait(Duration time) {
+    waited.store(waited.load(std::memory_order_relaxed) + time, std::memory_order_relaxed);
   }
   // Called by the process after each collective.
   void record(CollectiveCount done) {

@@ -63,7 +63,7 @@ struct Given {
   bool version = false;
 };
 
-std::optional<Duration> parse_progress_warning(const std::string& text) {
+std::optional<Duration> parse_idle_time(const std::string& text) {
   if (text == "never") return std::nullopt;
   const Duration delay = parse_duration(text);
   // A rank publishes a blocked call only after a delay (board/blocked_call.hpp).
@@ -153,7 +153,9 @@ std::vector<Flag> flags_for(Given& given) {
     {{"--outage-timeout"}, {"TIME"}, "How long to wait for a majority, or for a network-wide fault to end (5m)",
      duration_into(job.outage_timeout)},
     {{"--progress-warning"}, {"TIME"}, "After this long without progress, print what the ranks wait for; or `never` (5m)",
-     [&](Words values) { job.progress_warning = parse_progress_warning(values[0]); }},
+     [&](Words values) { job.progress_warning = parse_idle_time(values[0]); }},
+    {{"--hang-timeout"}, {"TIME"}, "Roll back, restart or end a job that has begun no MPI operation for this long (never)",
+     [&](Words values) { job.hang_timeout = parse_idle_time(values[0]); }},
     {{"--checkpoint-memory"}, {"SIZE"}, "What a node may spend on checkpoints, such as 8G; `auto` leaves the ranks room to grow (auto)",
      [&](Words values) { job.checkpoint_room.memory_max = values[0] == "auto" ? UINT64_MAX : parse_size(values[0]); }},
     {{"--checkpoint-spill"}, {"FOLDER"}, "On each node's own disk, for what does not fit; or `none` ($TMPDIR or /var/tmp)",
@@ -233,6 +235,11 @@ std::vector<Flag> flags_for(Given& given) {
      [&](Words) {
        given.needs_protect = "--protect-discard";
        given.protection.discards = true;
+     }},
+    {{"--replace-slow"}, {}, "With --protect: move ranks from a host that holds up the job to a spare",
+     [&](Words) {
+       given.needs_protect = "--replace-slow";
+       given.protection.replaces_slow_hosts = true;
      }},
     {{"--bind-to"}, {"WHAT"}, "An equal `share` of the cores, a `core`, `numa`, `socket`, or `none` (share if NUMA)",
      [&](Words values) { apply_bind_to(values[0], options.binding); }},

@@ -31,7 +31,7 @@ void poll_in_vain() {
 
 }  // namespace
 
-// Usage: hangs deadlock|outside|aborts|listens|polls|polls-alone
+// Usage: hangs deadlock|outside|aborts|listens|polls|polls-alone|lags
 int main(int argc, char** argv) {
   int rank = 0;
   int provided = 0;
@@ -55,6 +55,7 @@ int main(int argc, char** argv) {
       }
       while (exists("hang")) ::usleep(1000);
     }
+    if (rank == 1 && mode == "lags") ::usleep(200'000);
     stops = exists("stop") ? 1 : 0;
     MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX,
                   mode == "polls-alone" ? MPI_COMM_SELF : MPI_COMM_WORLD);

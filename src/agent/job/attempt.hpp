@@ -12,6 +12,8 @@
 #include "agent/job/termination.hpp"
 #include "agent/network/connection_manager.hpp"
 #include "agent/output/flusher.hpp"
+#include "agent/waits/busy_gauge.hpp"
+#include "agent/waits/hang_watch.hpp"
 #include "agent/waits/progress_monitor.hpp"
 #include "base/lifetime.hpp"
 #include "protocol/recovery/placement.hpp"
@@ -92,6 +94,8 @@ class Attempt final : Process::Observer {
   [[nodiscard]] FailureAttribution& attribution() { return attribution_; }
   [[nodiscard]] Termination& termination() { return termination_; }
   [[nodiscard]] ProgressMonitor& progress_monitor() { return progress_monitor_; }
+  [[nodiscard]] HangWatch& hang_watch() { return hang_watch_; }
+  [[nodiscard]] const BusyGauge& busy_gauge() const { return busy_gauge_; }
 
  private:
   void on_request(Process& process, board::AgentRequest request,
@@ -134,6 +138,8 @@ class Attempt final : Process::Observer {
   FailureAttribution attribution_;
   Termination termination_;
   ProgressMonitor progress_monitor_{context_, local_processes_, number_};
+  HangWatch hang_watch_{context_, local_processes_, attribution_, number_, hosts()};
+  BusyGauge busy_gauge_{context_.loop, local_processes_};
   enum class Search : std::uint8_t { not_begun, running, done };
   Search wrapper_search_ = Search::not_begun;
   bool has_warned_of_corruption_ = false;

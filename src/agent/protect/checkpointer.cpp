@@ -33,6 +33,7 @@ constexpr std::uint64_t has_parked = 4;
 constexpr std::uint64_t is_blocked = 8;
 constexpr std::uint64_t all_have_advanced = 16;
 constexpr std::uint64_t none_has_advanced = 32;
+constexpr std::uint64_t is_standing_still = 64;
 
 // A host's note when it is ready. No image may hold a link to a process that has departed, whose
 // announcement may still be on its way.
@@ -42,9 +43,11 @@ struct Population {
   std::vector<ProcessId> last_spawned;
   std::uint64_t image_bytes = 0;  // As predicted.
   NodeId host{};
+  std::optional<std::uint8_t> busy_percent;
 
   static auto fields(auto& self) {
-    return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes, self.host);
+    return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes, self.host,
+                    self.busy_percent);
   }
 };
 
@@ -55,15 +58,6 @@ struct Remark {
 
   static auto fields(auto& self) { return std::tie(self.leaver, self.shared); }
 };
-
-OutlivedCheckpoints::Counts count_operations(const LocalProcesses& processes) {
-  OutlivedCheckpoints::Counts counts;
-  for (const Process& process : processes.processes() | std::views::values) {
-    if (process.stage() < ExitRecord::Stage::finalizing)
-      counts[process.id()] = process.slot().operations;
-  }
-  return counts;
-}
 
 // Where the ranks will be once the host whose turn it is has left.
 protocol::Placement placement_after_departure(const ProtectServices& services) {
@@ -139,8 +133,11 @@ void Checkpointer::on_demand() {
     is_resting_ = true;
     timer_.start(interval_.next_due(Clock::now()));
   }
-  const bool is_wanted = must_halt() || services_.demands.wanted_stamp() > confirmed_stamp_;
-  if (is_resting_ && is_wanted) timer_.start(Duration::zero());
+  if (is_resting_ && is_wanted()) timer_.start(Duration::zero());
+}
+
+bool Checkpointer::is_wanted() const {
+  return must_halt() || services_.demands.wanted_stamp() > confirmed_stamp_;
 }
 
 // Then a rollback is about to follow, which would repeat whatever the others did until it.
@@ -220,14 +217,27 @@ bool Checkpointer::is_past_finalize() const {
 void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   if (obstacle) return note(*obstacle);
   Attempt& attempt = services_.attempt;
-  const Population population{snapshot_->spawned(), attempt.early_exits().take_recent(),
+  const Population population{snapshot_->spawned(),
+                              attempt.early_exits().take_recent(),
                               attempt.local_processes().last_spawned(),
-                              snapshot_->predicted_bytes(), context_.settings.self};
+                              snapshot_->predicted_bytes(),
+                              context_.settings.self,
+                              attempt.busy_gauge().percent()};
   const auto finding = outlived_.examine(count_operations(attempt.local_processes()));
   vote({.flags = (deadlock_check_.is_blocked(attempt.local_processes()) ? is_blocked : 0) |
                  (finding.all_have_advanced ? all_have_advanced : 0) |
-                 (finding.none_has_advanced ? none_has_advanced : 0),
+                 (finding.none_has_advanced ? none_has_advanced : 0) |
+                 (awaits_progress() ? is_standing_still : 0),
         .notes = {wire::encode(population)}});
+}
+
+// With --hang-timeout, a job that is well soon begins another MPI operation. So a periodic
+// checkpoint waits for one, or else the rollback that is to cure a hang would restore it.
+bool Checkpointer::awaits_progress() {
+  if (!context_.settings.hang_timeout || is_wanted()) return false;
+  const OperationCounts counts = count_operations(services_.attempt.local_processes());
+  if (!counts_when_due_) counts_when_due_ = counts;
+  return counts == counts_when_due_;
 }
 
 void Checkpointer::on_decided(const protocol::Decided& decided) {
@@ -262,9 +272,11 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   for (const auto& block : services_.attempt.placement().blocks())
     roster_.nodes.push_back(block.node);
   bytes_of_host_.clear();
+  busy_percents_.clear();
   for (const Bytes& note : decision.notes) {
     const auto host = wire::decode<Population>(note);
     if (!host) continue;
+    if (host->busy_percent) busy_percents_[host->host] = *host->busy_percent;
     bytes_of_host_[host->host] = host->image_bytes;
     roster_.spawned.insert(roster_.spawned.end(), host->spawned.begin(), host->spawned.end());
     std::ranges::copy(host->last_spawned, std::back_inserter(roster_.last_spawned));
@@ -281,14 +293,20 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   deadlock_check_.reset();
   blocked_since_.reset();
   deadlock_wait_.reset();
+  if ((decision.flags & is_standing_still) != 0) {
+    resume();
+    return postpone();
+  }
 
   ++stamp_;
   obstacles_.begin_try();
   parked_at_ = Clock::now();
+  cost_.before = end_stretch();
   question_ = Question::parked;
   if (is_past_finalize()) return vote({.flags = 0});
   spawn_hold_.set_parked(true);
   services_.attempt.progress_monitor().set_parked(true);
+  services_.attempt.hang_watch().set_parked(true);
   snapshot_->park(std::max(retry_delay_, retry_delay_min),
                   std::bind_front(&Checkpointer::on_parked, this));
 }
@@ -344,7 +362,7 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
 }
 
 void Checkpointer::on_saving_decided(const Decision& decision) {
-  pause_ = Clock::now() - parked_at_;
+  cost_.pause = end_stretch().length;
   leaver_.reset();
   std::optional<snapshot::files::SharedNamelessFile> shared;
   for (const Bytes& note : decision.notes) {
@@ -415,6 +433,7 @@ store::Version Checkpointer::version() const {
 
 void Checkpointer::on_all_saved() {
   retry_delay_ = {};
+  counts_when_due_.reset();
   spawn_hold_.on_taken();
   processor_time_before_ = processor_time();
   snapshot_->publish(version(), roster_, [this](const std::optional<Obstacle>& obstacle) {
@@ -443,17 +462,18 @@ void Checkpointer::check_leavers_files() {
 void Checkpointer::on_confirmed(const store::Version& version, const std::string& error) {
   if (!error.empty()) return note({false, error});
   confirmed_stamp_ = version.stamp;
-  // The store's work takes cores from the ranks, each of which loses its share.
-  const std::size_t ranks = services_.attempt.local_processes().processes().size();
-  const Duration work = processor_time() - processor_time_before_;
-  interval_.on_measured(pause_ + work / std::max<std::size_t>(ranks, 1));
-  interval_.on_taken(parked_at_ + pause_);
+  cost_.after = end_stretch();
+  // A spare has no rank to delay, and must not set the pace.
+  if (services_.attempt.placement().has_ranks(context_.settings.self))
+    cost_.store_processor_time = processor_time() - processor_time_before_;
+  interval_.on_measured(cost_.total());
+  interval_.on_taken(parked_at_ + cost_.pause);
   if (halts_) {
     halted_at_ = version;
     snapshot_->halt();
   } else {
     is_resting_ = true;
-    timer_.start(interval_.next_due(parked_at_ + pause_));
+    timer_.start(interval_.next_due(parked_at_ + cost_.pause));
     on_demand();
   }
 
@@ -464,11 +484,22 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
                           {"ranks", roster_.rank_count},
                           {"state", "saved"},
                           {"parked_ns", wall_clock_ns() - (Clock::now() - parked_at_) / 1ns},
-                          {"microseconds", pause_ / 1us},
+                          {"microseconds", cost_.pause / 1us},
+                          {"cost_us", cost_.total() / 1us},
                           {"node_bytes", static_cast<std::int64_t>(snapshot_->bytes())},
                           {"interval_ms", interval_.get() / 1ms}}});
   }
-  on_confirmed_(version, parked_at_);
+  on_confirmed_(version, parked_at_, cost_.total());
+}
+
+CheckpointCost::Stretch Checkpointer::end_stretch() {
+  const auto counts = count_operations(services_.attempt.local_processes());
+  std::uint64_t sum = 0;
+  for (const std::uint64_t count : counts | std::views::values) sum += count;
+  // The sum falls when a process ends.
+  const std::uint64_t begun = sum - std::min(sum, std::exchange(operations_before_, sum));
+  const Instant now = Clock::now();
+  return {now - std::exchange(stretch_began_, now), counts.empty() ? 0 : begun / counts.size()};
 }
 
 void Checkpointer::resume() {
@@ -476,6 +507,7 @@ void Checkpointer::resume() {
   snapshot_->resume();
   spawn_hold_.set_parked(false);
   services_.attempt.progress_monitor().set_parked(false);
+  services_.attempt.hang_watch().set_parked(false);
 }
 
 void Checkpointer::postpone() {

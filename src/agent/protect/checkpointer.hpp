@@ -4,12 +4,15 @@
 #include <optional>
 #include <vector>
 
+#include "agent/protect/checkpoint_cost.hpp"
 #include "agent/protect/checkpoint_interval.hpp"
 #include "agent/protect/deadlock_check.hpp"
 #include "agent/protect/host_snapshot.hpp"
 #include "agent/protect/obstacle_history.hpp"
 #include "agent/protect/outlived_checkpoints.hpp"
 #include "agent/protect/spawn_hold.hpp"
+#include "agent/waits/operation_counts.hpp"
+#include "agent/waits/slow_host.hpp"
 
 namespace tocsin::agent {
 
@@ -40,8 +43,9 @@ inline constexpr const char* no_room_excuse =
 // A fault destroys this object, whatever it is doing.
 class Checkpointer {
  public:
-  // Gets the version, and the time at which its processes were parked.
-  using ConfirmationHandler = std::function<void(const store::Version&, Instant taken)>;
+  // Gets the version, the time at which its processes were parked, and what it has cost them.
+  using ConfirmationHandler =
+      std::function<void(const store::Version&, Instant taken, Duration cost)>;
 
   // The checkpoints get the stamps after `stamp`. The generation began from `restored_stamp`.
   Checkpointer(const ProtectServices& services, CheckpointInterval& interval, std::uint64_t stamp,
@@ -69,6 +73,8 @@ class Checkpointer {
   [[nodiscard]] bool is_deadlocked() const;
   // If a checkpoint is under way and may well succeed: when it entered its present step.
   [[nodiscard]] std::optional<Instant> step_began() const;
+  // As the newest checkpoint began.
+  [[nodiscard]] const BusyPercents& busy_percents() const { return busy_percents_; }
 
  private:
   // What the agreement that comes next is about.
@@ -79,6 +85,8 @@ class Checkpointer {
   [[nodiscard]] bool is_past_finalize() const;
   [[nodiscard]] bool has_lost_ranks() const;
   [[nodiscard]] bool must_halt() const;
+  [[nodiscard]] bool is_wanted() const;
+  [[nodiscard]] bool awaits_progress();
   void on_reserved(const std::optional<Obstacle>& obstacle);
   void on_all_ready(const Decision& decision);
   void on_all_blocked();
@@ -95,6 +103,8 @@ class Checkpointer {
   void on_all_saved();
   void check_leavers_files();
   void on_confirmed(const store::Version& version, const std::string& error);
+  // Returns what the processes have done since the last call.
+  CheckpointCost::Stretch end_stretch();
   void resume();
   void postpone();
   void note(const Obstacle& obstacle);
@@ -129,11 +139,15 @@ class Checkpointer {
 
   Instant step_began_;
   Instant parked_at_;
-  Duration pause_{};
+  CheckpointCost cost_;
+  Instant stretch_began_ = Clock::now();
+  std::uint64_t operations_before_ = 0;  // Of all local processes, at that time.
   Duration processor_time_before_{};
   Duration retry_delay_{};
   WaitRegistry::Registration readiness_wait_;
   Instant unready_since_;  // When that wait began.
+  BusyPercents busy_percents_;
+  std::optional<OperationCounts> counts_when_due_;
   DeadlockCheck deadlock_check_;
   std::optional<Instant> blocked_since_;  // The first of the tries that it has put off.
   WaitRegistry::Registration deadlock_wait_;

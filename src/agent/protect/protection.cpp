@@ -179,6 +179,8 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   }
   current_->restore.reset();
   store_.expect_ranks(std::nullopt);
+  attempt.hang_watch().count_in(hangs_since_checkpoint_);
+  if (frozen_at_) count_rollback(plan);
   view_of_last_retry_.reset();
   has_just_joined_ = false;
   parked_since_.reset();
@@ -186,11 +188,24 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
       services(), interval_,
       first_stamp_of(*run_, plan.generation) + label_to_count_from(plan.version), plan.version,
       std::bind_front(&Protection::on_confirmed, this));
-  if (frozen_at_) time_lost_ += Clock::now() - covered_until_;
   if (plan.version != 0) log_resumption(plan);
   frozen_at_.reset();
   covered_until_ = Clock::now();
   on_demand();
+}
+
+void Protection::count_rollback(const protocol::Plan& plan) {
+  const Instant now = Clock::now();
+  const bool is_fault = repeats_work(plan.version);  // Otherwise a host was drained.
+  const Instant stopped = is_fault ? std::max(*frozen_at_, covered_until_) : covered_until_;
+  time_lost_.redone += (stopped - covered_until_) / 1us;
+  time_lost_.restoring += (now - stopped) / 1us;
+}
+
+status::TimeLost Protection::time_lost() const {
+  status::TimeLost lost = time_lost_;
+  lost.elapsed = (Clock::now() - context_.started) / 1us;
+  return lost;
 }
 
 bool Protection::secure_results() {
@@ -225,8 +240,10 @@ void Protection::log_resumption(const protocol::Plan& plan) const {
         {"lost_ms", (now - covered_until_) / 1ms}}});
 }
 
-void Protection::on_confirmed(const store::Version& version, Instant taken) {
-  covered_until_ = taken;
+void Protection::on_confirmed(const store::Version& version, Instant taken, Duration cost) {
+  hangs_since_checkpoint_ = 0;
+  covered_until_ = taken + cost;
+  time_lost_.checkpoints += cost / 1us;
   const bool uses_disk = has_checkpoint_folder(context_.settings);
   // The records of the checkpoint before this one stay even if this one's flush has already
   // finished, so that how far back a backup or a stale disk can resume does not depend on timing.
@@ -243,6 +260,9 @@ void Protection::on_confirmed(const store::Version& version, Instant taken) {
   if (uses_disk && is_awaited)
     store_.await(version, store::StorageLevel::disk, lifetime_, [](const std::string&) {});
   announce_interval();
+  if (context_.settings.protect->replaces_slow_hosts && !current_->checkpointer->halted_at())
+    slow_hosts_.on_checkpoint(current_->checkpointer->busy_percents(),
+                              current_->attempt.placement());
   exits_.plan_stop_before_time_limit(Clock::now() - taken);
   on_demand();
 }

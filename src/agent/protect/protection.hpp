@@ -12,6 +12,7 @@
 #include "agent/protect/last_flush.hpp"
 #include "agent/protect/planned_exits.hpp"
 #include "agent/protect/rebalancer.hpp"
+#include "agent/protect/slow_host_replacer.hpp"
 #include "agent/status/reports.hpp"
 
 namespace tocsin::agent {
@@ -46,8 +47,7 @@ class Protection final : public Rollback {
   void on_out_of_room(const snapshot::files::OutOfRoom& news);
   // For an agreement in `checkpoint_group` or `departures_group`.
   void on_decided(const protocol::Decided& decided);
-  // To all rollbacks so far: the work that was undone, and the time that it took to go back.
-  [[nodiscard]] Duration time_lost() const { return time_lost_; }
+  [[nodiscard]] status::TimeLost time_lost() const;
 
  private:
   // What lasts for one generation.
@@ -72,7 +72,8 @@ class Protection final : public Rollback {
   void on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
                          Descriptor socket);
   void on_report(ProcessId process, board::CheckpointChannel::Received& report);
-  void on_confirmed(const store::Version& version, Instant taken);
+  void on_confirmed(const store::Version& version, Instant taken, Duration cost);
+  void count_rollback(const protocol::Plan& plan);
   void announce_interval();
   void on_demand();
   void refuse(const Process& process, std::string_view what);
@@ -89,6 +90,7 @@ class Protection final : public Rollback {
   PlannedExits exits_;
   Commands commands_{context_, store_, exits_.demands()};
   Rebalancer rebalancer_{context_, exits_.demands()};
+  SlowHostReplacer slow_hosts_{context_, exits_.demands()};
   LastFlush last_flush_{context_, store_};
   std::optional<DiskResumption> resumption_;
   store::Stamp last_confirmed_ = 0;
@@ -97,13 +99,14 @@ class Protection final : public Rollback {
   std::optional<std::uint32_t> view_of_last_retry_;
   std::optional<store::Stamp> parked_since_;  // If no process has run since that version.
   FullDisks full_disks_{context_};
+  int hangs_since_checkpoint_ = 0;
   bool has_undone_ = false;
   bool has_just_joined_ = false;  // It has joined, and has yet to carry out its first Plan.
   std::unique_ptr<Current> current_;
 
-  // When the program last was in the state of the newest confirmed checkpoint.
+  // A rollback loses the time since then. It follows the cost of the newest checkpoint.
   Instant covered_until_ = Clock::now();
-  Duration time_lost_{};
+  status::TimeLost time_lost_;
   std::map<protocol::Phase, Instant> phase_starts_;  // Of the last rollback, for the event log.
   std::optional<Instant> frozen_at_;                 // The first freeze since the ranks last ran.
   Lifetime lifetime_;

@@ -20,8 +20,10 @@ constexpr std::size_t discovery_info_size_max = 1 << 16;
 constexpr int queue_length = 32;
 
 // The full name continues with JOB.FOLDER_RANDOM. The last part keeps other processes from binding
-// it first.
+// it first. In a Slurm allocation, `slurm_suffix` follows.
 std::string name_prefix() { return fmt::format("tocsin.{}.", ::geteuid()); }
+
+std::string slurm_suffix(const std::string& slurm_job) { return "_slurm" + slurm_job; }
 
 std::string tag_of(const std::string& folder) {
   return fmt::format("{:08x}_", static_cast<std::uint32_t>(checksum(wire::encode(folder))));
@@ -53,9 +55,11 @@ DiscoveryInfo make_discovery_info(const AgentSettings& settings) {
 DiscoveryServer::DiscoveryServer(EventLoop& loop, const AgentSettings& settings)
     : discovery_info_(wire::encode(make_discovery_info(settings))),
       resume_(loop, [this] { socket_.set_events(EPOLLIN); }) {
+  const char* slurm_job = std::getenv("SLURM_JOB_ID");
   const SocketAddress address = abstract_address(
-      fmt::format("{}{:016x}.{}{:08x}", name_prefix(), static_cast<std::uint64_t>(settings.job),
-                  tag_of(current_folder()), randombytes_random()));
+      fmt::format("{}{:016x}.{}{:08x}{}", name_prefix(), static_cast<std::uint64_t>(settings.job),
+                  tag_of(current_folder()), randombytes_random(),
+                  slurm_job != nullptr ? slurm_suffix(slurm_job) : ""));
   Descriptor socket = make_socket();
   if (::bind(socket.get(), address.get(), address.length) < 0) return;
   if (::listen(socket.get(), queue_length) < 0) return;
@@ -78,10 +82,13 @@ void DiscoveryServer::serve() {
 
 std::map<std::string, std::set<std::string>> find_discovery_sockets(const std::string& id) {
   std::map<std::string, std::set<std::string>> by_job;
-  for (const std::string& name : abstract_sockets_named(name_prefix() + id)) {
-    by_job[name.substr(0, name.rfind('.'))].insert(name);
+  std::map<std::string, std::set<std::string>> in_allocation;
+  for (const std::string& name : abstract_sockets_named(name_prefix())) {
+    const std::string job = name.substr(0, name.rfind('.'));
+    if (name.starts_with(name_prefix() + id)) by_job[job].insert(name);
+    if (name.ends_with(slurm_suffix(id)) && !id.empty()) in_allocation[job].insert(name);
   }
-  return by_job;
+  return in_allocation.empty() ? by_job : in_allocation;
 }
 
 bool may_have_begun_in(const std::string& socket_name, const std::string& folder) {

@@ -39,8 +39,8 @@ class DiscoveryServer {
   Timer resume_;
 };
 
-// The names of this user's discovery sockets on this machine, grouped by job. Only jobs whose
-// hexadecimal id begins with `id` are included.
+// The names of this user's discovery sockets on this machine, grouped by job. These are the jobs
+// in the Slurm allocation `id`, or if there are none, those whose hexadecimal id begins with `id`.
 [[nodiscard]] std::map<std::string, std::set<std::string>> find_discovery_sockets(
     const std::string& id);
 // False if the socket's name, which has a hash of the job's folder, proves that to be another. So a

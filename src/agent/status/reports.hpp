@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agent/agent.hpp"
+#include "agent/status/time_lost.hpp"
 #include "board/blocked_call.hpp"
 #include "board/messages.hpp"
 #include "store/interfaces.hpp"
@@ -84,6 +85,7 @@ struct NodeSnapshot {
   std::uint64_t datagrams_sent = 0;
   std::uint64_t datagrams_rejected = 0;
   std::uint64_t resends = 0;
+  std::optional<std::uint8_t> busy_percent;  // See waits/busy_gauge.hpp.
 
   // Eventually known to every node.
   std::vector<std::uint32_t> dead_ranks;  // Excludes ranks on evicted nodes.
@@ -92,8 +94,8 @@ struct NodeSnapshot {
   std::uint64_t revokes = 0;
   store::Confirmation in_memory;
   store::Confirmation on_disk;
-  std::optional<std::uint64_t> milliseconds_lost;  // To rollbacks. Set if the job is protected.
-  std::vector<board::RankBlock> placement;         // Sent only together with the JobInfo.
+  std::optional<TimeLost> time_lost;        // Set if the job is protected.
+  std::vector<board::RankBlock> placement;  // Sent only together with the JobInfo.
 
   [[nodiscard]] bool lists_as_evicted(std::size_t index) const {
     return std::ranges::count(evictions, index, &FailureEntry::subject) > 0;
@@ -102,9 +104,9 @@ struct NodeSnapshot {
   static auto fields(auto& self) {
     return std::tie(self.job, self.node, self.attempt, self.view, self.seconds_running,
                     self.has_lease, self.processes, self.deaths, self.suspects, self.waits,
-                    self.datagrams_sent, self.datagrams_rejected, self.resends, self.dead_ranks,
-                    self.evictions, self.exclusions, self.revokes, self.in_memory, self.on_disk,
-                    self.milliseconds_lost, self.placement);
+                    self.datagrams_sent, self.datagrams_rejected, self.resends, self.busy_percent,
+                    self.dead_ranks, self.evictions, self.exclusions, self.revokes, self.in_memory,
+                    self.on_disk, self.time_lost, self.placement);
   }
 };
 

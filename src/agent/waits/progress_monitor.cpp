@@ -60,6 +60,12 @@ std::optional<std::string> describe_wait_for(const AgentContext& context,
 
 }  // namespace
 
+bool is_runtime_waiting(const AgentContext& context, LocalProcesses& local_processes) {
+  return local_processes.board().lease() < Clock::now() ||
+         std::ranges::any_of(context.waits.reported(),
+                             [](const auto& wait) { return wait.kind != WaitKind::rank; });
+}
+
 ProgressMonitor::ProgressMonitor(const AgentContext& context, LocalProcesses& local_processes,
                                  std::uint16_t attempt)
     : context_(context),
@@ -77,11 +83,7 @@ void ProgressMonitor::check() {
   timer_.start(interval());
   if (is_parked_) return;
   const Instant now = Clock::now();
-  // If the runtime itself is waiting, that is the cause, and it has been reported.
-  const bool is_explained = local_processes_.board().lease() < now ||
-                            std::ranges::any_of(context_.waits.reported(), [](const auto& wait) {
-                              return wait.kind != WaitKind::rank;
-                            });
+  const bool is_explained = is_runtime_waiting(context_, local_processes_);
   idle_for_ = probe_processes(now) && !is_explained ? idle_for_ + interval() : Duration::zero();
 
   const bool is_idle = idle_for_ >= interval() * checks_per_warning;

@@ -10,6 +10,10 @@
 
 namespace tocsin::agent {
 
+// Whether the runtime itself holds up the processes, as for a disk or a majority. That has been
+// reported, and the program is not to blame for it.
+[[nodiscard]] bool is_runtime_waiting(const AgentContext& context, LocalProcesses& local_processes);
+
 // Detects that no rank of the job has made progress for --progress-warning, and registers a wait
 // that names the ranks that the others are waiting for.
 //

@@ -53,6 +53,7 @@ void Engine::block(const std::function<bool()>& condition) {
   std::optional<Instant> stalled_since;  // Unlike `idle_since`, a checkpoint does not reset it.
   std::optional<Instant> began;
   bool has_slept = false;
+  Instant counted_until;
   std::uint64_t calls_seen = calls_ended_;
   Instant others_ended;
   for (bool moved = progress(); !condition();) {
@@ -68,10 +69,11 @@ void Engine::block(const std::function<bool()>& condition) {
     if (!idle_since) {
       idle_since = now;
       if (!stalled_since) stalled_since = now;
-      if (!began) began = now;
+      if (!began) began = counted_until = now;
       board::wakeups::acknowledge(agent_client_->board(), agent_client_->slot());
       if (!wait_policy_.follows_failure(now)) board::wakeups::restore_slice();
     }
+    agent_client_->slot().count_wait(now - std::exchange(counted_until, now));
     const WaitPolicy::Step step = wait_policy_.next_step(now, now - *idle_since, oversubscribed);
     if (step != WaitPolicy::Step::sleep) board::wakeups::drop_boost(agent_client_->slot());
     switch (step) {
@@ -95,7 +97,10 @@ void Engine::block(const std::function<bool()>& condition) {
         break;
     }
   }
-  if (has_slept) note_wait_ended();
+  if (has_slept) {  // A wait that only spun is spared this last reading of the clock.
+    agent_client_->slot().count_wait(Clock::now() - counted_until);
+    note_wait_ended();
+  }
   end_call();
 }
 

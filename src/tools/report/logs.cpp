@@ -61,6 +61,7 @@ std::optional<LogLine> parse(const std::string& text) {
     line.number = json.value(key, line.number);
   }
   line.size = json.value("rank_count", json.value("size", 0));
+  line.cost_us = json.value("cost_us", 0.0);
   if (json.contains("rank")) line.ranks = {json["rank"].get<std::uint32_t>()};
   if (json.contains("ranks") && json["ranks"].is_array()) json["ranks"].get_to(line.ranks);
   if (json.contains("new_nodes")) json["new_nodes"].get_to(line.new_nodes);

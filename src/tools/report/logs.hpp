@@ -40,6 +40,7 @@ struct LogLine {
   // The node that is the subject, the version, the status, the attempt, or the number of nodes.
   std::int64_t number = 0;
   std::int64_t size = 0;  // Of the job, in ranks.
+  double cost_us = 0;     // Of a protected job's checkpoint.
   std::vector<std::uint32_t> ranks;
   std::vector<std::uint32_t> new_nodes;
 };

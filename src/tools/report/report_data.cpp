@@ -90,6 +90,7 @@ Json ReportBuilder::checkpoints() const {
       json["troubles"].push_back(
           {{"at", when(line.time)}, {"version", line.number}, {"cause", line.cause}});
     }
+    if (line.cost_us > 0) json["cost"] = json.value("cost", 0.0) + line.cost_us / 1000;
     if (line.name == "on_disk" || line.name == "in_memory") json[line.name] = line.number;
     if (line.name != "in_memory") continue;
     json["count"] = json["count"].get<int>() + 1;

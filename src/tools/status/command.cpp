@@ -1,7 +1,9 @@
 #include "tools/status/command.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "base/error.hpp"
@@ -20,6 +22,8 @@ Shows a running job: its nodes, its dead ranks, its last checkpoint, and what it
 Examples:
   tocsin status
       Your job on this machine, however it was started.
+  tocsin status --job 31337
+      The job in that Slurm allocation, from a login node.
   tocsin status --watch --hosts 'h[0-511]' --key-file ~/job.key
       From any machine, until the job ends. One live node among the hosts is enough.
   tocsin status --json | jq .dead_ranks
@@ -65,6 +69,32 @@ void show(const StatusOptions& options, const JobPoll& poll) {
   std::fflush(stdout);
 }
 
+// The key of a job that Slurm has started is in no file, so only its own nodes can ask it. This
+// repeats the command on the allocation's first node. It returns only if there is no srun.
+void repeat_in_allocation(const std::string& slurm_job, launch::Words words) {
+  std::vector<std::string> command{
+      "srun",        "--jobid=" + slurm_job, "--overlap",
+      "--nodes=1",   "--ntasks=1",           "--mem=0",
+      "--gres=none", "--mpi=none",           std::filesystem::read_symlink("/proc/self/exe"),
+      "status"};
+  command.insert(command.end(), words.begin(), words.end());
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  ::execvp(arguments[0], arguments.data());
+}
+
+StatusClient find_job_anywhere(const JobChoice& choice, launch::Words words) {
+  try {
+    return find_job(choice);
+  } catch (const NoJobHere&) {
+    const bool is_number =
+        !choice.job.empty() && choice.job.find_first_not_of("0123456789") == std::string::npos;
+    if (is_number && std::getenv("SLURM_STEP_ID") == nullptr)
+      repeat_in_allocation(choice.job, words);
+    throw;
+  }
+}
+
 }  // namespace
 
 int command(launch::Words words) {
@@ -77,7 +107,7 @@ int command(launch::Words words) {
     fmt::print(help_text, launch::describe_flags(flags));
     return EXIT_SUCCESS;
   }
-  StatusClient client = find_job(options.job);
+  StatusClient client = find_job_anywhere(options.job, words);
   // A watch outlasts a pause of the whole job.
   for (Reachability reachability = Reachability::answered;
        reachability == Reachability::answered || reachability == Reachability::frozen;

@@ -14,7 +14,7 @@ namespace tocsin::tools::status {
 std::vector<launch::Flag> with_flags_for(JobChoice& choice, std::vector<launch::Flag> flags) {
   // clang-format off
   flags.insert(flags.end(), {
-    {{"--job"}, {"ID"}, "Which of your jobs on this machine; the first few digits will do",
+    {{"--job"}, {"ID"}, "Which of your jobs: the first digits of its id, or Slurm's job id",
      launch::text_into(choice.job)},
     {{"--key-file"}, {"FILE"}, "The job's key, to ask over the network",
      launch::text_into(choice.key_path)},

@@ -118,7 +118,7 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
                    .command = poll.job_info.command,
                    .rank_count = poll.job_info.rank_count,
                    .restarts = poll.first.attempt,
-                   .milliseconds_lost = poll.first.milliseconds_lost,
+                   .time_lost = poll.first.time_lost,
                    .seconds_running = poll.first.seconds_running,
                    .time_ns = time_ns};
   for (const auto& place : poll.job_info.nodes) status.nodes.push_back({place.name});
@@ -136,6 +136,8 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
            newest->lists_as_evicted(index_of(snapshot->node));
   });
 
+  // A node that has joined has not seen the whole run, and the lowest index is the oldest.
+  if (!snapshots.empty()) status.time_lost = snapshots.front()->time_lost;
   classify_nodes(poll, snapshots, *newest, status.nodes);
   status.waits = list_waits(poll, status.nodes);
   const std::vector<ProcessId> world = world_of(poll.first);
@@ -151,7 +153,9 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
     if (dead != status.dead.end() && stands_in) dead->second.replaced = true;
   }
 
+  agent::BusyPercents busy_percents;
   for (const NodeSnapshot* snapshot : snapshots) {
+    if (snapshot->busy_percent) busy_percents[snapshot->node] = *snapshot->busy_percent;
     status.in_memory = std::max(status.in_memory, snapshot->in_memory);
     status.on_disk = std::max(status.on_disk, snapshot->on_disk);
     status.revokes = std::max(status.revokes, snapshot->revokes);
@@ -159,6 +163,7 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
     status.datagrams_rejected += snapshot->datagrams_rejected;
     status.resends += snapshot->resends;
   }
+  status.slow_host = agent::find_slow_host(busy_percents);
   return status;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/status/wait_for_analysis.hpp"
+#include "agent/waits/slow_host.hpp"
 #include "tools/status/client.hpp"
 
 namespace tocsin::tools::status {
@@ -44,8 +45,8 @@ struct JobStatus {
   std::string job;
   std::vector<std::string> command;
   std::uint32_t rank_count = 0;
-  std::uint32_t restarts = 0;                      // These are rollbacks if the job is protected.
-  std::optional<std::uint64_t> milliseconds_lost;  // To rollbacks. Set if the job is protected.
+  std::uint32_t restarts = 0;                        // These are rollbacks if the job is protected.
+  std::optional<agent::status::TimeLost> time_lost;  // Set if the job is protected.
   std::uint64_t seconds_running = 0;
   std::int64_t time_ns = 0;
 
@@ -55,6 +56,7 @@ struct JobStatus {
   store::Confirmation in_memory;
   store::Confirmation on_disk;
   std::optional<WaitForAnalysis> wait_for;
+  std::optional<agent::SlowHost> slow_host;
   std::vector<NodeWait> waits;  // Of the nodes that answered, longest first.
 
   std::uint64_t revokes = 0;
@@ -63,6 +65,9 @@ struct JobStatus {
   std::uint64_t datagrams_rejected = 0;
   std::uint64_t resends = 0;
 
+  [[nodiscard]] double seconds_lost_to_rollbacks() const {
+    return time_lost ? static_cast<double>(time_lost->redone + time_lost->restoring) / 1e6 : 0;
+  }
   [[nodiscard]] std::size_t count(Health health) const;
 };
 

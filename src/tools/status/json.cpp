@@ -54,9 +54,18 @@ std::string as_json(const JobStatus& status) {
             {"waiting", status.wait_for ? describe(*status.wait_for) : Json()},
             {"waits", Json::array()},
             {"nodes", Json::array()}};
-  if (status.milliseconds_lost) {
+  if (const auto& lost = status.time_lost) {
     json["rollbacks"] = status.restarts;
-    json["seconds_lost"] = static_cast<double>(*status.milliseconds_lost) / 1000;
+    json["seconds_lost"] = status.seconds_lost_to_rollbacks();
+    json["goodput"] = lost->goodput();
+    json["lost_to"] = {{"checkpoints", lost->share(lost->checkpoints)},
+                       {"redone", lost->share(lost->redone)},
+                       {"restoring", lost->share(lost->restoring)}};
+  }
+  if (const auto& slow = status.slow_host) {
+    json["slow_node"] = {{"node", index_of(slow->host)},
+                         {"busy_percent", slow->busy_percent},
+                         {"others_busy_percent", slow->others_busy_percent}};
   }
   for (const auto& [node, wait] : status.waits) {
     json["waits"].push_back(

@@ -45,8 +45,12 @@ std::string as_metrics(const JobStatus& status) {
   single("longest_wait_seconds", "How long the oldest of those has lasted.",
          status.waits.empty() ? 0 : status.waits.front().wait.seconds);
   single("restarts_total", "Restarts or rollbacks of the whole job.", status.restarts);
-  if (status.milliseconds_lost)
-    single("lost_seconds_total", "Time lost to rollbacks.", *status.milliseconds_lost / 1000);
+  if (status.time_lost) {
+    single("lost_seconds_total", "Time lost to rollbacks.",
+           static_cast<std::uint64_t>(status.seconds_lost_to_rollbacks()));
+    single("checkpoint_seconds_total", "Time that checkpoints have cost.",
+           status.time_lost->checkpoints / 1'000'000);
+  }
   single("revokes_total", "Communicators revoked.", status.revokes);
   family("checkpoint_timestamp_seconds", "When the newest checkpoint was confirmed.");
   if (status.in_memory.version) sample(status.in_memory.heard / 1'000'000'000, ",level=\"memory\"");

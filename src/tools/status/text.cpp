@@ -122,12 +122,31 @@ std::string checkpoint_section(const JobStatus& status) {
 }
 
 std::string recoveries(const JobStatus& status) {
-  if (!status.milliseconds_lost)
+  if (!status.time_lost)
     return status.restarts > 0 ? ", " + counted(status.restarts, "restart") : "";
   if (status.restarts == 0) return ", protected";
-  return fmt::format(", protected; {:.1f} s lost to {}",
-                     static_cast<double>(*status.milliseconds_lost) / 1000,
+  return fmt::format(", protected; {:.1f} s lost to {}", status.seconds_lost_to_rollbacks(),
                      counted(status.restarts, "rollback"));
+}
+
+std::string goodput_section(const JobStatus& status) {
+  const auto& lost = status.time_lost;
+  if (!lost) return {};
+  return section(
+      "Goodput",
+      fmt::format("{:.1f}%; checkpoints took {:.1f}%, work done again {:.1f}%, restoring {:.1f}%",
+                  100 * lost->goodput(), 100 * lost->share(lost->checkpoints),
+                  100 * lost->share(lost->redone), 100 * lost->share(lost->restoring)));
+}
+
+// A job whose ranks have been waiting for long gets a fuller account in `waiting_section`.
+std::string slow_section(const JobStatus& status) {
+  const auto& slow = status.slow_host;
+  if (!slow || status.wait_for) return {};
+  return section("Slow",
+                 fmt::format("node {} ({}) is busy for {}% of the time, the others for {}%",
+                             index_of(slow->host), status.nodes.at(index_of(slow->host)).name,
+                             slow->busy_percent, slow->others_busy_percent));
 }
 
 // Empty if the runtime is waiting for nothing.
@@ -223,7 +242,8 @@ std::string as_text(const JobStatus& status) {
       whole_seconds(static_cast<std::int64_t>(status.seconds_running)), recoveries(status));
   return section("Job", job) + section("Program", fmt::format("{:.200}", command)) +
          nodes_section(status) + ranks_section(status) + checkpoint_section(status) +
-         stalled_section(status) + waiting_section(status);
+         goodput_section(status) + slow_section(status) + stalled_section(status) +
+         waiting_section(status);
 }
 
 }  // namespace tocsin::tools::status

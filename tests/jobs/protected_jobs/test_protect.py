@@ -162,6 +162,8 @@ def test_the_status_and_the_report_show_the_time_lost(job):
     await_checkpoint(job)
     status = json.loads(tocsin(job, "status", "--json").stdout)
     assert status["rollbacks"] == 1 and status["seconds_lost"] > 0
+    assert status["lost_to"]["checkpoints"] > 0 and status["goodput"] + sum(status["lost_to"].values()) == pytest.approx(1)
     finish(job, 4)
     subprocess.run([tool("tocsin"), "report", "events.jsonl", "-o", "report.html"], cwd=job.folder, check=True)
-    assert '"restore":{' in (job.folder / "report.html").read_text()
+    page = (job.folder / "report.html").read_text()
+    assert '"restore":{' in page and '"cost":' in page

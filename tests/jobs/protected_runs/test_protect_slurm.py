@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import processes
+from harness import processes, tool
 from harness.job import ROOT
 from protecting import ORDINARY, check_files, needs_images
 
@@ -129,3 +129,12 @@ def test_sigterm_to_an_ssh_launcher_saves_the_job_for_other_hosts(new_site, job)
     (job.folder / "stop").touch()
     assert job.wait_for_exit(launcher) == 0
     check_one_unbroken_run(job, job.stdout, 4)
+
+
+def test_status_finds_the_job_by_slurms_id_from_the_login_node(new_site, job):
+    site = new_site(3).start_slurm()
+    batch = Batch(site, job)
+    await_steps(site, job)
+    command = site.launch(job, tool("tocsin"), "status", "--job", "1")
+    assert job.wait_for_exit(command) == 0 and "6 ranks on 3 nodes" in command.output.read_text()
+    batch.finish()

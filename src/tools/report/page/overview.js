@@ -25,6 +25,10 @@ function drawFigures() {
     ["Nodes lost", String(evicted), `${counted(sum(faults, (fault) => fault.ranks.length), "rank")} lost in all`],
     ["Last checkpoint", String(checkpoints.in_memory ?? "none"), checkpoints.on_disk === undefined ? "none on disk" : `${checkpoints.on_disk} on disk`],
   ];
+  if (checkpoints.cost) {
+    const saving = (100 * checkpoints.cost) / report.duration;
+    figures.splice(1, 0, ["Goodput", `${Math.max(100 - share - saving, 0).toFixed(1)}%`, `checkpoints took ${saving.toFixed(1)}%`]);
+  }
   return html("div", { class: "figures" }, figures.map(([label, value, note]) =>
     html("div", {}, html("div", { class: "label" }, label), html("b", {}, value), html("span", { class: "faint" }, note))));
 }

@@ -1,0 +1,46 @@
+"""--hang-timeout, --replace-slow, and what `tocsin status` says of a job that is held up."""
+
+import json
+
+import pytest
+from harness import program
+from protecting import PROTECT, await_fresh_checkpoint, needs_images, tocsin
+
+HANGS = program("stops_progressing")
+TIMEOUT = ["--hang-timeout", "2s"]
+
+
+@pytest.mark.parametrize("mode, restarts", [("deadlock", 0), ("polls", 1), ("outside", 0)])
+def test_a_hang_uses_up_the_restarts_and_ends_the_job(job, mode, restarts):
+    (job.folder / "hang").touch()
+    job.start(HANGS, mode, ranks=2, nodes=3, flags=[*TIMEOUT, "--spare-nodes", "1", "--max-restarts", restarts])
+    assert job.wait() == 124 and "no rank has begun an MPI operation" in job.stderr
+    assert job.stdout.count("stuck") == 1 + restarts
+
+
+@needs_images
+def test_a_hang_is_rolled_back(job):
+    job.start(HANGS, "deadlock", ranks=2, nodes=2, flags=["--protect", "--checkpoint-every", "1h", *TIMEOUT])
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "hang").touch()
+    job.wait_for_output("stuck")
+    (job.folder / "hang").rename(job.folder / "stop")
+    assert job.wait() == 0 and "--hang-timeout" in job.events("rollback")[0]["cause"]
+
+
+@needs_images
+def test_a_hang_that_comes_back_after_every_rollback_ends_the_job(job):
+    (job.folder / "hang").touch()
+    job.start(HANGS, "polls", ranks=2, nodes=2, flags=[*PROTECT, *TIMEOUT])
+    assert job.wait() == 124 and job.events("rollback")
+
+
+@needs_images
+def test_ranks_that_hold_up_the_job_are_named_and_moved_once(job):
+    job.start(HANGS, "lags", ranks=3, nodes=5, flags=[*PROTECT, "--replace-slow", "--spare-nodes", "2", "--hang-timeout", "5s"])
+    job.wait_for_output(r"node of rank 1, now node 3 .* leaves it there")
+    await_fresh_checkpoint(job)
+    assert json.loads(tocsin(job, "status", "--json").stdout)["slow_node"]["node"] == 3
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and "it was slow" in job.stderr and "--hang-timeout" not in job.stderr
+    assert {event["subject"] for event in job.events("eviction")} == {1}
