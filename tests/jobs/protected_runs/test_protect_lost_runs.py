@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+from functools import partial
 
 import pytest
 from harness import tool
@@ -16,6 +17,7 @@ pytestmark = needs_images
 TAKE_FIRST_FREE_NAME = "0:if test -e part-1; then echo 1 > part-2; else echo 1 > part-1; fi"
 # If these are not undone before they are repeated, it shows.
 TELLTALES = "0+log", "0=one", "@a", "0=two", "0:echo two >> new; expr $(cat count) + 1 > next; mv next count", TAKE_FIRST_FREE_NAME, "@b"
+WITH_MIDDLE_GATE = *TELLTALES[:-1], "@middle", "@b"
 PUT_BACK = "echo one > log; echo 0 > count; rm new part-1"
 ADOPT = ["--adopt-files"]
 
@@ -40,10 +42,14 @@ def ends_right(job):
             and results(job) == {"log": "one\ntwo\n", "new": "two\n", "count": "1\n", "part-1": "1\n"})
 
 
-def stop_far_on(job):
-    """The records of the checkpoint at gate a go once a later one is on disk, and the next is confirmed."""
-    save_at(job, "b")
+def stop_far_on(earlier, start, flags=()):
+    """The records of the checkpoint at gate a go once the ranks have outlived a later one on disk, and the next is confirmed."""
+    (earlier.folder / "middle").unlink(missing_ok=True)
+    job = start(flags=flags)
+    save_at(job, "middle")
     marks = set(job.folder.glob(".tocsin-undo-*/saved.*"))
+    go_on(job, "middle", to="b")
+    save_at(job, "b")
     save_at(job, "b")
     job.wait_until(lambda: not all(mark.exists() for mark in marks), "the old records to go")
     stop_at(job, "b")
@@ -80,10 +86,11 @@ def test_the_original_folder_takes_back_what_a_run_from_its_copy_has_done(start)
 @pytest.mark.parametrize("stand_in", ["cp -a away saved", "rm log"], ids=["copy", "afresh"])
 @pytest.mark.parametrize("finishes", [False, True])
 def test_a_checkpoint_that_the_files_have_left_behind_takes_the_users_word(start, stand_in, finishes):
+    start = partial(start, *WITH_MIDDLE_GATE)
     job = start()
     stop_at(job, "a")
     shell(job, f"mv saved away; {stand_in}")
-    stop_far_on(start())
+    stop_far_on(job, start)
     assert not finishes or ends_right(start())
     shell(job, "rm -r saved; mv away saved")
     before = results(job)
@@ -96,11 +103,12 @@ def test_a_checkpoint_that_the_files_have_left_behind_takes_the_users_word(start
 
 
 def test_the_word_does_not_hold_for_a_second_time(start):
+    start = partial(start, *WITH_MIDDLE_GATE)
     job = start()
     stop_at(job, "a")
     shell(job, "cp -a saved backup")
     for flags in [], ADOPT:
-        stop_far_on(start(flags=flags))
+        stop_far_on(job, start, flags)
         shell(job, f"rm -r saved b; cp -a backup saved; {PUT_BACK}")
         assert asks_for_adoption(start())
 
