@@ -177,7 +177,7 @@ std::vector<Flag> flags_for(Given& given) {
     // journal/cost-of-fixes.md.
     {{"--protect"}, {}, "Checkpoint the whole program, and roll it and its files back after a fault",
      [&](Words) { given.protect = true; }},
-    {{"--checkpoint-every"}, {"TIME"}, "With --protect; `auto` spends 1.5% of the time, and waits at least 10s (auto)",
+    {{"--checkpoint-every"}, {"TIME"}, "With --protect; `auto` spends 1.5% of the time, and more once faults make that pay (auto)",
      [&](Words values) {
        given.needs_protect = "--checkpoint-every";
        given.protection.interval = values[0] == "auto" ? std::nullopt : std::optional(parse_duration(values[0]));

@@ -43,11 +43,12 @@ struct Population {
   std::vector<ProcessId> last_spawned;
   std::uint64_t image_bytes = 0;  // As predicted.
   NodeId host{};
+  CheckpointInterval::FaultRate fault_rate;
   std::optional<std::uint8_t> busy_percent;
 
   static auto fields(auto& self) {
     return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes, self.host,
-                    self.busy_percent);
+                    self.fault_rate, self.busy_percent);
   }
 };
 
@@ -222,6 +223,7 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
                               attempt.local_processes().last_spawned(),
                               snapshot_->predicted_bytes(),
                               context_.settings.self,
+                              interval_.fault_rate(Clock::now()),
                               attempt.busy_gauge().percent()};
   const auto finding = outlived_.examine(count_operations(attempt.local_processes()));
   vote({.flags = (deadlock_check_.is_blocked(attempt.local_processes()) ? is_blocked : 0) |
@@ -277,6 +279,7 @@ void Checkpointer::on_all_ready(const Decision& decision) {
     const auto host = wire::decode<Population>(note);
     if (!host) continue;
     if (host->busy_percent) busy_percents_[host->host] = *host->busy_percent;
+    interval_.on_heard(Clock::now(), host->fault_rate);
     bytes_of_host_[host->host] = host->image_bytes;
     roster_.spawned.insert(roster_.spawned.end(), host->spawned.begin(), host->spawned.end());
     std::ranges::copy(host->last_spawned, std::back_inserter(roster_.last_spawned));
@@ -466,8 +469,7 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
   // A spare has no rank to delay, and must not set the pace.
   if (services_.attempt.placement().has_ranks(context_.settings.self))
     cost_.store_processor_time = processor_time() - processor_time_before_;
-  interval_.on_measured(cost_.total());
-  interval_.on_taken(parked_at_ + cost_.pause);
+  interval_.on_taken(parked_at_ + cost_.pause, cost_.total());
   if (halts_) {
     halted_at_ = version;
     snapshot_->halt();
@@ -487,7 +489,7 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
                           {"microseconds", cost_.pause / 1us},
                           {"cost_us", cost_.total() / 1us},
                           {"node_bytes", static_cast<std::int64_t>(snapshot_->bytes())},
-                          {"interval_ms", interval_.get() / 1ms}}});
+                          {"interval_ms", interval_.get(parked_at_ + cost_.pause) / 1ms}}});
   }
   on_confirmed_(version, parked_at_, cost_.total());
 }

@@ -43,7 +43,7 @@ Protection::Protection(const AgentContext& context, CheckpointServerHost& checkp
     : context_(context),
       store_(context.loop, checkpoint_server),
       files_(context),
-      interval_(context.settings.protect->interval),
+      interval_(context.settings.protect->interval, Clock::now()),
       exits_(context, store_, files_, std::move(exits), [this] { on_demand(); }) {}
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
@@ -197,6 +197,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
 void Protection::count_rollback(const protocol::Plan& plan) {
   const Instant now = Clock::now();
   const bool is_fault = repeats_work(plan.version);  // Otherwise a host was drained.
+  if (is_fault) interval_.on_fault(now);
   const Instant stopped = is_fault ? std::max(*frozen_at_, covered_until_) : covered_until_;
   time_lost_.redone += (stopped - covered_until_) / 1us;
   time_lost_.restoring += (now - stopped) / 1us;
@@ -291,7 +292,7 @@ status::CommandResult Protection::obey(const status::Command& command, const Job
 }
 
 void Protection::announce_interval() {
-  const Duration interval = interval_.get();
+  const Duration interval = interval_.get(Clock::now());
   const bool is_news = !announced_interval_ || interval > 2 * *announced_interval_ ||
                        2 * interval < *announced_interval_;
   if (!interval_.is_automatic() || !is_news) return;

@@ -1,0 +1,73 @@
+#include "agent/protect/checkpoint_interval.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tocsin::agent {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr double quiet_cost_share = 0.015;
+constexpr Seconds quiet_interval_min = 10s;
+constexpr Seconds interval_min = 1s;
+constexpr std::size_t costs_kept = 3;
+// Older faults fade, so that a burst after a quiet day soon shortens the interval.
+constexpr std::uint32_t faults_counted_max = 4;
+
+}  // namespace
+
+void CheckpointInterval::on_taken(Instant resumed, Duration cost) {
+  last_taken_ = resumed;
+  costs_.push_back(cost);
+  if (costs_.size() > costs_kept) costs_.pop_front();
+}
+
+void CheckpointInterval::on_fault(Instant now) {
+  if (faults_ < faults_counted_max) {
+    ++faults_;
+  } else {
+    faults_counted_since_ += (now - faults_counted_since_) / (faults_ + 1);
+  }
+}
+
+CheckpointInterval::FaultRate CheckpointInterval::fault_rate(Instant now) const {
+  return {faults_, static_cast<std::uint64_t>((now - faults_counted_since_) / 1ms)};
+}
+
+void CheckpointInterval::on_heard(Instant now, const FaultRate& of_other_host) {
+  if (of_other_host.faults <= faults_) return;
+  faults_ = of_other_host.faults;
+  faults_counted_since_ = now - std::chrono::milliseconds(of_other_host.milliseconds);
+}
+
+Duration CheckpointInterval::cost() const {
+  if (costs_.empty()) return {};
+  std::deque<Duration> sorted = costs_;
+  std::ranges::sort(sorted);
+  return sorted[(sorted.size() - 1) / 2];
+}
+
+Duration CheckpointInterval::get(Instant now) const {
+  if (fixed_) return *fixed_;
+  const Seconds each = cost();
+  Seconds interval = each / quiet_cost_share;
+  if (costs_.size() < costs_kept) interval = std::min<Seconds>(interval, now - began_);
+  interval = std::max(interval, quiet_interval_min);
+  if (faults_ > 0) {
+    const Seconds between_faults = (now - faults_counted_since_) / faults_;
+    const Seconds optimum = Seconds(std::sqrt(2 * each.count() * between_faults.count())) - each;
+    interval = std::clamp(optimum, interval_min, interval);
+  }
+  return std::chrono::round<Duration>(interval);
+}
+
+// A rollback does not begin a fixed interval anew, or faults that came more often would prevent all
+// progress. But the program first gets to run for a part of it. The automatic one is at most half
+// of the time between faults.
+Instant CheckpointInterval::next_due(Instant running_since) const {
+  if (!fixed_) return running_since + get(running_since);
+  return std::max(last_taken_ + *fixed_, running_since + *fixed_ / 10);
+}
+
+}  // namespace tocsin::agent
