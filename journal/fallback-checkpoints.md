@@ -18,6 +18,7 @@ Operations are counted when they begin. Counting calls that return would be fool
 
 **Cost.** One increment for each send, receive and collective, and two flags in a vote that was held anyway. A coupled job's folder holds two versions between flushes, where it held one.
 Its peak is still two, since the older fallback goes before the next flush is written. A job with ranks that stay out of MPI for longer than a flush peaks at three to five.
+Once a flush has found no room, such a job keeps only the third fallback: new checkpoints of a job that advances are worth more than the way back from a partial deadlock.
 The undo records reach back to the oldest fallback, so such a job keeps every byte that it overwrites until those ranks call MPI again.
 
 **Not covered.** A loop in which every rank keeps exchanging messages, such as a solver that never converges, is progress as far as any runtime can tell.

@@ -80,7 +80,7 @@ struct Welcome {
   static auto fields(auto& self) { return std::tie(self.briefing, self.announcements, self.run); }
 };
 
-using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport, JournalOffer,
-                                  JournalReceipt, Welcome>;
+using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport,
+                                  JournalOffer, JournalReceipt, Welcome>;
 
 }  // namespace tocsin::agent

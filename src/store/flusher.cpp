@@ -2,17 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <system_error>
-
+#include "protocol/checkpoints/lack_of_room.hpp"
 #include "store/room_check.hpp"
 
 namespace tocsin::store {
 namespace {
-
-bool is_lack_of_room(const std::string& failure) {
-  return failure.ends_with(std::generic_category().message(ENOSPC)) ||
-         failure.ends_with(std::generic_category().message(EDQUOT));
-}
 
 // A disk that lacks `newest` must not be left with fallbacks alone, or a later job could take one
 // of them for the newest (journal/disk-majorities.md).

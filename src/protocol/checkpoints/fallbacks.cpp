@@ -1,5 +1,6 @@
 #include "protocol/checkpoints/fallbacks.hpp"
 
+#include "protocol/checkpoints/lack_of_room.hpp"
 #include "protocol/checkpoints/watermarks.hpp"
 
 namespace tocsin::checkpoints {
@@ -17,6 +18,7 @@ Fallbacks choose_fallbacks(const Watermarks& watermarks) {
     while (kept.size() > 1 && kept[1].version.stamp <= watermarks.outlived_by_all)
       kept.erase(kept.begin());
     if (kept.size() > 3) kept.erase(kept.begin() + 2, kept.end() - 1);
+    if (is_lack_of_room(watermarks.flush_failure.reason)) kept = {newest};
   }
   return {history.revision, watermarks.flushing.flush.begun, std::move(kept)};
 }

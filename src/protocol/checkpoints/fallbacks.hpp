@@ -10,7 +10,8 @@
 //                                                has outlived it, however many come meanwhile
 //   the newest that some process has outlived    for a hang of the whole job
 //
-// In a job whose ranks all communicate, that leaves only the flush before the newest. See
+// In a job whose ranks all communicate, that leaves only the flush before the newest. So does
+// a job that has run out of room, for as long as some process goes on. See
 // journal/fallback-checkpoints.md.
 #pragma once
 

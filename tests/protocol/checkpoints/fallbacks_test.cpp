@@ -12,8 +12,8 @@ using testing::IsEmpty;
 using Outlived = std::function<Stamp(Stamp next)>;
 
 // Flushes the versions 1 to 100, and returns those that stay beside the last.
-std::vector<Stamp> kept_after_many(const Outlived& by_all, const Outlived& by_any) {
-  Watermarks watermarks;
+std::vector<Stamp> kept_after_many(const Outlived& by_all, const Outlived& by_any,
+                                   Watermarks watermarks = {}) {
   for (Stamp stamp = 1; stamp <= 100; ++stamp) {
     watermarks.merge({.flushing = {{{stamp}, stamp}},
                       .outlived_by_all = by_all(stamp),
@@ -45,6 +45,12 @@ TEST(Fallbacks, ARankThatHasLongBeenIdleDoesNotHideALaterHangOfTheRest) {
 TEST(Fallbacks, TheOldestAdvancesThoughTheSlowestRankAlwaysLags) {
   const auto ten_behind = [](Stamp next) { return next - std::min<Stamp>(next, 10); };
   EXPECT_GE(kept_after_many(ten_behind, until(100)).front(), 80);
+}
+
+TEST(Fallbacks, AFullDiskKeepsOnlyTheLastThatSomeRankHasOutlived) {
+  const Watermarks full{.flush_failure = {{}, "cannot write part-0: No space left on device"}};
+  EXPECT_THAT(kept_after_many(until(7), until(100), full), ElementsAre(99));
+  EXPECT_THAT(kept_after_many(until(7), until(60), full), ElementsAre(60));
 }
 
 TEST(Fallbacks, AJobThatReportsNoProgressKeepsNone) {
