@@ -45,7 +45,6 @@ The notes take about 90 bytes and the path for each input of each logical node, 
 
 ## Left
 
-- A file that a node has written on its host's own disk still pins that host. The record of owners lists exactly those files for each logical node, so a checkpoint could carry their bytes.
-  What is missing is the restore: making them on the new disk, under its undo log, and lifting the checks in `recording/outputs`.
+- Files that a node has written on its host's own disk pinned that host. Up to a limit they are now [carried](carried-files.md).
 - At a resume every host reads all nodes' notes, and looks at all closed outputs on the disks that it shares. Each could check its own, and pass on only those that differ; that needs one more exchange before the ranks run.
 - Outputs have since got [checksums of their own](output-checksums.md).

@@ -212,6 +212,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   records_.clear();
   for (const auto& [node, disks] : residents_.first_disks())
     owned_.save(records_.emplace_back(NodeRecord{node, disks, residents_.disks()}));
+  outputs_.carried().pack(records_, residents_, std::bind_front(&Outputs::journal_of, &outputs_));
   is_leaving_ = cut.is_leaving;
   return {
       .answer = {.manifest = note_manifest(cut.version),
@@ -245,11 +246,14 @@ NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
 }
 
 NodeFiles::Work NodeFiles::on(const CheckArrival& check) {
+  std::vector<NodeRecord> records = check.records;
+  std::set<std::string> arriving = outputs_.carried().check_arrival(records);
+  for (const BareEntry& entry : check.bare_entries) arriving.insert(entry.path);
   for (const std::string& path : check.held_paths) {
-    if (!reachable_status_of(path))
+    if (!arriving.contains(path) && !reachable_status_of(path))
       throw Error(fmt::format("its ranks use {}, which another node lacks", path));
   }
-  const InputChecks checks(journals_, exemptions_, residents_.disks(), check.records, false, {});
+  const InputChecks checks(journals_, exemptions_, residents_.disks(), records, false, {});
   if (const std::optional<std::string> path = checks.find_namesake())
     throw Error(fmt::format("its ranks use {}, which is another file on another node", *path));
   for (const BareEntry& entry : check.bare_entries) {
@@ -347,7 +351,9 @@ NodeFiles::Work NodeFiles::on(const Expect& expect) {
   std::set<std::string> outputs;
   if (expect.resumed) outputs = OutputStates::paths_of(*expect.resumed);
   outputs.insert(expect.made_names.begin(), expect.made_names.end());
-  checks_.emplace(journals_, exemptions_, residents_.disks(), expect.records,
+  std::vector<NodeRecord> records = expect.records;
+  outputs_.carried().expect(records);
+  checks_.emplace(journals_, exemptions_, residents_.disks(), std::move(records),
                   expect.resumed.has_value(), outputs);
   if (expect.resumed) return {};
   // This only learns which of them the job has changed, while the journals still tell.
@@ -376,6 +382,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   recorder_.end_version();
   journals_.start_logs(quiesce.version);
   quiesced_version_ = quiesce.version;
+  outputs_.carried().expect({});
   checks_.reset();
   read_log_.close();
   for (const Quiesce::Block& block : quiesce.blocks) {
@@ -403,6 +410,7 @@ NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
   const auto& [request, refresh] = foresee;
   if (refresh.has_outputs()) for_each_to_undo(request, rehearse_undo);
   Forecast::Hints hints{.of_outputs = OutputStates::journals_of(refresh)};
+  hints.arriving = outputs_.carried().arriving();
   hints.drops_records = request.drops_records;
   forecast_.emplace(journals_, request.saver, request.version, std::move(hints));
   outputs_.states().check_ahead(refresh, *forecast_);

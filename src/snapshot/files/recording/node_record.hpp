@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/wire.hpp"
 #include "snapshot/files/recording/disks.hpp"
 #include "snapshot/image/file_edition.hpp"
 
@@ -71,6 +72,20 @@ struct OwnedPath {
   static auto fields(auto& self) { return std::tie(self.path, self.was_there); }
 };
 
+// One of those, with its contents. See carried_files.hpp.
+struct CarriedFile {
+  std::string path;
+  std::string journal;  // Of its disk. A host has that disk if it finds `writer`'s signature there.
+  std::string writer;
+  std::uint32_t mode = 0;
+  std::int64_t modified_ns = 0;
+  Bytes bytes;
+
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.journal, self.writer, self.mode, self.modified_ns, self.bytes);
+  }
+};
+
 struct NodeRecord {
   NodeId node{};
   Disks first_disks;    // Of the host on which the node began.
@@ -79,13 +94,14 @@ struct NodeRecord {
   std::vector<Alias> aliases;
   std::vector<Absence> absences;
   std::vector<OwnedPath> owned;
+  std::vector<CarriedFile> carried;
   // The names that the job has given to folders and symbolic links. What is read there may be new
   // by the job's doing.
   std::vector<std::string> made_names;
 
   static auto fields(auto& self) {
     return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.aliases,
-                    self.absences, self.owned, self.made_names);
+                    self.absences, self.owned, self.carried, self.made_names);
   }
 };
 

@@ -128,7 +128,17 @@ void Outputs::on_change(const Journal& journal, const std::string& path) {
 
 std::vector<std::string> Outputs::restore(const Refresh& refresh, std::uint64_t version,
                                           Journals& journals) {
-  std::vector<std::string> warnings = states_.restore(refresh);
+  std::vector<std::string> warnings;
+  for (const BareEntry& entry : refresh.bare_entries) {
+    if (journals.is_ignored(entry.path)) continue;
+    if (is_to_be_made(entry, journals)) {
+      if (const int error = make_again(entry); error != 0)
+        warnings.push_back(warn_or_refuse(entry, error));
+    }
+    add_sample(entry.journal, entry.path);
+  }
+  for (const CarriedFile& file : carried_.unpack()) add_sample(file.journal, file.path);
+  std::ranges::move(states_.restore(refresh), std::back_inserter(warnings));
   for (const auto& [journal, samples] : samples_) {
     for (const auto& [path, last] : samples.in_versions) {
       if (last >= version) add_sample(journal, path);
@@ -146,14 +156,6 @@ std::vector<std::string> Outputs::restore(const Refresh& refresh, std::uint64_t 
       add_sample(journal, file);  // The undo may have brought it back.
       if (writer != journals.home().writer()) samples_[journal].inherited = file;
     }
-  }
-  for (const BareEntry& entry : refresh.bare_entries) {
-    if (journals.is_ignored(entry.path)) continue;
-    if (is_to_be_made(entry, journals)) {
-      if (const int error = make_again(entry); error != 0)
-        warnings.push_back(warn_or_refuse(entry, error));
-    }
-    add_sample(entry.journal, entry.path);
   }
   return warnings;
 }
@@ -196,13 +198,20 @@ void Outputs::add_sample(const std::string& journal, const std::string& path) {
   others.insert(path);
 }
 
-std::string Outputs::Samples::find_file() {
+std::string Outputs::journal_of(const std::string& path) const {
+  for (const auto& [journal, samples] : samples_) {
+    if (samples.named == path || samples.others.contains(path)) return journal;
+  }
+  return {};
+}
+
+std::string Outputs::Samples::find_file(const CarriedFiles& carried) {
   is_bare = false;
-  if (!is_no_file(named)) return named;
+  if (!carried.holds(named) && !is_no_file(named)) return named;
   if (!named.empty()) others.insert(std::exchange(named, {}));
   for (auto path = others.begin(); path != others.end();) {
-    if (!is_no_file(*path)) return named = others.extract(path).value();
-    path = bare_entry_at(*path) ? std::next(path) : others.erase(path);
+    if (!carried.holds(*path) && !is_no_file(*path)) return named = others.extract(path).value();
+    path = carried.holds(*path) || bare_entry_at(*path) ? std::next(path) : others.erase(path);
   }
   is_bare = inherited.empty();
   return inherited;
@@ -212,7 +221,7 @@ Bytes Outputs::manifest(const std::string& writer) {
   std::vector<ManifestEntry> entries;
   entries.reserve(samples_.size());
   for (auto& [journal, samples] : samples_)
-    entries.push_back({writer, journal, samples.find_file()});
+    entries.push_back({writer, journal, samples.find_file(carried_)});
   return wire::encode(entries);
 }
 

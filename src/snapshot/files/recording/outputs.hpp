@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "snapshot/files/recording/carried_files.hpp"
 #include "snapshot/files/recording/output_states.hpp"
 #include "snapshot/files/recording/unsynced.hpp"
 
@@ -17,7 +18,8 @@ class Outputs {
       : journals_(journals),
         durable_(settings.durable),
         lists_paths_(durable_ && settings.host_count > 1),
-        states_(journals, settings) {}
+        states_(journals, settings),
+        carried_(journals, settings) {}
 
   // These three come in this order for a call that has yet to run. The first throws Error if it
   // must not.
@@ -37,7 +39,12 @@ class Outputs {
   // As OutputStates::restore. Those files would be lost with this node's disk too.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh, std::uint64_t version,
                                                  Journals& journals);
-  // Names each journal that this node has used, and a file that it has written there.
+  [[nodiscard]] CarriedFiles& carried() { return carried_; }
+  // Empty if this node has changed nothing at `path`.
+  [[nodiscard]] std::string journal_of(const std::string& path) const;
+
+  // Names each journal that this node has used, and a file that it has written there and that the
+  // checkpoint does not carry.
   [[nodiscard]] Bytes manifest(const std::string& writer);
   // Follows the manifest of a version. A rollback to that may bring back what has gone by then.
   void note_version(std::uint64_t version);
@@ -54,10 +61,10 @@ class Outputs {
     std::map<std::string, std::uint64_t> in_versions;
     // Stands for all that other hosts wrote there, before their ranks came here.
     std::string inherited;
-    bool is_bare = false;  // At the last manifest, the others were all that was left, and no files.
+    bool is_bare = false;  // At the last manifest, no file was left but carried ones.
 
     // Empty if nothing is left.
-    [[nodiscard]] std::string find_file();
+    [[nodiscard]] std::string find_file(const CarriedFiles& carried);
   };
 
   // A checkpoint names no folder or link where it names a file, so a host's own disk keeps a list
@@ -75,6 +82,7 @@ class Outputs {
   std::optional<FileId> doomed_;      // By the call that is under way, if it succeeds.
   std::vector<std::string> changed_;  // By the call that is being recorded.
   OutputStates states_;
+  CarriedFiles carried_;
   std::map<std::string, Samples> samples_;  // By journal.
 };
 

@@ -87,8 +87,10 @@ void OwnedPaths::save(NodeRecord& record) const {
 void OwnedPaths::restore(std::span<const NodeRecord> records) {
   owners_.clear();
   for (const NodeRecord& record : records) {
+    std::set<std::string_view> carried;
+    for (const CarriedFile& file : record.carried) carried.insert(file.path);
     for (const auto& [path, was_there] : record.owned) {
-      if (!record.present_disks.differ_at(path, residents_.disks()))
+      if (carried.contains(path) || !record.present_disks.differ_at(path, residents_.disks()))
         owners_[path] = {record.node, was_there};
     }
   }

@@ -61,7 +61,15 @@ const std::vector<History>& Forecast::histories() {
   return histories_.emplace(std::move(histories));
 }
 
+// So is a folder above such a file.
+bool Forecast::is_arriving(const std::string& path) const {
+  const auto below = hints_.arriving.lower_bound(path + '/');
+  return hints_.arriving.contains(path) ||
+         (below != hints_.arriving.end() && is_at_or_under(*below, path));
+}
+
 bool Forecast::may_change(const std::string& path) {
+  if (is_arriving(path)) return true;
   try {
     const std::string real = real_path_of(path);
     const auto touches = [&](const History& history) {
@@ -89,6 +97,7 @@ std::optional<Preview> Forecast::preview_if_sure(const std::string& path) {
 }
 
 std::optional<Preview> Forecast::preview(const std::string& path) {
+  if (is_arriving(path)) return std::nullopt;
   try {
     if (std::optional<Preview> preview = preview_if_sure(path)) return preview;
     if (std::exchange(has_asked_to_hold_, true)) return std::nullopt;

@@ -12,7 +12,8 @@ class Forecast {
   // What the checkpoint and the register of runs know of the journals.
   struct Hints {
     std::set<std::string> of_outputs;
-    bool drops_records = false;  // The undo will change nothing.
+    std::set<std::string> arriving;  // The carried files that the restore will make.
+    bool drops_records = false;      // The undo will change nothing.
   };
 
   Forecast(Journals& journals, JobId saver, std::uint64_t version, Hints hints)
@@ -28,6 +29,7 @@ class Forecast {
   // These throw Error.
   const std::vector<History>& histories();
   [[nodiscard]] std::optional<Preview> preview_if_sure(const std::string& path);
+  [[nodiscard]] bool is_arriving(const std::string& path) const;
   [[nodiscard]] bool lacks_list() const;
   [[nodiscard]] bool has_journal_for(const std::string& path) const;
 

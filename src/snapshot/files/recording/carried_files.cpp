@@ -1,0 +1,189 @@
+#include "snapshot/files/recording/carried_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/room.hpp"
+#include "snapshot/files/undo/reverse.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+// The agent copies the contents on its one thread. At a resume each host fetches those of all.
+constexpr std::uint64_t host_bytes_max = 128 << 20;
+constexpr std::uint64_t resumed_bytes_max = 4ULL << 30;
+
+// Whether a new file with its contents, mode and time can stand for it.
+bool can_be_copied(const std::string& path, const Status& status) {
+  const auto is_label = [](const std::string& name) { return name.starts_with("security."); };
+  return status.links == 1 && ::access(path.c_str(), R_OK) == 0 &&
+         std::ranges::all_of(extended_attribute_names(path), is_label);
+}
+
+Bytes contents_of(const std::string& path, const Status& status) {
+  return read_at(open_file(path, O_RDONLY | O_NOFOLLOW).get(), 0, status.stamp.size, path);
+}
+
+[[noreturn]] void throw_name_taken(const std::string& path) {
+  throw Error(
+      fmt::format("the job had written {} on another host's disk, and here that is another file\n"
+                  "  Put the rank's number in the name, or give the job spares. If an earlier run "
+                  "has left that file, remove it.",
+                  path));
+}
+
+// An earlier restore of the same version may have made it. Throws if anything else has its name.
+bool is_there(const CarriedFile& file) {
+  const std::optional<Status> found = Place(file.path).status();
+  if (!found) return false;
+  if (!found->is_regular() || found->attributes.owner != ::geteuid() ||
+      found->stamp.size != file.bytes.size() || contents_of(file.path, *found) != file.bytes) {
+    throw_name_taken(file.path);
+  }
+  return true;
+}
+
+// The scheduler may have made $TMPDIR only on the old host, or only for an earlier job.
+void make_folders_above(const std::string& path) {
+  const std::string folder = parent_of(path);
+  if (folder == path) return;
+  if (left_folders().is_hidden(folder)) left_folders().make_way(folder);
+  if (look_up(folder)) return;
+  make_folders_above(folder);
+  make_private_folder(Place(folder).c_str());
+}
+
+// The file gets its name only once it is whole.
+void write_out(const CarriedFile& file) {
+  left_folders().make_way(file.path);
+  make_folders_above(file.path);
+  const Place place(file.path);
+  const Place draft(temporary_beside(file.path));
+  try {
+    const Descriptor opened = open_file(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL);
+    with_room(file.path, [&] { write_at(opened.get(), 0, file.bytes, file.path); });
+    checked(::fchmod(opened.get(), file.mode & ALLPERMS), "restore the mode of " + file.path);
+    reverse(BurstStart{.path = file.path, .before = {file.modified_ns, file.bytes.size()}},
+            opened.get());
+    checked(::rename(draft.c_str(), place.c_str()), "restore " + file.path);
+    sync_file(opened.get(), file.path);
+  } catch (const Error&) {
+    ::unlink(draft.c_str());
+    throw;
+  }
+}
+
+void leave_out_inputs(std::span<NodeRecord> records, const std::set<std::string>& paths) {
+  for (NodeRecord& record : records)
+    std::erase_if(record.inputs, [&](const Input& input) { return paths.contains(input.path); });
+}
+
+}  // namespace
+
+CarriedFiles::CarriedFiles(const Journals& journals, const Settings& settings)
+    : journals_(journals),
+      host_count_(settings.host_count),
+      bytes_max_(std::min(host_bytes_max,
+                          settings.durable ? resumed_bytes_max / host_count_ : UINT64_MAX)) {}
+
+// Nodes that share a disk may share its files too, and a copy would part them. A job of one host
+// can resume on another only if its working folder is on a file server.
+bool CarriedFiles::is_on_private_disk(const std::string& path, std::uint64_t device,
+                                      const Residents& residents) {
+  if (private_devices_.contains(device)) return true;
+  if (host_count_ == 1 && !journals_.home().is_networked()) return false;
+  // This host counts too, and so does each whose list of disks cannot be read.
+  std::size_t users = 0;
+  for (std::size_t host = 0; host < host_count_ && users < 2; ++host) {
+    if (!residents.first_record_of(node_at(host)).first_disks.differ_at(path, residents.disks()))
+      ++users;
+  }
+  if (users < 2) private_devices_.insert(device);
+  return users < 2;
+}
+
+void CarriedFiles::pack(std::span<NodeRecord> records, const Residents& residents,
+                        const std::function<std::string(const std::string&)>& journal_of) {
+  held_.clear();
+  std::vector<std::tuple<NodeRecord*, std::string, Status>> files;
+  std::set<std::uint64_t> shared;  // Devices.
+  std::uint64_t size = 0;
+  for (NodeRecord& record : records) {
+    for (const OwnedPath& owned : record.owned) {
+      const std::optional<Status> status = status_of(owned.path);
+      if (!status || !status->is_regular() || shared.contains(status->id.device)) continue;
+      if (!is_on_private_disk(owned.path, status->id.device, residents)) {
+        shared.insert(status->id.device);
+        continue;
+      }
+      size += status->stamp.size;
+      if (size > bytes_max_ || !can_be_copied(owned.path, *status)) return;
+      files.emplace_back(&record, owned.path, *status);
+    }
+  }
+  for (const auto& [record, path, status] : files) {
+    record->carried.push_back({path, journal_of(path), journals_.home().writer(),
+                               status.attributes.mode, status.stamp.modified_ns,
+                               contents_of(path, status)});
+    held_.insert(path);
+  }
+}
+
+bool CarriedFiles::is_arriving(const CarriedFile& file) const {
+  return file.writer != journals_.home().writer() && !journals_.is_ignored(file.path) &&
+         !Journal::is_signed_by(file.journal, file.writer);
+}
+
+void CarriedFiles::expect(std::span<NodeRecord> records) {
+  expected_.clear();
+  std::multiset<std::string_view> owned;
+  for (NodeRecord& record : records) {
+    for (const OwnedPath& each : record.owned) owned.insert(each.path);
+    for (CarriedFile& file : record.carried) expected_.push_back(std::exchange(file, {file.path}));
+  }
+  const std::set<std::string> paths = arriving();
+  leave_out_inputs(records, paths);
+  const auto contested =
+      std::ranges::find_if(paths, [&](const auto& path) { return owned.count(path) > 1; });
+  contested_ = contested != paths.end() ? std::optional(*contested) : std::nullopt;
+}
+
+std::set<std::string> CarriedFiles::arriving() const {
+  std::set<std::string> paths;
+  for (const CarriedFile& file : expected_) {
+    if (is_arriving(file)) paths.insert(file.path);
+  }
+  return paths;
+}
+
+std::vector<CarriedFile> CarriedFiles::unpack() {
+  if (contested_) throw_name_taken(*contested_);
+  held_.clear();
+  for (CarriedFile& file : expected_) {
+    if (is_arriving(file) && !is_there(file)) write_out(file);
+    held_.insert(file.path);
+    file.bytes = {};
+  }
+  return std::exchange(expected_, {});
+}
+
+std::set<std::string> CarriedFiles::check_arrival(std::span<NodeRecord> records) const {
+  std::set<std::string> paths;
+  for (const NodeRecord& record : records) {
+    for (const CarriedFile& file : record.carried) {
+      if (!is_arriving(file)) continue;
+      if (reachable_status_of(file.path))
+        throw Error(fmt::format("its ranks have written {}, which is another file on another node",
+                                file.path));
+      paths.insert(file.path);
+    }
+  }
+  leave_out_inputs(records, paths);
+  return paths;
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,51 @@
+// What a logical node has written on a disk that only its host has, such as a scratch file in
+// $TMPDIR, is *carried*: each checkpoint holds its contents, and a restore on another host writes
+// it out again there. See journal/carried-files.md.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/residents.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Members throw Error.
+class CarriedFiles {
+ public:
+  CarriedFiles(const Journals& journals, const Settings& settings);
+
+  // At a cut, adds the owned files to their nodes' records: all of them, or none if one cannot be
+  // carried. `journal_of` names the journal of a path that the job has changed.
+  void pack(std::span<NodeRecord> records, const Residents& residents,
+            const std::function<std::string(const std::string&)>& journal_of);
+  // Whether the last cut, or the version that has been restored since, carries that file.
+  [[nodiscard]] bool holds(const std::string& path) const { return held_.contains(path); }
+
+  // For a restore. Takes the contents out of `records`, and the inputs that `unpack` will make.
+  void expect(std::span<NodeRecord> records);
+  // The paths that `unpack` will make, unless they are there already.
+  [[nodiscard]] std::set<std::string> arriving() const;
+  // After the undo. Returns all the expected files, without their contents.
+  std::vector<CarriedFile> unpack();
+
+  // For a host that may get those nodes. Throws if `unpack` would. Returns the paths that `unpack`
+  // would make, and takes them out of the records' inputs.
+  [[nodiscard]] std::set<std::string> check_arrival(std::span<NodeRecord> records) const;
+
+ private:
+  [[nodiscard]] bool is_on_private_disk(const std::string& path, std::uint64_t device,
+                                        const Residents& residents);
+  [[nodiscard]] bool is_arriving(const CarriedFile& file) const;
+
+  const Journals& journals_;
+  std::size_t host_count_;
+  std::uint64_t bytes_max_;
+  std::set<std::uint64_t> private_devices_;
+  std::set<std::string> held_;
+  std::vector<CarriedFile> expected_;
+  std::optional<std::string> contested_;  // An arriving path that two nodes own.
+};
+
+}  // namespace tocsin::snapshot::files
