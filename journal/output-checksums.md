@@ -22,7 +22,17 @@ Bytes that no host has written are read by a host that finds the file older than
 
 ## Cost, and what is left
 
-The pause grows by the time to read what the host has written since the last checkpoint, mostly from its cache, on one thread. Only jobs with `--checkpoint-dir` pay it.
+The pause grows by the time to read what the host has written since the last checkpoint, mostly from its cache. Only jobs with `--checkpoint-dir` pay it.
+A large file is read on up to 16 threads, since the ranks are parked. Many small files are still read one after another.
+
+With one rank that had written a new file of 1 GiB on ext4, on four cores of a busy machine, in turns:
+
+| | The pause, in ms |
+|---|---|
+| Eight samples | 14, 13, 9 |
+| Every block | 50, 44, 64 |
+
+The same checkpoint then takes about 500 ms to be confirmed, with the ranks running. One thread was not timed, nor was a file server.
 
 - A rename in a job of several hosts makes the renaming host read the whole file, since the others' checksums are filed under the old name. Filing them by inode would spare that.
 - After the working folder has been copied, every host reads every closed output at the resume.

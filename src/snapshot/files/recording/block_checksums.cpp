@@ -3,12 +3,18 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <future>
+#include <mutex>
 #include <ranges>
+#include <thread>
 
 #include "base/checksum.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
+
+constexpr std::uint64_t blocks_per_thread_min = 8;
+constexpr std::uint64_t helpers_max = 15;
 
 constexpr std::uint64_t blocks_in(std::uint64_t size) {
   return size / BlockChecksums::block_size + (size % BlockChecksums::block_size != 0 ? 1 : 0);
@@ -22,23 +28,37 @@ std::uint64_t checksum_of(ByteView block) {
 
 }  // namespace
 
+// The ranks are parked meanwhile, so their cores are free.
 void BlockChecksums::update(int file, std::uint64_t size, const Extents& changed,
                             const Extents& cached, std::uint64_t version) {
-  Extents blocks;
+  Extents unread;
   for (const auto [begin, end] : changed.runs())
-    blocks.add({begin / block_size, blocks_in(std::min(end, size))});
-  for (auto [block, end] : blocks.runs()) {
-    while (block < end) {
+    unread.add({begin / block_size, blocks_in(std::min(end, size))});
+  const std::uint64_t helper_count =
+      std::min<std::uint64_t>({size_of(unread.runs()) / blocks_per_thread_min,
+                               std::thread::hardware_concurrency(), helpers_max});
+  std::mutex mutex;
+  const auto read_blocks = [&] {
+    for (std::unique_lock lock(mutex); !unread.empty();) {
+      const Extent rest = unread.first_from(0);
+      const std::uint64_t block = rest.begin;
+      unread.remove({block, block + 1});
+      lock.unlock();
       const Extent bytes{block * block_size, std::min(size, (block + 1) * block_size)};
       if (!cached.contains(bytes))
         ::posix_fadvise(file, bytes.begin, block_size, POSIX_FADV_DONTNEED);
       const std::uint64_t sum =
           checksum_of(read_at(file, bytes.begin, bytes.end - bytes.begin, path_through(file)));
       const std::uint64_t next = sum != 0 ? 0 : next_data_in(file, bytes.end) / block_size;
-      runs_.push_back({{block, std::clamp(next, block + 1, end)}, version, sum});
-      block = runs_.back().blocks.end;
+      lock.lock();
+      runs_.push_back({{block, std::clamp(next, block + 1, rest.end)}, version, sum});
+      unread.remove(runs_.back().blocks);
     }
-  }
+  };
+  std::vector<std::future<void>> helpers(helper_count);
+  for (std::future<void>& helper : helpers) helper = std::async(read_blocks);
+  read_blocks();
+  for (std::future<void>& helper : helpers) helper.get();
   runs_.push_back({{blocks_in(size), UINT64_MAX}, version});
   drop_superseded();
 }
