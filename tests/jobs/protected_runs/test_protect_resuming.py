@@ -303,7 +303,7 @@ def test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has
     job.wait_until(lambda: not later_checkpoints or list(disk.view.glob(".tocsin-undo-*/oldest.*")), "the old records to go")
     kill_all(job)
     shutil.move(job.folder / "backup/log", disk.view / "new").replace(disk.view / "log")  # So that it has a new inode.
-    subprocess.run(["sh", "-ec", "rm -r saved .tocsin-undo-* a; cp -a backup/. .; touch a"], cwd=job.folder, check=True)
+    subprocess.run(["sh", "-ec", "rm -r saved .tocsin-undo-* a middle; cp -a backup/. .; touch a middle"], cwd=job.folder, check=True)
     if later_checkpoints:  # Otherwise that journal can still take the log back, which changes no byte of it.
         refused = start()
         assert refused.wait() == 1
