@@ -90,36 +90,37 @@ CarriedFiles::CarriedFiles(const Journals& journals, const Settings& settings)
       bytes_max_(std::min(host_bytes_max,
                           settings.durable ? resumed_bytes_max / host_count_ : UINT64_MAX)) {}
 
-// Nodes that share a disk may share its files too, and a copy would part them. A job of one host
-// can resume on another only if its working folder is on a file server.
-bool CarriedFiles::is_on_private_disk(const std::string& path, std::uint64_t device,
-                                      const Residents& residents) {
-  if (private_devices_.contains(device)) return true;
-  if (host_count_ == 1 && !journals_.home().is_networked()) return false;
-  // This host counts too, and so does each whose list of disks cannot be read.
-  std::size_t users = 0;
-  for (std::size_t host = 0; host < host_count_ && users < 2; ++host) {
-    if (!residents.first_record_of(node_at(host)).first_disks.differ_at(path, residents.disks()))
-      ++users;
+// Nodes that share a disk, or began on one, may share its files too, and a copy would part them. A
+// job of one host can resume on another only if its working folder is on a file server.
+bool CarriedFiles::is_on_private_disk(const std::string& path, const NodeRecord& record,
+                                      const Residents& residents) const {
+  if (host_count_ == 1) return journals_.home().is_networked();
+  // The node's own host counts too. One whose list cannot be read is taken to have this host's
+  // disks.
+  std::size_t first_users = 0;
+  std::size_t present_users = 0;
+  for (std::size_t host = 0; host < host_count_; ++host) {
+    const Disks disks = residents.first_record_of(node_at(host)).first_disks;
+    if (!disks.differ_at(path, record.first_disks) && ++first_users > 1) return false;
+    if (!disks.differ_at(path, record.present_disks) && ++present_users > 1) return false;
   }
-  if (users < 2) private_devices_.insert(device);
-  return users < 2;
+  return true;
 }
 
 void CarriedFiles::pack(std::span<NodeRecord> records, const Residents& residents,
                         const std::function<std::string(const std::string&)>& journal_of) {
   held_.clear();
+  // A host that was slow to start may have left its list since.
+  std::erase_if(is_private_, [](const auto& entry) { return !entry.second; });
   std::vector<std::tuple<NodeRecord*, std::string, Status>> files;
-  std::set<std::uint64_t> shared;  // Devices.
   std::uint64_t size = 0;
   for (NodeRecord& record : records) {
     for (const OwnedPath& owned : record.owned) {
       const std::optional<Status> status = status_of(owned.path);
-      if (!status || !status->is_regular() || shared.contains(status->id.device)) continue;
-      if (!is_on_private_disk(owned.path, status->id.device, residents)) {
-        shared.insert(status->id.device);
-        continue;
-      }
+      if (!status || !status->is_regular()) continue;
+      const auto [is_private, is_new] = is_private_.try_emplace({record.node, status->id.device});
+      if (is_new) is_private->second = is_on_private_disk(owned.path, record, residents);
+      if (!is_private->second) continue;
       size += status->stamp.size;
       if (size > bytes_max_ || !can_be_copied(owned.path, *status)) return;
       files.emplace_back(&record, owned.path, *status);

@@ -35,14 +35,14 @@ class CarriedFiles {
   [[nodiscard]] std::set<std::string> check_arrival(std::span<NodeRecord> records) const;
 
  private:
-  [[nodiscard]] bool is_on_private_disk(const std::string& path, std::uint64_t device,
-                                        const Residents& residents);
+  [[nodiscard]] bool is_on_private_disk(const std::string& path, const NodeRecord& record,
+                                        const Residents& residents) const;
   [[nodiscard]] bool is_arriving(const CarriedFile& file) const;
 
   const Journals& journals_;
   std::size_t host_count_;
   std::uint64_t bytes_max_;
-  std::set<std::uint64_t> private_devices_;
+  std::map<std::pair<NodeId, std::uint64_t>, bool> is_private_;  // By node and device.
   std::set<std::string> held_;
   std::vector<CarriedFile> expected_;
   std::optional<std::string> contested_;  // An arriving path that two nodes own.
