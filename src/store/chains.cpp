@@ -69,21 +69,28 @@ void Chains::send_more(TaskId id, Running& running) {
   while (!running.broken_at && running.next < task.end &&
          (running.under_way.empty() || bytes_under_way_ < window)) {
     Sent sent{task.block_at(running.next), choose_channel(task), Clock::now()};
-    const auto& [size, terms] = sent.block;
+    const auto& [size, terms, base] = sent.block;
     for (const Term& term : terms) {
       if (!view_.is_live(term.host)) running.broken_at = term.seat;
     }
     if (running.broken_at) return handlers_.request_advance();
-    handlers_.send(sent.channel, terms.empty() ? self_ : terms.front().host,
-                   Chain{self_,
-                         id,
-                         running.next,
-                         size,
-                         task.layout,
-                         task.is_encoding,
-                         {terms.rbegin(), terms.rend()}});
-    bytes_under_way_ += size;
-    loads_[sent.channel] += size;
+    Chain chain{self_,
+                id,
+                running.next,
+                size,
+                task.layout,
+                task.is_encoding,
+                {terms.rbegin(), terms.rend()}};
+    if (task.holder_of_p) {
+      sent.cost = size * std::max<std::uint64_t>(terms.size(), 1);
+      handlers_.send(sent.channel, task.holder_of_p->node,
+                     Gather{std::move(chain), task.holder_of_p->set, base});
+    } else {
+      sent.cost = size;
+      handlers_.send(sent.channel, terms.empty() ? self_ : terms.front().host, std::move(chain));
+    }
+    bytes_under_way_ += sent.cost;
+    loads_[sent.channel] += sent.cost;
     const std::uint64_t offset = std::exchange(running.next, running.next + size);
     running.under_way.emplace(offset, std::move(sent));
   }
@@ -99,19 +106,19 @@ ChannelId Chains::choose_channel(const Task& task) const {
 }
 
 void Chains::release(const Sent& sent) {
-  bytes_under_way_ -= sent.block.size;
-  loads_[sent.channel] -= sent.block.size;
+  bytes_under_way_ -= sent.cost;
+  loads_[sent.channel] -= sent.cost;
 }
 
 // In one round trip the window doubles, or else halves.
 void Chains::adjust_window(const Sent& answered) {
-  const std::uint64_t size = answered.block.size;
+  const std::uint64_t size = answered.cost;
   const bool is_prompt = Clock::now() - answered.time < round_trip_target;
   window_ = std::clamp(is_prompt ? window_ + size : window_ - std::min(window_, size / 2),
                        encoding_window_min, window_per_worker_max * (loads_.size() - 1));
 }
 
-void Chains::accept(const Chain& chain, ByteView sum) {
+void Chains::accept(const Chain& chain, std::span<std::byte> sum) {
   std::unique_lock lock(mutex_);
   const auto task = tasks_.find(chain.task);
   if (task == tasks_.end()) return;
@@ -120,12 +127,16 @@ void Chains::accept(const Chain& chain, ByteView sum) {
   if (awaited == running.under_way.end() || awaited->second.block.size != sum.size()) return;
   release(awaited->second);
   adjust_window(awaited->second);
-  running.under_way.erase(awaited);
+  const Block block = std::move(running.under_way.extract(awaited).mapped().block);
   send_more();
   if (running.has_ended()) handlers_.request_advance();
   // The task cannot be removed while this thread is inside the gate.
   lock.unlock();
-  running.task.on_sum(chain.offset, sum);
+  if (running.task.on_sum(chain.offset, block, sum)) return;
+  lock.lock();
+  running.broken_at = self_;
+  running.first_rejected = std::min(running.first_rejected, chain.offset);
+  handlers_.request_advance();
 }
 
 void Chains::on_broken_chain(const BrokenChain& notice) {

@@ -28,6 +28,12 @@ class Chains {
   struct Block {
     std::uint32_t size = 0;
     std::vector<Term> terms;  // In the order of the chain.
+    // If set, the terms are differences from this layout's. Only a Gather can have any such terms.
+    DecisionId base;
+  };
+  struct HolderOfP {
+    NodeId node{};
+    std::uint32_t set = 0;
   };
   struct Break {
     NodeId seat{};           // Its host is evicted, or lacks its term.
@@ -36,11 +42,13 @@ class Chains {
   struct Task {
     DecisionId layout;
     bool is_encoding = false;  // Other tasks go first, since a process may be waiting for them.
+    std::optional<HolderOfP> holder_of_p;  // If set, that node gathers the terms (see Gatherer).
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
     // Workers call these two as well, inside the gate, and several may be in `on_sum` at once.
     std::function<Block(std::uint64_t offset)> block_at;
-    std::function<void(std::uint64_t offset, ByteView sum)> on_sum;
+    // It may change `sum`. If it returns false, the task breaks.
+    std::function<bool(std::uint64_t offset, const Block& block, std::span<std::byte> sum)> on_sum;
     // Called from `advance`, after the last `on_sum` has returned.
     std::function<void(std::optional<Break>)> on_end;
   };
@@ -67,7 +75,7 @@ class Chains {
   [[nodiscard]] Work work() const;
 
   // These are for any thread, inside the gate.
-  void accept(const Chain& chain, ByteView sum);
+  void accept(const Chain& chain, std::span<std::byte> sum);
   void on_broken_chain(const BrokenChain& notice);
 
  private:
@@ -75,15 +83,17 @@ class Chains {
     Block block;
     ChannelId channel = 0;
     Instant time;
+    std::uint64_t cost = 0;  // The most bytes that it brings to any one node.
   };
   struct Running {
     Task task;
     std::uint64_t next = 0;
     std::map<std::uint64_t, Sent> under_way;  // By offset.
     std::optional<NodeId> broken_at;
+    std::uint64_t first_rejected = UINT64_MAX;  // The least offset that `on_sum` has refused.
 
     [[nodiscard]] std::uint64_t done() const {
-      return under_way.empty() ? next : under_way.begin()->first;
+      return std::min(first_rejected, under_way.empty() ? next : under_way.begin()->first);
     }
     [[nodiscard]] bool has_ended() const { return broken_at || done() >= task.end; }
   };

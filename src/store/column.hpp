@@ -30,6 +30,17 @@ struct Manifest {
   static auto fields(auto& self) { return std::tie(self.layout, self.owner, self.shards); }
 };
 
+// Which blocks of a column differ from the same node's column in an older layout.
+struct ColumnChanges {
+  DecisionId base;                  // That layout. Empty if there is none to compare with.
+  std::vector<std::uint8_t> flags;  // For each block of the longer of the two: 1 if it differs.
+
+  [[nodiscard]] bool has_changed(std::uint64_t offset) const {
+    return offset / block_size < flags.size() && flags[offset / block_size] != 0;
+  }
+  static auto fields(auto& self) { return std::tie(self.base, self.flags); }
+};
+
 [[nodiscard]] inline std::uint64_t lane_size(const Lane& lane, std::uint64_t column_size) {
   const std::uint64_t round = lane.count * block_size;
   const std::uint64_t rest = column_size % round;

@@ -71,7 +71,7 @@ void compress_if_worthwhile(Shard& shard, const BufferPool& buffers) {
   shard.info.original = {shard.info.size, shard.info.checksum};
   shard.original = std::exchange(shard.buffer, std::move(buffer));
   shard.info.size = *size;
-  shard.info.checksum = checksum(shard.bytes());
+  shard.info.checksum = shard.block_checksums.record_all(shard.bytes());
 }
 
 void expand(Shard& shard, const BufferPool& buffers) {

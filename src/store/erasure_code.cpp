@@ -16,6 +16,19 @@ std::vector<std::uint8_t> lane_weights(std::size_t lane_count, std::uint8_t p, s
   return weights;
 }
 
+// ISA-L takes no pointer to const.
+std::uint8_t* raw(ByteView bytes) {
+  return reinterpret_cast<std::uint8_t*>(const_cast<std::byte*>(bytes.data()));
+}
+
+// ISA-L's tables for multiplying one source by each of these weights.
+template <std::size_t count>
+std::array<std::uint8_t, 32 * count> tables_for(std::array<std::uint8_t, count> weights) {
+  std::array<std::uint8_t, 32 * count> tables{};
+  ::ec_init_tables(1, count, weights.data(), tables.data());
+  return tables;
+}
+
 }  // namespace
 
 Weights weights_of_parity(const ParitySet& set, std::size_t parity) {
@@ -53,11 +66,24 @@ std::optional<Weights> weights_of_lane(const ParitySet& set, NodeId owner,
 }
 
 void multiply_add(std::span<std::byte> sum, std::uint8_t weight, ByteView term) {
-  std::array<std::uint8_t, 32> table{};
-  ::ec_init_tables(1, 1, &weight, table.data());
-  auto* source = reinterpret_cast<std::uint8_t*>(const_cast<std::byte*>(term.data()));
-  auto* target = reinterpret_cast<std::uint8_t*>(sum.data());
-  ::ec_encode_data_update(static_cast<int>(term.size()), 1, 1, 0, table.data(), source, &target);
+  std::array targets{raw(sum)};
+  ::ec_encode_data_update(static_cast<int>(term.size()), 1, 1, 0,
+                          tables_for(std::array{weight}).data(), raw(term), targets.data());
+}
+
+void multiply(std::span<std::byte> product, std::uint8_t weight, ByteView term) {
+  std::array sources{raw(term)};
+  std::array targets{raw(product)};
+  ::ec_encode_data(static_cast<int>(term.size()), 1, 1, tables_for(std::array{weight}).data(),
+                   sources.data(), targets.data());
+}
+
+void add_to_parities(std::span<std::byte> p, std::span<std::byte> q, std::uint8_t weight,
+                     ByteView term) {
+  std::array targets{raw(p), raw(q)};
+  ::ec_encode_data_update(static_cast<int>(term.size()), 1, 2, 0,
+                          tables_for(std::array{std::uint8_t{1}, weight}).data(), raw(term),
+                          targets.data());
 }
 
 }  // namespace tocsin::store

@@ -30,5 +30,10 @@ struct Weights {
 
 // Adds `weight` times `term` to the front of `sum`.
 void multiply_add(std::span<std::byte> sum, std::uint8_t weight, ByteView term);
+// The same, as if `product` had been zeros.
+void multiply(std::span<std::byte> product, std::uint8_t weight, ByteView term);
+// Adds `term` to `p`, and `weight` times `term` to `q`, in one pass.
+void add_to_parities(std::span<std::byte> p, std::span<std::byte> q, std::uint8_t weight,
+                     ByteView term);
 
 }  // namespace tocsin::store

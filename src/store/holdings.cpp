@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "store/compression.hpp"
+#include "store/erasure_code.hpp"
 
 namespace tocsin::store {
 namespace {
@@ -12,6 +13,13 @@ namespace {
 ByteView clip(ByteView source, std::uint64_t offset, std::size_t size) {
   source = source.subspan(std::min(offset, source.size()));
   return source.first(std::min(size, source.size()));
+}
+
+// `held` is a Shard or a Parity.
+bool read_piece(const auto& held, ByteView piece, std::size_t position,
+                const Holdings::Reader& reader, Holdings::Check check) {
+  reader(position, piece);
+  return check == Holdings::Check::none || held.block_checksums.verify(held.bytes(), piece);
 }
 
 }  // namespace
@@ -24,12 +32,12 @@ const Manifest* Seat::manifest_of(NodeId owner) const {
 Seat Seat::sealed() const {
   Seat copy = *this;
   for (Parity& each : copy.parity) {
-    if (each.block_checksums.size() != block_count(each.size)) continue;  // It has one from disk.
+    if (each.block_checksums.empty() && each.size > 0) continue;  // It has one from disk.
     RunningChecksum whole;
-    for (std::size_t index = 0; index < each.block_checksums.size(); ++index) {
-      const ByteView block = clip(each.bytes(), index * block_size, block_size);
+    for (std::uint64_t offset = 0; offset < each.size; offset += block_size) {
+      const ByteView block = clip(each.bytes(), offset, block_size);
       whole.add(block);
-      if (checksum(block) != each.block_checksums[index])
+      if (!each.block_checksums.verify(each.bytes(), block))
         throw Error("a copy in memory is damaged");
     }
     each.checksum = whole.finish();
@@ -114,25 +122,33 @@ void Holdings::refuse(const Version& version, const std::string& reason) {
 }
 
 bool Holdings::read(const DecisionId& layout, const Term& term, std::size_t size,
-                    const Reader& reader) const {
+                    const Reader& reader, Check check) const {
   if (term.kind == Term::Kind::shard) {
     const Shard* shard = find({layout.version, term.number});
-    if (shard != nullptr) reader(0, clip(shard->bytes(), term.offset, size));
-    return shard != nullptr;
+    return shard != nullptr &&
+           read_piece(*shard, clip(shard->bytes(), term.offset, size), 0, reader, check);
   }
   const Seat* seat = find(layout, term.seat);
   if (seat == nullptr) return false;
   if (term.kind == Term::Kind::column) {
     const Manifest* manifest = seat->manifest_of(term.seat);
-    return manifest != nullptr && read_column(*manifest, term.offset, size, reader);
+    return manifest != nullptr && read_column(*manifest, term.offset, size, reader, check);
   }
   const auto parity = std::ranges::find(seat->parity, term.number, &Parity::set);
-  if (parity != seat->parity.end()) reader(0, clip(parity->bytes(), term.offset, size));
-  return parity != seat->parity.end();
+  return parity != seat->parity.end() &&
+         read_piece(*parity, clip(parity->bytes(), term.offset, size), 0, reader, check);
+}
+
+bool Holdings::add_verified(const DecisionId& layout, const Term& term,
+                            std::span<std::byte> sum) const {
+  const auto add_piece = [&](std::size_t offset, ByteView piece) {
+    multiply_add(sum.subspan(offset), term.weight, piece);
+  };
+  return read(layout, term, sum.size(), add_piece, Check::verify);
 }
 
 bool Holdings::read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,
-                           const Reader& reader) const {
+                           const Reader& reader, Check check) const {
   std::size_t done = 0;
   for (const ShardInfo& info : manifest.shards) {
     if (done == size) break;
@@ -143,7 +159,8 @@ bool Holdings::read_column(const Manifest& manifest, std::uint64_t offset, std::
     const Shard* shard = find(info.key);
     if (shard == nullptr) return false;
     const ByteView piece = clip(shard->bytes(), std::exchange(offset, 0), size - done);
-    reader(std::exchange(done, done + piece.size()), piece);
+    if (!read_piece(*shard, piece, done, reader, check)) return false;
+    done += piece.size();
   }
   return true;
 }

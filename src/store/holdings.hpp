@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -18,14 +19,9 @@ struct Parity {
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;  // Of all its bytes. Only a flush needs it: see Seat::sealed.
   BufferPointer buffer;
-  std::vector<std::uint64_t> block_checksums;  // Empty if it was read from disk.
+  BlockChecksums block_checksums;  // Empty if it was read from disk.
 
   [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(size); }
-  // Several threads may write different blocks at once.
-  void write_block(std::uint64_t offset, ByteView block) {
-    block_checksums[offset / block_size] = tocsin::checksum(block);
-    buffer->write(offset, block);
-  }
   static auto fields(auto& self) { return std::tie(self.set, self.size, self.checksum); }
 };
 
@@ -35,6 +31,9 @@ struct Seat {
   NodeId node{};
   std::vector<Manifest> manifests;  // Its own, and those of the columns whose parity it holds.
   std::vector<Parity> parity;       // Only what is complete.
+  // What the Encoder has heard from other nodes. A flush does not write these.
+  std::map<NodeId, std::shared_ptr<const ColumnChanges>> changes;
+  std::set<std::uint32_t> ready_partners;  // The numbers of their sets.
 
   [[nodiscard]] const Manifest* manifest_of(NodeId owner) const;
   // A copy in which each parity has its `checksum`. Throws Error if one is damaged.
@@ -80,8 +79,16 @@ class Holdings {
   // Passes the first `size` bytes of the term to `reader`, in order and in one piece for each shard
   // that they span. They may end early. Returns false if this node lacks what the term names.
   using Reader = std::function<void(std::size_t offset, ByteView piece)>;
+  // With `verify`, bytes count as lacking unless they match their BlockChecksums.
+  enum class Check : std::uint8_t { none, verify };
   [[nodiscard]] bool read(const DecisionId& layout, const Term& term, std::size_t size,
-                          const Reader& reader) const;
+                          const Reader& reader, Check check = Check::none) const;
+  [[nodiscard]] bool read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,
+                                 const Reader& reader, Check check = Check::none) const;
+  // Adds the term to `sum`. For the bytes of an older version, whose damage must not spread to a
+  // new one.
+  [[nodiscard]] bool add_verified(const DecisionId& layout, const Term& term,
+                                  std::span<std::byte> sum) const;
   [[nodiscard]] Description describe(const Describe& question) const;
 
   [[nodiscard]] std::vector<Holding> report() const;
@@ -99,8 +106,6 @@ class Holdings {
 
  private:
   [[nodiscard]] std::uint64_t bytes_of(const Version& version) const;
-  [[nodiscard]] bool read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,
-                                 const Reader& reader) const;
   // As std::erase_if. It closes the gate only if there is something to erase.
   std::size_t drop_if(auto& map, const auto& predicate);
 

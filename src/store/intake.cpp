@@ -6,13 +6,13 @@ namespace tocsin::store {
 
 void Intake::add(Shard shard) {
   if (shard.info.size <= block_size) {
-    shard.info.checksum = checksum(shard.bytes());
+    shard.info.checksum = shard.block_checksums.record_all(shard.bytes());
     return finish(std::move(shard));
   }
   ++unfinished_;
   const auto shared = std::make_shared<Shard>(std::move(shard));
   const auto prepare = [shared, buffers = context_.buffers] {
-    shared->info.checksum = checksum(shared->bytes());
+    shared->info.checksum = shared->block_checksums.record_all(shared->bytes());
     compress_if_worthwhile(*shared, buffers);
   };
   context_.workers.run(prepare, [this, shared] {

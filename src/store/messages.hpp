@@ -55,6 +55,50 @@ struct BrokenChain {
   static auto fields(auto& self) { return std::tie(self.task, self.seat); }
 };
 
+// From the holder of a set's Q to the holder of its P (see Gatherer). It is answered as if `chain`
+// had passed through all its terms.
+struct Gather {
+  Chain chain;  // For one block of Q.
+  std::uint32_t set = 0;
+  DecisionId base;  // If set, the terms and the sum are differences from this layout's.
+  static auto fields(auto& self) { return std::tie(self.chain, self.set, self.base); }
+};
+
+// Asks for a block of the receiver's column, or for its difference from the same block in `base`.
+struct LaneRequest {
+  std::uint64_t gather = 0;
+  std::uint32_t index = 0;  // Among the terms of the Gather.
+  DecisionId layout;
+  DecisionId base;
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;
+  static auto fields(auto& self) {
+    return std::tie(self.gather, self.index, self.layout, self.base, self.offset, self.size);
+  }
+};
+
+// The answer. Its payload is empty if the sender lacks the block.
+struct LaneBlock {
+  std::uint64_t gather = 0;
+  std::uint32_t index = 0;
+  DecisionId layout;
+  static auto fields(auto& self) { return std::tie(self.gather, self.index, self.layout); }
+};
+
+// From the owner of a column to each holder of its parity: it can supply the column now.
+struct ColumnReady {
+  Manifest manifest;
+  ColumnChanges changes;
+  static auto fields(auto& self) { return std::tie(self.manifest, self.changes); }
+};
+
+// From one holder of a parity set to the other (see Encoder).
+struct PartnerReady {
+  DecisionId layout;
+  std::uint32_t set = 0;
+  static auto fields(auto& self) { return std::tie(self.layout, self.set); }
+};
+
 // Asks about a shard: in the manifests of that seat, or else among the shards that the node holds.
 struct Describe {
   std::uint64_t task = 0;
@@ -86,12 +130,15 @@ struct ForwardedList {
   static auto fields(auto& self) { return std::tie(self.id, self.list); }
 };
 
-using PeerMessage = std::variant<Chain, BrokenChain, Manifest, Describe, Description, Recheck,
-                                 Report, Watermarks, ForwardedList, Response>;
+using PeerMessage =
+    std::variant<Chain, BrokenChain, ColumnReady, Describe, Description, Recheck, Report,
+                 Watermarks, ForwardedList, Response, Gather, LaneRequest, LaneBlock, PartnerReady>;
 
 // Only these travel on the workers' channels.
 template <typename Message>
-concept PartOfSum = std::same_as<Message, Chain> || std::same_as<Message, BrokenChain>;
+concept PartOfSum = std::same_as<Message, Chain> || std::same_as<Message, BrokenChain> ||
+                    std::same_as<Message, Gather> || std::same_as<Message, LaneRequest> ||
+                    std::same_as<Message, LaneBlock>;
 
 // Sends to any node, this one included, and never calls back at once. What is for an evicted node
 // is dropped.

@@ -6,11 +6,26 @@
 #include <bit>
 #include <ranges>
 
+#include "base/overloaded.hpp"
+
 namespace tocsin::store {
 namespace {
 
 constexpr Duration turn_interval = 2ms;
 constexpr Duration surplus_interval = 10ms;
+
+// Empty for a message that is no part of an encoding.
+DecisionId layout_encoded_by(const PeerMessage& message) {
+  const Overloaded visitor{
+      [](const Chain& chain) { return chain.is_encoding ? chain.layout : DecisionId{}; },
+      [](const Gather& order) { return order.chain.layout; },
+      [](const LaneRequest& request) { return request.layout; },
+      [](const LaneBlock& answer) { return answer.layout; },
+      [](const ColumnReady& column) { return column.manifest.layout; },
+      [](const PartnerReady& notice) { return notice.layout; },
+      [](const auto&) { return DecisionId{}; }};
+  return std::visit(visitor, message);
+}
 
 }  // namespace
 
@@ -70,11 +85,8 @@ void Peers::close_surplus_inbound() {
 
 void Peers::withdraw_obsolete(const Watermarks& watermarks) {
   const auto is_obsolete = [&](const PeerMessage& message) {
-    if (const auto* chain = std::get_if<Chain>(&message)) {
-      return chain->is_encoding && watermarks.is_obsolete(chain->layout);
-    }
-    const auto* manifest = std::get_if<Manifest>(&message);
-    return manifest != nullptr && watermarks.is_obsolete(manifest->layout);
+    const DecisionId layout = layout_encoded_by(message);
+    return layout && watermarks.is_obsolete(layout);
   };
   for (auto& [peer, stream] : outbound_) stream.withdraw(is_obsolete);
 }

@@ -3,16 +3,20 @@
 #include <algorithm>
 
 #include "base/copy_bytes.hpp"
+#include "base/overloaded.hpp"
 #include "store/erasure_code.hpp"
 
 namespace tocsin::store {
 
-void Relay::on_message(PeerMessage message, Bytes payload) {
-  if (auto* chain = std::get_if<Chain>(&message)) {
-    on_chain(std::move(*chain), std::move(payload));
-  } else if (const auto* notice = std::get_if<BrokenChain>(&message)) {
-    chains_.on_broken_chain(*notice);
-  }
+void Relay::on_message(NodeId from, PeerMessage message, Bytes payload) {
+  const Overloaded visitor{
+      [&](Chain& chain) { on_chain(std::move(chain), std::move(payload)); },
+      [&](BrokenChain& notice) { chains_.on_broken_chain(notice); },
+      [&](Gather& order) { gatherer_.on_gather(std::move(order)); },
+      [&](LaneRequest& request) { gatherer_.on_request(from, request); },
+      [&](LaneBlock& answer) { gatherer_.on_block(answer, std::move(payload)); },
+      [](auto&) {}};
+  std::visit(visitor, message);
 }
 
 void Relay::on_chain(Chain chain, Bytes sum) {

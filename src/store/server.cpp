@@ -91,7 +91,12 @@ class CheckpointServer final : public ServerInterface {
       holdings_.gate(),
       worker_count_,
       {std::bind_front(&CheckpointServer::send_on, this), [this] { loop_.post([] {}); }}};
-  Relay relay_{self_, holdings_, chains_, blocks_, std::bind_front(&Peers::send, &peers_)};
+  Relay relay_{self_,
+               holdings_,
+               chains_,
+               blocks_,
+               std::bind_front(&Peers::send, &peers_),
+               std::bind_front(&Encoder::keep_p, &encoder_)};
   ServerContext context_{self_,
                          loop_,
                          agent_,
@@ -155,7 +160,9 @@ CheckpointServer::CheckpointServer(AgentInterface& agent, NodeId self, std::size
       commit_(self, view_, timeouts),
       buffers_(room),
       disk_(context_, timeouts, user, node_count),
-      workers_({self_, loop_, agent_, view_, holdings_, chains_}, worker_count_) {}
+      workers_({self_, loop_, agent_, view_, holdings_, chains_,
+                std::bind_front(&Encoder::keep_p, &encoder_)},
+               worker_count_) {}
 
 void CheckpointServer::adopt_process(ProcessId process, Descriptor socket) {
   loop_.post([this, process, held = std::make_shared<Descriptor>(std::move(socket))] {
@@ -270,10 +277,12 @@ void CheckpointServer::send_on(ChannelId channel, NodeId to, PeerMessage message
 }
 
 void CheckpointServer::on_peer_message(NodeId from, PeerMessage message, Bytes payload) {
-  has_changed_ |= !std::holds_alternative<Chain>(message);
+  has_changed_ |=
+      std::visit([]<typename Message>(const Message&) { return !PartOfSum<Message>; }, message);
   const Overloaded visitor{
-      [&](PartOfSum auto&) { relay_.on_message(std::move(message), std::move(payload)); },
-      [&](Manifest& manifest) { encoder_.on_manifest(std::move(manifest)); },
+      [&](PartOfSum auto&) { relay_.on_message(from, std::move(message), std::move(payload)); },
+      [&](ColumnReady& column) { encoder_.on_column(std::move(column)); },
+      [&](PartnerReady& notice) { encoder_.on_partner(notice); },
       [&](Describe& question) { peers_.send(from, holdings_.describe(question), {}); },
       [&](Description& answer) { fetcher_.on_description(from, answer); },
       [&](Recheck& request) { requests_.recheck(request.version); },
@@ -318,6 +327,7 @@ void CheckpointServer::step() {
   agent_.on_writing(flusher_.is_writing());
   holdings_.drop_obsolete(watermarks);
   peers_.withdraw_obsolete(watermarks);
+  relay_.drop_obsolete(watermarks);
   workers_.withdraw_obsolete(watermarks);
   const Version& to_restore =
       watermarks.is_searching() ? watermarks.loading.flush.version : watermarks.newest_safe();

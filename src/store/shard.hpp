@@ -9,6 +9,7 @@
 #include "base/time.hpp"
 #include "base/wire.hpp"
 #include "protocol/checkpoints/watermarks.hpp"
+#include "store/block_checksums.hpp"
 #include "store/buffer.hpp"
 
 namespace tocsin::store {
@@ -41,7 +42,8 @@ struct ShardInfo {
 struct Shard {
   ShardInfo info;
   BufferPointer buffer;
-  BufferPointer original;  // Of a compressed shard, where it was saved or has been read.
+  BufferPointer original;          // Of a compressed shard, where it was saved or has been read.
+  BlockChecksums block_checksums;  // Empty unless it was published on this node.
 
   [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(info.size); }
   [[nodiscard]] bool is_intact() const { return checksum(bytes()) == info.checksum; }

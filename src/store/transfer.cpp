@@ -7,6 +7,16 @@
 #include "store/erasure_code.hpp"
 
 namespace tocsin::store {
+namespace {
+
+auto writer_to(Buffer& buffer) {
+  return [&buffer](std::uint64_t offset, const Chains::Block& /*block*/, ByteView sum) {
+    buffer.write(offset, sum);
+    return true;
+  };
+}
+
+}  // namespace
 
 Transfer::Transfer(const ServerContext& context, std::uint64_t id, const ShardKey& key,
                    const std::vector<NodeId>& holders, LoadedLayout source,
@@ -109,7 +119,7 @@ void Transfer::copy_from(NodeId holder) {
   task_ = context_.chains.start({.layout = {.version = key_.version},
                                  .end = shard_.info.size,
                                  .block_at = block_at,
-                                 .on_sum = std::bind_front(&Buffer::write, shard_.buffer.get()),
+                                 .on_sum = writer_to(*shard_.buffer),
                                  .on_end = on_end});
 }
 
@@ -155,7 +165,7 @@ void Transfer::rebuild_from(std::uint64_t offset) {
                                  .begin = offset,
                                  .end = shard_.info.size,
                                  .block_at = std::move(block_at),
-                                 .on_sum = std::bind_front(&Buffer::write, shard_.buffer.get()),
+                                 .on_sum = writer_to(*shard_.buffer),
                                  .on_end = std::bind_front(&Transfer::on_rebuilt, this)});
 }
 

@@ -13,12 +13,12 @@ struct Workers::Worker {
   Worker(const Server& server, ChannelId channel)
       : gate(server.holdings.gate()),
         peers(server.self, channel, server.view, loop, server.agent, blocks,
-              [this](NodeId /*from*/, PeerMessage message, Bytes payload) {
+              [this](NodeId from, PeerMessage message, Bytes payload) {
                 const auto inside = gate.enter();
-                relay.on_message(std::move(message), std::move(payload));
+                relay.on_message(from, std::move(message), std::move(payload));
               }),
         relay(server.self, server.holdings, server.chains, blocks,
-              std::bind_front(&Peers::send, &peers)),
+              std::bind_front(&Peers::send, &peers), server.keep_p),
         thread(loop, "parity",
                {.on_error = std::bind_front(&AgentInterface::on_failure, &server.agent)}) {}
 
@@ -37,7 +37,7 @@ std::size_t Workers::count_for(std::size_t core_count) {
   return std::clamp<std::size_t>(std::min(core_count, affordable), 1, count_max);
 }
 
-Workers::Workers(const Server& server, std::size_t count) : server_(server), count_(count) {}
+Workers::Workers(Server server, std::size_t count) : server_(std::move(server)), count_(count) {}
 
 Workers::~Workers() {
   std::unique_lock lock(mutex_);
@@ -112,6 +112,7 @@ void Workers::withdraw_obsolete(const Watermarks& watermarks) {
   if (std::exchange(obsolete_by_, brief) == brief) return;
   post_to_all([shared = std::make_shared<const Watermarks>(brief)](Worker& worker) {
     worker.peers.withdraw_obsolete(*shared);
+    worker.relay.drop_obsolete(*shared);
   });
 }
 

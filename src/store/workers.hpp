@@ -7,7 +7,7 @@
 
 #include "base/event_loop.hpp"
 #include "store/chains.hpp"
-#include "store/holdings.hpp"
+#include "store/gatherer.hpp"
 
 namespace tocsin::store {
 
@@ -27,12 +27,13 @@ class Workers {
     const View& view;
     const Holdings& holdings;
     Chains& chains;
+    Gatherer::Keeper keep_p;
   };
 
   // How many workers a node with that many cores spreads its own tasks over.
   [[nodiscard]] static std::size_t count_for(std::size_t core_count);
 
-  Workers(const Server& server, std::size_t count);
+  Workers(Server server, std::size_t count);
   ~Workers();
 
   // May be called on any thread. All other calls are for the server's.

@@ -81,9 +81,13 @@ class ServerCluster {
   }
   // Returns a descriptor that a real writer would have closed, with which to damage the shard.
   Descriptor keep(std::size_t index, const ShardKey& key, std::size_t size = 5000) {
+    return keep(index, key, contents_of(key, size));
+  }
+  Descriptor keep(std::size_t index, const ShardKey& key, ByteView bytes) {
+    const std::size_t size = bytes.size();
     auto [response, file] = ask(index, Reserve{size});
     if (!file) throw Error(response.failure_text);
-    append(file.get(), contents_of(key, size), "write a shard");
+    append(file.get(), bytes, "write a shard");
     ask(index, Publish{response.ticket, key, size});
     return std::move(file);
   }
@@ -94,6 +98,8 @@ class ServerCluster {
     if (!file || !read_at(file.get(), 0, bytes, "read a shard")) return std::nullopt;
     return bytes;
   }
+  // Each byte is counted by its sender and by its receiver.
+  std::uint64_t take_bytes_on_wire() { return bytes_moved_.exchange(0) / 2; }
   Watermarks status(std::size_t index) { return ask(index, GetStatus{}).response.status; }
   VersionState await(std::size_t index, const Version& version, StorageLevel level) {
     return ask(index, Await{version, level}).response.status.state_of(version, level);
@@ -123,6 +129,7 @@ class ServerCluster {
       other->adopt_connection(node_at(index), channel, Descriptor(ends[1]), false);
     }
     void on_link_stalled(NodeId /*peer*/, Instant /*since*/) override {}
+    void on_bytes_moved(std::uint64_t bytes) override { all.bytes_moved_ += bytes; }
     void print(std::string /*text*/) override {}
     void on_failure(const Error& error) override { throw error; }
     WaitRegistry& waits() override { return registry; }
@@ -146,6 +153,7 @@ class ServerCluster {
     std::unique_ptr<ServerInterface> server;
   };
 
+  std::atomic<std::uint64_t> bytes_moved_ = 0;
   std::mutex mutex_;
   std::condition_variable logged_;
   std::map<std::string, std::size_t> states_;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/wire.hpp"
+
+namespace tocsin::store {
+
+// A checksum for each 64 KiB of a shard or a parity, so that a block can be verified without
+// reading the rest. They are kept only in memory.
+class BlockChecksums {
+ public:
+  BlockChecksums() = default;
+  // For `size` bytes, none of which is recorded yet.
+  explicit BlockChecksums(std::uint64_t size) : sums_((size + unit - 1) / unit) {}
+
+  // Records `piece`, which is whole units or else the last. Returns false if they were recorded
+  // before. Several threads may call it at once.
+  bool record(std::uint64_t offset, ByteView piece);
+  // Records all of `bytes`, and returns their checksum as a whole, in one pass over memory.
+  [[nodiscard]] std::uint64_t record_all(ByteView bytes);
+
+  [[nodiscard]] bool empty() const { return sums_.empty(); }
+  [[nodiscard]] bool is_complete() const;
+  // Whether `piece`, which lies in `whole`, is recorded and still has those bytes.
+  [[nodiscard]] bool verify(ByteView whole, ByteView piece) const;
+
+ private:
+  static constexpr std::size_t unit = 64 << 10;
+
+  std::vector<std::uint64_t> sums_;  // 0 for a unit that is not recorded.
+};
+
+}  // namespace tocsin::store
