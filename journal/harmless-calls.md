@@ -13,6 +13,8 @@ Most were a model reopening its log, or the undo's own calls.
 | The undo hides a folder | **The fencer removes the drafts of notes** | The node looks for the fence between writing a draft and renaming it |
 | The undo removes its records | **Through the bin** | A node that woke here would have removed the next version's `kept.INODE` |
 
+**Cost.** A step that cannot go through the bin now syncs the undo's progress twice on a file server, where it did once. Rollbacks were not timed.
+
 **Left.** The program's `open` that creates or truncates, its `rename` and its `unlink` can do harm, and still end the job. So do the undo's `chmod`, `utimensat`, `setxattr`, `mkdir` and renames of folders.
 A node that wakes may still set one folder's time back.
 
