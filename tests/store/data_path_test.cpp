@@ -24,7 +24,7 @@ class DataPathTest : public testing::Test {
   void change(std::size_t node, std::size_t block) {
     states_[node].at(block * block_size + random_() % block_size) ^= std::byte{1};
   }
-  // Returns the whole blocks' worth that crossed the wire. All other traffic is under one block.
+  // Returns the number of blocks that crossed the wire.
   std::size_t save() {
     ++version_.stamp;
     ++version_.label;
@@ -33,7 +33,7 @@ class DataPathTest : public testing::Test {
       files_.push_back(servers_->keep(node, {version_, node}, states_[node]));
     for (std::size_t node = 0; node < states_.size(); ++node)
       EXPECT_EQ(servers_->await(node, version_, StorageLevel::memory), VersionState::confirmed);
-    return servers_->take_bytes_on_wire() / block_size;
+    return servers_->take_blocks_on_wire();
   }
   // Node 0 must not be among them.
   bool survives_loss_of(const std::vector<std::uint32_t>& nodes) {

@@ -14,6 +14,7 @@
 
 #include "base/error.hpp"
 #include "store/client.hpp"
+#include "store/column.hpp"
 #include "store/files.hpp"
 #include "store/server.hpp"
 
@@ -98,8 +99,8 @@ class ServerCluster {
     if (!file || !read_at(file.get(), 0, bytes, "read a shard")) return std::nullopt;
     return bytes;
   }
-  // Each byte is counted by its sender and by its receiver.
-  std::uint64_t take_bytes_on_wire() { return bytes_moved_.exchange(0) / 2; }
+  // Frames that carry a whole block. Each is counted by its sender and by its receiver.
+  std::uint64_t take_blocks_on_wire() { return blocks_moved_.exchange(0) / 2; }
   Watermarks status(std::size_t index) { return ask(index, GetStatus{}).response.status; }
   VersionState await(std::size_t index, const Version& version, StorageLevel level) {
     return ask(index, Await{version, level}).response.status.state_of(version, level);
@@ -129,7 +130,7 @@ class ServerCluster {
       other->adopt_connection(node_at(index), channel, Descriptor(ends[1]), false);
     }
     void on_link_stalled(NodeId /*peer*/, Instant /*since*/) override {}
-    void on_bytes_moved(std::uint64_t bytes) override { all.bytes_moved_ += bytes; }
+    void on_bytes_moved(std::uint64_t bytes) override { all.blocks_moved_ += bytes / block_size; }
     void print(std::string /*text*/) override {}
     void on_failure(const Error& error) override { throw error; }
     WaitRegistry& waits() override { return registry; }
@@ -153,7 +154,7 @@ class ServerCluster {
     std::unique_ptr<ServerInterface> server;
   };
 
-  std::atomic<std::uint64_t> bytes_moved_ = 0;
+  std::atomic<std::uint64_t> blocks_moved_ = 0;
   std::mutex mutex_;
   std::condition_variable logged_;
   std::map<std::string, std::size_t> states_;
