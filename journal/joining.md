@@ -58,6 +58,14 @@ all left as "not caught up". The models had allowed that ending, since it is saf
 A newcomer may then have a vote before its store has heard of any commit. The store settles a rollback only when every live node has reported,
 so it learns the watermark if any older host is alive. If none is, and it knows of no checkpoint, it leaves rather than start the program again.
 
+## When no host has room
+
+With no spare, a lost node's ranks went to the host with the fewest ranks, whatever its memory. At 55% of memory on each host, the heir needed 110%.
+The OOM killer ended a rank, the host was excluded, and both blocks moved on to the next host, until the job ended.
+
+Spreading the ranks over several hosts would fit, but their images map one another's rings and reduction areas, so a logical node cannot be split.
+Each frozen host now states how many ranks it can hold, if that is fewer than might come. A plan that cannot keep to those limits starts no rank, and is given up when a host joins.
+
 ## What it costs
 
 - An admission changes the store's view, so the newest checkpoint is laid out again, and a flush under way begins again.

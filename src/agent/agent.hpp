@@ -85,6 +85,10 @@ struct AgentSettings {
   std::vector<cpu_set_t> core_shares;  // To bind this node's ranks to, one each. May be empty.
 
   [[nodiscard]] std::size_t founder_count() const { return nodes.size() - newcomer_count; }
+  // A run that has resumed on fewer hosts keeps its logical nodes.
+  [[nodiscard]] std::size_t node_count_for_ranks() const {
+    return std::max(founder_count(), block_sizes.size());
+  }
   // Leaves in `nodes` the founders, and the nodes that these views admit.
   void set_newcomers(std::span<const protocol::ViewChange> views);
   void add_newcomers(std::span<const protocol::Admission> admissions);

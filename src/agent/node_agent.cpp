@@ -183,7 +183,9 @@ void NodeAgent::close_watcher() {
              input_record_.sync() && leave_mark(folder, finished_mark)) {
     // Until that mark is on disk, a later job could resume, and would need the records.
     is_finished = true;
-  } else if (shutdown_ && shutdown_->job_result().status == saved_status) {
+  } else if (shutdown_ && shutdown_->job_result().status == saved_status &&
+             !protection_->is_waiting_for_host()) {
+    // A job that waits for a host has files yet to undo, so its stop is not a clean one.
     run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, stopped_mark); });
   }
   if (is_finished || has_job_ended()) ask(ListKept{is_finished});

@@ -340,9 +340,8 @@ void compare_with_recorded_input(RunOptions& options, agent::InputDigest recorde
 void take_blocks_of_run(RunOptions& options) {
   const fs::path record = fs::path(options.job.protect->folder) / job_record;
   std::error_code ignored;
-  if (!options.follows_slots || !fs::is_regular_file(record, ignored)) return;
-  take_blocks_from(JobRecord::read(record.parent_path()).description, options.job,
-                   options.node_count());
+  if (!options.may_resume_elsewhere || !fs::is_regular_file(record, ignored)) return;
+  take_blocks_from(JobRecord::read(record.parent_path()).description, options.job);
 }
 
 bool has_finished(const RunOptions& options) {

@@ -88,10 +88,7 @@ class Planner {
       while (blocks_.back() == 0) blocks_.pop_back();
       layout_.block_sizes = blocks_;
     }
-    const auto has_slots = [](const HostSlots& host) { return host.slots.has_value(); };
-    layout_.follows_slots =
-        !request_.programs.front().ranks_per_node && !layout_.hosts.empty() &&
-        (!allocated_.empty() || std::ranges::any_of(host_lists_.front(), has_slots));
+    layout_.may_resume_elsewhere = !layout_.hosts.empty();
     // A batch script runs on its job's first host. If that is the only one, its name does not
     // matter.
     if (layout_.hosts.size() == 1 && !request_.programs.front().read_hosts &&
@@ -308,14 +305,14 @@ std::string describe_layout(const agent::AgentSettings& job, std::size_t node_co
   return text;
 }
 
-void take_blocks_from(const std::string& description, agent::AgentSettings& job,
-                      std::size_t node_count) {
+void take_blocks_from(const std::string& description, agent::AgentSettings& job) {
   const std::string layout = description.substr(0, description.find(':'));
   std::uint32_t ranks = 0;
   std::size_t nodes = 0;
   std::string word;
   std::istringstream(layout) >> ranks >> word >> word >> nodes;
-  if (ranks != job.rank_count || nodes == 0 || nodes > node_count - job.spare_nodes) return;
+  if (ranks != job.rank_count || nodes == 0 || nodes > std::min<std::size_t>(ranks, node_count_max))
+    return;
   Counts blocks = equal_parts(ranks, nodes);
   if (const std::size_t mark = layout.find(uneven_mark); mark != layout.npos) {
     std::istringstream sizes(layout.substr(mark + uneven_mark.size()));

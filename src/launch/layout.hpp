@@ -44,13 +44,14 @@ struct LayoutRequest {
 struct Layout {
   std::vector<std::string> hosts;  // Empty means this machine alone.
   bool through_slurm = false;
-  bool follows_slots = false;  // The blocks come from a host list or the scheduler, not from flags.
+  bool may_resume_elsewhere =
+      false;  // The hosts are a list's or the scheduler's, so a resume may get others.
   std::uint32_t spare_nodes = 0;
   std::vector<std::uint32_t> block_sizes;  // See protocol::JobShape.
   std::vector<std::uint32_t> ranks_of_program;
 
   static auto fields(auto& self) {
-    return std::tie(self.hosts, self.through_slurm, self.follows_slots, self.spare_nodes,
+    return std::tie(self.hosts, self.through_slurm, self.may_resume_elsewhere, self.spare_nodes,
                     self.block_sizes, self.ranks_of_program);
   }
 };
@@ -63,9 +64,7 @@ struct Layout {
 // " with -n 2,6" if there are several programs.
 [[nodiscard]] std::string describe_layout(const agent::AgentSettings& job, std::size_t node_count);
 
-// Gives `job` the blocks of the layout that `description` begins with, if that has as many ranks,
-// and needs no more nodes than the job has besides its spares.
-void take_blocks_from(const std::string& description, agent::AgentSettings& job,
-                      std::size_t node_count);
+// Gives `job` the blocks of the layout that `description` begins with, if that has as many ranks.
+void take_blocks_from(const std::string& description, agent::AgentSettings& job);
 
 }  // namespace tocsin::launch

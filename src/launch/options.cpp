@@ -390,7 +390,7 @@ void take_layout(const Layout& layout, RunOptions& options) {
   agent::AgentSettings& job = options.job;
   options.hosts = layout.hosts;
   options.through_slurm = layout.through_slurm;
-  options.follows_slots = layout.follows_slots;
+  options.may_resume_elsewhere = layout.may_resume_elsewhere;
   job.spare_nodes = layout.spare_nodes;
   job.block_sizes = layout.block_sizes;
   job.rank_count =
@@ -441,7 +441,7 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
 
 Layout layout_of(const RunOptions& options) {
   const agent::AgentSettings& job = options.job;
-  Layout layout{options.hosts, options.through_slurm, options.follows_slots, job.spare_nodes,
+  Layout layout{options.hosts, options.through_slurm, options.may_resume_elsewhere, job.spare_nodes,
                 job.block_sizes};
   for (const agent::AppContext& context : job.app_contexts)
     layout.ranks_of_program.push_back(context.rank_count);

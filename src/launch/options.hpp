@@ -23,9 +23,9 @@ struct RunOptions {
   // Complete except for the job id, the key, the nodes and the per-node settings.
   agent::AgentSettings job;
 
-  std::vector<std::string> hosts;  // Empty means this machine alone.
-  bool follows_slots = false;      // See Layout.
-  std::uint32_t local_nodes = 1;   // On each host.
+  std::vector<std::string> hosts;     // Empty means this machine alone.
+  bool may_resume_elsewhere = false;  // See Layout.
+  std::uint32_t local_nodes = 1;      // On each host.
   std::optional<std::uint32_t> host_index;
   bool joins = false;  // This machine asks to be let into a job that is running.
   std::string key_path;

@@ -41,7 +41,12 @@ BootstrapProtocol::Settings bootstrap_settings(const AgentSettings& settings,
   for (const NodeAddress& node : std::span(settings.nodes).first(settings.founder_count()))
     names.push_back(node.name);
   parameters.push_back({"the digest of the host list", fmt::format("{:x}", digest_of(names))});
-  std::vector<std::string> counts{fmt::format("{}", fmt::join(settings.block_sizes, ","))};
+  // Not `block_sizes`, which for equal blocks is filled in only on hosts that have read the run's
+  // record.
+  const protocol::Placement placement(shape_of(settings));
+  std::vector<std::string> counts;
+  for (const protocol::Placement::Block& block : placement.blocks())
+    counts.push_back(fmt::format("{}:{}", index_of(block.node), block.count));
   std::vector<std::string> commands = settings.command;
   for (const AppContext& context : settings.app_contexts) {
     counts.push_back(std::to_string(context.rank_count));

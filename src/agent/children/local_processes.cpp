@@ -96,8 +96,8 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       observer_(observer),
       on_start_failure_(std::move(on_start_failure)),
       input_handlers_(std::move(input_handlers)),
-      board_(
-          std::make_shared<board::Board>(board::Board::create(context.settings.founder_count()))),
+      board_(std::make_shared<board::Board>(
+          board::Board::create(context.settings.node_count_for_ranks()))),
       channel_broker_(context.loop, std::bind_front(&LocalProcesses::channel_of_descendant, this)),
       starter_(context.loop, [this] { start_next(); }),
       ticker_(context.loop, [this] { tick(); }),
@@ -254,7 +254,7 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
   const auto old_name = old_node_names_.find(name.node);
   const board::StartupInfo startup_info{
       .self = name,
-      .node_count = static_cast<std::uint32_t>(settings.founder_count()),
+      .node_count = static_cast<std::uint32_t>(settings.node_count_for_ranks()),
       .world = world_,
       .initial_world = initial_world_,
       .parent = parent ? std::optional(names_.for_ranks(*parent)) : std::nullopt,

@@ -167,7 +167,7 @@ void Job::replace_attempt() {
   make_attempt();
   const bool is_stopped = attempt_->attribution().status_flags().has(protocol::StatusFlag::stopped);
   if (!is_first && !is_stopped) report_recovery(crash);
-  if (!is_stopped) warn_of_sharing(earlier);
+  if (!is_stopped && !plan.before_overfilling) warn_of_sharing(earlier);
 }
 
 // Until the undo is over, a resume may still be refused with nothing rolled back.
@@ -230,6 +230,8 @@ void Job::freeze() {
     protocol::Recovery::Frozen frozen{newest_version, services_.host_health.statement()};
     if (rollback_ != nullptr && rollback_->hands_over_ranks())
       frozen.crowded = context_.settings.self;
+    if (const auto ranks_max = rollback_ != nullptr ? rollback_->ranks_max() : std::nullopt)
+      frozen.limit = {context_.settings.self, *ranks_max};
     recovery_.on_frozen(generation, std::move(frozen));
   };
   rollback_ != nullptr ? rollback_->freeze(attempt_->number(), done) : done(0);

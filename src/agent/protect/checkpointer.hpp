@@ -59,6 +59,9 @@ class Checkpointer {
   void on_report(ProcessId process, const board::CheckpointMessage& report);
   void on_place_regions(Process& process, const board::PlaceRegions& request);
 
+  [[nodiscard]] const std::map<NodeId, std::uint64_t>& bytes_of_host() const {
+    return bytes_of_host_;
+  }
   [[nodiscard]] std::uint64_t next_stamp() const { return stamp_ + 1; }
   // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
   [[nodiscard]] const std::optional<store::Version>& halted_at() const { return halted_at_; }

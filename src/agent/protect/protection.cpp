@@ -51,6 +51,7 @@ void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> don
   if (!run_) return begin_run(done);
   if (current_ && current_->checkpointer && current_->checkpointer->parked_since())
     parked_since_ = current_->checkpointer->parked_since();
+  room_.stop_waiting();
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
   // An undo that was cut short must end before the next generation begins.
@@ -102,6 +103,7 @@ void Protection::join_run(std::uint64_t run) {
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
                        std::function<void(PhaseResult)> done) {
   phase_starts_[phase] = Clock::now();
+  if (plan.before_overfilling) return room_.wait_for_host(attempt);
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
   if (phase == Phase::undo) return undo(plan, done);
   files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
@@ -183,6 +185,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   if (frozen_at_) count_rollback(plan);
   view_of_last_retry_.reset();
   has_just_joined_ = false;
+  room_.on_measured(plan.placement, {});
   parked_since_.reset();
   current_->checkpointer.emplace(
       services(), interval_,
@@ -245,6 +248,7 @@ void Protection::on_confirmed(const store::Version& version, Instant taken, Dura
   hangs_since_checkpoint_ = 0;
   covered_until_ = taken + cost;
   time_lost_.checkpoints += cost / 1us;
+  room_.on_measured(current_->attempt.placement(), current_->checkpointer->bytes_of_host());
   const bool uses_disk = has_checkpoint_folder(context_.settings);
   // The records of the checkpoint before this one stay even if this one's flush has already
   // finished, so that how far back a backup or a stale disk can resume does not depend on timing.

@@ -12,6 +12,7 @@
 #include "agent/protect/last_flush.hpp"
 #include "agent/protect/planned_exits.hpp"
 #include "agent/protect/rebalancer.hpp"
+#include "agent/protect/room_for_ranks.hpp"
 #include "agent/protect/slow_host_replacer.hpp"
 #include "agent/status/reports.hpp"
 
@@ -31,6 +32,10 @@ class Protection final : public Rollback {
   [[nodiscard]] bool secure_results() override;
   [[nodiscard]] std::uint64_t run() const override { return run_.value_or(0); }
   void join_run(std::uint64_t run) override;
+  [[nodiscard]] std::optional<std::uint32_t> ranks_max() const override {
+    return room_.ranks_max();
+  }
+  [[nodiscard]] bool is_waiting_for_host() const { return room_.is_waiting(); }
   [[nodiscard]] bool hands_over_ranks() const override {
     return rebalancer_.has_ended_generation();
   }
@@ -91,6 +96,7 @@ class Protection final : public Rollback {
   Commands commands_{context_, store_, exits_.demands()};
   Rebalancer rebalancer_{context_, exits_.demands()};
   SlowHostReplacer slow_hosts_{context_, exits_.demands()};
+  RoomForRanks room_{context_, exits_.demands()};
   LastFlush last_flush_{context_, store_};
   std::optional<DiskResumption> resumption_;
   store::Stamp last_confirmed_ = 0;

@@ -56,6 +56,16 @@ std::vector<std::uint32_t> apportion(std::uint32_t total, std::span<const std::u
 
 Placement::Placement(const JobShape& shape, const std::set<NodeId>& unavailable)
     : by_host_(shape.host_count), by_node_(shape.host_count) {
+  if (shape.block_sizes.size() > shape.host_count) {
+    // As if the job had begun with a host for each block, and had lost the last ones.
+    std::set<NodeId> absent = unavailable;
+    for (std::size_t index = shape.host_count; index < shape.block_sizes.size(); ++index)
+      absent.insert(node_at(index));
+    *this = Placement(shape.with_seats(shape.block_sizes.size()))
+                .without(absent)
+                .with_seats(shape.host_count);
+    return;
+  }
   const WorkingHosts working = working_hosts(shape, unavailable);
   const std::vector<std::uint32_t> counts = apportion(shape.rank_count, working.weights);
   std::uint32_t first = 0;
@@ -68,7 +78,7 @@ Placement::Placement(const JobShape& shape, const std::set<NodeId>& unavailable)
   }
 }
 
-Placement Placement::without(const std::set<NodeId>& unavailable) const {
+Placement Placement::without(const std::set<NodeId>& unavailable, const RankLimits& limits) const {
   std::set<std::pair<std::size_t, NodeId>> loads;
   for (std::size_t index = 0; index < by_host_.size(); ++index) {
     const NodeId host = node_at(index);
@@ -79,7 +89,11 @@ Placement Placement::without(const std::set<NodeId>& unavailable) const {
   for (const NodeId lost : unavailable) {
     if (!has_ranks(lost)) continue;
     for (const std::uint32_t block : std::exchange(moved.by_host_[index_of(lost)], {})) {
-      const auto [load, host] = loads.extract(loads.begin()).value();
+      const auto roomy = std::ranges::find_if(loads, [&](const auto& each) {
+        const auto limit = limits.find(each.second);
+        return limit == limits.end() || each.first + blocks_[block].count <= limit->second;
+      });
+      const auto [load, host] = loads.extract(roomy != loads.end() ? roomy : loads.begin()).value();
       loads.emplace(load + blocks_[block].count, host);
       moved.blocks_[block].host = host;
       moved.by_host_[index_of(host)].push_back(block);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -15,7 +16,7 @@ struct JobShape {
   std::size_t spare_count = 0;  // The last hosts, which start with no ranks.
   std::uint32_t rank_count = 1;
   // How many ranks start on each of the first hosts. Empty means equally many on all but the
-  // spares.
+  // spares. A run that resumes on fewer hosts has more blocks than hosts, and they then share.
   std::vector<std::uint32_t> block_sizes;
 
   // The shape once nodes have joined, up to that many seats in all. Each is one more spare.
@@ -28,6 +29,9 @@ struct JobShape {
 // rounding down goes to the first parts that have a weight: 8 by {1, 0, 1, 1} is {3, 0, 3, 2}.
 [[nodiscard]] std::vector<std::uint32_t> apportion(std::uint32_t total,
                                                    std::span<const std::uint32_t> weights);
+
+// For the hosts whose memory is short: how many ranks each can hold in all.
+using RankLimits = std::map<NodeId, std::uint32_t>;
 
 // Which host runs which ranks in one generation.
 //
@@ -65,8 +69,10 @@ class Placement {
   // sizes.
   explicit Placement(const JobShape& shape, const std::set<NodeId>& unavailable = {});
   // Moves each logical node whose host is unavailable to the host with the fewest ranks, which is a
-  // spare if there is one. Some host must be available.
-  [[nodiscard]] Placement without(const std::set<NodeId>& unavailable) const;
+  // spare if there is one. Some host must be available. A host is taken past its limit only if
+  // every host would be.
+  [[nodiscard]] Placement without(const std::set<NodeId>& unavailable,
+                                  const RankLimits& limits = {}) const;
 
   // Adds hosts without ranks, up to that many seats in all.
   [[nodiscard]] Placement with_seats(std::size_t seat_count) const;

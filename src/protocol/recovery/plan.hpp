@@ -19,10 +19,15 @@ struct Plan {
   // The hosts that carry out this plan, spares included. Sorted. They take the generation's
   // checkpoints.
   std::vector<NodeId> hosts;
+  // Set if `placement` gives some host more ranks than fit in its memory. No rank then starts, and
+  // the job waits in `prepare` for a host to join. The next plan is made from this earlier
+  // placement.
+  std::optional<Placement> before_overfilling;
 
   friend bool operator==(const Plan&, const Plan&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.generation, self.placement, self.version, self.lost, self.hosts);
+    return std::tie(self.generation, self.placement, self.version, self.lost, self.hosts,
+                    self.before_overfilling);
   }
 };
 

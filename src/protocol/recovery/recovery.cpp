@@ -54,12 +54,17 @@ void Recovery::advance() {
   if (!knows_plan()) return;
   brief_newcomers();
   HostState state = host_.state();
+  // A job that waits for a host gives up its plan when one joins.
+  const bool has_awaited_host =
+      plan_.before_overfilling && seats_in_view_ > plan_.placement.seat_count();
+  state.flags.set(StatusFlag::interrupted, has_awaited_host);
   if (phase_ < Phase::kill && state.flags.cut_short() && !state.has_grace) {
     enter(Phase::kill);
     state = host_.state();
   }
   if (!is_voter(self_)) return;
   state.flags.remember(agreed_);
+  state.flags.set(StatusFlag::interrupted, has_awaited_host);
   if (phase_ == Phase::kill && state.is_gone && may_recover(state.flags)) enter(Phase::freeze);
   if (has_voted_) return;
   const bool has_finished = !state.is_spawning && has_finished_phase(state);
@@ -174,7 +179,9 @@ void Recovery::vote(const HostState& state) {
   StatusFlags flags = state.flags;
   flags.set(StatusFlag::spawned, host_.take_spawn_requested());
   flags.set(StatusFlag::running, !state.is_gone);
-  flags.set(StatusFlag::unfrozen, !is_frozen);
+  // The next plan must wait for a round that seats the awaited host.
+  flags.set(StatusFlag::unfrozen,
+            !is_frozen || (plan_.before_overfilling && seats_in_view_ > seat_count_));
   Vote vote{.flags = flags.as_flags()};
   if (is_frozen) {
     vote.notes = {wire::encode(frozen_)};
@@ -204,7 +211,9 @@ void Recovery::on_decided(const Decision& decision) {
   const std::size_t old_voter_count = voters_.size();
   // In a protected job, a host that has not frozen cannot take part in the rollback that follows.
   const std::vector<Bytes> notes = seat_newcomers(
-      decision.notes, !policy_.protect || (!makes_plan && has_run_ && agreed_phase_ >= Phase::run));
+      decision.notes,
+      !policy_.protect ||
+          (!makes_plan && has_run_ && (agreed_phase_ >= Phase::run || plan_.before_overfilling)));
   if (makes_plan) {
     make_plan(notes);
     return begin_generation();
@@ -240,10 +249,12 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
   std::ranges::transform(voters_, plan_.hosts.begin(), &ProcessId::node);
   Exclusions exclusions(voters_.size());
   std::vector<NodeId> crowded;
+  RankLimits limits;
   for (const Bytes& note : notes) {
     std::optional<Frozen> frozen = wire::decode<Frozen>(note);
     if (!frozen) continue;
     plan_.version = std::max(plan_.version, frozen->newest_version);
+    if (frozen->limit) limits[frozen->limit->host] = frozen->limit->ranks_max;
     if (frozen->crowded) crowded.push_back(*frozen->crowded);
     if (frozen->exclusion && is_voter(frozen->exclusion->host)) {
       exclusions.add(std::move(*frozen->exclusion));
@@ -257,9 +268,22 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
   }
   std::set<NodeId> unavailable = evicted();
   for (const Exclusion* exclusion : exclusions.in_force()) unavailable.insert(exclusion->host);
-  plan_.placement = policy_.protect ? plan_.placement.with_seats(seat_count_).without(unavailable)
-                                    : Placement(policy_.shape.with_seats(seat_count_), unavailable);
+  if (policy_.protect) {
+    move_ranks(unavailable, limits);
+  } else {
+    plan_.placement = Placement(policy_.shape.with_seats(seat_count_), unavailable);
+  }
   for (const NodeId host : crowded) plan_.placement = plan_.placement.relieving(host, unavailable);
+}
+
+void Recovery::move_ranks(const std::set<NodeId>& unavailable, const RankLimits& limits) {
+  const Placement before =
+      plan_.before_overfilling.value_or(plan_.placement).with_seats(seat_count_);
+  plan_.placement = before.without(unavailable, limits);
+  const bool is_overfilled = std::ranges::any_of(limits, [this](const auto& limit) {
+    return plan_.placement.ranks_on(limit.first).size() > limit.second;
+  });
+  plan_.before_overfilling = is_overfilled ? std::optional(before) : std::nullopt;
 }
 
 void Recovery::begin_generation() {

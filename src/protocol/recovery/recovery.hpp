@@ -91,6 +91,13 @@ class Recovery {
     ~Host() = default;
   };
 
+  struct RankLimit {
+    NodeId host{};
+    std::uint32_t ranks_max = 0;
+
+    static auto fields(auto& self) { return std::tie(self.host, self.ranks_max); }
+  };
+
   // A frozen host's part of the next Plan.
   struct Frozen {
     std::uint64_t newest_version = 0;  // That it knows to be committed.
@@ -98,9 +105,10 @@ class Recovery {
 
     // The host itself, if it runs several logical nodes and has checked that they can move.
     std::optional<NodeId> crowded;
+    std::optional<RankLimit> limit;  // Unless the host has room for all ranks that need one.
 
     static auto fields(auto& self) {
-      return std::tie(self.newest_version, self.exclusion, self.crowded);
+      return std::tie(self.newest_version, self.exclusion, self.crowded, self.limit);
     }
   };
 
@@ -152,6 +160,7 @@ class Recovery {
   [[nodiscard]] std::set<NodeId> evicted() const;
   void forget_voters(const std::vector<ProcessId>& dead);
   void make_plan(const std::vector<Bytes>& notes);
+  void move_ranks(const std::set<NodeId>& unavailable, const RankLimits& limits);
   void begin_generation();
   void enter_agreed(Phase phase);
   void enter(Phase phase);

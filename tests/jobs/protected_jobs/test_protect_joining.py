@@ -1,6 +1,7 @@
 """A machine that joins a protected job is a spare, and takes over ranks that share a host."""
 
 import json
+import os
 
 import pytest
 from harness import tool
@@ -55,3 +56,57 @@ def test_a_machine_that_was_never_listed_is_a_spare_until_a_drain(job):
     assert tocsin(job, "drain", job.hosts[1]).returncode == 0
     await_ranks_on(job, [0, 2])
     check_files(job, 4, finish(job, 4))
+
+
+def resume(new_job, first, nodes, flags):
+    """Runs the job `first` again, on other hosts."""
+    again = new_job()
+    again.folder = first.folder
+    (again.folder / "events.jsonl").unlink()
+    return again.start_nodes(ORDINARY, "files", ranks=6, nodes=nodes, flags=flags)
+
+
+@pytest.mark.parametrize("nodes", [1, 2, 4])
+def test_a_saved_run_resumes_on_fewer_or_more_hosts(job, new_job, nodes):
+    flags = [*PROTECT, "--checkpoint-dir", "saved", "--run-id", "one"]
+    job.start_nodes(ORDINARY, "files", ranks=6, nodes=3, flags=flags)
+    await_checkpoint(job)
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
+    again = resume(new_job, job, nodes, flags)
+    await_fresh_checkpoint(again)
+    check_files(again, 6, finish(again, 6))
+    assert "resuming from checkpoint" in again.stderr
+
+
+def start_on_full_hosts(job, flags):
+    """Each host is shown a /proc/meminfo with no room for the ranks of another."""
+    if os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    (job.folder / "meminfo").write_text("MemTotal: 1024 kB\nMemFree: 512 kB\nMemAvailable: 512 kB\n")
+    job.plan(ORDINARY, "files", ranks=6, nodes=3, flags=[*flags, "--checkpoint-memory", "1G"])
+    for node in range(3):
+        job.start_node(node, prefix=["unshare", "--mount", "sh", "-c", 'mount --bind meminfo /proc/meminfo; exec "$@"', "sh"])
+    await_checkpoint(job)
+    await_fresh_checkpoint(job)
+    return Hosts(job)
+
+
+def test_a_job_with_no_room_for_a_lost_nodes_ranks_waits_for_a_host(job):
+    hosts = start_on_full_hosts(job, PROTECT)
+    hosts.lose(1)
+    job.wait_for_output("no host has the memory for the lost ranks")
+    hosts.bring_back(1)
+    await_ranks_on(job, hosts.nodes)
+    assert len(job.events("start")) == 2 * 6
+    check_files(job, 6, finish(job, 6))
+
+
+def test_a_job_that_waits_for_a_host_in_vain_stops_saved(job, new_job):
+    flags = [*PROTECT, "--checkpoint-dir", "saved", "--run-id", "one"]
+    start_on_full_hosts(job, [*flags, "--outage-timeout", "5s"]).lose(1)
+    assert job.wait() == 85 and "no host had the memory" in job.stderr
+    newest = job.events("rollback")[0]["version"]
+    again = resume(new_job, job, 3, flags)
+    await_fresh_checkpoint(again)
+    check_files(again, 6, finish(again, 6))
+    assert f"resuming from checkpoint {newest} " in again.stderr

@@ -51,5 +51,19 @@ TEST(Placement, ASpawnedProcessHasNoRank) {
   EXPECT_EQ(placement.rank_of({node_at(3), 0, 0}), std::nullopt);
 }
 
+TEST(Placement, ALostBlockGoesToTheLeastLoadedHostThatHasRoom) {
+  const Placement placement({.host_count = 4, .rank_count = 8});
+  const Placement moved = placement.without({node_at(3)}, {{node_at(0), 3}, {node_at(1), 4}});
+  EXPECT_EQ(moved.host_of(node_at(3)), node_at(1));
+}
+
+TEST(Placement, MoreBlocksThanHostsStayWholeAndSpreadOutWhenHostsJoin) {
+  const Placement placement({.host_count = 1, .rank_count = 6, .block_sizes = {2, 2, 2}});
+  EXPECT_EQ(placement.blocks_on(node_at(0)).size(), 3);
+  const Placement spread = placement.with_seats(4).relieving(node_at(0), {node_at(1)});
+  EXPECT_EQ(spread.host_of(node_at(2)), node_at(2));
+  EXPECT_EQ(spread.host_of(node_at(1)), node_at(3));
+}
+
 }  // namespace
 }  // namespace tocsin::protocol

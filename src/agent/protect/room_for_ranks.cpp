@@ -1,0 +1,84 @@
+#include "agent/protect/room_for_ranks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "agent/job/wording.hpp"
+#include "store/spare_memory.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+constexpr Duration check_interval = 100ms;
+
+}  // namespace
+
+RoomForRanks::RoomForRanks(const AgentContext& context, const Demands& demands)
+    : context_(context), demands_(demands) {}
+
+void RoomForRanks::on_measured(const protocol::Placement& placement,
+                               const std::map<NodeId, std::uint64_t>& bytes_of_host) {
+  placement_ = placement;
+  for (const auto& [host, bytes] : bytes_of_host) {
+    for (const protocol::Placement::Block& block : placement.blocks_on(host))
+      bytes_per_rank_[block.node] = bytes / placement.ranks_on(host).size();
+  }
+}
+
+std::optional<std::uint32_t> RoomForRanks::ranks_max() const {
+  // If one mpiexec runs every node, the lost ranks have left their memory free.
+  if (context_.settings.nodes_per_mpiexec == context_.settings.nodes.size()) return std::nullopt;
+  struct Load {
+    std::int64_t ranks = 0;
+    std::int64_t bytes = 0;
+  } own, lost;
+  for (const protocol::Placement::Block& block : placement_.blocks()) {
+    const bool is_own = block.host == context_.settings.self;
+    if (!is_own && !context_.node.is_evicted(block.host)) continue;
+    if (!bytes_per_rank_.contains(block.node)) return std::nullopt;
+    Load& load = is_own ? own : lost;
+    load.ranks += block.count;
+    load.bytes += static_cast<std::int64_t>(block.count * bytes_per_rank_.at(block.node));
+  }
+  if (lost.bytes == 0) return std::nullopt;
+  // Only what certainly cannot fit is refused. The store gives way to the ranks.
+  const std::int64_t limit = store::memory_limit();
+  const std::int64_t room = limit - own.bytes;
+  if (limit <= 0 || room >= lost.bytes) return std::nullopt;
+  return own.ranks + std::max<std::int64_t>(room, 0) * lost.ranks / lost.bytes;
+}
+
+void RoomForRanks::wait_for_host(Attempt& attempt) {
+  waiting_attempt_ = &attempt;
+  waiting_until_ = Clock::now() + context_.settings.outage_timeout;
+  timer_.start(check_interval);
+  if (context_.first_live_node() != context_.settings.self) return;
+  wait_ = context_.waits.add(WaitKind::program,
+                             "a host to join, since none has room for the lost ranks");
+  context_.print(fmt::format(
+      "no host has the memory for the lost ranks, so the job waits up to {} for one to join\n"
+      "Bring one in with `tocsin join HOST`, or with `mpiexec --join`.",
+      in_words(context_.settings.outage_timeout)));
+}
+
+void RoomForRanks::stop_waiting() {
+  waiting_attempt_ = nullptr;
+  timer_.stop();
+  wait_.reset();
+}
+
+// The newest checkpoint goes to disk before the job ends (last_flush.hpp).
+void RoomForRanks::check_wait() {
+  if (Clock::now() < waiting_until_ && !demands_.is_stopping()) return timer_.start(check_interval);
+  const bool is_saved = has_checkpoint_folder(context_.settings);
+  waiting_attempt_->attribution().stop(
+      {static_cast<std::uint8_t>(is_saved ? saved_status : 1),
+       fmt::format(
+           "the job stopped because no host had the memory for the lost ranks\n{}",
+           is_saved
+               ? "Run it again on enough hosts, to go on from its last checkpoint."
+               : "Give it --spare-nodes to avoid that, or a --checkpoint-dir to resume from.")});
+}
+
+}  // namespace tocsin::agent

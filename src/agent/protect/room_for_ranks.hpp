@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "agent/job/attempt.hpp"
+#include "agent/protect/demands.hpp"
+
+namespace tocsin::agent {
+
+// Keeps a rollback from giving this host more ranks than fit in its memory. The OOM killer would
+// end them, and they would then move on to overfill the next host.
+//
+// The ranks of a logical node share memory, so they move together. If no host has room for them,
+// the job waits for one to join, and stops after --outage-timeout.
+class RoomForRanks {
+ public:
+  RoomForRanks(const AgentContext& context, const Demands& demands);
+
+  // The ranks have run in `placement`. `bytes_of_host` is the size of each host's images, if known.
+  void on_measured(const protocol::Placement& placement,
+                   const std::map<NodeId, std::uint64_t>& bytes_of_host);
+  // See Rollback::ranks_max. Sizes that are unknown set no limit.
+  [[nodiscard]] std::optional<std::uint32_t> ranks_max() const;
+
+  // `attempt` must last until `stop_waiting`.
+  void wait_for_host(Attempt& attempt);
+  void stop_waiting();
+  [[nodiscard]] bool is_waiting() const { return waiting_attempt_ != nullptr; }
+
+ private:
+  void check_wait();
+
+  const AgentContext& context_;
+  const Demands& demands_;
+  protocol::Placement placement_;
+  std::map<NodeId, std::uint64_t> bytes_per_rank_;  // By logical node.
+
+  Attempt* waiting_attempt_ = nullptr;
+  Instant waiting_until_;
+  WaitRegistry::Registration wait_;
+  Timer timer_{context_.loop, [this] { check_wait(); }};
+};
+
+}  // namespace tocsin::agent
