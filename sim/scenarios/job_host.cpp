@@ -139,7 +139,7 @@ void JobHost::prepare() {
   checker_.on_started(self_, generation());
   if (!is_unfit_) return;
 
-  const bool is_alone = evicted_.size() + 1 == cluster_.options().nodes;
+  const bool is_alone = recovery_.plan().hosts.size() == 1;
   if (frozen_.exclusion && !is_alone) cluster_.fail(self_, "it is excluded, and is given ranks");
   frozen_.exclusion = protocol::Exclusion{.host = self_, .sequence = 1};
   if (is_alone) checker_.on_stop();

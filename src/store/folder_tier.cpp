@@ -18,11 +18,24 @@ FolderTier::~FolderTier() {
   });
 }
 
+namespace {
+
+// Leaves out the nodes that joined after `self`, which may have yet to make their locks. Each of
+// those checks the folder when it first writes there.
+std::vector<NodeId> nodes_with_locks(const View& view, NodeId self) {
+  const std::size_t admitted_count = view.number() - view.evicted().size();
+  const NodeId last = std::max(self, node_at(view.node_count() - admitted_count - 1));
+  return {view.live().begin(), std::ranges::upper_bound(view.live(), last)};
+}
+
+}  // namespace
+
 void FolderTier::reserve(std::uint64_t ticket, const Reserve& request, const Responder& respond) {
   if (tickets_.empty()) remove_useless();
   tickets_.insert(ticket);
   const auto task = [ticket, request, drafts = drafts_, job = disk_.user().job,
-                     unproved = is_proved_shared_ ? std::vector<NodeId>() : context_.view.live()](
+                     unproved = is_proved_shared_ ? std::vector<NodeId>()
+                                                  : nodes_with_locks(context_.view, context_.self)](
                         const ImageFiles& files, Disk::Access&) {
     if (!unproved.empty()) files.check_shared_by(job, unproved);
     return Reply{{.ticket = ticket}, files.make_draft(drafts, ticket, request.node_image_bytes)};

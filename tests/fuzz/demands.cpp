@@ -23,6 +23,7 @@ Bytes draw_demand(fuzz::Input& input) {
 Bytes draw_turn(fuzz::Input& input) {
   Bytes bytes;
   wire::Writer writer(bytes);
+  writer.put(input.draw<bool>());
   writer.put(input.draw<Demand::State>());
   writer.put(input.draw<NodeId>());
   writer.put(input.draw<std::uint64_t>());
