@@ -21,8 +21,12 @@ def test_they_outlive_a_node_and_a_stop(job):
     assert tocsin(job, "checkpoint", "--stop").returncode == 0
     assert job.wait_for_exit(first) == 85
 
-    too_few_nodes = start(job, [4, 3])
-    assert job.wait_for_exit(too_few_nodes) == 1 and "in blocks of 1,3" in job.stderr
+    (job.folder / "events.jsonl").unlink()
+    fewer_nodes = start(job, [4, 3])  # The spare has to take a block.
+    await_checkpoint(job)
+    assert {event["rank"]: event["node"] for event in job.events("start")} == {0: 0, 1: 1, 2: 1, 3: 1}
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0
+    assert job.wait_for_exit(fewer_nodes) == 85
 
     job.launchers.clear()
     (job.folder / "events.jsonl").unlink()
