@@ -71,3 +71,13 @@ Each frozen host now states how many ranks it can hold, if that is fewer than mi
 - An admission changes the store's view, so the newest checkpoint is laid out again, and a flush under way begins again.
 - The view log is never cut: about 50 bytes on the wire for a loss and a return. A layout lists every evicted seat, at two bytes each.
 - Crowded hosts hand over their ranks one at a time, each with a checkpoint and a rollback.
+
+`tocsin-sim churn` loses a node each minute, and has a new one ask 20 s later. It runs the membership protocols alone. No healthy node was evicted.
+
+| Nodes | Simulated | Longest wait for a seat | Memory for each machine that ever ran |
+|--:|--:|--:|--:|
+| 8 | 1 hour | 101 ms | 110 KiB |
+| 8 | 24 hours | 301 ms | 293 KiB |
+| 512 | 20 minutes | 101 ms | 90 KiB |
+
+So memory is not quite flat: it grows by a few hundred bytes with each return. Thirty hours on 512 nodes have not been run.
