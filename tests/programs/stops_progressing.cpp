@@ -55,7 +55,7 @@ int main(int argc, char** argv) {
       }
       while (exists("hang")) ::usleep(1000);
     }
-    if (rank == 1 && mode == "lags") ::usleep(200'000);
+    if (rank == 1 && mode == "lags") ::sleep(1);
     stops = exists("stop") ? 1 : 0;
     MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX,
                   mode == "polls-alone" ? MPI_COMM_SELF : MPI_COMM_WORLD);

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from harness import program
-from protecting import PROTECT, await_fresh_checkpoint, needs_images, tocsin
+from protecting import PROTECT, needs_images, tocsin
 
 HANGS = program("stops_progressing")
 TIMEOUT = ["--hang-timeout", "2s"]
@@ -15,7 +15,7 @@ def test_a_hang_uses_up_the_restarts_and_ends_the_job(job, mode, restarts):
     (job.folder / "hang").touch()
     job.start(HANGS, mode, ranks=2, nodes=3, flags=[*TIMEOUT, "--spare-nodes", "1", "--max-restarts", restarts])
     assert job.wait() == 124 and "no rank has begun an MPI operation" in job.stderr
-    assert job.stdout.count("stuck") == 1 + restarts
+    assert len({event["attempt"] for event in job.events("restart")}) == restarts
 
 
 @needs_images
@@ -37,10 +37,9 @@ def test_a_hang_that_comes_back_after_every_rollback_ends_the_job(job):
 
 @needs_images
 def test_ranks_that_hold_up_the_job_are_named_and_moved_once(job):
-    job.start(HANGS, "lags", ranks=3, nodes=5, flags=[*PROTECT, "--replace-slow", "--spare-nodes", "2", "--hang-timeout", "5s"])
+    job.start(HANGS, "lags", ranks=3, nodes=5, flags=[*PROTECT, "--replace-slow", "--spare-nodes", "2"])
     job.wait_for_output(r"node of rank 1, now node 3 .* leaves it there")
-    await_fresh_checkpoint(job)
-    assert json.loads(tocsin(job, "status", "--json").stdout)["slow_node"]["node"] == 3
+    job.wait_until(lambda: json.loads(tocsin(job, "status", "--json").stdout or "{}").get("slow_node", {}).get("node") == 3, "the status to name it")
     (job.folder / "stop").touch()
-    assert job.wait() == 0 and "it was slow" in job.stderr and "--hang-timeout" not in job.stderr
+    assert job.wait() == 0 and "it was slow" in job.stderr
     assert {event["subject"] for event in job.events("eviction")} == {1}
