@@ -596,7 +596,7 @@ def test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_
     job.wait_for_output("^running")
     save(job)
     with gate.closed():
-        kill_program(job)
+        kill_rank(job, 0)  # That is the wrapper. If the program were killed, the wrapper might live to report it.
         restoring = job.wait_until(lambda: [event["pid"] for event in job.events("start") if event["cause"] == "restored"], "the program")[0]
         assert ctypes.CDLL(None).sigqueue(restoring, signal.SIGBUS, None) == 0
         job.wait_until(lambda: generation(job) == 2, "another rollback")
