@@ -210,7 +210,8 @@ void show_old_status(auto* status) {
   show_old_inode(*status);
 }
 
-long get_status(const SystemCall& call, std::size_t index) {
+long get_status(SystemCall call, std::size_t index) {
+  call.arguments[5] = translated_status_mark;
   const long result = tocsin_system_call(&call);
   if (result < 0) return result;
   if (call.number == SYS_statx) {

@@ -19,6 +19,10 @@ struct HiddenLinksQuery {
   std::uint64_t count = 0;  // The answer: how many subfolders of that folder are hidden.
 };
 
+// The process puts this in the sixth argument of its own stat call, which no such call uses. That
+// call may stop for the tracer too, which must not take the hidden folders out a second time.
+inline constexpr std::uint64_t translated_status_mark = 0x7c5f'3a91'd24e'60b7;
+
 // `answer` fills in a HiddenLinksQuery. It is called only for a folder that has subfolders. Returns
 // whether `status` has changed.
 template <typename Status>

@@ -139,7 +139,7 @@ bool looks_up_hidden_path(long number, const Tracee& call) {
 }
 
 void show_visible_links(pid_t thread, const user_regs_struct& call) {
-  if (left_folders().is_empty()) return;
+  if (left_folders().is_empty() || call.r9 == image::translated_status_mark) return;
   edit_returned_status(thread, call, [](auto& status) {
     return image::leave_out_hidden_links(status, count_hidden_links);
   });

@@ -69,3 +69,18 @@ def test_a_program_that_only_looks_counts_no_further_link_and_a_rollback_links_t
     (job.folder / "run/b").touch()
     assert job.wait() == 0 and (job.folder / "counts").read_text().split() == ["2", "1"] * 2
     assert (job.folder / "archive/restart").read_text() == "old\nmore\n"
+
+
+@pytest.mark.parametrize("flags", [[], ["--checkpoint-dir", "saved"]], ids=["in memory", "on disk"])
+def test_a_restored_process_counts_each_visible_subfolder(job, flags):
+    """The rollback hides the first folder from mktemp. That leaves `old` and the second."""
+    (job.folder / "run/top/old").mkdir(parents=True)
+    counting = ("import os, subprocess, sys; subprocess.run(sys.argv[1:], check=True, close_fds=False); "
+                "print(os.stat('top').st_nlink, os.fstat(os.open('top', os.O_RDONLY)).st_nlink, file=open('counts', 'w'))")
+    job.start(sys.executable, "-c", counting, STEPS, "@a", "0:mktemp -d -p top", "@b", flags=[*FLAGS, *flags])
+    save_at(job, "a")
+    (job.folder / "run/a").touch()
+    job.wait_for_output("^at b")
+    kill_rank(job, 0)
+    (job.folder / "run/b").touch()
+    assert job.wait() == 0 and (job.folder / "run/counts").read_text().split() == ["4", "4"]
