@@ -144,6 +144,10 @@ void Process::on_child_reaped(ExitStatus status) {
   if (context_.watcher != nullptr) {
     for (const snapshot::files::Exit& exit : context_.watcher->unhandled_exits()) note_exit(exit);
   }
+  // If the program dies in a restore, its wrappers kill themselves, and may be reported before it.
+  if (is_restoring() && stage() == Stage::started && exit_record_.wrapped) {
+    if (const int signal = fatal_signal_of(pid())) failure_behind_wrapper_ = {.signal = signal};
+  }
   if (failure_behind_wrapper_) {
     exit_record_.status = failure_behind_wrapper_;
     exit_record_.is_status_the_programs = true;

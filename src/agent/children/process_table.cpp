@@ -30,6 +30,15 @@
 namespace tocsin::agent {
 namespace {
 
+// /proc/PID/stat, less the command's name and the `skipped` fields after that.
+std::istringstream stat_fields(pid_t pid, int skipped) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  while (skipped-- > 0) fields >> line;
+  return fields;
+}
+
 constexpr Duration stuck_limit = 3s;
 // Leaves out the children of other threads, such as the tracer, which outlasts every attempt.
 constexpr int own_children = __WNOTHREAD;
@@ -239,10 +248,7 @@ std::map<pid_t, Offspring> offspring_of_children() {
 
 Instant start_time_of(pid_t pid) {
   constexpr int fields_between = 19;  // From the command's name to the start time, in proc(5).
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int field = 0; field < fields_between; ++field) fields >> line;
+  std::istringstream fields = stat_fields(pid, fields_between);
   std::int64_t ticks = 0;
   fields >> ticks;
   timespec uptime{};
@@ -346,6 +352,13 @@ bool is_killed_or_gone(pid_t pid) {
 
 bool has_memory(pid_t pid) { return read_status(pid).has_memory; }
 
+int fatal_signal_of(pid_t pid) {
+  constexpr int fields_before_exit_code = 49;
+  int status = 0;
+  if (!has_memory(pid)) stat_fields(pid, fields_before_exit_code) >> status;
+  return WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+}
+
 bool is_dumping_core(pid_t pid) { return read_status(pid).is_dumping_core; }
 
 std::uint64_t bytes_written_by(pid_t pid) {
@@ -364,10 +377,7 @@ namespace {
 Duration time_of_reaped_children(pid_t pid) {
   constexpr int fields_before = 13;  // Between the name and cutime.
   if (read_status(pid).state != 'S') return {};
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int index = 0; index < fields_before; ++index) fields >> line;
+  std::istringstream fields = stat_fields(pid, fields_before);
   std::int64_t user = 0;
   std::int64_t system = 0;
   fields >> user >> system;

@@ -106,6 +106,8 @@ struct Activity {
 
 // False from the moment that the exiting process begins to free its memory.
 [[nodiscard]] bool has_memory(pid_t pid);
+// The signal that has killed a process which is not yet reaped, or else 0.
+[[nodiscard]] int fatal_signal_of(pid_t pid);
 [[nodiscard]] bool is_dumping_core(pid_t pid);
 // By its own choice or by default.
 [[nodiscard]] bool ignores(pid_t pid, int signal);
