@@ -3,7 +3,7 @@
 The reviewer had written none of the code. The verdicts are model-labelled. Every node was a process on one busy machine.
 The code changed during the check, so each row names its commit. Real NFS, real memory limits, full disks and several machines were not tried.
 
-**No real program ended with a wrong file.** A program of random file calls got two new wrong answers with status 0, of which one is open.
+**No real program ended with a wrong file.** A program of random file calls got two new wrong answers with status 0, which have both been cured.
 The store's new data path and the carrying of a host's own disk came last, and have had only four jobs.
 
 ## What is promised
@@ -41,7 +41,7 @@ Most failures up to fb416dbe were the known bug that a hidden folder counted amo
 
 | Find | New | State |
 |---|---|---|
-| After rollbacks, `stat` gave a folder one link too few, in two jobs. No short plan repeats it | Yes | Open |
+| After a rollback, a rank's `stat` gave a folder one link too few, in two jobs | Yes | Cured by 65815768, on which both seeds and a short case passed |
 | An open file whose folder had been removed came back in memory, so `copy_file_range` gave `EXDEV` | No | Cured by 32252f05 |
 | A resume was refused for a file that the job had looked for, made, and removed after the checkpoint | Yes | Cured by 0409c147 |
 | A resume was refused for a link that `ls -l` had only listed, and for a file that `rm -f` had missed | Yes | Cured by 1c90265a |
