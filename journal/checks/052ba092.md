@@ -64,7 +64,7 @@ The job tests ran about 8,500 times under load. For some, the harness polled ten
 |---|---|---|
 | Those that use `stop_far_on` | A fallback checkpoint kept the records whose removal they awaited | Cured by 55c71ad7 |
 | A program that crashes while it is restored | The wrapper lived to report the first kill, as it may | The test now kills the wrapper |
-| The same, in 17 runs of 500 | The death by SIGBUS is reported as one by SIGKILL | Open |
+| The same, in 17 runs of 500 | The death by SIGBUS is reported as one by SIGKILL | Cured by ed95b6bc, on which 300 runs passed |
 
 ## Changed tests
 
