@@ -22,6 +22,7 @@ std::vector<Stamp> kept_after_many(const Outlived& by_all, const Outlived& by_an
     EXPECT_LE(watermarks.fallbacks.flushes.size(), 3);
   }
   std::vector<Stamp> stamps;
+  stamps.reserve(watermarks.fallbacks.flushes.size());
   for (const Flush& flush : watermarks.fallbacks.flushes) stamps.push_back(flush.version.stamp);
   return stamps;
 }
