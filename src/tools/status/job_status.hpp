@@ -66,7 +66,10 @@ struct JobStatus {
   std::uint64_t resends = 0;
 
   [[nodiscard]] double seconds_lost_to_rollbacks() const {
-    return time_lost ? static_cast<double>(time_lost->redone + time_lost->restoring) / 1e6 : 0;
+    return time_lost ? (static_cast<double>(time_lost->redone) +
+                        static_cast<double>(time_lost->restoring)) /
+                           1e6
+                     : 0;
   }
   [[nodiscard]] std::size_t count(Health health) const;
 };

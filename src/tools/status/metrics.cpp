@@ -47,7 +47,7 @@ std::string as_metrics(const JobStatus& status) {
   single("restarts_total", "Restarts or rollbacks of the whole job.", status.restarts);
   if (status.time_lost) {
     single("lost_seconds_total", "Time lost to rollbacks.",
-           static_cast<std::uint64_t>(status.seconds_lost_to_rollbacks()));
+           static_cast<std::int64_t>(status.seconds_lost_to_rollbacks()));
     single("checkpoint_seconds_total", "Time that checkpoints have cost.",
            status.time_lost->checkpoints / 1'000'000);
   }
