@@ -84,18 +84,26 @@ def test_a_stop_is_not_seen_and_is_no_stall(job, new_network, flags):
     assert job.stdout == "running\n" * 3 and job.events("eviction") == []
 
 
-def test_a_stop_is_not_seen_though_mpiexec_is_stopped_with_its_agents(job):
+@pytest.mark.parametrize("is_late", [False, pytest.param(True, marks=pytest.mark.xfail(reason="a known issue"))],
+                         ids=["on time", "ranks paused across the lease's end"])
+def test_a_stop_is_not_seen_though_mpiexec_is_stopped_with_its_agents(job, is_late):
     job.start("bash", "-c", 'set -m; "$0"; exit $?', program("ticker"), ranks=3, nodes=3)
     job.wait_for_output("^running", count=3)
     frozen = [job.launchers[0].pid, *map(job.agent_pid, range(3))]
     processes.send(frozen, signal.SIGSTOP)
+    if is_late:
+        with contextlib.ExitStack() as pause:
+            for wrapper in map(job.rank_pid, range(3)):
+                pause.enter_context(held_by_debugger(int(processes.text_of(f"/proc/{wrapper}/task/{wrapper}/children"))))
+            time.sleep(4)  # The lease lasts a little over 3 s.
     job.wait_until(lambda: stays_still(job, "0.0", "1.0", "2.0"), "the ranks to stop", limit=20)
     job.wait_until(lambda: processes.state(frozen[0]) == "T", "mpiexec to be stopped as it was")
     processes.send(frozen, signal.SIGCONT)
     job.wait_until(lambda: not any(stays_still(job, f"{rank}.0") for rank in range(3)), "the ranks to go on")
     (job.folder / "stop").touch()
     assert job.wait() == 0
-    assert job.stdout == "running\n" * 3 and job.events("eviction") == []
+    assert job.events("eviction") == [] and "Stopped" not in job.stderr
+    assert is_late or job.stdout == "running\n" * 3  # The debugger itself interrupts the ranks' calls.
 
 
 @pytest.mark.parametrize("number", [signal.SIGCONT, signal.SIGWINCH], ids=["trap", "ignored signal"])
