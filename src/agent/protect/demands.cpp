@@ -154,7 +154,12 @@ void Demands::pass_turn() {
     const Turn turn{true, demand.state, host, demand.attempt};
     if (!next || turn < *next) next = turn;
   }
-  if (next && !has_voted_) vote_for(*next);
+  if (next && may_vote_ && !has_voted_) vote_for(*next);
+}
+
+void Demands::begin_voting() {
+  may_vote_ = true;
+  pass_turn();
 }
 
 void Demands::vote_for(const Turn& turn) {

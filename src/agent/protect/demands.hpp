@@ -59,6 +59,9 @@ class Demands {
   [[nodiscard]] ContextId group() const { return departures_group(newcomer_count_); }
   void on_decided(const Decision& decision);
   void on_view();
+  // A node that has joined holds up all turns until this is called. It takes no part in the
+  // checkpoint that a turn begins, so it has to be ready for that beforehand.
+  void begin_voting();
 
   [[nodiscard]] std::uint64_t wanted_stamp() const { return wanted_stamp_; }
   [[nodiscard]] const std::optional<std::string>& termination() const { return termination_; }
@@ -108,6 +111,7 @@ class Demands {
   std::size_t newcomer_count_ = context_.settings.newcomer_count;
   std::uint64_t round_ = 0;  // How many turns have been given in this series.
   bool has_voted_ = false;
+  bool may_vote_ = context_.settings.history.empty();
 };
 
 }  // namespace tocsin::agent

@@ -96,6 +96,8 @@ void Protection::join_run(std::uint64_t run) {
   run_ = run;
   has_just_joined_ = has_undone_ = true;
   files_.on_ranks_running();
+  // This signs the journals, by which a host that is to give up ranks sees that we reach its files.
+  files_.check_departure({}, lifetime_, [this](const std::string&) { demands().begin_voting(); });
   if (has_checkpoint_folder(context_.settings))
     store_.use_folder(context_.settings.protect->folder);
 }
