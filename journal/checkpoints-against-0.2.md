@@ -29,3 +29,19 @@ The first two use `recovery.h`, and the third `--protect`. Each figure is one ru
 The likely cause is that the workers now wait for memory together, so further gains must come from fewer passes over it. That was not profiled.
 
 Only 64 MiB a rank was timed. The steps lost and a rank's kill miss their goals.
+
+## Goodput
+
+`bench/goodput.py kills --seconds 55`, on the same machine, with ccb1789d and 1076b55e in turn: 32 ranks of 128 MiB on 8 nodes, and a fault every 30 s. The goal is 88%.
+
+| Percent of the run | 0.2.0 | 1076b55e |
+|---|--:|--:|
+| Goodput | 39.7 | 71.8, 70.8, 66.7 |
+| Work done again | 54.5 | 13.8, 13.1, 17.2 |
+| Pauses | 0.4 | 1.2, 1.4, 1.2 |
+| Slowdown until confirmed | 1.4 | 4.9, 5.7, 4.9 |
+| Detection and rollback | 3.0 | 2.8, 1.7, 1.7 |
+| Slowdown at other times | 0.8 | 5.5, 7.1, 8.3 |
+
+The other two runs of 0.2.0 were ended after about 160 s, and so were below 35%. The runs are short, which weighs the first fault heavily: `auto` meets that one with its long interval.
+The slowdown at other times is new, and has no explanation yet.
