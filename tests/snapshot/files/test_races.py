@@ -29,8 +29,10 @@ def rounds(request):
     return 40
 
 
-def await_records(folder, size):
-    wait_until(lambda: sum(log.stat().st_size for log in (folder / JOURNAL).glob("*/log.*")) > size)
+def await_records(folder, size, work=""):
+    # To open a file that exists takes no undo record, so such work shows only in the logs of the writes' hashes.
+    logs = "*/writes*" if work in ("echo line >> log", "echo $$ 1<> out") else "*/log.*"
+    wait_until(lambda: sum(log.stat().st_size for log in (folder / JOURNAL).glob(logs)) > size)
 
 
 @pytest.mark.parametrize("work", SHARED_WORK)
@@ -42,7 +44,7 @@ def test_nodes_that_do_the_same_to_one_file(new_cluster, folder, rounds, work):
     for _ in range(rounds):
         for node in cluster.nodes * 2:
             node.start("/bin/sh", "-c", f"exec 2> /dev/null; while :; do {work}; done")
-        await_records(folder, 50_000)
+        await_records(folder, 50_000, work)
         cluster.roll_back(0)
         assert tree(folder, times=True) == before
 
@@ -74,7 +76,7 @@ def test_nodes_that_are_lost_anywhere_are_not_somebody_else(new_node, folder, ro
         cluster = Cluster(new_node(folder, host, job=job, durable=lost == "the job") for host in range(3))
         for node in cluster.nodes * 2:
             node.start("/bin/sh", "-c", f"exec 2> /dev/null; while :; do {work}; done")
-        await_records(folder, 20_000)
+        await_records(folder, 20_000, work)
         for node in cluster.nodes[2 if lost == "one node" else 0:]:
             node.kill()
             cluster.evict(node, may_wake=False)
