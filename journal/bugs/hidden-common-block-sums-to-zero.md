@@ -11,6 +11,6 @@ If such an object is stripped, a collective's buffer that lies in its `.bss` and
 
 **Cost.** One `dl_iterate_phdr`, which stops at the first object, in each Fortran call with a buffer or a status. A stripped object with hidden blocks is stopped even when its zeros are a real buffer.
 
-**Left.** In a stripped object with hidden blocks, the other sentinels, such as `MPI_BOTTOM`, are still taken for variables.
+**Left.** In a stripped object with hidden blocks, the other sentinels, such as `MPI_BOTTOM`, were [still taken for variables](stripped-fortran-takes-sentinels-for-variables.md).
 
 **Test.** `test_a_hidden_common_block_is_found_or_if_stripped_is_refused` and `test_a_library_with_its_own_common_block_may_be_opened_late` in `tests/jobs/mpi/test_fortran.py`.

@@ -36,9 +36,9 @@ namespace {
 
 }  // namespace
 
+// MPI_ARGV_NULL holds a null character, wherever it lies.
 Arguments::Arguments(const char* strings, std::size_t length, std::size_t stride) {
-  for (strings = in_shared_block(strings);
-       strings != &mpiprivc_.argv_null && strings != &mpich_argv_null; strings += length * stride) {
+  for (; *strings != '\0'; strings += length * stride) {
     std::string argument = trimmed(strings, length);
     if (argument.empty()) break;
     strings_.push_back(std::move(argument));

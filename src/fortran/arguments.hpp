@@ -3,6 +3,7 @@
 
 #include <mpi.h>
 
+#include <cstddef>
 #include <vector>
 
 #include "fortran/sentinel_copies.hpp"
@@ -54,6 +55,21 @@ namespace tocsin::fortran {
 
 using mpi::with_fortran_mark;
 using RankRange = int[3];
+
+namespace sentinel {
+inline constexpr Sentinel bottom{"MPI_BOTTOM", offsetof(SentinelsOne, bottom),
+                                 sizeof(SentinelsOne)};
+inline constexpr Sentinel in_place{"MPI_IN_PLACE", offsetof(SentinelsOne, in_place),
+                                   sizeof(SentinelsOne)};
+inline constexpr Sentinel status_ignore{"MPI_STATUS_IGNORE", offsetof(SentinelsOne, status_ignore),
+                                        sizeof(SentinelsOne)};
+inline constexpr Sentinel statuses_ignore{
+    "MPI_STATUSES_IGNORE", offsetof(SentinelsTwo, statuses_ignore), sizeof(SentinelsTwo)};
+inline constexpr Sentinel errcodes_ignore{
+    "MPI_ERRCODES_IGNORE", offsetof(SentinelsTwo, errcodes_ignore), sizeof(SentinelsTwo)};
+inline constexpr Sentinel unweighted{"MPI_UNWEIGHTED or MPI_WEIGHTS_EMPTY"};
+inline constexpr Sentinel buffer_automatic{"MPI_BUFFER_AUTOMATIC"};
+}  // namespace sentinel
 
 inline void report(int error, int* ierror) {
   if (ierror != nullptr) *ierror = error;

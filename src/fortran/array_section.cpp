@@ -59,20 +59,22 @@ void refuse(const char* what) {
 
 }  // namespace
 
-PackedSection::PackedSection(const ArrayDescriptor& array, bool is_written)
-    : array_(array), is_written_(is_written) {
+PackedSection::PackedSection(const ArrayDescriptor& array, bool is_written) : array_(array) {
   if (!has_gaps(array)) return;
   each_element(array, dimensions_of(array), 0, [&](std::ptrdiff_t at) {
     packed_.insert(packed_.end(), array.base + at, array.base + at + array.element_size);
   });
+  if (is_written) before_ = packed_;
 }
 
 PackedSection::~PackedSection() {
-  if (packed_.empty() || !is_written_) return;
-  const std::byte* next = packed_.data();
+  if (before_.empty()) return;
+  std::size_t next = 0;
   each_element(array_, dimensions_of(array_), 0, [&](std::ptrdiff_t at) {
-    std::memcpy(array_.base + at, next, array_.element_size);
-    next += array_.element_size;
+    for (std::byte& byte : std::span(array_.base + at, array_.element_size)) {
+      if (packed_[next] != before_[next]) byte = packed_[next];
+      ++next;
+    }
   });
 }
 

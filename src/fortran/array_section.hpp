@@ -27,8 +27,8 @@ struct ArrayDescriptor {
   } dimensions[15];
 };
 
-// For a call that is over when it returns. A section with gaps is copied, and if the call may write
-// to it, the destructor copies it back.
+// For a call that is over when it returns. A section with gaps is copied, and the destructor
+// copies back the bytes that the call has changed. The rest may belong to another transfer.
 class PackedSection {
  public:
   PackedSection(const ArrayDescriptor& array, bool is_written);
@@ -39,8 +39,8 @@ class PackedSection {
 
  private:
   const ArrayDescriptor& array_;
-  bool is_written_;
   std::vector<std::byte> packed_;
+  std::vector<std::byte> before_;  // Empty unless the call may write to `packed_`.
 };
 
 // For a send or a receive that outlasts its call. A section with gaps becomes one item of a new

@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <link.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,8 @@
 #include <cstdio>
 #include <cstring>
 #include <fstream>
+#include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -67,12 +70,15 @@ std::string_view dynamic_strings(const dl_phdr_info& object) {
   return {reinterpret_cast<const char*>(address), size};
 }
 
-// Whether the object imports or exports a name such as `mpi_send_` or `mpipriv1_`.
+// Whether the object imports or exports a name such as `mpi_send_` or `mpipriv1_`. The calls of
+// Open MPI's mpi_f08 do not count, since its sentinels are not in common blocks.
 bool uses_mpi_from_fortran(const dl_phdr_info& object) {
   const std::string_view strings = dynamic_strings(object);
+  const bool is_for_open_mpi = strings.find("libmpi_usempif08") != std::string_view::npos;
   for (std::size_t at = strings.find("mpi"); at != std::string_view::npos;
        at = strings.find("mpi", at + 1)) {
     const std::string_view name = strings.data() + at;
+    if (is_for_open_mpi && (name.ends_with("_f08_") || name.starts_with("mpi_fortran_"))) continue;
     const bool is_whole_name = strings[at - 1] == '\0' || strings[at - 1] == 'p';
     if (is_whole_name && name.ends_with('_') &&
         (name.starts_with("mpi_") || name.starts_with("mpipriv"))) {
@@ -177,6 +183,35 @@ void add_unnamed_data(const LoadedObject& object, std::vector<UnnamedData>& unna
   }
 }
 
+constinit std::atomic<bool> has_absolute_datatype = false;
+
+// The possible blocks, with their sizes, that no longer hold zeros since a call has put a status
+// there.
+std::set<std::pair<const char*, std::size_t>>& written_blocks() {
+  static auto& blocks =
+      *new std::set<std::pair<const char*, std::size_t>>;  // For exit handlers too.
+  return blocks;
+}
+constinit std::mutex written_blocks_mutex;
+
+// The stripped object whose sentinel `argument` may be, or null.
+const UnnamedData* possible_owner(const Sentinel& sentinel, const void* argument) {
+  const std::uintptr_t begin = reinterpret_cast<std::uintptr_t>(argument) - sentinel.offset;
+  const std::size_t size = sentinel.block_size;
+  for (const UnnamedData& data : known_sentinel_copies.load()->unnamed) {
+    if (begin < data.begin || begin > data.end - size ||
+        begin % std::min<std::size_t>(std::bit_floor(size), 16) != 0) {
+      continue;
+    }
+    const std::span block(reinterpret_cast<const char*>(begin), size);
+    const std::scoped_lock lock(written_blocks_mutex);
+    if (std::ranges::none_of(block, std::identity()) ||
+        written_blocks().contains({block.data(), size}))
+      return &data;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 const SentinelCopies& update_sentinel_copies() {
@@ -204,22 +239,34 @@ const SentinelCopies& update_sentinel_copies() {
   return *fresh;
 }
 
-void refuse_possible_in_place(const void* buffer, std::size_t offset, std::size_t size) {
-  const char* block = static_cast<const char*>(buffer) - offset;
-  const auto begin = reinterpret_cast<std::uintptr_t>(block);
-  for (const UnnamedData& data : known_sentinel_copies.load()->unnamed) {
-    if (begin < data.begin || begin > data.end - size ||
-        begin % std::min<std::size_t>(std::bit_floor(size), 16) != 0 ||
-        std::ranges::any_of(std::span(block, size), std::identity())) {
-      continue;
-    }
-    std::fprintf(stderr,
-                 "tocsin: cannot tell a buffer of zeros from MPI_IN_PLACE, because %s hides its "
-                 "common blocks and has no symbol table.\n"
-                 "  Do not strip it, or build it without -fwhole-program or a version script.\n",
-                 data.path.c_str());
-    ::_exit(127);
-  }
+void refuse_possible(const Sentinel& sentinel, const void* argument) {
+  const UnnamedData* data = possible_owner(sentinel, argument);
+  if (data == nullptr) return;
+  std::fprintf(stderr,
+               "tocsin: cannot tell a variable that holds zeros from %s, because %s hides its "
+               "common blocks and has no symbol table.\n"
+               "  Do not strip it, or build it without -fwhole-program or a version script.\n",
+               sentinel.name, data->path.c_str());
+  ::_exit(127);
+}
+
+void refuse_possible_output(const Sentinel& sentinel, const void* argument, int count) {
+  if (count > 1) return refuse_possible(sentinel, argument);
+  if (possible_owner(sentinel, argument) == nullptr) return;
+  const std::scoped_lock lock(written_blocks_mutex);
+  written_blocks().emplace(static_cast<const char*>(argument) - sentinel.offset,
+                           sentinel.block_size);
+}
+
+void refuse_possible_bottom(const Sentinel& bottom, const void* buffer) {
+  if (has_absolute_datatype) refuse_possible(bottom, buffer);
+}
+
+void note_lower_bound(std::intptr_t true_lower_bound) {
+  const std::intptr_t page = true_lower_bound & -::sysconf(_SC_PAGESIZE);
+  unsigned char is_resident = 0;
+  if (page > 0 && ::mincore(reinterpret_cast<void*>(page), 1, &is_resident) == 0)
+    has_absolute_datatype = true;
 }
 
 }  // namespace tocsin::fortran

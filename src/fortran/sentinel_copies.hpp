@@ -44,9 +44,21 @@ inline constinit std::atomic<const SentinelCopies*> known_sentinel_copies = null
 // Lists the copies again if an object has been loaded or unloaded since the last call.
 const SentinelCopies& update_sentinel_copies();
 
-// Ends the process if `buffer` cannot be told from the MPI_IN_PLACE of a stripped object. That
-// sentinel lies `offset` bytes into an aligned block of `size` zeros.
-void refuse_possible_in_place(const void* buffer, std::size_t offset, std::size_t size);
+// Where a sentinel lies in its common block. Such a block is aligned, and holds zeros.
+struct Sentinel {
+  const char* name;
+  std::size_t offset = 0;
+  std::size_t block_size = sizeof(int);
+};
+
+// Ends the process if `argument` cannot be told from this sentinel of a stripped object.
+void refuse_possible(const Sentinel& sentinel, const void* argument);
+// The same for an output of `count` items. The sentinel has room for one, which may be written.
+void refuse_possible_output(const Sentinel& sentinel, const void* argument, int count);
+// The same for MPI_BOTTOM, which is of use only once a datatype has absolute addresses.
+void refuse_possible_bottom(const Sentinel& bottom, const void* buffer);
+// For each datatype that Fortran commits.
+void note_lower_bound(std::intptr_t true_lower_bound);
 
 // If `address` lies in a known copy, the same place in the shared block. Otherwise `address`.
 template <typename Type>

@@ -67,11 +67,11 @@ void pmpi_comm_spawn_multiple_(const int* count, const char* commands, const cha
                                int* ierror, std::size_t command_length,
                                std::size_t argument_length) {
   update_sentinel_copies();
+  refuse_possible(sentinel::errcodes_ignore, errcodes);
   int rank = MPI_UNDEFINED;
   if (const int error = PMPI_Comm_rank(*comm, &rank); error != MPI_SUCCESS)
     return report(error, ierror);
-  const char* shared = in_shared_block(argv);
-  const bool has_arguments = shared != &mpiprivc_.argvs_null && shared != &mpich_argvs_null;
+  const bool has_arguments = rank == *root && *argv != '\0';  // As in MPI_ARGVS_NULL.
   std::deque<std::string> names;
   std::deque<Arguments> arguments;
   std::vector<char*> c_commands;

@@ -84,6 +84,19 @@ void convert_contents(MPI_Datatype datatype, int* contents) {
 
 }  // namespace
 
+// A status has the same layout in C and in both Fortran interfaces.
+#define TOCSIN_STATUS_CONVERSION(name)                                    \
+  TOCSIN_C_CALL(name, (const Status::Theirs* from, Status::Theirs* to)) { \
+    *to = *from;                                                          \
+    return MPI_SUCCESS;                                                   \
+  }
+TOCSIN_STATUS_CONVERSION(Status_c2f)
+TOCSIN_STATUS_CONVERSION(Status_f2c)
+TOCSIN_STATUS_CONVERSION(Status_c2f08)
+TOCSIN_STATUS_CONVERSION(Status_f082c)
+TOCSIN_STATUS_CONVERSION(Status_f2f08)
+TOCSIN_STATUS_CONVERSION(Status_f082f)
+
 TOCSIN_C_CALL(Grequest_start,
               (decltype(GeneralizedRequest::on_query) query,
                decltype(GeneralizedRequest::on_free) free,

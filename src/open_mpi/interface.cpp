@@ -10,6 +10,10 @@ alignas(64) tocsin::front_end::TheirStatus mpi_fortran_status_ignore_, mpi_fortr
 // C code that is handed a Fortran status compares it with these.
 MPI_Fint* MPI_F_STATUS_IGNORE = &mpi_fortran_status_ignore_.source;
 MPI_Fint* MPI_F_STATUSES_IGNORE = &mpi_fortran_statuses_ignore_.source;
+MPI_F08_status* MPI_F08_STATUS_IGNORE =
+    reinterpret_cast<MPI_F08_status*>(&mpi_fortran_status_ignore_);
+MPI_F08_status* MPI_F08_STATUSES_IGNORE =
+    reinterpret_cast<MPI_F08_status*>(&mpi_fortran_statuses_ignore_);
 
 namespace tocsin::front_end {
 namespace {
@@ -39,14 +43,6 @@ void count_from_one(int* indices, int count, int error) {
   error = Error::to_core(error);
   if (error == MPI_ERR_ARG || error == MPI_ERR_COUNT || error == MPI_ERR_REQUEST) return;
   for (int& index : std::span(indices, std::max(count, 0))) index += index >= 0 ? 1 : 0;
-}
-
-TOCSIN_C_CALL(Status_c2f, (const Status::Theirs* from, Status::Theirs* to)) {
-  *to = *from;
-  return MPI_SUCCESS;
-}
-TOCSIN_C_CALL(Status_f2c, (const Status::Theirs* from, Status::Theirs* to)) {
-  return their_Status_c2f(from, to);
 }
 
 extern "C" {

@@ -36,6 +36,15 @@ inline constexpr MPI_Offset their_displacement_current = MPI_DISPLACEMENT_CURREN
 inline constexpr std::intptr_t their_all_handles = -1;
 inline constexpr std::intptr_t their_automatic_buffer = -2;  // It has none; this is ours.
 
+namespace sentinel {
+inline constexpr fortran::Sentinel bottom{"MPI_BOTTOM"};
+inline constexpr fortran::Sentinel in_place{"MPI_IN_PLACE"};
+inline constexpr fortran::Sentinel status_ignore{"MPI_STATUS_IGNORE", 0, sizeof(TheirStatus)};
+inline constexpr fortran::Sentinel statuses_ignore{"MPI_STATUSES_IGNORE", 0, sizeof(TheirStatus)};
+inline constexpr fortran::Sentinel unweighted{"MPI_UNWEIGHTED or MPI_WEIGHTS_EMPTY"};
+inline constexpr fortran::Sentinel buffer_automatic{"MPI_BUFFER_AUTOMATIC"};
+}  // namespace sentinel
+
 // Finds our handle for the address of a predefined object. It never reads there, since an argument
 // that matters only at the root may hold anything.
 class PredefinedObjects {

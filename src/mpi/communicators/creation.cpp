@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <utility>
 
 #include "messaging/groups/creation.hpp"
@@ -5,6 +6,7 @@
 #include "mpi/calls/communicators.hpp"
 #include "mpi/communicators/hints.hpp"
 #include "mpi/entry/arguments.hpp"
+#include "mpi/entry/text.hpp"
 #include "mpi/errors/outcome.hpp"
 #include "mpi/faults/uniform.hpp"
 #include "mpi/requests/handles.hpp"
@@ -77,19 +79,30 @@ Result start_duplicate(Communicator& comm, const FaultPolicy& policy, MPI_Comm& 
   return {};
 }
 
-// Processes are not known to share any part of a node,
-// so a split by one gives MPI_COMM_NULL.
+bool is_one_of(std::optional<std::string_view> name,
+               std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(names,
+                             [&](auto each) { return name && equals_ignoring_case(*name, each); });
+}
+
+// Processes are not known to share any part of a node, so a split by one gives MPI_COMM_NULL.
 int color_by_type(const Communicator& comm, int split_type, const Info& info) {
-  const bool is_guided =
-      split_type == MPI_COMM_TYPE_HW_GUIDED || split_type == MPI_COMM_TYPE_RESOURCE_GUIDED;
-  if (split_type == MPI_COMM_TYPE_SHARED ||
-      (is_guided && info.get("mpi_hw_resource_type") == "mpi_shared_memory")) {
-    return static_cast<int>(index_of(comm.engine().self().node));
-  }
+  constexpr int mpichs_neighborhood = 5;
+  const auto node = static_cast<int>(index_of(comm.engine().self().node));
+  if (split_type == MPI_UNDEFINED || split_type == mpichs_neighborhood) return MPI_UNDEFINED;
+  if (split_type == MPI_COMM_TYPE_SHARED) return node;
+  if (split_type == MPI_COMM_TYPE_HW_UNGUIDED)
+    return comm.group()->nodes().size() > 1 ? node : MPI_UNDEFINED;
+  if (split_type != MPI_COMM_TYPE_HW_GUIDED && split_type != MPI_COMM_TYPE_RESOURCE_GUIDED)
+    reject(MPI_ERR_ARG, "split_type is {}, which is no MPI_COMM_TYPE constant", split_type);
+  // The standard's name for a node, Open MPI's and MPICH's.
+  if (is_one_of(info.get("mpi_hw_resource_type"),
+                {"mpi_shared_memory", "host", "machine", "hwloc://Machine"}))
+    return node;
   if (split_type != MPI_COMM_TYPE_RESOURCE_GUIDED) return MPI_UNDEFINED;
   const auto process_set = info.get("mpi_pset_name");
-  if (process_set == "mpi://SELF") return comm.rank();
-  if (process_set != "mpi://WORLD") return MPI_UNDEFINED;
+  if (is_one_of(process_set, {"mpi://SELF"})) return comm.rank();
+  if (!is_one_of(process_set, {"mpi://WORLD"})) return MPI_UNDEFINED;
   const messaging::Group& world = *to_comm(MPI_COMM_WORLD, "comm").group();
   return *comm.group()->rank_of(
       members_if(*comm.group(), [&](ProcessId each) { return world.contains(each); }).front());

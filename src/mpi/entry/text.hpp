@@ -1,5 +1,7 @@
 #pragma once
 
+#include <strings.h>
+
 #include <cstddef>
 #include <string_view>
 
@@ -15,6 +17,10 @@ inline int copy_text(std::string_view text, char* target, std::size_t capacity) 
 // Strips trailing blanks, which are not significant in an object's name.
 inline std::string_view to_name(std::string_view text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+[[nodiscard]] inline bool equals_ignoring_case(std::string_view one, std::string_view other) {
+  return one.size() == other.size() && ::strncasecmp(one.data(), other.data(), one.size()) == 0;
 }
 
 }  // namespace tocsin::mpi

@@ -1,7 +1,5 @@
 #include "mpi/files/representation.hpp"
 
-#include <strings.h>
-
 #include <algorithm>
 #include <deque>
 #include <utility>
@@ -10,6 +8,7 @@
 #include "mpi/calls/files.hpp"
 #include "mpi/datatypes/layouts.hpp"
 #include "mpi/entry/arguments.hpp"
+#include "mpi/entry/text.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -131,8 +130,7 @@ void Representation::decode(std::span<std::byte> from, messaging::Buffer to, MPI
 const Representation& find_representation(std::string_view name) {
   // Other implementations take these names in capitals too.
   const auto found = std::ranges::find_if(representations(), [&](const Representation& each) {
-    return each.name == name || (each.extent == nullptr && each.name.size() == name.size() &&
-                                 ::strncasecmp(each.name.data(), name.data(), name.size()) == 0);
+    return each.name == name || (each.extent == nullptr && equals_ignoring_case(each.name, name));
   });
   if (found == representations().end()) {
     reject(MPI_ERR_UNSUPPORTED_DATAREP, "datarep is \"{}\", which has not been registered", name);

@@ -35,19 +35,35 @@ def has_ierror(call):
     return not call.returns and "variadic" not in call.flags
 
 
-def sentinel_checks(call: Call, in_place_layout: str) -> list[str]:
-    """The statements that find newly loaded copies of the sentinels, if the call may be given one.
+def sentinel_checks_of(call: Call, parameter: Parameter) -> list[str]:
+    name = parameter.name
+    if parameter.kind_name == "status":
+        # Programs confuse the two, which works since both stand for the same in C.
+        count = f"*{parameter.length}" if parameter.is_array else "1"
+        return [f"refuse_possible_output(sentinel::{each}, {name}, {count})" for each in ("statuses_ignore", "status_ignore")]
+    if name.endswith(("weights", "errcodes")):
+        return [f"refuse_possible(sentinel::{'unweighted' if name.endswith('weights') else 'errcodes_ignore'}, {name})"]
+    if parameter.kind_name != "buffer":
+        return []
+    if call.function.endswith(("buffer_attach", "attach_buffer")):
+        return [f"refuse_possible(sentinel::buffer_automatic, *size < MPI_BSEND_OVERHEAD ? {name} : nullptr)"]
+    # Only this call's displacements can be absolute addresses.
+    checks = [f"refuse_possible{'' if call.function == 'neighbor_alltoallw' else '_bottom'}(sentinel::bottom, {name})"]
+    if "scheduled" in call.flags and name == ("recvbuf" if call.function.startswith("scatter") else "sendbuf"):
+        checks.append(f"refuse_possible(sentinel::in_place, {name})")
+    return checks
 
-    `in_place_layout` is MPI_IN_PLACE's offset in its common block, and that block's size.
-    """
-    def may_be_sentinel(parameter: Parameter) -> bool:
-        return parameter.kind_name in ("buffer", "status", "arguments") or "weights" in parameter.name
 
-    checks = ["update_sentinel_copies();"] * any(map(may_be_sentinel, call.parameters))
-    if "scheduled" in call.flags and call.parameters[0].name == "sendbuf":
-        buffer = "recvbuf" if call.function.startswith("scatter") else "sendbuf"
-        checks.append(f"refuse_possible_in_place({buffer}, {in_place_layout});")
-    return [f"tocsin::fortran::{check}" for check in checks]
+def sentinel_checks(call: Call) -> list[str]:
+    """The statements that look for hidden copies of the sentinels, if the call may be given one."""
+    checks = [check for parameter in call.parameters for check in sentinel_checks_of(call, parameter)]
+    return [f"tocsin::fortran::{check};" for check in ["update_sentinel_copies()"] * bool(checks) + checks]
+
+
+def after_commit(call: Call, get_true_extent: str, datatype: str) -> list[str]:
+    """The statements that tell the checks for MPI_BOTTOM of a new datatype."""
+    return [f"if (MPI_Aint lower = 0, extent = 0; error == MPI_SUCCESS && {get_true_extent}({datatype}, &lower, &extent) == 0)",
+            "  tocsin::fortran::note_lower_bound(lower);"] * (call.name == "Type_commit")
 
 
 def argument(call, parameter):
@@ -127,7 +143,7 @@ def definition(call):
         body += ["report(error, ierror);"]
     else:
         body = [f"return {invocation}" if call.returns else invocation]
-    body = sentinel_checks(call, "offsetof(SentinelsOne, in_place), sizeof(SentinelsOne)") + body
+    body = sentinel_checks(call) + body + after_commit(call, "PMPI_Type_get_true_extent", "*datatype")
     returns = call.returns.c if call.returns else "void"
     opening = f"{returns} pmpi_{call.name.lower()}_({', '.join(formal_parameters(call))}) {{"
     return "\n".join([opening, *(f"  {line}" for line in body), "}"])

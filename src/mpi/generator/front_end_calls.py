@@ -6,14 +6,15 @@ import fortran_entry_points
 import fortran_sizeof
 from c_header import declaration, symbols
 from entry_points import NOTICE, first_named
-from fortran_entry_points import detaches_buffer, fortran_calls, fortran_parameters, has_ierror, sentinel_checks
+from fortran_entry_points import after_commit, detaches_buffer, fortran_calls, fortran_parameters, has_ierror, sentinel_checks
 from front_end_values import OBJECT_SIZES, Families, class_of
 from table import Call, Chapter
 
 # Defined in src/front_end and src/open_mpi.
 HAND_WRITTEN = {"Comm_create_keyval", "Type_create_keyval", "Win_create_keyval", "Keyval_create", "Grequest_start",
                 "Register_datarep", "Register_datarep_c", "Type_get_contents", "Type_get_contents_c", "Comm_get_attr",
-                "Win_get_attr", "Attr_get", "Status_c2f", "Status_f2c"}
+                "Win_get_attr", "Attr_get", "Status_c2f", "Status_f2c", "Status_c2f08", "Status_f082c", "Status_f2f08",
+                "Status_f082f"}
 # Open MPI's Fortran has those for attributes from src/open_mpi, and lacks the others.
 NOT_GENERATED_IN_FORTRAN = HAND_WRITTEN | fortran_entry_points.HAND_WRITTEN | {"Comm_spawn"}
 REMOVED_BY_MPI_3 = {"Address", "Errhandler_create", "Errhandler_get", "Errhandler_set", "Type_extent", "Type_hindexed",
@@ -148,7 +149,7 @@ def fortran_call(call, families):
     body += [f"count_from_one({p.name}, {'*outcount' if p.is_array else 1}, code);"
              for p in call.parameters if p.kind_name == "index"]
     body += ["if (ierror != nullptr) *ierror = code;"] * has_ierror(call)  # It is optional in mpi_f08.
-    body = sentinel_checks(call, "0, sizeof(int)") + body
+    body = sentinel_checks(call) + body + after_commit(call, "core::Type_get_true_extent", "Datatype::to_core(*datatype)")
     forms = ["", "_f08"] + ["_cptr"] * any(p.kind_name == "base_pointer" for p in call.parameters)
     names = [f"{symbol}{form}_".lower() for symbol in symbols(call) for form in forms]
     return definition(names, "void" if has_ierror(call) else call.returns.c if call.returns else "int", ", ".join(formals), body)
@@ -165,21 +166,17 @@ def has_fortran_status(call: Call) -> bool:
     return any(parameter.kind_name == "f08_status" for parameter in call.parameters)
 
 
-def open_mpi_chapters(chapters: list[Chapter]) -> list[Chapter]:
-    """The calls that Open MPI's interface has."""
-    return [replace(chapter, calls=tuple(call for call in chapter.calls if not (
-        call.is_large or "vendor" in call.flags or has_fortran_status(call)))) for chapter in chapters]
-
-
 def standard_abi_chapters(chapters: list[Chapter]) -> list[Chapter]:
-    """The calls that the standard ABI has."""
+    """The calls that the standard ABI's header declares."""
     return [replace(chapter, calls=tuple(call for call in chapter.calls if not (
         "vendor" in call.flags or has_fortran_status(call) or call.name in REMOVED_BY_MPI_3
         or call.name.endswith(("_c2f", "_f2c"))))) for chapter in chapters]
 
 
 def c_source(chapters, families):
-    return source(c_call(call, families) for chapter in chapters for call in chapter.calls if call.name not in HAND_WRITTEN)
+    """Even the calls that the interface lacks: a program that looks for one would otherwise find ours, which converts nothing."""
+    return source(c_call(call, families) for chapter in chapters for call in chapter.calls
+                  if call.name not in HAND_WRITTEN and "vendor" not in call.flags)
 
 
 def open_mpi_f08_objects(families: Families) -> list[str]:
@@ -193,7 +190,7 @@ def open_mpi_f08_objects(families: Families) -> list[str]:
 
 def fortran_source(chapters, families):
     calls = (fortran_call(call, families) for call in fortran_calls(chapters)
-             if call.name not in NOT_GENERATED_IN_FORTRAN and not detaches_buffer(call))
+             if call.name not in NOT_GENERATED_IN_FORTRAN and not call.is_large and not detaches_buffer(call))
     return source([*calls, *fortran_sizeof.for_open_mpi(), *open_mpi_f08_objects(families)])
 
 

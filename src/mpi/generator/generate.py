@@ -49,18 +49,17 @@ def main(source_root, build_root):
     write(build_root / "generated/front_end/core.hpp", front_end_calls.core_header(chapters))
 
     families = front_end_values.read_families(api / "open_mpi.table")
-    theirs = front_end_calls.open_mpi_chapters(chapters)
     generated = build_root / "generated/open_mpi"
     write(generated / "families.hpp", front_end_values.header(families))
     write(generated / "objects.cpp", front_end_values.open_mpi_objects(families))
-    write(generated / "c_calls.cpp", front_end_calls.c_source(theirs, families))
-    write(generated / "fortran_calls.cpp", front_end_calls.fortran_source(theirs, families))
+    write(generated / "c_calls.cpp", front_end_calls.c_source(chapters, families))
+    write(generated / "fortran_calls.cpp", front_end_calls.fortran_source(chapters, families))
 
     families = front_end_values.read_families(api / "standard_abi.table")
     theirs = front_end_calls.standard_abi_chapters(chapters)
     generated = build_root / "generated/standard_abi"
     write(generated / "families.hpp", front_end_values.header(families))
-    write(generated / "c_calls.cpp", front_end_calls.c_source(theirs, families))
+    write(generated / "c_calls.cpp", front_end_calls.c_source(chapters, families))
     template = (source_root / "include/mpi_abi.h.in").read_text().replace("@COMMON_TYPES@", common_types)
     write(build_root / "include/mpi_abi/mpi.h", c_header.header(
         template, front_end_values.their_constants(constants, families), theirs, has_conversion_macros=False))

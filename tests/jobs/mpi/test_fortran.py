@@ -52,6 +52,12 @@ def test_mpichs_f08_may_leave_an_ignored_buffer_unallocated(run, tmp_path):
 
 
 @pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
+def test_a_blocking_call_leaves_the_rest_of_its_section_alone(run, tmp_path):
+    job = run(compiled("mpifort.mpich", "shared_section.f90", tmp_path))
+    assert (job.status, job.stdout) == (0, " 1 2 3 4\n")
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
 def test_a_nonblocking_send_that_would_reorder_a_section_is_refused(run, tmp_path):
     job = run(compiled("mpifort.mpich", "odd_sections.f90", tmp_path), "reversed")
     assert job.status != 0 and "reorders its items" in job.stderr and job.stdout == ""
@@ -102,6 +108,17 @@ def test_a_hidden_common_block_is_found_or_if_stripped_is_refused(run, tmp_path,
     assert (job.status, job.stdout) == (0, "2\n2\n")
     job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", "-fwhole-program", "-s"), ranks=2)
     assert job.status != 0 and job.stdout == "" and "Do not strip it" in job.stderr
+
+
+@pytest.mark.parametrize("compiler", [tool("mpifort"), "mpifort.openmpi"], ids=["ours", "openmpi"])
+def test_no_sentinel_of_a_stripped_program_is_taken_for_a_variable(run, tmp_path, compiler):
+    if SANITIZED or not shutil.which(compiler):
+        pytest.skip(f"needs {compiler}, and no sanitizer")
+    stripped = compiled(compiler, "sentinels.f90", tmp_path, "-O2", "-fwhole-program", "-s")
+    assert run(stripped, "none").stdout == "T\n"
+    for sentinel in ("MPI_STATUSES_IGNORE", "MPI_UNWEIGHTED", "MPI_BOTTOM", "MPI_IN_PLACE"):
+        job = run(stripped, sentinel)
+        assert job.status != 0 and job.stdout == "" and sentinel in job.stderr and "Do not strip it" in job.stderr
 
 
 @pytest.mark.skipif(SANITIZED, reason="needs no sanitizer")
