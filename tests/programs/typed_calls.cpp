@@ -153,9 +153,13 @@ void invalid_arguments() {
   CHECK_EQ(class_of(MPI_Pack(in, 2, MPI_INT, out, 8, &position, world)), MPI_ERR_TRUNCATE);
   MPI_Type_free(&uncommitted);
 
-  // A rank with too little room is told so, and still passes on what it can.
+  // A rank with too little room is told so. So is a rank that it should have passed the data to.
+  in[1] = world_rank == 0 ? 7 : 0;
   const int code = MPI_Bcast(in, world_rank == 2 ? 1 : 2, MPI_INT, 0, world);
-  CHECK_EQ(class_of(code), world_rank == 2 ? MPI_ERR_TRUNCATE : MPI_SUCCESS);
+  CHECK_EQ(class_of(code), world_rank == 2   ? MPI_ERR_TRUNCATE
+                           : world_rank == 3 ? MPI_ERR_COUNT
+                                             : MPI_SUCCESS);
+  CHECK(code != MPI_SUCCESS || in[1] == 7);
   check_works(world);
 }
 

@@ -16,6 +16,7 @@ struct Outgoing {
 };
 struct Incoming {
   ReceiveBytes data;
+  std::size_t size_min = 0;
   Receive transfer;
 };
 
@@ -41,11 +42,6 @@ class Pending {
   std::size_t first_ = 0;
   std::size_t end_ = 0;
 };
-
-// Truncation is not fatal: the data is wrong, but the other ranks still need this rank's messages.
-bool is_fatal(const Status& status) {
-  return status.failure == FailureKind::revoked || status.failure == FailureKind::process_failed;
-}
 
 }  // namespace
 
@@ -95,6 +91,7 @@ void Collective::start() {
   Engine& engine = state_.context().engine();
   engine.check_for_faults();
   reopen();
+  float_modes_ = FloatModes::current();
   number_ = state_.open();
   if (const auto blocking_failure = state_.blocking_failure(number_))
     return finish(*blocking_failure);
@@ -104,6 +101,7 @@ void Collective::start() {
 
 const Status& Collective::start_and_wait() {
   state_.node_sharing().set_up_if_due(state_.next_);
+  if (schedule().reduction().is_user_defined()) owner_ = std::this_thread::get_id();
   start();
   Engine& engine = state_.context().engine();
   // A rank that always arrives last at an exchange in shared memory never waits, but its other
@@ -113,6 +111,7 @@ const Status& Collective::start_and_wait() {
 }
 
 void Collective::advance() {
+  if (owner_ && *owner_ != std::this_thread::get_id()) return;
   if (const auto outcome = take_steps()) return finish(*outcome);
   if (const auto blocking_failure = state_.blocking_failure(number_)) finish(*blocking_failure);
 }
@@ -122,10 +121,10 @@ std::optional<Status> Collective::take_steps() {
     const bool at_end = next_step_ == schedule().steps().size();
     if (!at_end && schedule().steps()[next_step_].kind != Step::Kind::wait) {
       if (take(schedule().steps()[next_step_])) continue;
-      return is_fatal(outcome_) ? std::optional(outcome_) : std::nullopt;
+      return outcome_.is_fault() ? std::optional(outcome_) : std::nullopt;
     }
     if (!transfers_settled()) return std::nullopt;
-    if (is_fatal(outcome_)) return outcome_;
+    if (outcome_.is_fault()) return outcome_;
     if (at_end) return schedule().extend() ? take_steps() : outcome_;
   }
 }
@@ -134,7 +133,7 @@ bool Collective::take(const Step& step) {
   switch (step.kind) {
     case Step::Kind::send: {
       Outgoing& send = workspace_->sends.push();
-      send.data.assign(step.from);
+      send.data.assign(outcome_.ok() ? step.from : step.from.slice(0, 0));
       send.transfer.start(state_.context(), CollectiveState::address(number_, step.peer),
                           send.data.bytes(),
                           step.among_many ? SendMode::one_of_many : SendMode::standard);
@@ -143,6 +142,7 @@ bool Collective::take(const Step& step) {
     case Step::Kind::receive: {
       Incoming& receive = workspace_->receives.push();
       receive.data.assign(step.to);
+      receive.size_min = size_min(step.fit, receive.data.bytes().size());
       receive.transfer.start(state_.context(), CollectiveState::address(number_, step.peer),
                              receive.data.bytes());
       break;
@@ -152,7 +152,9 @@ bool Collective::take(const Step& step) {
       copy(step.from, step.to);
       break;
     case Step::Kind::combine:
-      schedule().reduction().combine(step.from.base, step.right, step.to);
+      if (!outcome_.ok()) break;
+      float_modes_.run(
+          [&] { schedule().reduction().combine(step.from.base, step.right, step.to); });
       break;
     case Step::Kind::node_exchange:
       return exchange_within_node(schedule().exchange_of(step));
@@ -167,8 +169,10 @@ bool Collective::exchange_within_node(const NodeExchange& exchange) {
     outcome_ = Status::death_of(*dead);
     return false;
   }
-  const NodeMemory::Progress progress =
-      state_.node_sharing().memory().advance(exchange, schedule().reduction(), number_);
+  NodeMemory& memory = state_.node_sharing().memory();
+  if (!outcome_.ok()) memory.spoil_exchange();
+  NodeMemory::Progress progress{};
+  float_modes_.run([&] { progress = memory.advance(exchange, schedule().reduction(), number_); });
   if (progress == NodeMemory::Progress::truncated) outcome_.failure = FailureKind::truncated;
   return progress != NodeMemory::Progress::waiting;
 }
@@ -179,7 +183,8 @@ bool Collective::transfers_settled() {
     if (!receive->transfer.done()) return false;
     const Status& status = receive->transfer.status();
     if (!status.ok()) outcome_ = {.failure = status.failure, .failed = status.failed};
-    if (is_fatal(status)) return true;
+    if (status.is_fault()) return true;
+    if (outcome_.ok() && status.size < receive->size_min) outcome_.failure = FailureKind::too_short;
     receive->data.deliver(std::min(status.size, receive->data.bytes().size()));
   }
   for (auto& sends = workspace_->sends; Outgoing* send = sends.oldest(); sends.pop()) {
@@ -188,7 +193,7 @@ bool Collective::transfers_settled() {
     // A dead peer that had completed this collective no longer needed the message.
     const bool ignorable = status.failure == FailureKind::process_failed &&
                            state_.had_finished(status.failed, number_);
-    if (is_fatal(status) && !ignorable) {
+    if (status.is_fault() && !ignorable) {
       outcome_ = status;
       return true;
     }

@@ -7,14 +7,20 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
+#include <thread>
 
 #include "messaging/collectives/algorithms.hpp"
 #include "messaging/collectives/collective_state.hpp"
+#include "messaging/datatypes/float_modes.hpp"
 #include "messaging/engine/engine.hpp"
 
 namespace tocsin::messaging::collectives {
 
 // The CollectiveState must outlive it, and once started it must run to completion.
+//
+// A rank that gets a message of the wrong size takes its remaining steps, so that nobody waits for
+// it. But it sends only empty messages from then on, which fails the ranks that depend on it too.
 class Collective : public Request, private Observer {
  public:
   // A persistent collective keeps its schedule, and may be started again once it is done.
@@ -51,6 +57,9 @@ class Collective : public Request, private Observer {
   std::size_t next_step_ = 0;
   Status outcome_;
   bool is_persistent_;
+  FloatModes float_modes_;  // Of the thread that started it.
+  // If set, no other thread takes its steps: a user-defined operation may use thread-local data.
+  std::optional<std::thread::id> owner_;
 };
 
 // Only these may use a node's shared memory, since they run one at a time, and in the same order at

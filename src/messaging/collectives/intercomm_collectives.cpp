@@ -17,6 +17,7 @@ void IntercommCollectives::broadcast_from(int root, Buffer buffer) {
 }
 
 void IntercommCollectives::gather_from_others(const Blocks& all) {
+  const auto fit = schedule_.accept(Fit::any);
   for (int rank = 0; rank < remote_.size(); ++rank) schedule_.receive(remote_[rank], all[rank]);
 }
 
@@ -29,6 +30,7 @@ void IntercommCollectives::scatter_to_others(const ConstBlocks& all) {
 }
 
 void IntercommCollectives::scatter_from(int root, Buffer mine) {
+  const auto fit = schedule_.accept(Fit::any);
   schedule_.receive(remote_[root], mine);
 }
 
@@ -54,7 +56,10 @@ void IntercommCollectives::allgather(ConstBuffer mine, const Blocks& all) {
   };
 
   gather_to(0, mine);
-  if (leads()) each_block([&](int rank, Buffer block) { schedule_.receive(remote_[rank], block); });
+  if (leads()) {
+    const auto fit = schedule_.accept(Fit::any);
+    each_block([&](int rank, Buffer block) { schedule_.receive(remote_[rank], block); });
+  }
   schedule_.wait();
   broadcast(schedule_, local_, packed, 0);
   each_block([&](int rank, Buffer block) { schedule_.copy(block, all[rank]); });

@@ -47,6 +47,7 @@ struct NodeExchange {
   // For `Reading::copy`: where each source's part goes. A source whose destination is empty is not
   // waited for, and need not post, unless `longest` is zero, as it is in a barrier.
   const std::span<std::byte>* destinations = nullptr;
+  bool allows_spare_room = false;  // A source may have given a smaller `longest`.
   // Otherwise: where the result goes.
   Buffer total;
 };

@@ -30,7 +30,10 @@ std::span<Byte> slice(std::span<Byte> bytes, std::size_t offset, std::size_t siz
 constexpr std::uint64_t post_of(std::uint64_t round) { return 2 * round; }
 constexpr std::uint64_t finish_of(std::uint64_t round) { return 2 * round + 1; }
 
-std::uint32_t saturated(std::size_t size) { return std::min<std::size_t>(size, UINT32_MAX); }
+// Stands for the size of a post whose data is wrong.
+constexpr std::uint32_t spoiled = UINT32_MAX;
+
+std::uint32_t saturated(std::size_t size) { return std::min<std::size_t>(size, spoiled - 1); }
 
 }  // namespace
 
@@ -127,7 +130,7 @@ NodeMemory::Progress NodeMemory::combine_once(const NodeExchange& exchange,
       if (!is_truncated_)
         combine_parts(exchange, reduction,
                       {result.bytes.data(), exchange.total.count, exchange.total.type});
-      result.left = std::exchange(is_truncated_, false) ? UINT32_MAX : exchange.longest;
+      result.left = is_truncated_ ? spoiled : exchange.longest;
       result.round.store(round_ + 1, std::memory_order_release);
       wake_sleepers_of(0, post_of(round_ + 1));
     }
@@ -138,7 +141,7 @@ NodeMemory::Progress NodeMemory::combine_once(const NodeExchange& exchange,
   const bool sizes_match = result.left == exchange.longest;
   if (sizes_match)
     copy({result.bytes.data(), exchange.total.count, exchange.total.type}, exchange.total);
-  has_arrived_ = false;
+  has_arrived_ = is_truncated_ = false;
   finish_round();
   return sizes_match ? Progress::done : Progress::truncated;
 }
@@ -168,7 +171,7 @@ bool NodeMemory::post(const NodeExchange& exchange, std::uint32_t collective) {
   });
   if (size_in_area > 0) own.area_offset = area_offset;
   own.collective = collective;
-  own.left = saturated(left);
+  own.left = is_truncated_ ? spoiled : saturated(left);
   own.round.store(round_, std::memory_order_release);
   has_posted_ = true;
   return true;
@@ -220,8 +223,8 @@ bool NodeMemory::await_sources(const NodeExchange& exchange, std::uint32_t colle
     if (copies && exchange.longest > 0 && exchange.destinations[source].size() <= offset_) continue;
     const Slot& posted = slots[source];
     if (!await_post(index)) return false;
-    // A copy may have room to spare, as a receive may. Operands must be equally long.
-    if (posted.collective != collective || posted.left > left || (posted.left < left && !copies)) {
+    const bool fits = exchange.allows_spare_room ? posted.left <= left : posted.left == left;
+    if (posted.collective != collective || !fits) {
       is_truncated_ = true;
       continue;
     }

@@ -71,6 +71,9 @@ class NodeMemory {
   // `area_size` is a power of two. A larger one takes long parts in fewer rounds.
   NodeMemory(std::byte* memory, std::size_t area_size, int size, int self, Doorbells& doorbells);
 
+  // Makes the current or next exchange end as `truncated`, here and at the ranks that read from
+  // here.
+  void spoil_exchange() { is_truncated_ = true; }
   // Does as much of the exchange as it can. While the result is `waiting`, call it again with the
   // same arguments. `collective` is the sequence number of the collective that it belongs to.
   [[nodiscard]] Progress advance(const NodeExchange& exchange, const Reduction& reduction,

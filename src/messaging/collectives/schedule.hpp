@@ -9,12 +9,25 @@
 #include <span>
 #include <vector>
 
+#include "base/scoped_value.hpp"
 #include "messaging/collectives/node_exchange.hpp"
 #include "messaging/collectives/scratch.hpp"
 #include "messaging/datatypes/buffer.hpp"
 #include "messaging/datatypes/reduction.hpp"
 
 namespace tocsin::messaging::collectives {
+
+// Which messages a receive accepts. MPI demands that the ranks' sizes match, but real programs
+// leave room to spare. That is harmless only where no rank cuts up or combines what it receives.
+enum class Fit : std::uint8_t {
+  exact,
+  spare_room,  // Any but an empty one, by which its sender says that it has failed.
+  any,         // Only for a message that is sent before its sender has received anything.
+};
+
+[[nodiscard]] constexpr std::size_t size_min(Fit fit, std::size_t room) {
+  return fit == Fit::exact ? room : fit == Fit::spare_room && room > 0 ? 1 : 0;
+}
 
 struct Step {
   enum class Kind : std::uint8_t { send, receive, wait, copy, combine, node_exchange };
@@ -23,6 +36,7 @@ struct Step {
 
   Kind kind;
   bool among_many = false;  // See `send_among_many`.
+  Fit fit = Fit::exact;
   int peer;  // An index into the context's members, or else the schedule's exchanges.
   ConstBuffer from;
   const void* right = nullptr;  // `from.base` is the left operand.
@@ -47,8 +61,13 @@ class Schedule {
   }
   void receive(int peer, const Buffer& to) {
     keep(*to.type);
-    assign(add(Step::Kind::receive, peer).to, to);
+    Step& step = add(Step::Kind::receive, peer);
+    step.fit = fit_;
+    assign(step.to, to);
   }
+  // Applies to the receives and exchanges that are added while the result lives.
+  [[nodiscard]] ScopedValue<Fit> accept(Fit fit) { return {fit_, fit}; }
+  [[nodiscard]] Fit fit() const { return fit_; }
   void wait() {
     if (!steps_.empty() && steps_.back().kind != Step::Kind::wait) add(Step::Kind::wait);
   }
@@ -73,6 +92,7 @@ class Schedule {
     add(Step::Kind::node_exchange, static_cast<int>(exchanges_.size()));
     NodeExchange& exchange = exchanges_.emplace_back();
     exchange.longest = longest;
+    exchange.allows_spare_room = fit_ != Fit::exact;
     return exchange;
   }
   // For steps that depend on received data: `continuation` adds them once all earlier steps have
@@ -131,6 +151,7 @@ class Schedule {
   std::vector<DatatypeRef> types_;
   Reduction reduction_;
   Sharing sharing_;
+  Fit fit_ = Fit::exact;
   Continuation continuation_;
   Scratch scratch_;
 };

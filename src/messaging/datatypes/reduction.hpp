@@ -41,6 +41,7 @@ class Reduction {
 
   [[nodiscard]] bool commutative() const { return commutative_; }
   [[nodiscard]] bool is_predefined() const { return kernel_ != nullptr; }
+  [[nodiscard]] bool is_user_defined() const { return function_ != nullptr; }
 
   // Sets `result[i]` to `left[i] op right[i]`. The operands have the result's count and type, and
   // either may alias it. If `left` does, a user-defined operation also overwrites `right`.

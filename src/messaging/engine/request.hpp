@@ -17,6 +17,7 @@ enum class FailureKind : std::uint8_t {
   truncated,           // The message was longer than the buffer, which holds its beginning.
   out_of_context_ids,  // No context id was left for a new communicator.
   no_such_port,        // MPI_Comm_accept or MPI_Comm_connect named a port that is not open.
+  too_short,           // A message of a collective was shorter than this rank needed.
 };
 
 // How an operation ended.
@@ -35,6 +36,9 @@ struct Status {
     return {.failure = FailureKind::process_failed, .failed = process};
   }
   [[nodiscard]] bool ok() const { return failure == FailureKind::none; }
+  [[nodiscard]] bool is_fault() const {
+    return failure == FailureKind::revoked || failure == FailureKind::process_failed;
+  }
 };
 
 // An operation that the engine's progress completes. The caller that starts it owns it, on the

@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "messaging/datatypes/float_modes.hpp"
 #include "messaging/one_sided/window.hpp"
 
 namespace tocsin::messaging::one_sided {
@@ -37,6 +38,7 @@ struct Command {
   // The target's datatype is either `element`, or the last layout that this origin has sent.
   bool has_derived_type = false;
   Predefined element = Predefined::byte;
+  FloatModes float_modes;  // The origin's, for a reduction.
   std::uint64_t address = 0;
   std::uint64_t count = 0;
   std::uint64_t data_size = 0;

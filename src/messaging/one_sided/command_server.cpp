@@ -93,7 +93,8 @@ bool CommandServer::access(const Command& command, ByteView layout, ByteView dat
                       command.has_derived_type ? layout_.get() : &predefined(command.element)};
   // A reply confirms the update, which the target's own loads must then see. So it leaves last.
   if (command.fetches) prepare_reply(target);
-  apply(command.update, data, target);
+  const auto update = [&] { apply(command.update, data, target); };
+  command.update.kind == Update::Kind::reduce ? command.float_modes.run(update) : update();
   if (command.fetches) send_reply();
   data_.reset();
   return true;

@@ -25,6 +25,8 @@ std::shared_ptr<Request> CommandStream::start(const Access& access) {
   const Buffer& target = access.target;
   Command command{
       .update = access.update, .fetches = access.result.count > 0, .is_atomic = access.is_atomic};
+  if (access.update.kind == Update::Kind::reduce)
+    command.float_modes = FloatModes::current().without_traps();
   // Short data is copied into the batch, so it need not outlast this call.
   std::shared_ptr<Operation> operation;
   SendBytes short_data;

@@ -51,6 +51,7 @@ void bcast(Schedule& schedule, void* base, MPI_Count count, MPI_Datatype type, i
            Communicator& comm) {
   if (root == MPI_PROC_NULL) return;
   const auto buffer = to_buffer(base, count, type, {"buffer", "count", "datatype"});
+  const auto fit = schedule.accept(collectives::Fit::spare_room);
   if (!comm.is_inter()) return collectives::broadcast(schedule, layout_of(comm), buffer, root);
   if (root == MPI_ROOT) return intercomm_collectives(schedule, comm).broadcast_to_others(buffer);
   intercomm_collectives(schedule, comm).broadcast_from(root, buffer);

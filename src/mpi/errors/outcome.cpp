@@ -33,6 +33,10 @@ Failure failure_of(messaging::Communicator& comm, const messaging::Status& statu
     case messaging::FailureKind::truncated:
       failure.code = MPI_ERR_TRUNCATE;
       break;
+    case messaging::FailureKind::too_short:
+      failure.code = MPI_ERR_COUNT;
+      failure.detail = "the ranks gave counts and datatypes that do not match";
+      break;
     case messaging::FailureKind::out_of_context_ids:
       failure.code = MPI_ERR_OTHER;
       failure.detail = "too many communicators are in use; free some";

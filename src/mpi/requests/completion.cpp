@@ -45,9 +45,7 @@ bool has_failed_or_stalled(MPI_Request handle) {
   const messaging::Request* operation = operation_of(handle);
   if (operation == nullptr) return false;
   if (!operation->done()) return operation->stalled_by() != nullptr;
-  const messaging::FailureKind failure = operation->status().failure;
-  return failure == messaging::FailureKind::process_failed ||
-         failure == messaging::FailureKind::revoked;
+  return operation->status().is_fault();
 }
 
 Result report_stall(RequestObject& request, MPI_Status* status) {

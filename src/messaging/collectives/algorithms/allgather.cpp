@@ -69,6 +69,7 @@ void with_shared_memory(Schedule& schedule, const Layout& layout, ConstBuffer mi
     blocks[index] = bytes.subspan(starts[index], starts[index + 1] - starts[index]);
   const std::span<std::byte> own = blocks[node.self];
   if (mine.first_byte() != own.data()) schedule.copy(mine, writable_buffer_of(own));
+  const auto fit = schedule.accept(layout.node_count() == 1 ? Fit::spare_room : Fit::exact);
   node_allgather(schedule, layout, own, blocks, longest_of(blocks));
   if (layout.node_count() == 1) return;
   const BlockOffsets of_nodes = offsets_of_nodes(layout, offsets);
@@ -101,6 +102,7 @@ void allgather(Schedule& schedule, const Layout& layout, ConstBuffer mine, const
   } else if (to_all) {
     const ConstBuffer own = mine.contiguous() ? mine : ConstBuffer(block_at(own_position));
     const Team team = layout.all();
+    const auto fit = schedule.accept(Fit::spare_room);
     for (int distance = 1; distance < team.size(); ++distance) {
       schedule.send_among_many(team.around(distance), own);
     }

@@ -120,6 +120,7 @@ void with_shared_memory(Schedule& schedule, const Layout& layout, ConstBuffer to
     node_by_node(schedule, layout, sent, received);
   } else {
     const std::size_t block_size = received.size() / size;
+    const auto fit = schedule.accept(Fit::spare_room);
     node_alltoall(schedule, layout, cut_into_parts(schedule, sent, size, block_size),
                   cut_into_parts(schedule, received, size, block_size), block_size);
   }
@@ -153,18 +154,18 @@ void alltoall(Schedule& schedule, const Layout& layout, const ConstBlocks* to_ea
   constexpr std::size_t small_block = 256;
   const Team team = layout.all();
   if (from_each.equal() && from_each[0].size() == 0) return;
+  const auto to_all = [&]() -> ConstBuffer {
+    if (to_each == nullptr) return from_each.run(0, team.size());
+    return resized_blocks(schedule, *to_each, team.size(), from_each[0].size());
+  };
   if (from_each.equal() && all_share_memory(schedule, layout) &&
       suits_shared_memory(layout, from_each[0].size())) {
-    const Buffer from_all = from_each.run(0, team.size());
-    const ConstBuffer to_all =
-        to_each != nullptr ? resized_blocks(schedule, *to_each, team.size(), from_each[0].size())
-                           : from_all;
-    return with_shared_memory(schedule, layout, to_all, from_all);
+    return with_shared_memory(schedule, layout, to_all(), from_each.run(0, team.size()));
   }
   const std::size_t bruck_limit = team.size() > small_group ? short_message : small_block;
   if (from_each.equal() && team.size() >= enough_ranks && from_each[0].size() <= bruck_limit) {
-    return bruck(schedule, team, to_each != nullptr ? *to_each : ConstBlocks(from_each[0]),
-                 from_each);
+    const ConstBuffer sent = to_all();
+    return bruck(schedule, team, ConstBlocks(sent.slice(0, sent.count / team.size())), from_each);
   }
   if (to_each != nullptr && !from_each.equal() && team.size() >= enough_ranks / 2 &&
       all_share_memory(schedule, layout) && suits_shared_memory(layout, 0)) {

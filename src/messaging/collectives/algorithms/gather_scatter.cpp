@@ -71,6 +71,7 @@ class GatherScatterTree {
                                   mine.size() <= (gathers ? short_message : 8 << 10);
     if (sizes == Sizes::equal && mine.size() == 0) return;
     if (layout.size() <= small_group && !root_is_busy && !is_worth_packing) {
+      const auto fit = schedule.accept(Fit::spare_room);
       is_root ? star_root(schedule, layout, all) : star_leaf(schedule, layout.all()[root], mine);
     } else {
       by_tree(schedule, layout, all, mine, root, sizes);
@@ -170,7 +171,10 @@ class GatherScatterTree {
   }
 
   static void relay(Schedule& schedule, const Tree& tree, Own mine, const SizeTable& table) {
-    if (tree.children.empty()) return transfer_with_parent(schedule, *tree.parent, mine);
+    if (tree.children.empty()) {
+      const auto fit = schedule.accept(table[tree.mine.first] > 0 ? Fit::spare_room : Fit::any);
+      return transfer_with_parent(schedule, *tree.parent, mine);
+    }
     const Buffer packed = schedule.scratch_bytes(table.total(tree.mine));
     if constexpr (!gathers) transfer_with_parent(schedule, *tree.parent, packed);
     const std::size_t own_size = table[tree.mine.first];
@@ -200,6 +204,7 @@ void gather_in_shared_memory(Schedule& schedule, const Layout& layout, ConstBuff
   const Parts blocks = cut_into_parts(schedule, bytes, layout.size(), all[0].size());
   const std::span<std::byte> own = std::exchange(blocks[root], {});
   if (mine.first_byte() != own.data()) schedule.copy(mine, writable_buffer_of(own));
+  const auto fit = schedule.accept(Fit::spare_room);
   node_allgather(schedule, layout, {}, blocks, all[0].size());
   unpack_output(schedule, bytes, whole);
 }
@@ -210,6 +215,7 @@ void node_scatter(Schedule& schedule, const Layout& layout, ConstBuffer whole, B
                   int root) {
   const Team node = layout.node();
   const std::size_t block_size = node.self == root ? whole.size() / node.size() : mine.size();
+  const auto fit = schedule.accept(Fit::spare_room);
   if (node.self != root && block_size > shared_block_max) {
     schedule.receive(node[root], mine);
   } else if (node.self != root) {
