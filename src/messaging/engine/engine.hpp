@@ -20,6 +20,7 @@
 #include "messaging/engine/failed_set.hpp"
 #include "messaging/engine/home_nodes.hpp"
 #include "messaging/engine/idle_core_search.hpp"
+#include "messaging/engine/losses.hpp"
 #include "messaging/engine/matcher.hpp"
 #include "messaging/engine/peer.hpp"
 #include "messaging/engine/request.hpp"
@@ -64,6 +65,7 @@ class Engine {
   // For the start-up info, the process's slot, and requests. Replies go to the observers.
   [[nodiscard]] board::AgentClient& agent_client() const { return *agent_client_; }
   [[nodiscard]] HomeNodes& homes() { return homes_; }
+  [[nodiscard]] Losses& losses() { return losses_; }
   [[nodiscard]] Connections& connections() { return connections_; }
   [[nodiscard]] const auto& contexts() const { return matcher_.contexts(); }
   // How often the process has been restored from an image.
@@ -128,6 +130,7 @@ class Engine {
     told_of_.insert(dead.begin(), dead.end());
   }
   [[nodiscard]] bool has_told_of(ProcessId dead) const { return told_of_.contains(dead); }
+  [[nodiscard]] const std::set<ProcessId>& told_of() const { return told_of_; }
 
   // Bracket the creation of a communicator, and report it to the agent. In between, messages for
   // unknown context ids are kept, so construct the new context before `end_creation`. A spawned
@@ -255,6 +258,7 @@ class Engine {
   FailedSet failed_set_;
   std::set<ProcessId> told_of_;
   std::set<ProcessId> departed_;
+  Losses losses_;
   Connections connections_;
   Instant last_tick_;
   // Another thread has woken the sleeper or taken the lock. That looks like work, but is none.

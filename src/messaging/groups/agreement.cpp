@@ -96,6 +96,9 @@ std::unique_ptr<Request> shrink(Communicator& comm, CommunicatorCallback deliver
   auto on_decision = [flags, &comm, deliver = std::move(deliver)](const Decision& decision,
                                                                   const Descriptor& memory) {
     if (flags != nullptr) *flags = decision.flags;
+    Losses& losses = comm.engine().losses();
+    losses.note_seen(decision.dead);
+    if (!decision.dead.empty()) losses.add_group(comm.local());
     CommunicatorRef shrunk = communicator_of_survivors(comm, decision);
     if (shrunk && memory) shrunk->collectives().node_sharing().open_at_once(memory);
     if (!shrunk && decision.new_group) {

@@ -67,6 +67,7 @@ AgreementKey Communicator::next_agreement(AgreementSeries series) {
 }
 
 void Communicator::on_member_failed(ProcessId /*process*/) {
+  if (!is_inter()) engine().losses().add_group(local());
   if (policy_.range == FaultPolicy::Range::operation) return;
   // The dead process is a member of the root too, so one revoke notice for the root covers both.
   const bool root_follows = root_ && root_->policy_.range != FaultPolicy::Range::operation;

@@ -7,63 +7,16 @@
 #include <cerrno>
 #include <filesystem>
 #include <map>
-#include <set>
 #include <span>
 #include <utility>
 
 #include "board/process_arguments.hpp"
 #include "messaging/groups/context_id_allocation.hpp"
 #include "messaging/groups/plain_collectives.hpp"
+#include "messaging/spawn/vacancies.hpp"
 
 namespace tocsin::messaging {
 namespace {
-
-// The live processes that this one knows of: the parents, and the attempt's first processes.
-std::set<ProcessId> living_processes(const Communicator& parents) {
-  Engine& engine = parents.engine();
-  std::set<ProcessId> known(parents.members().begin(), parents.members().end());
-  for (const ProcessId process : engine.agent_client().first_processes()) known.insert(process);
-  std::erase_if(known, [&](ProcessId process) { return engine.is_dead(process); });
-  return known;
-}
-
-// The number of known live processes on each live node.
-std::map<NodeId, int> loads(const Communicator& parents) {
-  std::map<NodeId, int> loads;
-  const std::vector<bool> live = nodes_not_evicted(parents.engine());
-  for (std::size_t index = 0; index < live.size(); ++index) {
-    if (live[index]) loads[node_at(index)] = 0;
-  }
-  for (const ProcessId process : living_processes(parents)) {
-    if (loads.contains(process.node)) ++loads[process.node];
-  }
-  return loads;
-}
-
-// Children take the home nodes of dead ranks, in rank order, which is how programs assign the
-// missing ranks. Further children get the nodes that `start` would have chosen had no node been
-// lost.
-std::vector<NodeId> choose_homes(const Communicator& parents, int count) {
-  Engine& engine = parents.engine();
-  const board::StartupInfo& startup_info = engine.agent_client().startup_info();
-  std::vector<std::uint32_t> process_counts(startup_info.node_count);
-  for (const ProcessId process : living_processes(parents)) {
-    ++process_counts[index_of(engine.homes().of(process))];
-  }
-  std::vector<NodeId> homes;
-  const auto assign = [&](NodeId home) {
-    homes.push_back(home);
-    ++process_counts[index_of(home)];
-  };
-  for (const auto& [node, ranks] : startup_info.initial_world) {
-    while (std::ssize(homes) < count && process_counts[index_of(node)] < ranks) assign(node);
-  }
-  while (std::ssize(homes) < count) {
-    assign(node_at(std::ranges::min_element(process_counts) - process_counts.begin()));
-  }
-  std::ranges::sort(homes);
-  return homes;
-}
 
 // The command that started this process ends in its own arguments. The words before those name the
 // program and its wrappers, such as `nice ./model`.
@@ -85,16 +38,12 @@ bool is_script_of(const std::string& command, const std::string& argument) {
 }
 
 // Each child goes to the least loaded node, so a replacement tends to land where a process died.
-// `earlier` are the children of the spawn's earlier commands.
+// `usable` has the load of each live node.
 void start(const Communicator& parents, const SpawnCommand& spawn_command, bool is_last_resort,
-           ChildLauncher& launcher, std::span<const ProcessId> earlier,
+           ChildLauncher& launcher, std::map<NodeId, int> usable,
            std::vector<ProcessId>& children) {
   const board::SpawnArguments arguments =
       replace_own_arguments(parents.engine(), spawn_command.arguments);
-  auto usable = loads(parents);
-  for (const ProcessId child : earlier) {
-    if (usable.contains(child.node)) ++usable[child.node];
-  }
   while (std::ssize(children) < spawn_command.size && !usable.empty()) {
     std::vector<board::Spawn> orders(spawn_command.size - children.size(),
                                      {.arguments = arguments, .is_last_resort = is_last_resort});
@@ -117,17 +66,22 @@ void start(const Communicator& parents, const SpawnCommand& spawn_command, bool 
 
 std::optional<JoinMessage> prepare(Communicator& parents, const std::vector<SpawnCommand>& commands,
                                    ChildLauncher& launcher) {
+  int count = 0;
+  for (const SpawnCommand& command : commands) count += command.size;
   std::vector<ProcessId> children;
   for (const SpawnCommand& command : commands) {
     std::vector<ProcessId> started;
     for (const bool is_last_resort : {false, true}) {
-      start(parents, command, is_last_resort, launcher, children, started);
+      std::map<NodeId, int> loads = estimate_loads(parents, count);
+      for (const ProcessId child : children) {
+        if (loads.contains(child.node)) ++loads[child.node];
+      }
+      start(parents, command, is_last_resort, launcher, std::move(loads), started);
     }
     if (std::ssize(started) < command.size) return std::nullopt;
     std::ranges::sort(started);
     children.insert(children.end(), started.begin(), started.end());
   }
-  const int count = static_cast<int>(children.size());
 
   std::vector<ProcessId> everyone = parents.members();
   everyone.insert(everyone.end(), children.begin(), children.end());

@@ -58,6 +58,20 @@ def test_replacing_the_dead_with_mpi_comm_spawn_changes_no_bit(job, spares):
     lose_nodes(job, [1], 16)
 
 
+@pytest.mark.parametrize("way", ["shrink", "subset"])
+def test_parts_of_a_job_that_replace_their_own_dead_change_no_bit(run, way):
+    calm, mended = (run(program("replaced_in_parts"), each, ranks=12, nodes=4) for each in ("calm", way))
+    assert (calm.status, mended.status, len(mended.events("death"))) == (0, 0, 4)
+    assert mended.records("after") == mended.records("before") == calm.records("before")
+    assert mended.records("workers") == calm.records("workers") and len(calm.records("workers")) == 2
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("scenario", ["another_thread_polls", "the_mode_changes_before_the_wait", "the_target_has_other_modes"])
+def test_a_reduction_is_as_its_caller_would_compute_it_although(run_scenario, scenario, nodes):
+    run_scenario("float_modes", scenario, ranks=2, nodes=nodes)
+
+
 @pytest.mark.parametrize("ranks, nodes", [(5, 1), (8, 1), (13, 1), (22, 2)])
 def test_the_hosts_cores_change_no_bit(new_job, ranks, nodes):
     def one_core():
