@@ -7,7 +7,8 @@
 
 namespace tocsin::messaging {
 
-Group::Group(std::vector<ProcessId> members) : members_(std::move(members)) {
+Group::Group(std::vector<ProcessId> members, SessionId session)
+    : members_(std::move(members)), session_(session) {
   members_.shrink_to_fit();
   if (std::ranges::is_sorted(members_)) return;
   ranks_by_process_.resize(members_.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -8,14 +9,20 @@
 
 namespace tocsin::messaging {
 
+// The session that a group or a communicator comes from. A process uses no number twice.
+enum class SessionId : std::uint64_t { world };  // What MPI_Init began.
+
 // An MPI group: distinct processes in rank order. Immutable, so it can be shared.
 class Group {
  public:
-  explicit Group(std::vector<ProcessId> members);
+  explicit Group(std::vector<ProcessId> members, SessionId session = SessionId::world);
 
   [[nodiscard]] int size() const { return static_cast<int>(members_.size()); }
   [[nodiscard]] ProcessId operator[](int rank) const { return members_[rank]; }
   [[nodiscard]] const std::vector<ProcessId>& members() const { return members_; }
+
+  // Only of a group that the program has a handle for.
+  [[nodiscard]] SessionId session() const { return session_; }
 
   [[nodiscard]] std::optional<int> rank_of(ProcessId process) const;
   [[nodiscard]] bool contains(ProcessId process) const { return rank_of(process).has_value(); }
@@ -30,13 +37,15 @@ class Group {
   }
 
   std::vector<ProcessId> members_;
+  SessionId session_;
   std::vector<int> ranks_by_process_;  // Empty if `members_` is sorted.
 };
 
 using GroupRef = std::shared_ptr<const Group>;
 
-[[nodiscard]] inline GroupRef make_group(std::vector<ProcessId> members) {
-  return std::make_shared<const Group>(std::move(members));
+[[nodiscard]] inline GroupRef make_group(std::vector<ProcessId> members,
+                                         SessionId session = SessionId::world) {
+  return std::make_shared<const Group>(std::move(members), session);
 }
 
 // The members that satisfy `keep`, in the same order.

@@ -67,7 +67,7 @@ MPI_Comm add_comm(messaging::CommunicatorRef comm, const messaging::Communicator
 MPI_Comm reserve_comm(const messaging::Communicator& parent) {
   auto made = std::make_unique<CommMetadata>();
   made->errhandler = metadata(parent).errhandler;
-  made->is_of_session = metadata(parent).is_of_session;
+  made->session = metadata(parent).session;
   const MPI_Comm handle = made->handle = comms.reserve();
   reserved()[handle] = std::move(made);
   return handle;

@@ -20,7 +20,9 @@ struct CommMetadata : messaging::BindingState {
   Errhandler errhandler;
   Attributes attributes{AttributeOwner::comm};
   std::shared_ptr<AttachedBuffer> buffer;
-  bool is_of_session = false;  // It descends from one that was made from a group.
+  messaging::SessionId session = messaging::SessionId::world;
+  // The first death or revoke that has ended a freed request or a buffered send.
+  messaging::Status dropped;
 };
 
 [[nodiscard]] inline CommMetadata& metadata(const messaging::Communicator& comm) {

@@ -12,7 +12,9 @@ void comm_rank(Communicator& comm, int& rank) { rank = comm.rank(); }
 
 void comm_size(Communicator& comm, int& size) { size = comm.size(); }
 
-void comm_group(Communicator& comm, MPI_Group& group) { group = add_group(comm.group()); }
+void comm_group(Communicator& comm, MPI_Group& group) {
+  group = add_group(comm.group(), metadata(comm).session);
+}
 
 void comm_compare(Communicator& comm1, Communicator& comm2, int& result) {
   static_assert(MPI_IDENT < MPI_CONGRUENT && MPI_CONGRUENT < MPI_SIMILAR &&
@@ -44,7 +46,7 @@ void comm_remote_size(Communicator& comm, int& size) {
 
 void comm_remote_group(Communicator& comm, MPI_Group& group) {
   require_inter(comm, "comm");
-  group = add_group(comm.remote_group());
+  group = add_group(comm.remote_group(), metadata(comm).session);
 }
 
 }  // namespace tocsin::mpi

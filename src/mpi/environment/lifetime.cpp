@@ -22,6 +22,7 @@
 #include "mpi/environment/process.hpp"
 #include "mpi/processes/rendezvous.hpp"
 #include "mpi/protect/checkpoint_thread.hpp"
+#include "mpi/requests/detached_requests.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -173,7 +174,7 @@ Result finalize() {
     Result result = metadata(to_comm(handle, "comm")).attributes.clear(handle);
     if (result.failed()) return result;
   }
-  if (open_sessions == 0) end_library();
+  open_sessions == 0 ? end_library() : complete_detached_requests(messaging::SessionId::world);
   world_phase = Phase::finalized;
   return {};
 }

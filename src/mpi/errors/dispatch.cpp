@@ -55,9 +55,7 @@ std::string call_with_address(const char* call, const Failure& failure) {
   abort_job(code, reason, failure.victim);
 }
 
-// An error with no communicator, or with an invalid one, is raised on MPI_COMM_WORLD as in MPI 3,
-// or, if only that one's handler is fatal, on MPI_COMM_SELF as in MPI 4. Null for an error that is
-// raised on MPI_FILE_NULL.
+// Null for an error that is raised on MPI_FILE_NULL.
 messaging::Communicator* handler_owner(int owner, const Failure& failure) {
   if (phase != Phase::running) return nullptr;
   if (failure.comm && owner != null_file_handle) return failure.comm.get();
@@ -67,11 +65,7 @@ messaging::Communicator* handler_owner(int owner, const Failure& failure) {
   }
   if (const Window* window = find_win(owner)) return window->comm.get();
   if (messaging::Communicator* comm = find_comm(owner)) return comm;
-  messaging::Communicator* world = find_comm(MPI_COMM_WORLD);
-  messaging::Communicator* self = find_comm(MPI_COMM_SELF);
-  const bool prefers_self =
-      metadata(*world).errhandler.is_fatal() && !metadata(*self).errhandler.is_fatal();
-  return prefers_self ? self : world;
+  return &default_error_comm();
 }
 
 // The handler of a session, or the one that a call has been given for the object that it creates.
@@ -81,6 +75,14 @@ std::optional<Errhandler> handler_without_comm(int owner) {
 }
 
 }  // namespace
+
+messaging::Communicator& default_error_comm() {
+  messaging::Communicator& world = *find_comm(MPI_COMM_WORLD);
+  messaging::Communicator& self = *find_comm(MPI_COMM_SELF);
+  const bool prefers_self =
+      metadata(world).errhandler.is_fatal() && !metadata(self).errhandler.is_fatal();
+  return prefers_self ? self : world;
+}
 
 HandlerCall dispatch(const char* call, int owner, const Failure& failure) {
   const std::optional<Errhandler> direct = handler_without_comm(owner);

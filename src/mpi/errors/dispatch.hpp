@@ -31,4 +31,8 @@ struct HandlerCall {
 // Converts the current exception to a Failure. An exception from application code is rethrown.
 [[nodiscard, gnu::cold]] Failure current_failure();
 
+// An error with no communicator, or with an invalid one, is raised on MPI_COMM_WORLD as in MPI 3,
+// or, if only that one's handler is fatal, on MPI_COMM_SELF as in MPI 4.
+[[nodiscard]] messaging::Communicator& default_error_comm();
+
 }  // namespace tocsin::mpi

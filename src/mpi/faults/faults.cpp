@@ -14,11 +14,13 @@ using messaging::Communicator;
 // The application is about to learn of these deaths, so no later message from them is delivered.
 std::span<const ProcessId> fenced(Communicator& comm, std::span<const ProcessId> dead) {
   for (const ProcessId process : dead) comm.engine().drop_messages_from(process);
+  comm.engine().losses().note_seen(dead);
   return dead;
 }
 
-MPI_Group group_of(std::span<const ProcessId> processes) {
-  return add_group(messaging::make_group({processes.begin(), processes.end()}));
+MPI_Group group_of(const Communicator& comm, std::span<const ProcessId> processes) {
+  return add_group(messaging::make_group({processes.begin(), processes.end()}),
+                   metadata(comm).session);
 }
 
 std::unique_ptr<messaging::Request> start_shrink(Communicator& comm, MPI_Comm& newcomm) {
@@ -59,7 +61,7 @@ void comm_ishrink(Communicator& comm, MPI_Comm& newcomm, MPI_Request& request) {
 
 void comm_get_failed(Communicator& comm, MPI_Group& failedgrp) {
   comm.engine().check_for_faults();
-  failedgrp = group_of(fenced(comm, comm.failed()));
+  failedgrp = group_of(comm, fenced(comm, comm.failed()));
 }
 
 void comm_ack_failed(Communicator& comm, int num_to_ack, int& num_acked) {
@@ -74,7 +76,7 @@ void comm_failure_ack(Communicator& comm) {
 }
 
 void comm_failure_get_acked(Communicator& comm, MPI_Group& failedgrp) {
-  failedgrp = group_of(comm.failed().first(comm.acknowledged()));
+  failedgrp = group_of(comm, comm.failed().first(comm.acknowledged()));
 }
 
 void win_revoke(Window& win) { comm_revoke(*win.comm); }

@@ -92,11 +92,12 @@ File& to_file(MPI_File handle, const char* argument) {
   return *files.at(handle_of(handle), argument);
 }
 
-MPI_File add_file(std::unique_ptr<File> file) {
+MPI_File add_file(std::unique_ptr<File> file, messaging::SessionId session) {
   file->comm->binding_state = std::make_unique<CommMetadata>();
   CommMetadata& own = metadata(*file->comm);
   own.name = fmt::format("MPI_File {}", file->path);
   own.errhandler = default_file_errhandler();
+  own.session = session;
   own.handle = files.add(std::move(file));
   open_files().insert(find_file(own.handle));
   return file_f2c(own.handle);
@@ -160,7 +161,9 @@ Result file_call_errhandler(MPI_File /*fh*/, int errorcode) {
 
 void file_revoke(File& fh) { fh.comm->revoke(); }
 
-void file_get_group(File& fh, MPI_Group& group) { group = add_group(fh.comm->group()); }
+void file_get_group(File& fh, MPI_Group& group) {
+  group = add_group(fh.comm->group(), metadata(*fh.comm).session);
+}
 
 void file_get_amode(File& fh, int& amode) { amode = fh.amode; }
 

@@ -64,7 +64,7 @@ inline constexpr int null_file_handle = 0x10000000;
 // Null if `handle` is not a file.
 [[nodiscard]] File* find_file(int handle);
 [[nodiscard]] File& to_file(MPI_File handle, const char* argument);
-[[nodiscard]] MPI_File add_file(std::unique_ptr<File> file);
+[[nodiscard]] MPI_File add_file(std::unique_ptr<File> file, messaging::SessionId session);
 // Sets the handle to null.
 [[nodiscard]] std::unique_ptr<File> remove_file(MPI_File& handle);
 // Until then, a restore may have this rank serve the locks of others.

@@ -64,24 +64,23 @@ int open_here(File& file, bool may_create) {
   return 0;
 }
 
-// Collective. The file system may be mounted differently on each node. `restores` is this process's
-// count of them from before it opened the file.
-messaging::Status examine_file_system(File& file, std::uint64_t restores, std::uint64_t deaths) {
+// Collective. The file system may be mounted differently on each node. `is_restored` says whether
+// this process was restored since it opened the file, and on return whether any was.
+messaging::Status examine_file_system(File& file, std::uint64_t deaths, bool& is_restored) {
   constexpr std::int64_t cached = 1;
   constexpr std::int64_t locks_are_local = 2;
   constexpr std::int64_t restored = 4;
-  const auto is_restored = [&] { return file.comm->engine().restore_count() != restores; };
   const bool spans_nodes = file.comm->group()->nodes().size() > 1;
   std::int64_t traits = file.is_cached_here ? cached : 0;
   if (spans_nodes && io::may_keep_locks_local(file.descriptor.get())) traits |= locks_are_local;
-  if (is_restored()) traits |= restored;
+  if (is_restored) traits |= restored;
   const messaging::Status status = allreduce_bits(*file.comm, traits);
   if (!status.ok()) return status;
   // A restore may move ranks to hosts that cache it, and this cannot change within a collective.
   const bool may_move = file.comm->engine().agent_client().startup_info().is_protected;
   file.is_cached_anywhere = (traits & cached) != 0 || (may_move && spans_nodes);
   file.locks = std::make_unique<io::Locks>(*file.comm, (traits & locks_are_local) != 0, deaths);
-  if ((traits & restored) != 0 || is_restored()) adapt_to_restore(file);
+  is_restored = (traits & restored) != 0;
   return status;
 }
 
@@ -193,7 +192,8 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   if (!opened.ok()) return outcome(*file, opened);
   std::string home;
   status = agree_on_home_of_pointer(*file, home);
-  if (status.ok()) status = examine_file_system(*file, restores, opening.deaths);
+  bool is_restored = comm.engine().restore_count() != restores;
+  if (status.ok()) status = examine_file_system(*file, opening.deaths, is_restored);
   if (!status.ok()) return outcome(*file->comm, status);
 
   file->shared_pointer = io::SharedPointer(file->comm->engine().agent_client(), *file->locks,
@@ -203,7 +203,9 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   file->individual_pointer = (amode & MPI_MODE_APPEND) != 0 ? opening.size : 0;
   file->shared_pointer.reset(file->individual_pointer);
   apply_hints(*file, info);
-  fh = add_file(std::move(file));
+  // Nothing waits from here on, so a later restore finds the file among the open ones.
+  if (is_restored || comm.engine().restore_count() != restores) adapt_to_restore(*file);
+  fh = add_file(std::move(file), metadata(comm).session);
   return {};
 }
 

@@ -14,8 +14,9 @@ using messaging::Group;
 
 constinit HandleTable<messaging::GroupRef> groups(MPI_GROUP_NULL, MPI_ERR_GROUP, "a group");
 
-void return_group(std::vector<ProcessId> members, MPI_Group& newgroup) {
-  newgroup = add_group(messaging::make_group(std::move(members)));
+void return_group(const Group& source, std::vector<ProcessId> members, MPI_Group& newgroup) {
+  newgroup =
+      add_group(messaging::make_group(std::move(members), source.session()), source.session());
 }
 
 void check_rank(const Group& group, long rank, const char* argument) {
@@ -55,13 +56,14 @@ void include(const Group& group, std::span<const int> ranks, const char* argumen
   marked(group, ranks, argument);
   std::vector<ProcessId> members;
   for (const int rank : ranks) members.push_back(group[rank]);
-  return_group(std::move(members), newgroup);
+  return_group(group, std::move(members), newgroup);
 }
 
 void exclude(const Group& group, std::span<const int> ranks, const char* argument,
              MPI_Group& newgroup) {
   const std::vector<bool> excluded = marked(group, ranks, argument);
-  return_group(members_if(group, [&](ProcessId each) { return !excluded[*group.rank_of(each)]; }),
+  return_group(group,
+               members_if(group, [&](ProcessId each) { return !excluded[*group.rank_of(each)]; }),
                newgroup);
 }
 
@@ -72,8 +74,10 @@ const Group& to_group(MPI_Group handle, const char* argument) {
   return handle == MPI_GROUP_EMPTY ? empty : *groups.at(handle, argument);
 }
 
-MPI_Group add_group(messaging::GroupRef group) {
-  return group->size() == 0 ? MPI_GROUP_EMPTY : groups.add(std::move(group));
+MPI_Group add_group(messaging::GroupRef group, messaging::SessionId session) {
+  if (group->size() == 0) return MPI_GROUP_EMPTY;
+  if (group->session() != session) group = make_group(group->members(), session);
+  return groups.add(std::move(group));
 }
 
 int compare(const Group& one, const Group& other) {
@@ -105,15 +109,16 @@ void group_union(const Group& group1, const Group& group2, MPI_Group& newgroup) 
   for (const ProcessId member : group2.members()) {
     if (!group1.contains(member)) members.push_back(member);
   }
-  return_group(std::move(members), newgroup);
+  return_group(group1.size() > 0 ? group1 : group2, std::move(members), newgroup);
 }
 
 void group_intersection(const Group& group1, const Group& group2, MPI_Group& newgroup) {
-  return_group(members_if(group1, [&](ProcessId each) { return group2.contains(each); }), newgroup);
+  return_group(group1, members_if(group1, [&](ProcessId each) { return group2.contains(each); }),
+               newgroup);
 }
 
 void group_difference(const Group& group1, const Group& group2, MPI_Group& newgroup) {
-  return_group(members_if(group1, [&](ProcessId each) { return !group2.contains(each); }),
+  return_group(group1, members_if(group1, [&](ProcessId each) { return !group2.contains(each); }),
                newgroup);
 }
 

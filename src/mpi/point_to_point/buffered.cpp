@@ -8,6 +8,7 @@
 #include "mpi/calls/point_to_point.hpp"
 #include "mpi/entry/arguments.hpp"
 #include "mpi/environment/process.hpp"
+#include "mpi/errors/dispatch.hpp"
 #include "mpi/point_to_point/transfers.hpp"
 #include "mpi/requests/detached_requests.hpp"
 #include "mpi/requests/polled_operation.hpp"
@@ -36,19 +37,31 @@ class AttachedBuffer {
   }
   void remove(Ticket ticket, std::size_t bytes) {
     bytes_in_use_ -= charge_for(bytes);
-    unfinished_.erase(ticket);
+    retire(ticket);
   }
 
-  [[nodiscard]] bool has_sent_all_before(Ticket ticket) {
-    while (!unfinished_.empty() && unfinished_.begin()->second->done())
-      unfinished_.erase(unfinished_.begin());
-    return unfinished_.empty() || unfinished_.begin()->first >= ticket;
+  // Empty while a send before `ticket` is under way. A fault that has dropped one is reported once.
+  [[nodiscard]] std::optional<messaging::Status> outcome_before(Ticket ticket) {
+    while (!unfinished_.empty() && unfinished_.begin()->first < ticket) {
+      if (!unfinished_.begin()->second->done()) return std::nullopt;
+      retire(unfinished_.begin()->first);
+    }
+    return std::exchange(dropped_, {});
   }
+  // For a send whose own call reports how it ended.
+  void forget(Ticket ticket) { unfinished_.erase(ticket); }
 
   void* const address;
   const MPI_Count size;
 
  private:
+  void retire(Ticket ticket) {
+    const auto entry = unfinished_.extract(ticket);
+    if (entry && dropped_.ok() && !entry.mapped()->status().ok())
+      dropped_ = entry.mapped()->status();
+  }
+
+  messaging::Status dropped_;
   std::size_t bytes_in_use_ = 0;
   Ticket next_ticket_ = 0;
   std::map<Ticket, const messaging::Send*> unfinished_;
@@ -76,6 +89,7 @@ class BufferedSend final : public RequestObject {
   ~BufferedSend() override { buffer_->remove(ticket_, copy_.size()); }
 
   [[nodiscard]] const messaging::Send& transfer() const { return transfer_; }
+  [[nodiscard]] AttachedBuffer::Ticket ticket() const { return ticket_; }
 
  private:
   Bytes copy_;
@@ -84,21 +98,11 @@ class BufferedSend final : public RequestObject {
   messaging::Send transfer_;
 };
 
-DetachedRequests& under_way() {
-  static auto& detached_requests = *new DetachedRequests;  // Never destroyed, like the engine.
-  return detached_requests;
-}
-
-// The communicator's own buffer, or else a session's, or else the process's. A group does not
-// record its session, so of those buffers the one with most room is charged.
+// The communicator's own buffer, or else its session's, or else the process's.
 BufferRef buffer_for(const Communicator& comm) {
   if (metadata(comm).buffer) return metadata(comm).buffer;
-  BufferRef roomiest;
-  for (const Session* session : all_sessions()) {
-    if (session->buffer && (!roomiest || session->buffer->room() > roomiest->room()))
-      roomiest = session->buffer;
-  }
-  return roomiest && metadata(comm).is_of_session ? roomiest : buffer_of_process();
+  const Session* session = find_session(metadata(comm).session);
+  return session != nullptr && session->buffer ? session->buffer : buffer_of_process();
 }
 
 void attach(BufferRef& buffer, void* address, MPI_Count size) {
@@ -111,22 +115,20 @@ void attach(BufferRef& buffer, void* address, MPI_Count size) {
 std::unique_ptr<messaging::Request> start_flush(const BufferRef& buffer) {
   auto flush = std::make_unique<PolledOperation>();
   flush->start(engine(), [buffer, end = buffer ? buffer->next_ticket() : 0] {
-    return !buffer || buffer->has_sent_all_before(end) ? std::optional(messaging::Status{})
-                                                       : std::nullopt;
+    return buffer ? buffer->outcome_before(end) : messaging::Status{};
   });
   return flush;
 }
 
-void flush(const BufferRef& buffer) { engine().wait(*start_flush(buffer)); }
+messaging::Status flush(const BufferRef& buffer) { return engine().wait(*start_flush(buffer)); }
 
+// It ignores dropped messages, since a program that has recovered must get its buffer back.
 void detach(BufferRef& buffer, void*& address, MPI_Count& size) {
   const BufferRef detached = std::move(buffer);
   flush(detached);
   address = detached ? detached->address : nullptr;
   size = detached ? detached->size : 0;
 }
-
-Communicator& self() { return to_comm(MPI_COMM_SELF, "comm"); }
 
 }  // namespace
 
@@ -138,7 +140,7 @@ messaging::Status send_buffered(Communicator& comm, int dest, int tag,
   const auto room = [&] { return (buffer = buffer_for(comm)) ? buffer->room() : 0; };
   if (charge > room()) {
     engine().progress();
-    under_way().sweep();
+    detached_requests().sweep();
   }
   if (charge > room()) {
     reject(MPI_ERR_BUFFER, "the message needs {} bytes of the attached buffer, but {} are free",
@@ -149,8 +151,11 @@ messaging::Status send_buffered(Communicator& comm, int dest, int tag,
   // The application may not call MPI again for a long time, so open the link now. That needs only
   // the agents, not the receiver.
   engine().wait_until([&] { return !transfer.awaits_first_contact(); });
-  if (transfer.done()) return transfer.status();
-  under_way().adopt(std::move(request));
+  if (transfer.done()) {
+    buffer->forget(request->ticket());
+    return transfer.status();
+  }
+  detached_requests().adopt(std::move(request));
   return {};
 }
 
@@ -165,10 +170,10 @@ void buffer_detach(void*& buffer_addr, MPI_Count& size) {
   detach(buffer_of_process(), buffer_addr, size);
 }
 
-void buffer_flush() { flush(buffer_of_process()); }
+Result buffer_flush() { return outcome(default_error_comm(), flush(buffer_of_process())); }
 
 void buffer_iflush(MPI_Request& request) {
-  request = add_request(start_flush(buffer_of_process()), self());
+  request = add_request(start_flush(buffer_of_process()), default_error_comm());
 }
 
 void comm_attach_buffer(Communicator& comm, void* buffer, MPI_Count size) {
@@ -179,7 +184,7 @@ void comm_detach_buffer(Communicator& comm, void*& buffer_addr, MPI_Count& size)
   detach(metadata(comm).buffer, buffer_addr, size);
 }
 
-void comm_flush_buffer(Communicator& comm) { flush(metadata(comm).buffer); }
+Result comm_flush_buffer(Communicator& comm) { return outcome(comm, flush(metadata(comm).buffer)); }
 
 void comm_iflush_buffer(Communicator& comm, MPI_Request& request) {
   request = add_request(start_flush(metadata(comm).buffer), comm);
@@ -193,10 +198,12 @@ void session_detach_buffer(Session& session, void*& buffer_addr, MPI_Count& size
   detach(session.buffer, buffer_addr, size);
 }
 
-void session_flush_buffer(Session& session) { flush(session.buffer); }
+Result session_flush_buffer(Session& session) {
+  return outcome(default_error_comm(), flush(session.buffer));
+}
 
 void session_iflush_buffer(Session& session, MPI_Request& request) {
-  request = add_request(start_flush(session.buffer), self());
+  request = add_request(start_flush(session.buffer), default_error_comm());
 }
 
 }  // namespace tocsin::mpi

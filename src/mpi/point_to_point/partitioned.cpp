@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "mpi/point_to_point/transfers.hpp"
+#include "mpi/requests/detached_requests.hpp"
 #include "mpi/requests/handles.hpp"
 #include "mpi/requests/polled_operation.hpp"
 
@@ -40,6 +41,12 @@ class PendingAnnouncement final : public RequestObject {
   std::shared_ptr<messaging::Request> transfer_;
 };
 
+// No call waits for these, since a request that was never started need not have a partner.
+DetachedRequests& pending_announcements() {
+  static auto& all = *new DetachedRequests;  // Never destroyed, like the engine.
+  return all;
+}
+
 // `Memory` is `const void` for a send, and `void` for a receive.
 template <typename Transfer, typename Memory>
 class PartitionedRequest : public RequestObject {
@@ -56,7 +63,7 @@ class PartitionedRequest : public RequestObject {
     announcement_->data_tag = data_tag;
     announcement_->transfer.start(comm, key_of(comm, peer, tag, MatchClass::partitioned_setup),
                                   std::as_writable_bytes(std::span(&announcement_->data_tag, 1)));
-    detach_request(std::make_unique<PendingAnnouncement>(
+    pending_announcements().adopt(std::make_unique<PendingAnnouncement>(
         comm, std::shared_ptr<messaging::Request>(announcement_, &announcement_->transfer)));
   }
 

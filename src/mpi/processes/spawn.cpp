@@ -8,6 +8,7 @@
 #include "mpi/calls/processes.hpp"
 #include "mpi/errors/outcome.hpp"
 #include "mpi/info/info.hpp"
+#include "mpi/requests/detached_requests.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -98,12 +99,14 @@ Result comm_spawn_multiple(int count, char** programs, char*** argvs, const int*
 void comm_get_parent(MPI_Comm& parent) { parent = parent_handle(); }
 
 Result comm_disconnect(MPI_Comm& comm) {
-  messaging::Communicator& leaving = to_comm(comm, "comm");
-  // Each request holds a share. So does the handle, and with threads this call.
-  const long idle_count = leaving.engine().allows_threads() ? 2 : 1;
-  if (comm != MPI_COMM_WORLD)
-    disconnect(leaving, leaving.weak_from_this().use_count() > idle_count);
-  return remove_comm(comm);
+  const messaging::CommunicatorRef leaving = to_comm(comm, "comm").share();
+  detached_requests().complete([&](const auto& each) { return &each == leaving.get(); });
+  // Requests hold a share. So do the handle, `leaving`, and with threads this call.
+  const long idle_count = leaving->engine().allows_threads() ? 3 : 2;
+  if (comm != MPI_COMM_WORLD) disconnect(*leaving, leaving.use_count() > idle_count);
+  Result removed = remove_comm(comm);
+  if (removed.failed()) return removed;
+  return outcome(*leaving, metadata(*leaving).dropped);
 }
 
 }  // namespace tocsin::mpi

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "messaging/engine/engine.hpp"
@@ -18,6 +19,8 @@ class DetachedRequests final : private messaging::Observer {
   void adopt(std::unique_ptr<RequestObject> request);
   // Frees all completed requests.
   void sweep();
+  // Waits for the requests of the chosen communicators, and frees them.
+  void complete(const std::function<bool(const messaging::Communicator&)>& is_chosen);
 
  private:
   void advance() override;
@@ -25,5 +28,9 @@ class DetachedRequests final : private messaging::Observer {
   std::deque<std::unique_ptr<RequestObject>> requests_;  // Oldest first.
   std::size_t left_by_sweep_ = 0;
 };
+
+// The requests that the program has freed, and its buffered sends.
+[[nodiscard]] DetachedRequests& detached_requests();
+void complete_detached_requests(messaging::SessionId session);
 
 }  // namespace tocsin::mpi

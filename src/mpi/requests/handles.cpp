@@ -19,11 +19,6 @@ class CollectiveRequest final : public RequestObject {
   std::unique_ptr<messaging::Request> owned_;
 };
 
-DetachedRequests& freed_requests() {
-  static auto& detached_requests = *new DetachedRequests;  // Never destroyed, like the engine.
-  return detached_requests;
-}
-
 }  // namespace
 
 Result RequestObject::report(MPI_Status* status) {
@@ -45,12 +40,8 @@ Result RequestObject::cancel() {
 }
 
 Result RequestObject::free(MPI_Request& handle) {
-  detach_request(requests.remove(handle, "request"));
+  detached_requests().adopt(requests.remove(handle, "request"));
   return {};
-}
-
-void detach_request(std::unique_ptr<RequestObject> request) {
-  freed_requests().adopt(std::move(request));
 }
 
 MPI_Request add_request(std::unique_ptr<messaging::Request> operation,

@@ -48,9 +48,6 @@ class RequestObject {
 inline constinit HandleTable<std::unique_ptr<RequestObject>> requests(MPI_REQUEST_NULL,
                                                                       MPI_ERR_REQUEST, "a request");
 
-// Keeps a request that has no handle until its operation is done.
-void detach_request(std::unique_ptr<RequestObject> request);
-
 // A handle for a collective operation that has been started, and whose errors are those of `comm`.
 [[nodiscard]] MPI_Request add_request(std::unique_ptr<messaging::Request> operation,
                                       messaging::Communicator& comm);

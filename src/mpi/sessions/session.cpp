@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <array>
 
-#include "mpi/calls/point_to_point.hpp"
 #include "mpi/calls/sessions.hpp"
 #include "mpi/communicators/hints.hpp"
 #include "mpi/entry/arguments.hpp"
@@ -14,6 +13,7 @@
 #include "mpi/environment/process.hpp"
 #include "mpi/errors/outcome.hpp"
 #include "mpi/processes/rendezvous.hpp"
+#include "mpi/requests/detached_requests.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -37,7 +37,8 @@ constexpr std::array<ProcessSet, 2> process_sets{
     {{"mpi://WORLD", MPI_COMM_WORLD}, {"mpi://SELF", MPI_COMM_SELF}}};
 
 GroupRef group_of(std::string_view name) {
-  const auto* found = std::ranges::find(process_sets, name, &ProcessSet::name);
+  const auto* found = std::ranges::find_if(
+      process_sets, [&](const ProcessSet& set) { return equals_ignoring_case(set.name, name); });
   if (found == process_sets.end())
     reject(MPI_ERR_ARG, "pset_name is \"{}\", but must be mpi://WORLD or mpi://SELF", name);
   return to_comm(found->comm, "comm").group();
@@ -57,9 +58,10 @@ ProcessId member_at(const messaging::Group& group, int rank, const char* argumen
 }
 
 // Checks the arguments that both constructors have, and then calls `create(CommunicatorRef&)`.
-Result create_without_parent(const Info& info, MPI_Errhandler errhandler, MPI_Comm& newcomm,
-                             auto create) {
+Result create_without_parent(MPI_Group group, const Info& info, MPI_Errhandler errhandler,
+                             MPI_Comm& newcomm, auto create) {
   const messaging::FaultPolicy policy = with_hints({}, info);
+  const messaging::SessionId session = to_group(group, "group").session();
   Errhandler handler;
   handler.choose(errhandler);
   CommunicatorRef made;
@@ -68,7 +70,7 @@ Result create_without_parent(const Info& info, MPI_Errhandler errhandler, MPI_Co
   newcomm = add_comm(made, self);
   if (made) {
     metadata(*made).errhandler = handler;
-    metadata(*made).is_of_session = true;
+    metadata(*made).session = session;
     made->set_policy(policy);
   }
   return outcome(self, status);
@@ -85,18 +87,22 @@ Session& to_session(MPI_Session handle, const char* argument) {
   return *sessions.at(handle, argument);
 }
 
-const std::vector<Session*>& all_sessions() { return open_sessions(); }
+Session* find_session(messaging::SessionId id) {
+  const auto found = std::ranges::find(open_sessions(), id, &Session::id);
+  return found != open_sessions().end() ? *found : nullptr;
+}
 
 void session_init(const Info& /*info*/, MPI_Errhandler errhandler, MPI_Session& session) {
   const Errhandler checked(errhandler);
   const auto lock = begin_session();
-  session = sessions.add(std::make_unique<Session>());
+  static std::uint64_t begun = 0;
+  session = sessions.add(std::make_unique<Session>(Session{.id = messaging::SessionId{++begun}}));
   open_sessions().push_back(find_session(session));
   open_sessions().back()->errhandler.choose(errhandler);
 }
 
 void session_finalize(MPI_Session& session) {
-  session_flush_buffer(to_session(session, "session"));
+  complete_detached_requests(to_session(session, "session").id);
   std::erase(open_sessions(), sessions.remove(session, "session").get());
   end_session();
 }
@@ -128,13 +134,13 @@ void session_get_pset_info(Session& /*session*/, std::string_view pset_name, MPI
   info = add_info(std::move(described));
 }
 
-void group_from_session_pset(Session& /*session*/, std::string_view pset_name, MPI_Group& group) {
-  group = add_group(group_of(pset_name));
+void group_from_session_pset(Session& session, std::string_view pset_name, MPI_Group& group) {
+  group = add_group(group_of(pset_name), session.id);
 }
 
 Result comm_create_from_group(MPI_Group group, std::string_view stringtag, const Info& info,
                               MPI_Errhandler errhandler, MPI_Comm& newcomm) {
-  return create_without_parent(info, errhandler, newcomm, [&](CommunicatorRef& made) {
+  return create_without_parent(group, info, errhandler, newcomm, [&](CommunicatorRef& made) {
     if (group == MPI_GROUP_EMPTY) return messaging::Status{};
     return create_from_group(rendezvous->mailbox, own_group(group, "group"), stringtag, made);
   });
@@ -143,26 +149,27 @@ Result comm_create_from_group(MPI_Group group, std::string_view stringtag, const
 Result intercomm_create_from_groups(MPI_Group local_group, int local_leader, MPI_Group remote_group,
                                     int remote_leader, std::string_view stringtag, const Info& info,
                                     MPI_Errhandler errhandler, MPI_Comm& newintercomm) {
-  return create_without_parent(info, errhandler, newintercomm, [&](CommunicatorRef& made) {
-    if (local_group == MPI_GROUP_EMPTY || remote_group == MPI_GROUP_EMPTY)
-      return messaging::Status{};
-    const GroupRef group = own_group(local_group, "local_group");
-    const bool is_leader = member_at(*group, local_leader, "local_leader") == engine().self();
-    messaging::OtherLeader other{.name = std::string(stringtag)};
-    if (is_leader) {
-      other.process =
-          member_at(to_group(remote_group, "remote_group"), remote_leader, "remote_leader");
-      if (group->contains(other.process))
-        reject(MPI_ERR_GROUP, "remote_leader is a member of local_group");
-    }
-    CommunicatorRef local;
-    const messaging::Status status =
-        create_from_group(rendezvous->mailbox, group, stringtag, local);
-    if (status.ok())
-      return create_intercomm(rendezvous->mailbox, *local, local_leader, other, made);
-    if (is_leader) report_failure(rendezvous->mailbox, other, status);
-    return status;
-  });
+  return create_without_parent(
+      local_group, info, errhandler, newintercomm, [&](CommunicatorRef& made) {
+        if (local_group == MPI_GROUP_EMPTY || remote_group == MPI_GROUP_EMPTY)
+          return messaging::Status{};
+        const GroupRef group = own_group(local_group, "local_group");
+        const bool is_leader = member_at(*group, local_leader, "local_leader") == engine().self();
+        messaging::OtherLeader other{.name = std::string(stringtag)};
+        if (is_leader) {
+          other.process =
+              member_at(to_group(remote_group, "remote_group"), remote_leader, "remote_leader");
+          if (group->contains(other.process))
+            reject(MPI_ERR_GROUP, "remote_leader is a member of local_group");
+        }
+        CommunicatorRef local;
+        const messaging::Status status =
+            create_from_group(rendezvous->mailbox, group, stringtag, local);
+        if (status.ok())
+          return create_intercomm(rendezvous->mailbox, *local, local_leader, other, made);
+        if (is_leader) report_failure(rendezvous->mailbox, other, status);
+        return status;
+      });
 }
 
 void session_set_errhandler(Session& session, MPI_Errhandler errhandler) {

@@ -99,6 +99,7 @@ Result create_window(int flavor, Window::Region own, const Info& info, Communica
   Communicator& own_comm = *window->comm;
   own_comm.binding_state = std::make_unique<CommMetadata>();
   metadata(own_comm).name = "MPI_Win";
+  metadata(own_comm).session = metadata(comm).session;
   win_set_info(*window, info);
   metadata(own_comm).handle = win = windows.add(std::move(window));
   return {};
@@ -163,7 +164,9 @@ void win_shared_query(Window& win, int rank, MPI_Aint& size, MPI_Aint& disp_unit
   baseptr = is_reachable ? win.regions[rank].base : nullptr;
 }
 
-void win_get_group(Window& win, MPI_Group& group) { group = add_group(win.comm->group()); }
+void win_get_group(Window& win, MPI_Group& group) {
+  group = add_group(win.comm->group(), metadata(*win.comm).session);
+}
 
 void win_create_errhandler(MPI_Win_errhandler_function* win_errhandler_fn,
                            MPI_Errhandler& errhandler) {

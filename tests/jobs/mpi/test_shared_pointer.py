@@ -1,6 +1,7 @@
 """The shared file pointer is one value, whatever happens to the folder of its hidden file."""
 
 import subprocess
+import threading
 
 import pytest
 from harness import program
@@ -91,3 +92,16 @@ def test_a_rank_that_is_restored_into_a_new_folder_does_not_begin_the_pointer_an
     (job.folder / "moved").touch()
     assert job.wait() == 0
     assert (job.folder / "results/log").read_text() == "a" and "refused" in job.stdout
+
+
+@needs_images
+def test_a_rank_that_is_restored_inside_the_open_takes_the_same_lock_as_the_others(job):
+    job.start(program("held_in_file_open"), "appends", ranks=2, nodes=2, flags=ON_DEMAND)
+    job.wait_for_output("^held")
+    threading.Timer(1, (job.folder / "go").touch).start()  # Nothing shows when rank 1 has been parked.
+    assert tocsin(job, "checkpoint").returncode == 0
+    kill_rank(job, 1)
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "append").touch()
+    assert job.wait() == 0 and (job.folder / "log").read_text() == "aa"
+    assert job.records("appended") == [{"locks": 0}] * 2

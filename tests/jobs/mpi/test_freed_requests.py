@@ -1,0 +1,19 @@
+"""The calls that complete freed requests and buffered sends."""
+
+import pytest
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("call", ["disconnect", "session_finalize", "finalize_with_a_session"])
+def test_a_freed_transfer_is_completed_by(run_scenario, call, nodes):
+    run_scenario("freed_requests", call, ranks=2, nodes=nodes)
+
+
+@pytest.mark.parametrize("scenario", [
+    "another_sessions_request_stays_pending", "each_session_has_its_own_buffer", "a_flush_reports_a_revoke_once"])
+def test_it_holds_that(run_scenario, scenario):
+    run_scenario("freed_requests", scenario, ranks=2, nodes=2)
+
+
+def test_disconnect_reports_a_death_that_has_dropped_a_transfer(run_scenario):
+    run_scenario("freed_requests", "disconnect_reports_a_death", ranks=2, nodes=1, deaths=1)

@@ -1,0 +1,133 @@
+// The calls that complete freed requests and buffered sends, or report that a fault has dropped
+// one.
+#include <algorithm>
+
+#include "messages.hpp"
+
+namespace {
+
+using namespace scenario;
+
+constexpr int length = 4 * mebibyte;
+
+struct Session {
+  MPI_Session handle = MPI_SESSION_NULL;
+  MPI_Comm comm = MPI_COMM_NULL;
+};
+
+// Its communicator is several derivations away from the session.
+Session begin_session() {
+  Session session;
+  MPI_Group group = MPI_GROUP_NULL;
+  CHECK_OK(MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session.handle));
+  CHECK_OK(MPI_Group_from_session_pset(session.handle, "mpi://world", &group));
+  CHECK_OK(MPI_Comm_create_from_group(group, "a", MPI_INFO_NULL, MPI_ERRORS_RETURN, &session.comm));
+  CHECK_OK(MPI_Comm_group(duplicate(session.comm), &group));
+  CHECK_OK(MPI_Group_union(MPI_GROUP_EMPTY, group, &group));
+  CHECK_OK(MPI_Comm_create_from_group(group, "b", MPI_INFO_NULL, MPI_ERRORS_RETURN, &session.comm));
+  return session;
+}
+
+// Rank 0 sends `data` to rank 1.
+void start_and_free(std::vector<std::uint8_t>& data, MPI_Comm comm, int source = 0) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  CHECK_OK(world_rank == 0 ? MPI_Isend(data.data(), length, MPI_BYTE, 1, 0, comm, &request)
+                           : MPI_Irecv(data.data(), length, MPI_BYTE, source, 0, comm, &request));
+  CHECK_OK(MPI_Request_free(&request));
+}
+
+void check_completed_by(MPI_Comm comm, auto call) {
+  auto data = message(length, world_rank);
+  start_and_free(data, comm);
+  CHECK_OK(call());
+  CHECK(holds(data, 0));
+  std::ranges::fill(data, 0);
+}
+
+void disconnect() {
+  MPI_Comm comm = duplicate();
+  check_completed_by(comm, [&] { return MPI_Comm_disconnect(&comm); });
+}
+
+void session_finalize() {
+  Session session = begin_session();
+  check_completed_by(session.comm, [&] { return MPI_Session_finalize(&session.handle); });
+}
+
+void finalize_with_a_session() {
+  Session session = begin_session();
+  check_completed_by(world, MPI_Finalize);
+  CHECK_OK(MPI_Session_finalize(&session.handle));
+  std::printf("passed rank=%d\n", world_rank);
+  std::exit(0);
+}
+
+void another_sessions_request_stays_pending() {
+  Session first = begin_session();
+  Session second = begin_session();
+  auto data = message(length, world_rank);
+  if (world_rank == 1) start_and_free(data, second.comm);
+  CHECK_OK(MPI_Session_finalize(&first.handle));
+  CHECK_OK(MPI_Barrier(world));
+  if (world_rank == 0) start_and_free(data, second.comm);
+  CHECK_OK(MPI_Session_finalize(&second.handle));
+  CHECK(holds(data, 0));
+}
+
+int send_buffered(MPI_Comm comm, int size = length) {
+  return MPI_Bsend(message(size, 0).data(), size, MPI_BYTE, 1, 0, comm);
+}
+
+void each_session_has_its_own_buffer() {
+  Session small = begin_session();
+  Session large = begin_session();
+  static std::vector<char> room(3 * length + 2 * MPI_BSEND_OVERHEAD);
+  CHECK_OK(MPI_Session_attach_buffer(small.handle, room.data(), length + MPI_BSEND_OVERHEAD));
+  CHECK_OK(MPI_Session_attach_buffer(large.handle, &room[length + MPI_BSEND_OVERHEAD],
+                                     2 * length + MPI_BSEND_OVERHEAD));
+  if (world_rank == 0) CHECK_OK(send_buffered(small.comm));
+  if (world_rank == 0) CHECK_OK(send_buffered(large.comm, 2 * length));
+  CHECK_OK(MPI_Barrier(world));
+  if (world_rank == 1) expect_message(0, 0, length, 0, small.comm);
+  if (world_rank == 1) expect_message(0, 0, 2 * length, 0, large.comm);
+  CHECK_OK(MPI_Session_finalize(&small.handle));
+  CHECK_OK(MPI_Session_finalize(&large.handle));
+}
+
+void a_flush_reports_a_revoke_once() {
+  CHECK_OK(MPI_Buffer_attach(MPI_BUFFER_AUTOMATIC, 0));
+  for (const bool is_own : {true, false}) {
+    const MPI_Comm comm = duplicate();
+    if (is_own) CHECK_OK(MPI_Comm_attach_buffer(comm, MPI_BUFFER_AUTOMATIC, 0));
+    if (world_rank == 0) CHECK_OK(send_buffered(comm));
+    CHECK_OK(MPI_Barrier(world));
+    if (world_rank == 1) CHECK_OK(MPIX_Comm_revoke(comm));
+    for (const int expected : {world_rank == 0 ? MPIX_ERR_REVOKED : MPI_SUCCESS, MPI_SUCCESS})
+      CHECK_EQ(is_own ? MPI_Comm_flush_buffer(comm) : MPI_Buffer_flush(), expected);
+  }
+}
+
+void disconnect_reports_a_death() {
+  MPI_Comm named = duplicate();
+  MPI_Comm wildcard = duplicate();
+  MPI_Comm idle = duplicate();
+  synchronize();
+  die_if(world_rank == 0);
+  auto data = message(length, 0);
+  start_and_free(data, named);
+  CHECK_EQ(MPI_Comm_disconnect(&named), MPIX_ERR_PROC_FAILED);
+  start_and_free(data, wildcard, MPI_ANY_SOURCE);
+  CHECK_EQ(MPI_Comm_disconnect(&wildcard), MPIX_ERR_PROC_FAILED);
+  CHECK(named == MPI_COMM_NULL && wildcard == MPI_COMM_NULL);
+  CHECK_OK(MPI_Comm_disconnect(&idle));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return run_scenario(
+      argc, argv,
+      {SCENARIO(disconnect), SCENARIO(session_finalize), SCENARIO(finalize_with_a_session),
+       SCENARIO(another_sessions_request_stays_pending), SCENARIO(each_session_has_its_own_buffer),
+       SCENARIO(a_flush_reports_a_revoke_once), SCENARIO(disconnect_reports_a_death)});
+}
