@@ -4,12 +4,16 @@ import contextlib
 import ctypes
 import errno
 import os
+import shutil
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
-from harness import processes, program, tool
+from harness import BUILD, Job, processes, program, tool
 from harness.disks import LoopDisk
 from harness.power import PoweredDisk
+from protected_runs.test_protect_upgrades import install
 from protecting import (ORDINARY, PROTECT, await_checkpoint, check_files, finish, kill_nodes, kill_rank,
                         needs_images, tocsin)
 from storing import ON_DEMAND, WITH_SHOWN_MEMORY, checkpoint, go_to_stage, tiers
@@ -18,6 +22,7 @@ pytestmark = needs_images
 
 FILLS = program("fills_memory")
 MEBIBYTE = 1 << 20
+NOBODY = 65534
 PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
 
 
@@ -52,6 +57,40 @@ def test_ranks_and_nodes_are_restored_from_the_folder(job, wrapper):
     check_files(job, 8, finish(job, 8))
     assert tiers(job, 1) == ["folder"] and "checkpoints go straight to" in job.stderr
     assert not (job.folder / "saved/.tocsin-images").exists()
+
+
+@pytest.fixture
+def open_folder():
+    """A copy of the build, outside pytest's folders, which no other user may enter."""
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        folder = Path(name)
+        install(BUILD, folder / "build")
+        (folder / "build/tests/programs").mkdir(parents=True)
+        shutil.copy(FILLS, folder / "build/tests/programs")
+        yield folder
+
+
+def test_an_ordinary_users_ranks_write_their_own_images_and_are_restored_and_resumed(open_folder):
+    def start():
+        return job.launch(*as_user, "../build/bin/mpiexec", "-n", 2, "--local-nodes", 2, "--events", "events.jsonl", *PROTECT,
+                          *cramped(), "../build/tests/programs/fills_memory", job.folder, 4, env={"TMPDIR": str(open_folder)})
+
+    with contextlib.closing(Job(open_folder / "job")) as job:
+        as_user = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"] if os.geteuid() == 0 else []
+        if as_user:
+            subprocess.run(["chown", "-R", f"{NOBODY}:{NOBODY}", open_folder], check=True)
+        launcher = start()
+        confirmed = await_checkpoint(job)
+        job.wait_for_output("checkpoints go straight to")
+        assert kill_rank(job, 1)["version"] >= confirmed
+        await_checkpoint(job)
+        launcher.terminate()
+        assert job.wait() == 85
+
+        job.launchers.clear()
+        start()
+        job.wait_for_output("resuming from checkpoint")
+        finish(job, 2)
 
 
 def test_each_image_is_written_once_and_a_new_job_resumes_from_it(job):

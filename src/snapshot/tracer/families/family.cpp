@@ -60,7 +60,7 @@ HostName real_host_name() {
 
 }  // namespace
 
-Family::Saving::~Saving() { ::fchmod(shard.get(), S_IRUSR); }
+Family::Saving::~Saving() { ::fchmod(shard.get(), shard_mode); }
 
 void Family::on_executed(pid_t process) {
   if (!endowment_) endowment_ = survey_endowment(process);
@@ -242,7 +242,10 @@ void Family::begin_saving(Caller rank, int file) {
   saving.rank = rank;
   try {
     const std::string path = fmt::format("/proc/{}/fd/{}", rank_, file);
-    ::chmod(path.c_str(), S_IRUSR | S_IWUSR);
+    struct stat status {};
+    checked(::stat(path.c_str(), &status), "examine " + path);
+    saving.shard_mode = status.st_mode & ALLPERMS;
+    ::chmod(path.c_str(), saving.shard_mode | S_IWUSR);
     saving.shard.reset(checked(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "open " + path));
     const auto pids = processes_ | std::views::keys;
     saving.manifest = survey_members({pids.begin(), pids.end()}, first_, rank_);
@@ -259,7 +262,7 @@ void Family::begin_saving(Caller rank, int file) {
 }
 
 void Family::save_next() {
-  auto& [rank, shard, manifest, briefing] = *saving_;
+  auto& [rank, shard, shard_mode, manifest, briefing] = *saving_;
   briefing.end = image::round_up_to_page(briefing.end);
   for (Member& member : manifest.members) {
     if (member.pid == rank_ || member.wait_status || member.offset != 0) continue;

@@ -83,11 +83,12 @@ class Family {
   };
   // The relatives write their images in turn, each after the last.
   struct Saving {
-    // The store lets nobody open a shard for writing. This lifts that for as long as it lasts.
+    // The store keeps a shard's buffer read-only. It is writable for as long as this object lasts.
     ~Saving();
 
     Caller rank;
     Descriptor shard;
+    mode_t shard_mode;  // As it was found.
     Manifest manifest;
     Briefing briefing;
   };
