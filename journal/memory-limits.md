@@ -11,7 +11,7 @@ So where there is a disk, memory files get an eighth of what the ranks leave spa
 |---|---|
 | Look more often, or keep a wider margin | Still a race, between one thread that writes to a disk and all the ranks |
 | Stop the ranks while buffers move | A race too, until the signal lands, and a stop can be seen by the program and by the stall timeout. Not built |
-| Raise the ranks' `oom_score_adj`, and roll back after the kill | With `memory.oom.group` the whole job dies anyway. Not built |
+| Raise the ranks' `oom_score_adj`, and roll back after the kill | With `memory.oom.group` the whole job dies anyway, so it cannot replace the rule. But many sites do not set that, and it was [added later](bugs/oom-killer-takes-agents.md) |
 | Everything in files | Small jobs, which are most, would pay for a disk that they do not need |
 | Predict the peak from `VmData` or `VmHWM` | Neither knows of a `malloc` that is still to come |
 

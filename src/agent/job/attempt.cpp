@@ -10,6 +10,7 @@
 #include "agent/children/rank_priority.hpp"
 #include "agent/job/wording.hpp"
 #include "base/error.hpp"
+#include "base/oom_score.hpp"
 #include "base/overloaded.hpp"
 #include "board/wakeups.hpp"
 
@@ -243,6 +244,7 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
       [&](const board::OpenStore&) {
         if (descriptors.empty()) return;
         give_way_to_store(process, local_processes(), context_.settings);
+        offer_to_oom_killer(process.pid());
         services_.checkpoint_server.server().adopt_process(id, std::move(descriptors[0]));
       },
       [&](const board::ShareMemory& share) { pass_on(share, descriptors); },

@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "base/oom_score.hpp"
 #include "base/signal_name.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/family/survey.hpp"
@@ -64,6 +65,7 @@ Family::Saving::~Saving() { ::fchmod(shard.get(), shard_mode); }
 
 void Family::on_executed(pid_t process) {
   if (!endowment_) endowment_ = survey_endowment(process);
+  if (process == first_) offer_to_oom_killer(process);
   // A signal that was pending is so still. One that was being handled has gone with its thread.
   processes_.at(process) = {};
 }
