@@ -1,6 +1,7 @@
 #include "snapshot/image/lender.hpp"
 
 #include <poll.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -34,6 +35,40 @@ std::uint64_t read_word(std::uint64_t address) {
   return word;
 }
 
+// What a process can only read may be a view of memory that a stranger writes, as nscd's cache is.
+// A writable shared mapping has been checked for such sharers by now (other_holders.hpp).
+bool can_lend(const Region& region, Range run) {
+  if ((region.protection & PROT_READ) == 0) return false;
+  if ((region.protection & PROT_WRITE) == 0 && !region.writes_to_file()) return false;
+  return region.kind == Region::Kind::anonymous ||
+         (region.kind == Region::Kind::file && run.size() >= file_run_size_min);
+}
+
+// Only its holder lists a robust mutex, so other processes must know it by its bytes. This accepts
+// every state from the first store of pthread_mutex_lock on. Data that is taken for a mutex by
+// mistake costs the copy of one page.
+bool looks_like_held_robust_mutex(std::uint64_t address) {
+  constexpr int robust_and_shared = 16 | 128;  // glibc's bits of `__kind`.
+  constexpr int type_protocol_and_elision = 3 | 32 | 256 | 512;
+  const auto may_be_pointer = [](const void* link) {
+    return link == nullptr ||
+           (as_argument(link) >= page_size && as_argument(link) < address_space_end);
+  };
+  const auto& mutex = reinterpret_cast<const pthread_mutex_t*>(address)->__data;
+  return (mutex.__kind & ~type_protocol_and_elision) == robust_and_shared &&
+         (mutex.__lock & FUTEX_TID_MASK) != 0 && mutex.__spins == 0 &&
+         may_be_pointer(mutex.__list.__prev) && may_be_pointer(mutex.__list.__next);
+}
+
+// The first page of `run` that has the lock word of one.
+std::optional<Range> find_held_robust_mutex(Range run) {
+  for (std::uint64_t address = run.start; address + sizeof(pthread_mutex_t) <= run.end;
+       address += alignof(pthread_mutex_t)) {
+    if (looks_like_held_robust_mutex(address)) return pages_between(address, address + sizeof(int));
+  }
+  return std::nullopt;
+}
+
 // In a restored process the filter traps the C library's own call, and no tracer answers a
 // keeper's.
 [[noreturn]] void exit_thread() {
@@ -52,7 +87,8 @@ struct Lender::Tables {
   alignas(16) std::array<std::array<std::byte, 64 << 10>, 2> keeper_stacks;
 };
 
-Lender::Lender(const Draft& draft, const Thread& saver) : draft_(draft) {
+Lender::Lender(const Draft& draft, const Thread& saver, std::span<const Range> windows)
+    : draft_(draft), windows_(windows) {
   void* const room = raw::mmap(nullptr, sizeof(Tables), PROT_READ | PROT_WRITE,
                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (room != MAP_FAILED) raw::madvise(room, sizeof(Tables), MADV_NOHUGEPAGE);
@@ -93,18 +129,28 @@ void Lender::exclude(Range range) {
   if (tables_->excluded.size() < tables_->excluded.capacity()) tables_->excluded.push_back(range);
 }
 
+bool Lender::is_shared(const Region& region) const {
+  return (region.flags & Region::shared) != 0 ||
+         std::ranges::any_of(windows_, [&](Range window) { return window.overlaps(region.range); });
+}
+
 Lender::Piece Lender::take(const Region& region, Range& run, std::uint64_t offset) {
   Piece piece{run, tables_ != nullptr && tables_->runs.size() < tables_->runs.capacity() &&
-                       (region.protection & PROT_READ) != 0 &&
-                       (region.kind == Region::Kind::anonymous ||
-                        (region.kind == Region::Kind::file && run.size() >= file_run_size_min))};
+                       can_lend(region, run)};
+  const auto keep_out = [&](Range changing) {
+    piece.is_lent = changing.start > run.start;
+    piece.range.end = std::min(piece.range.end, piece.is_lent ? changing.start : changing.end);
+  };
   if (piece.is_lent) {
     const auto excluded = std::ranges::find_if(
         tables_->excluded, [&](const Range& range) { return range.overlaps(run); });
-    if (excluded != tables_->excluded.end()) {
-      piece.is_lent = excluded->start > run.start;
-      piece.range.end = std::min(run.end, piece.is_lent ? excluded->start : excluded->end);
-    }
+    if (excluded != tables_->excluded.end()) keep_out(*excluded);
+  }
+  if (piece.is_lent && is_shared(region)) {
+    // A protection key may forbid this thread to search the run.
+    const std::optional<Range> pages =
+        draft_.has_protection_keys ? run : find_held_robust_mutex(run);
+    if (pages) keep_out(*pages);
   }
   if (piece.is_lent) tables_->runs.push_back({offset, run.start, piece.range.size()});
   run.start = piece.range.end;

@@ -62,7 +62,7 @@ MaybeObstacle note_working_folder(Draft& draft) {
     return lasting("has too many mappings, open files or scattered pages to save; use more ranks");
   }
   if (loan == nullptr) return write_image(*draft, file, end);
-  Lender lender(*draft, *departure.saver);
+  Lender lender(*draft, *departure.saver, exclusions.as_private);
   if (auto obstacle = write_image(*draft, file, end, &lender)) return obstacle;
   lender.offer(loan->socket);
   loan->wait(end);

@@ -7,7 +7,7 @@ import signal
 import pytest
 from harness import processes, program
 from protecting import (ORDINARY, PROTECT, await_checkpoint, await_rollback, check_files, finish, kill_nodes, kill_rank,
-                        needs_images, tocsin)
+                        needs_images, pid_of, tocsin)
 from storing import (ON_DEMAND, WITH_SHOWN_MEMORY, begin_checkpoint, checkpoint, go_to_stage, keepers, show_spare,
                      thread_held, tiers)
 
@@ -19,9 +19,9 @@ RANKS = 4
 NODES = 10
 
 
-def start(job, prefix=()):
+def start(job, prefix=(), executable=FILLS, arguments=(20, 24)):
     """A rank of 20 MiB on each of four nodes, which grows to 24. The other nodes are spares."""
-    job.plan(FILLS, job.folder, 20, 24, ranks=RANKS, nodes=NODES,
+    job.plan(executable, job.folder, *arguments, ranks=RANKS, nodes=NODES,
              flags=[*ON_DEMAND, "--spare-nodes", NODES - RANKS, "--checkpoint-memory", "52M", "--checkpoint-spill", "none",
                     "--outage-timeout", "5m"])
     for node in range(NODES):
@@ -109,6 +109,30 @@ def test_a_version_that_is_only_in_the_ranks_outlives_them(job, lost_nodes):
         job.wait_until(lambda: {event["subject"] for event in job.events("eviction")} == set(lost_nodes), "the evictions")
     go_on_to_the_end(job, lost_nodes)
     assert {event["version"] for event in job.events("rollback")} == {2}
+
+
+@pytest.mark.parametrize("memory", ["mapping", "window"])
+@needs_root
+def test_no_worker_changes_a_version_that_is_only_in_its_dead_rank(job, memory):
+    """A worker could do so by running on, and by dying with a robust mutex. It has until its agent wakes."""
+    def is_parked(worker):
+        return processes.state(worker) == "t"
+
+    show_spare(job, 500)
+    start(job, WITH_SHOWN_MEMORY, program("shares_with_worker"), [memory])
+    ranks = [pid_of(job, rank) for rank in range(RANKS)]
+    workers = [worker for rank in ranks for worker in processes.children(rank)]
+    agents = [job.agent_pid(node) for node in range(NODES)]
+    with before_the_copy(job):
+        assert len(workers) == RANKS and all(map(is_parked, workers))
+        processes.send(agents, signal.SIGSTOP)
+        processes.send(ranks, signal.SIGKILL)
+        job.wait_until(lambda: not any(map(is_parked, workers)), "the tracers to see the deaths")
+        await_rollback(job, lambda: processes.send(agents, signal.SIGCONT))
+        job.wait_until(lambda: all(map(processes.is_gone, workers)), "the workers to die")
+    go_on_to_the_end(job)
+    assert {event["version"] for event in job.events("rollback")} == {2}
+    assert not any("memory changed" in event["cause"] for event in job.events("checkpoint"))
 
 
 def test_a_keeper_that_is_killed_before_the_commit_costs_a_rollback(job):

@@ -75,7 +75,10 @@ void Family::on_ended(pid_t process, bool is_fault) {
   const bool was_parked =
       processes_.at(process).caller || processes_.at(process).stage == Process::Stage::saving;
   processes_.erase(process);
-  if (process == rank_) return release();
+  if (process == rank_) {
+    kill_saved_relatives();
+    return release();
+  }
   if (!was_parked) return;
   hindrance_ = {Kind::postponed, "has lost a process during a checkpoint"};
   if (saving_) end_saving(hindrance_);
@@ -286,6 +289,16 @@ void Family::save_next() {
 void Family::end_saving(const std::optional<Hindrance>& hindrance) {
   answer(saving_->rank, hindrance);
   saving_.reset();
+}
+
+// The store may hold the rank's memory as its only copy of a checkpoint (image/lender.hpp). A
+// relative that ran again could write to what it shares of that.
+void Family::kill_saved_relatives() {
+  for (auto& [pid, process] : processes_) {
+    if (process.stage != Process::Stage::saved) continue;
+    process.caller.reset();
+    ::kill(pid, SIGKILL);
+  }
 }
 
 void Family::release() {

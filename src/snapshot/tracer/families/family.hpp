@@ -99,6 +99,7 @@ class Family {
   void save_next();
   void on_report(pid_t pid, Caller caller, const Exchange& report);
   void end_saving(const std::optional<Hindrance>& hindrance);
+  void kill_saved_relatives();
   void release();
   // `text` follows the name of the process.
   [[nodiscard]] Hindrance hindrance_in(pid_t process, Exchange::Kind kind,
