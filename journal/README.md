@@ -88,7 +88,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [disk-majorities](disk-majorities.md) | Keeping a disk that was left behind from passing its version off as the newest |
 | [salvage](salvage.md) | What nodes without a majority may write before they exit, and why a job without a folder writes nothing |
 | [folder-tier](folder-tier.md) | Protecting a job that fills its nodes, by images that go straight to the checkpoint folder |
-| [delta-flushes](delta-flushes.md) | Writing to disk only what has changed, and nothing at a resume |
+| [delta-flushes](delta-flushes.md) | Why every flush is written whole, after 0.3.0 wrote only what had changed |
 | [memory-limits](memory-limits.md) | Leaving the ranks room to grow, and to come back in a rollback |
 | [one-copy](one-copy.md) | One copy in memory, and copies that the kernel may take |
 | [run-identity](run-identity.md) | Which commands are the same run, and why a finished one is an error |

@@ -205,7 +205,10 @@ void ModelStore::flush() {
     later([this, flush = known.written_settled,
            count = known.parts_written_of(known.written_settled).count] {
       record_commit(flush, count);
-      if (flush_.flush == flush) flush_.stage = FlushStage::recorded;
+      if (flush_.flush != flush) return;
+      flush_.stage = FlushStage::recorded;
+      flush_.is_shared =
+          disk_.folders.contains(flush) && examine(disk_, flush).counted_parts() >= count;
     });
   }
   const auto [started, layout] = known.flushing;

@@ -22,11 +22,6 @@ std::uint64_t checksum(ByteView bytes) {
   return fastest_variant().hash(bytes.data(), bytes.size());
 }
 
-WideChecksum wide_checksum(ByteView bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {hash.high64, hash.low64};
-}
-
 struct RunningChecksum::State : XXH3_state_t {};
 
 void RunningChecksum::DeleteState::operator()(State* state) const { delete state; }

@@ -3,17 +3,12 @@
 
 #include <cstdint>
 #include <memory>
-#include <utility>
 
 #include "base/wire.hpp"
 
 namespace tocsin {
 
 [[nodiscard]] std::uint64_t checksum(ByteView bytes);
-
-// The 128-bit XXH3, for telling bytes apart among very many.
-using WideChecksum = std::pair<std::uint64_t, std::uint64_t>;
-[[nodiscard]] WideChecksum wide_checksum(ByteView bytes);
 
 // The value of `checksum`, for bytes that arrive in pieces. It takes memory only while it has some.
 class RunningChecksum {

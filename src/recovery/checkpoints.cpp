@@ -198,8 +198,10 @@ void Checkpoints::wait(Communicator& comm, StorageLevel level) {
   if (level == StorageLevel::disk && server_.folder().empty()) {
     throw RecoveryError(TOCSIN_ERR_USAGE, "tocsin_start was given no folder");
   }
-  const store::Await request{
-      .version = history_.latest, .level = level, .needs_parity = level == StorageLevel::memory};
+  const store::Await request{.version = history_.latest,
+                             .level = level,
+                             .needs_parity = true,
+                             .retries = level == StorageLevel::disk};
   store::Response response = server_.call(request, &comm).response;
   // A restore may have rebuilt the missing shards, which the root has yet to hear.
   for (const Instant deadline = Clock::now() + 10s;
@@ -254,7 +256,9 @@ void Checkpoints::finish(Communicator& comm) {
 
 store::Watermarks Checkpoints::await_last(const Version& version, Communicator& comm) {
   if (!version) return watermarks();
-  return server_.call(store::Await{version, StorageLevel::disk, true}, &comm).response.status;
+  const store::Await request{
+      .version = version, .level = StorageLevel::disk, .is_last = true, .retries = true};
+  return server_.call(request, &comm).response.status;
 }
 
 void Checkpoints::warn_of_disk(const store::Watermarks& watermarks, bool is_last) {

@@ -58,16 +58,7 @@ void Flusher::advance() {
     record_count_if_left_out(watermarks.parts_written_of(flush));
   if (const Flush flush = watermarks.written_settled;
       flush == progress_.flush && flush > watermarks.on_disk && record_task_ == 0) {
-    record_task_ = disk_.run(
-        "write a checkpoint to",
-        [parts = watermarks.parts_written_of(flush), self = context_.self](Disk::Access& access) {
-          access.folder.record_commit(parts);
-          access.folder.require_part(parts.flush, self);
-        },
-        [this, flush](const std::string& failure) {
-          report_if_filled(flush, failure);
-          complete_stage(flush, FlushStage::recorded, failure);
-        });
+    record_commit(watermarks.parts_written_of(flush));
   }
   if (const auto& [flush, layout] = watermarks.flushing;
       flush != progress_.flush &&
@@ -76,6 +67,22 @@ void Flusher::advance() {
       !context_.holdings.has_lent_shards_of(flush.version)) {
     begin(watermarks.flushing);
   }
+}
+
+void Flusher::record_commit(const checkpoints::PartCount& parts) {
+  const auto sees_all_parts = std::make_shared<bool>();
+  record_task_ = disk_.run(
+      "write a checkpoint to",
+      [parts, sees_all_parts, self = context_.self](Disk::Access& access) {
+        access.folder.record_commit(parts);
+        access.folder.require_part(parts.flush, self);
+        *sees_all_parts = access.folder.examine(parts.flush).counted_parts() >= parts.count;
+      },
+      [this, sees_all_parts, flush = parts.flush](const std::string& failure) {
+        if (progress_.flush == flush) progress_.is_shared = *sees_all_parts;
+        report_if_filled(flush, failure);
+        complete_stage(flush, FlushStage::recorded, failure);
+      });
 }
 
 // This node has joined since that flush began, or its disk was slow or failed.
@@ -113,7 +120,7 @@ void Flusher::begin(const StartedFlush& started) {
   };
   const auto outcome = std::make_shared<Outcome>();
   auto task = [flush = started.flush, previous = previous_, outcome, known = context_.watermarks(),
-               seat = *seat, shards = std::move(*column), size, last = last_part_,
+               seat = *seat, shards = std::move(*column), size,
                path = disk_.folder()](Disk::Access& access) {
     access.folder.remove_left_overs(known, previous);
     if (!known.fallbacks.flushes.empty())
@@ -121,8 +128,7 @@ void Flusher::begin(const StartedFlush& started) {
     access.bytes_left = static_cast<std::int64_t>(size);
     outcome->seemed_to_fit = shown_room(path) >= size;
     try {
-      access.folder.write(
-          flush, seat, shards, [&] { return access.thread.stop_requested(); }, last.get());
+      access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
     } catch (const WouldNotFit&) {
       outcome->seemed_to_fit = false;
       throw;

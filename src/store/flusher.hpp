@@ -24,6 +24,7 @@ class Flusher {
   void begin(const StartedFlush& started);
   // Returns whether the write was still queued, and so will never run.
   bool cancel_write();
+  void record_commit(const checkpoints::PartCount& parts);
   void record_count_if_left_out(const checkpoints::PartCount& parts);
   void note_superseded(std::vector<FoundFlush> found);
   void report_if_filled(const Flush& flush, const std::string& failure) const;
@@ -33,8 +34,7 @@ class Flusher {
   const ServerContext& context_;
   Disk& disk_;
   FlushProgress progress_;
-  Flush previous_;  // The last that may have left a file.
-  std::shared_ptr<LastPart> last_part_ = std::make_shared<LastPart>();  // For the disk's thread.
+  Flush previous_;                // The last that may have left a file.
   std::vector<Flush> own_parts_;  // What this node has written, from the last confirmed flush on.
   Flush last_failed_;
   Flush last_settled_;

@@ -41,13 +41,6 @@ struct stat status_of(const Descriptor& file, const fs::path& path) {
   return status;
 }
 
-// All zeros if there is no such file.
-std::tuple<off_t, time_t, long> stamp_of(int folder, const fs::path& name) {
-  struct stat status {};
-  ::fstatat(folder, name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
-  return {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
-}
-
 // A file that has no name until it is published, so that a crash leaves no partial file. Falls back
 // to a named file if the file system lacks O_TMPFILE.
 class PendingFile {
@@ -254,7 +247,7 @@ Descriptor Folder::make_to_change(const OpenFolder& folder, const Flush& flush) 
 }
 
 void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
-                   const std::function<bool()>& stop_requested, LastPart* last) const {
+                   const std::function<bool()>& stop_requested) const {
   const Seat sealed = seat.sealed();
   const Bytes head = encode_part_head(flush, sealed);
   std::vector<ByteView> pieces{head};
@@ -270,46 +263,9 @@ void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard
   files_.run([&] {
     const OpenFolder folder = open(FolderUse::write);
     const Descriptor own = make_to_change(folder, flush);
-    if (last == nullptr) {
-      write_pieces(own.get(), path_of(flush, seat.node), seat, pieces, stop_requested);
-    } else {
-      *last = write_changes(folder.handle.get(), own.get(), flush, seat, pieces, stop_requested,
-                            std::exchange(*last, {}));
-    }
+    write_pieces(own.get(), path_of(flush, seat.node), seat, pieces, stop_requested);
     sync_folder(own.get(), path_of(flush));
   });
-}
-
-LastPart Folder::write_changes(int top, int folder, const Flush& flush, const Seat& seat,
-                               const std::vector<ByteView>& pieces,
-                               const std::function<bool()>& stop_requested, LastPart last) const {
-  const auto write_file = [&](PartFile which, const std::vector<ByteView>& contents) {
-    write_pieces(folder, path_of(flush, seat.node, which), seat, contents, stop_requested);
-  };
-  const auto name_of_file = [&](PartFile which) {
-    return name_of(flush) / path_of(flush, seat.node, which).filename();
-  };
-  const PartBlocks blocks(pieces, [this] { note_progress(); });
-  LastPart next{blocks.checksums(), name_of_file(PartFile::base)};
-  if (blocks.suits(last.base_offsets, last.blocks) && stamp_of(top, last.base) == last.base_stamp &&
-      ::linkat(top, last.base.c_str(), folder, next.base.filename().c_str(), 0) == 0) {
-    sync(open_file(folder, next.base, O_RDONLY).get(), next.base);  // For its count of links.
-    next.base_offsets = std::move(last.base_offsets);
-  } else if (PartBlocks::File base = blocks.make_base(last.blocks); !base.pieces.empty()) {
-    write_file(PartFile::base, base.pieces);
-    next.base_offsets = std::move(base.offsets);
-  }
-
-  if (next.base_offsets.empty()) {
-    write_file(PartFile::part, pieces);
-    next.base = name_of_file(PartFile::part);
-    next.base_offsets = blocks.offsets();
-  } else {
-    Bytes head;
-    write_file(PartFile::part, blocks.make_delta(next.base_offsets, head));
-  }
-  next.base_stamp = stamp_of(top, next.base);
-  return next;
 }
 
 void Folder::write_pieces(int folder, const fs::path& path, const Seat& seat,

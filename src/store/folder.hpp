@@ -1,7 +1,7 @@
 // Checkpoints on disk. Each flush has a folder of its own:
 //
 //   version-200.ranks-128.<stamp>.<begun>.<job>/part-17     node 17's shards and parity
-//                                              /base-17     if that is a delta (part_delta.hpp)
+//                                              /base-17     only from 0.3.0 (part_delta.hpp)
 //                                              /committed   empty; made once enough are synced
 //                                              /written-20  empty; how many had been by then
 //                                              /late-7      empty; part 7 was not among those
@@ -50,14 +50,6 @@ void sync_folder(int handle, const std::filesystem::path& path);
 [[nodiscard]] bool is_private(const Descriptor& file, const Descriptor& folder, uid_t user,
                               const std::filesystem::path& path);
 
-// What a node remembers of the last part that it wrote, so that the next can be a delta.
-struct LastPart {
-  BlockSet blocks;
-  std::filesystem::path base;  // Relative to the checkpoint folder.
-  BlockOffsets base_offsets;
-  std::tuple<off_t, time_t, long> base_stamp;  // Its size, and when it was last modified.
-};
-
 class Folder {
  public:
   // Called whenever the file system has done a step of bounded size, with the bytes that it moved.
@@ -75,7 +67,7 @@ class Folder {
 
   // When these return, what they wrote survives a loss of power.
   void write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
-             const std::function<bool()>& stop_requested, LastPart* last = nullptr) const;
+             const std::function<bool()>& stop_requested) const;
   void record_commit(const checkpoints::PartCount& parts) const;
   // For a disk that has no part of that flush. If every disk that has one is lost, this still shows
   // that the rest hold too few to supersede it.
@@ -112,10 +104,6 @@ class Folder {
  private:
   [[nodiscard]] Descriptor open_to_change(const OpenFolder& folder, const Flush& flush) const;
   [[nodiscard]] Descriptor make_to_change(const OpenFolder& folder, const Flush& flush) const;
-  [[nodiscard]] LastPart write_changes(int top, int folder, const Flush& flush, const Seat& seat,
-                                       const std::vector<ByteView>& pieces,
-                                       const std::function<bool()>& stop_requested,
-                                       LastPart last) const;
   void write_pieces(int folder, const std::filesystem::path& path, const Seat& seat,
                     const std::vector<ByteView>& pieces,
                     const std::function<bool()>& stop_requested) const;

@@ -117,12 +117,7 @@ void Loader::record(const History& history) {
   if (!disk_.has_folder()) return done("");
   disk_.run(
       "note which checkpoint the job goes on from in",
-      [known = context_.watermarks()](Disk::Access& access) {
-        access.folder.record_history(known.history);
-        // Otherwise the version is about to be written again, and that flush does this.
-        if (known.history.is_source_whole) access.folder.remove_left_overs(known);
-      },
-      done);
+      [history](Disk::Access& access) { access.folder.record_history(history); }, done);
 }
 
 void Loader::on_seat(const DecisionId& order, Seat seat) {

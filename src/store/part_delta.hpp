@@ -1,8 +1,7 @@
-// Lets a flush write only the blocks of a part (part_format.hpp) that have changed.
+// Reads the parts (part_format.hpp) of which release 0.3.0 wrote only the changed blocks.
 //
-// The unchanged ones are in a second file, the base, which each flush's folder holds by a hard
-// link. So every folder is whole by itself, and can be copied or removed alone. The part's file is
-// then a delta:
+// The unchanged ones are in a second file of the flush's folder, the base. The part's file is then
+// a delta:
 //
 //   format (8 bytes), size of the map (8), checksum of the map (8), map, changed blocks
 //
@@ -11,14 +10,10 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
-#include <optional>
-#include <set>
 #include <span>
 #include <tuple>
 #include <vector>
 
-#include "base/checksum.hpp"
 #include "base/wire.hpp"
 
 namespace tocsin::store {
@@ -31,45 +26,6 @@ struct PartExtent {
   std::uint64_t size = 0;
 
   static auto fields(auto& self) { return std::tie(self.is_in_base, self.offset, self.size); }
-};
-
-// Blocks are known by their checksums.
-using BlockSet = std::set<WideChecksum>;
-using BlockOffsets = std::map<WideChecksum, std::uint64_t>;
-
-// A part, cut into blocks. It refers to the bytes that it was given.
-class PartBlocks {
- public:
-  struct File {
-    std::vector<ByteView> pieces;
-    BlockOffsets offsets;
-  };
-
-  // Calls `on_progress` after each piece.
-  PartBlocks(const std::vector<ByteView>& pieces, const std::function<void()>& on_progress);
-
-  [[nodiscard]] BlockSet checksums() const;
-  // Where the blocks are in the part, if that is written whole. It can then be the next base.
-  [[nodiscard]] BlockOffsets offsets() const { return select(checksums()).offsets; }
-  // Whether most of `base` is still in use, and it has most of what has not changed since
-  // `previous`.
-  [[nodiscard]] bool suits(const BlockOffsets& base, const BlockSet& previous) const;
-  // A base of the blocks that have not changed. Empty if they are too few to be worth a file.
-  [[nodiscard]] File make_base(const BlockSet& previous) const;
-  // The pieces of the delta, the first of which is put in `head`.
-  [[nodiscard]] std::vector<ByteView> make_delta(const BlockOffsets& base, Bytes& head) const;
-
- private:
-  struct Block {
-    ByteView bytes;
-    WideChecksum checksum;
-  };
-
-  [[nodiscard]] File select(const BlockSet& wanted) const;
-  [[nodiscard]] std::uint64_t size_of(const std::function<bool(WideChecksum)>& counts) const;
-
-  std::vector<Block> blocks_;
-  std::uint64_t size_ = 0;
 };
 
 // Reads a part, whether its file is whole or a delta.

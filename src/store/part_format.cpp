@@ -69,10 +69,6 @@ std::pair<Seat, std::uint64_t> read_head(const PartReader& reader, const Flush& 
 
 }  // namespace
 
-Bytes encode_part_head(const Flush& flush, const Seat& seat) {
-  return encode_index(format, wire::encode(PartIndex{flush, seat}));
-}
-
 Bytes read_index(const ReadAt& read_at) {
   PartHeader header{};
   read_at(0, std::as_writable_bytes(std::span(&header, 1)));
@@ -86,9 +82,10 @@ Bytes read_index(const ReadAt& read_at) {
   return encoded;
 }
 
-Bytes encode_index(const FormatName& name, ByteView index) {
+Bytes encode_part_head(const Flush& flush, const Seat& seat) {
+  const Bytes index = wire::encode(PartIndex{flush, seat});
   if (index.size() > index_size_max) throw Error("the index of the checkpoint is over 1 GiB");
-  const PartHeader header{name, index.size(), checksum(index)};
+  const PartHeader header{format, index.size(), checksum(index)};
   Bytes head(sizeof header + index.size());
   copy_bytes(bytes_of(header), head.data());
   copy_bytes(index, head.data() + sizeof header);

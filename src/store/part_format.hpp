@@ -22,7 +22,6 @@ using ReadAt = std::function<void(std::uint64_t offset, std::span<std::byte> byt
 
 // A delta (part_delta.hpp) begins as a part does. `read_index` throws Error.
 inline constexpr std::uint64_t index_offset = 24;
-[[nodiscard]] Bytes encode_index(const FormatName& name, ByteView index);
 [[nodiscard]] Bytes read_index(const ReadAt& read_at);
 
 // Returns all that precedes the shards.

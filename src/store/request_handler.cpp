@@ -267,6 +267,9 @@ void RequestHandler::begin(const Operation& operation) {
       [&](const Await& request) {
         if (request.level == StorageLevel::disk) commit.merge({.flush_requested = request.version});
         if (request.is_last) commit.merge({.last = request.version});
+        const Flush& failed = commit.watermarks().flush_failure.flush;
+        if (request.retries && failed.version == request.version)
+          commit.merge({.retry_requested = failed});
       },
       [&](const Abandon& request) { commit.merge({.rollback = request.rollback}); },
       [&](const Settle& request) {
@@ -335,10 +338,11 @@ std::optional<Reply> RequestHandler::answer_await(const Await& request) const {
     return std::nullopt;
   if (state == VersionState::confirmed && context_.holdings.has_lent_shards_of(version))
     return std::nullopt;
-  if (state != VersionState::confirmed || !request.needs_parity ||
-      watermarks.in_memory.view >= context_.view.number()) {
-    return Reply{};
-  }
+  const bool lacks_parity =
+      request.level == StorageLevel::disk
+          ? watermarks.writers.are_outdated(context_.view)
+          : request.needs_parity && watermarks.in_memory.view < context_.view.number();
+  if (state != VersionState::confirmed || !lacks_parity) return Reply{};
   const Layout& committed = watermarks.committed;
   if (committed.version() != version || watermarks.is_abandoned(version)) return Reply{};
   if (watermarks.memory_failure.flush.version == version)

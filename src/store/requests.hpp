@@ -75,10 +75,11 @@ struct Await {
   StorageLevel level = StorageLevel::memory;
   bool is_last = false;  // The program has finished, so a stalled disk is given less time.
   // A version that was confirmed in memory before an eviction must have all its parity again. If
-  // that is in doubt, the answer has a `failure_text`.
+  // that is in doubt, the answer has a `failure_text`. On disk, every version needs that.
   bool needs_parity = false;
+  bool retries = false;  // If the version's flush has failed already, it is tried once more.
   static auto fields(auto& self) {
-    return std::tie(self.version, self.level, self.is_last, self.needs_parity);
+    return std::tie(self.version, self.level, self.is_last, self.needs_parity, self.retries);
   }
 };
 

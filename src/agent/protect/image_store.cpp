@@ -46,6 +46,12 @@ void ImageStore::await(const store::Version& version, store::StorageLevel level,
          });
 }
 
+void ImageStore::flush(const store::Version& version, const Lifetime& caller,
+                       std::function<void()> done) {
+  submit(store::Await{.version = version, .level = store::StorageLevel::disk, .retries = true},
+         [done = caller.guard(std::move(done))](Reply&) { done(); });
+}
+
 void ImageStore::settle(store::Stamp next, const Lifetime& caller, VersionHandler done) {
   submit(store::Settle{next}, [done = caller.guard(std::move(done))](Reply& reply) {
     done(reply.response.version, reply.response.failure_text);

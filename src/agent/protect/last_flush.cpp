@@ -21,18 +21,17 @@ bool LastFlush::may_end(const JobResult& result) {
   }
   const store::Confirmed confirmed = store_.confirmed();
   const store::Version& newest = confirmed.in_memory.version;
-  // An earlier job's version has come from the disk.
-  if (!newest || newest.job != context_.settings.job ||
-      newest <= confirmed.newest_flushed_or_failed() || store_.has_lost_version()) {
-    return true;
-  }
+  // An earlier job's version has come from the disk. A resume that is refused must not flush it.
+  const bool is_only_loaded =
+      newest.job != context_.settings.job && newest > confirmed.newest_flushed_or_failed();
+  if (!newest || is_only_loaded || newest == answered_ || store_.has_lost_version()) return true;
   if (std::exchange(requested_, newest) != newest) {
     requested_at_ = Clock::now();
     wait_ = context_.waits.add_indirect(
         WaitKind::disk,
         fmt::format("checkpoint {} to reach the disk, before the job ends", newest.label));
     store_.expect_ranks(std::nullopt);
-    store_.await(newest, store::StorageLevel::disk, lifetime_, [](const std::string&) {});
+    store_.flush(newest, lifetime_, [this, newest] { answered_ = newest; });
   }
   if (Clock::now() - std::max(requested_at_, confirmed.pace.last_progress()) < stall_patience)
     return false;

@@ -27,6 +27,7 @@ class LastFlush {
   ImageStore& store_;
   bool is_skipped_ = false;
   store::Version requested_;
+  store::Version answered_;  // It is on disk, or the last try has failed.
   Instant requested_at_;
   WaitRegistry::Registration wait_;
   Lifetime lifetime_;

@@ -230,8 +230,9 @@ void PlannedExits::stop(const Checkpointer* checkpointer) {
                   stopped, halted_at->label, folder);
   store_.await(*halted_at, store::StorageLevel::disk, lifetime_,
                [=, this, attempt = demands_.stop().attempt](const std::string& error) {
-                 error.empty() ? handlers_.stop_job(saved_status, saved)
-                               : on_unsaved(attempt, error);
+                 if (!error.empty()) return on_unsaved(attempt, error);
+                 // Another host may have seen an earlier try fail, and let the job run on.
+                 if (demands_.is_stopping()) handlers_.stop_job(saved_status, saved);
                });
 }
 

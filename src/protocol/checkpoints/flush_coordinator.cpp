@@ -15,6 +15,10 @@ namespace {
 constexpr int pause_per_flush_time = 20;
 constexpr Duration pause_max = 60s;
 
+// A version whose flush has failed is tried again after this long, and then at doubling intervals.
+constexpr Duration retry_pause_min = 4s;
+constexpr Duration retry_pause_max = 10min;
+
 // A large checkpoint makes every disk slow. So a disk is left out only when it has taken this many
 // times as long as the others needed to cover every shard.
 constexpr int straggler_factor = 3;
@@ -43,6 +47,24 @@ PartCount count_parts(const FlushProgress& job) {
   std::ranges::for_each(job.failed, leave_out);
   return {job.flush, static_cast<std::uint32_t>(job.written.size()),
           unite(std::move(uncounted), {})};
+}
+
+// What was lost with a node may be impossible to make again, and the flush can then not begin. Fail
+// it, if a rank is waiting.
+void fail_if_beyond_repair(RootStep& step) {
+  Watermarks& watermarks = step.watermarks;
+  const Version& version = watermarks.committed.version();
+  if (watermarks.flush_requested != version) return;
+  const Flush& retried = watermarks.retry_requested;
+  const Flush unbegun{version, retried.version == version ? retried.begun + 1 : 0};
+  if (watermarks.memory_failure.flush.version >= version)
+    watermarks.merge({.flush_failure = {unbegun, watermarks.memory_failure.reason}});
+  const DecisionId& adoption = watermarks.adoption.id;
+  if (step.job.failed_adoption == adoption && adoption.version == version &&
+      adoption.view == step.view.number() && !watermarks.is_searching() &&
+      !is_complete(step.job, version)) {
+    watermarks.merge({.flush_failure = {unbegun, "one of its shards cannot be rebuilt"}});
+  }
 }
 
 }  // namespace
@@ -74,6 +96,8 @@ void FlushCoordinator::continue_flush(RootStep& step) {
     give_up_if_stalled(step);
   } else if (job.stage == FlushStage::recorded) {
     watermarks.on_disk = flush;
+    watermarks.writers = {flush, layout.view, static_cast<std::uint32_t>(step.view.node_count()),
+                          job.is_shared};
     std::string cause = "every node has synced its file";
     if (!job.slow_disks.empty()) {
       cause = fmt::format("{} took too long, and the others have every shard",
@@ -94,6 +118,8 @@ void FlushCoordinator::continue_flush(RootStep& step) {
     return;
   }
   pause_until_ = step.now + std::min(pause_max, taken * pause_per_flush_time);
+  retry_pause_ = std::clamp(2 * retry_pause_, retry_pause_min, retry_pause_max);
+  retry_at_ = std::max(pause_until_, step.now + retry_pause_);
   began_.reset();
 }
 
@@ -140,42 +166,33 @@ void FlushCoordinator::give_up_if_stalled(RootStep& step) {
                                      (step.now - slow_disks_since_ + timeouts_.slow) / 1s)}});
 }
 
+Instant FlushCoordinator::next_flush_time(const RootStep& step) const {
+  const Watermarks& watermarks = step.watermarks;
+  const Version& version = watermarks.committed.version();
+  const Flush& failed = watermarks.flush_failure.flush;
+  if (watermarks.writers.are_outdated(step.view) &&
+      watermarks.flushing.layout.view < step.view.number())
+    return step.now;
+  if (failed.version == version && failed == watermarks.flushing.flush)
+    return watermarks.retry_requested == failed ? step.now : retry_at_;
+  return watermarks.flush_requested >= version ? step.now : pause_until_;
+}
+
 void FlushCoordinator::begin_flush(RootStep& step) {
   Watermarks& watermarks = step.watermarks;
   const Layout& layout = watermarks.committed;
   const Version& version = layout.version();
-  const bool was_tried =
-      version <= std::max(watermarks.on_disk, watermarks.flush_failure.flush).version;
-  if (was_tried || watermarks.folder.empty() || watermarks.history.voids(version)) return;
+  if (version < std::max(watermarks.on_disk, watermarks.flush_failure.flush).version) return;
+  if (version == watermarks.on_disk.version && !watermarks.writers.are_outdated(step.view)) return;
+  if (watermarks.folder.empty() || watermarks.history.voids(version)) return;
   if (watermarks.history_settled < watermarks.history.revision) return;
-  if (const History& history = watermarks.history; history.is_source_whole &&
-                                                   history.source.version == version &&
-                                                   watermarks.history_recorded.failure.empty()) {
-    // With the history, each disk gets the source's commit record if it lacks that.
-    if (watermarks.is_recording()) return;
-    watermarks.on_disk = history.source;
-    return step.log(version, "on_disk", "it was read from there, and all its files are in place");
-  }
-  if (step.now < pause_until_ && watermarks.flush_requested < version) {
-    return step.wake_at(pause_until_);
-  }
-  if (!is_fully_redundant(step)) {
-    // What was lost with a node cannot be made again, so the flush cannot begin. Fail it, since a
-    // rank is waiting.
-    if (watermarks.memory_failure.flush.version >= version &&
-        watermarks.flush_requested == version) {
-      watermarks.merge({.flush_failure = {{version}, watermarks.memory_failure.reason}});
-    }
-    const DecisionId& adoption = watermarks.adoption.id;
-    if (step.job.failed_adoption == adoption && adoption.version == version &&
-        adoption.view == step.view.number() && !watermarks.is_searching() &&
-        watermarks.flush_requested == version && !is_complete(step.job, version)) {
-      watermarks.merge({.flush_failure = {{version}, "one of its shards cannot be rebuilt"}});
-    }
-    return;
-  }
-  const Stamp begun = std::max(
-      {step.time_of_day, watermarks.flushing.flush.begun + 1, watermarks.history.newest().next});
+  if (const Instant due = next_flush_time(step); step.now < due) return step.wake_at(due);
+  if (!is_fully_redundant(step)) return fail_if_beyond_repair(step);
+
+  if (version != watermarks.flush_failure.flush.version) retry_pause_ = {};
+  const Stamp begun =
+      std::max({step.time_of_day, watermarks.flushing.flush.begun + 1,
+                watermarks.flush_failure.flush.begun + 1, watermarks.history.newest().next});
   watermarks.flushing = {{version, begun}, layout.id};
   watermarks.fallbacks = choose_fallbacks(watermarks);
   began_ = step.now;

@@ -11,6 +11,9 @@ namespace tocsin::checkpoints {
 // The root's decisions about writing the committed version to disk. A flush needs every node except
 // those whose disks are slow or fail. It can complete without them once every shard can be read or
 // rebuilt from what the others have written.
+//
+// Every flush writes the whole version. The same version is flushed again by a job that has resumed
+// from it, after a flush that failed, and once the job has lost or gained a disk.
 class FlushCoordinator {
  public:
   explicit FlushCoordinator(const DiskTimeouts& timeouts) : timeouts_(timeouts) {}
@@ -22,6 +25,7 @@ class FlushCoordinator {
   [[nodiscard]] bool has_failed(const RootStep& step) const;
   [[nodiscard]] bool may_advance(RootStep& step);
   void give_up_if_stalled(RootStep& step);
+  [[nodiscard]] Instant next_flush_time(const RootStep& step) const;
   void begin_flush(RootStep& step);
 
   DiskTimeouts timeouts_;
@@ -30,6 +34,8 @@ class FlushCoordinator {
   // How long this flush took to get enough onto the disks to restore every shard.
   std::optional<Duration> time_to_cover_;
   Instant pause_until_{};
+  Duration retry_pause_{};
+  Instant retry_at_{};  // Replaces `pause_until_` for a version whose flush has failed.
   std::vector<SlowDisk> slow_disks_;
   Instant slow_disks_since_{};
 };

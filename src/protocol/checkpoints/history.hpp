@@ -35,7 +35,6 @@ struct History {
   std::vector<Branch> branches;  // Oldest first.
   Flush source;                  // What the newest branch was read from, if that was committed.
   PartCount source_parts;
-  bool is_source_whole = false;  // It is as safe as a flush by this job would make it.
   // It is not recorded until every agent has found that its files can go back. A job that is
   // refused then leaves the newer versions as they were.
   bool needs_consent = false;
@@ -50,7 +49,7 @@ struct History {
   friend auto operator<=>(const History&, const History&) = default;
   static auto fields(auto& self) {
     return std::tie(self.revision, self.branches, self.source, self.source_parts,
-                    self.is_source_whole, self.needs_consent);
+                    self.needs_consent);
   }
 };
 

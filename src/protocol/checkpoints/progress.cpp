@@ -32,6 +32,7 @@ void FlushProgress::add(const FlushProgress& other) {
   if (failure.empty()) failure = other.failure;
   concatenate(failed, other.failed);
   is_hopeless |= other.is_hopeless;
+  is_shared &= other.is_shared;
   for (const FoundFlush& found : other.superseded) add_superseded(found);
 }
 

@@ -73,6 +73,7 @@ struct FlushProgress {
   std::vector<SlowDisk> slow_disks;
   std::vector<NodeId> failed;
   bool is_hopeless = false;  // A disk that most nodes share is full.
+  bool is_shared = false;    // Each node has seen all the parts, when it added the commit record.
   // What the disks of the `written` nodes hold of the flushes that this one must supersede.
   std::vector<FoundFlush> superseded;
 
@@ -88,7 +89,7 @@ struct FlushProgress {
   friend bool operator==(const FlushProgress&, const FlushProgress&) = default;
   static auto fields(auto& self) {
     return std::tie(self.flush, self.stage, self.written, self.failure, self.slow_disks,
-                    self.failed, self.is_hopeless, self.superseded);
+                    self.failed, self.is_hopeless, self.is_shared, self.superseded);
   }
 };
 

@@ -128,10 +128,6 @@ void branch(RootStep& step, History history, const SearchResult& result, const F
   history.add({next, result.version.stamp});
   history.source = source.flush;
   history.source_parts = {source.flush, source.parts_written, source.uncounted};
-  // Parity is read only if a shard was damaged. A flush that left a disk out has too few parts.
-  history.is_source_whole = source.counted_parts() >= source.parts_written &&
-                            source.parts_written >= step.view.live().size() &&
-                            !watermarks.loading.with_parity;
   history.needs_consent = watermarks.search.undoes_files;
   ++history.revision;
   if (watermarks.search.undoes_files)

@@ -51,16 +51,18 @@ bool Watermarks::must_supersede(const Flush& older) const {
 }
 
 VersionState Watermarks::state_of(const Version& version, StorageLevel level) const {
-  if ((level == StorageLevel::memory ? in_memory.version : on_disk.version) == version) {
+  const bool has_flush_failed = level == StorageLevel::disk &&
+                                flush_failure.flush.version == version &&
+                                flush_failure.flush > std::max(on_disk, retry_requested);
+  if (!has_flush_failed &&
+      (level == StorageLevel::memory ? in_memory.version : on_disk.version) == version) {
     return VersionState::confirmed;
   }
   if (committed.version() > version || is_abandoned(version)) return VersionState::superseded;
   if (memory_failure.flush.version == version && committed.version() < version) {
     return VersionState::failed;
   }
-  return level == StorageLevel::disk && flush_failure.flush.version == version
-             ? VersionState::failed
-             : VersionState::open;
+  return has_flush_failed ? VersionState::failed : VersionState::open;
 }
 
 const std::string& Watermarks::failure_of(const Version& version) const {

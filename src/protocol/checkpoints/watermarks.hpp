@@ -9,6 +9,7 @@
 #include "protocol/checkpoints/fallbacks.hpp"
 #include "protocol/checkpoints/history.hpp"
 #include "protocol/checkpoints/layout.hpp"
+#include "protocol/checkpoints/view.hpp"
 
 namespace tocsin::checkpoints {
 
@@ -76,6 +77,24 @@ struct StartedFlush {
 
   friend auto operator<=>(const StartedFlush&, const StartedFlush&) = default;
   static auto fields(auto& self) { return std::tie(self.flush, self.layout); }
+};
+
+// The nodes that wrote a confirmed flush.
+struct Writers {
+  Flush flush;
+  std::uint32_t view = 0;
+  std::uint32_t node_count = 0;
+  bool share_folder = false;  // Each saw all the parts, so none is lost with a node.
+
+  // Whether a flush by the nodes of `now` would survive losses that this one no longer does.
+  [[nodiscard]] bool are_outdated(const View& now) const {
+    return flush && (share_folder ? node_count < now.node_count() : view < now.number());
+  }
+
+  friend auto operator<=>(const Writers&, const Writers&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.flush, self.view, self.node_count, self.share_folder);
+  }
 };
 
 struct VersionFailure {
@@ -189,9 +208,11 @@ struct Watermarks {
   PartCount parts_written;
   // Every node knew that, so none will remove it as unfinished. Nodes may add the commit record.
   Flush written_settled;
-  Flush on_disk;  // The record was added. The program may be told, and older flushes removed.
+  Flush on_disk;    // The record was added. The program may be told, and older flushes removed.
+  Writers writers;  // Of `on_disk`.
   VersionFailure degraded;       // It is on disk, but without the files of some nodes.
   VersionFailure flush_failure;  // The root has aborted that flush.
+  Flush retry_requested;  // That flush had failed already when somebody began to wait for it.
   // The newest versions that every process of a protected job has outlived, and that any has.
   Stamp outlived_by_all = 0;
   Stamp outlived_by_any = 0;
@@ -215,16 +236,17 @@ struct Watermarks {
 
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
-    return std::tie(
-        self.is_in_use, self.encoding, self.committed, self.in_memory, self.memory_failure,
-        self.lost_shard, self.is_short_of_memory, self.crowding, self.adoption, self.damaged,
-        self.without_heirs, self.rollback, self.rollback_settled, self.claim_requested,
-        self.claim_granted, self.world_requested, self.world_granted, self.folder,
-        self.folder_takes_images, self.flush_requested, self.last, self.flushing, self.written,
-        self.parts_written, self.written_settled, self.on_disk, self.degraded, self.flush_failure,
-        self.search, self.loading, self.search_result, self.resumed, self.reload_requested,
-        self.reload_begun, self.history, self.history_settled, self.history_recorded,
-        self.work_changes, self.outlived_by_all, self.outlived_by_any, self.fallbacks);
+    return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
+                    self.memory_failure, self.lost_shard, self.is_short_of_memory, self.crowding,
+                    self.adoption, self.damaged, self.without_heirs, self.rollback,
+                    self.rollback_settled, self.claim_requested, self.claim_granted,
+                    self.world_requested, self.world_granted, self.folder, self.folder_takes_images,
+                    self.flush_requested, self.last, self.flushing, self.written,
+                    self.parts_written, self.written_settled, self.on_disk, self.degraded,
+                    self.flush_failure, self.search, self.loading, self.search_result, self.resumed,
+                    self.reload_requested, self.reload_begun, self.history, self.history_settled,
+                    self.history_recorded, self.work_changes, self.outlived_by_all,
+                    self.outlived_by_any, self.fallbacks, self.writers, self.retry_requested);
   }
 
   // Such a version is not to be committed.
