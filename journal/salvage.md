@@ -16,7 +16,13 @@ The undo records reach back to the committed flush, and so to the salvaged versi
 | Ask for a majority of the salvaged parts | The nodes that write them are a minority, as a rule. And three of five can all be cut off, one after another, while two go on |
 | Commit the salvaged flush when it is resumed | The next flush would then need only half of its few parts, and disks that hold the older flush could pass that off as the newest. So the older one stays the one to supersede |
 
-**Left open.** Nothing is salvaged before the first flush has been committed, since there is then no majority of disks to ask.
+**Before the first flush** there is no majority of disks to ask, so at first nothing was salvaged. Now each node leaves an empty part when a run begins, and a job that sees all those parts takes the salvaged version.
+
+| Option | Outcome |
+|---|---|
+| Take it whenever no committed flush is in sight | The disk of a host that was cut off would pass checkpoint 1 off as the newest, though the others had gone on for days |
+| Commit an empty version at the start, and ask for a majority of it | The first real flush would need half of those disks. A job that had lost more in its first hour could never save again |
+| Ask for all the parts, and nothing of the first flush | Chosen. Whichever of the first disks confirms a flush removes its part. That misses only a first flush that was confirmed by newcomers alone |
 
 **Without `--checkpoint-dir`** nothing is written, with or without a majority. Such a job does not record the state of its outputs at each cut, nor its standard input, and syncs neither them nor its undo records.
 A later run could not prove that the files are those of the checkpoint. To record all that is what `--checkpoint-dir` costs. A failed job would also leave a copy of its memory, unasked, where promise 14 allows no file.

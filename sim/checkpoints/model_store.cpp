@@ -247,6 +247,11 @@ void ModelStore::search() {
       std::exchange(revision_, known.history.revision) != known.history.revision) {
     later([this, history = known.history] {
       disk_.branches.insert(history.branches.begin(), history.branches.end());
+      if (history.newest().restored == 0) {
+        ModelDisk::Folder& start = disk_.folders[start_of_run(history.newest().next)];
+        start.parts[self_];
+        start.parts_written = view_.node_count();
+      }
       record_commit(history.source, history.source_parts.count);
       if (history.source_parts.count > 0 && !disk_.folders.contains(history.source))
         disk_.folders[history.source].parts_written = history.source_parts.count;

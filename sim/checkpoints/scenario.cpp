@@ -168,6 +168,7 @@ bool Job::lacks_most_of_a_flush() {
   std::map<Flush, std::pair<std::size_t, std::size_t>> held_and_written;
   for (const ModelStore* store : live()) {
     for (const auto& [flush, folder] : store->disk().folders) {
+      if (!flush.version) continue;
       auto& [held, written] = held_and_written[flush];
       held += folder.parts.size();
       written = std::max<std::size_t>(written, folder.parts_written);

@@ -113,10 +113,9 @@ std::optional<Version> VersionDiscovery::search_disk(RestoreScope scope) {
                                   ". The newest checkpoint may be there. Resume without that "
                                   "node, or take what the others have with tocsin_restore_older");
   }
-  if (!result.lost || scope == RestoreScope::any) return std::nullopt;
-  if (result.is_void) throw RecoveryError(TOCSIN_ERR_LOST, store::describe_void(result.lost));
-  if (result.parts_written > 0)
-    throw RecoveryError(TOCSIN_ERR_LOST, store::describe_missing_disks(result));
+  if (!result.has_loss() || scope == RestoreScope::any) return std::nullopt;
+  if (const std::string refusal = store::describe_refusal(result); !refusal.empty())
+    throw RecoveryError(TOCSIN_ERR_LOST, refusal);
   report_loss(result.lost, result.lost_shards);
 }
 

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* commit_record = "committed";
 constexpr const char* salvage_record = "salvaged";
+constexpr const char* start_prefix = ".tocsin-start.";
 
 // Files are read, written and flushed in steps of this size, so that a slow disk shows progress.
 constexpr std::uint64_t step_size = 4 << 20;
@@ -156,7 +157,8 @@ FoundFlush examine_flush(const Flush& flush, const fs::path& folder) {
     const std::string name = file->path().filename();
     if (const auto seat = parse_part_name(name)) found.seats.push_back({*seat, *seat});
     if (const auto seat = parse_part_name(name, "late-")) found.uncounted.push_back({*seat, *seat});
-    if (const auto count = parse_count_record(name)) found.parts_written = *count;
+    if (const auto count = parse_count_record(name))
+      found.parts_written = std::max(found.parts_written, *count);
     found.is_salvaged |= name == salvage_record;
   }
   found.seats = unite(std::move(found.seats), {});
@@ -189,6 +191,7 @@ bool is_private(const Descriptor& file, const Descriptor& folder, uid_t user,
 }
 
 std::string name_of(const Flush& flush) {
+  if (!flush.version) return fmt::format("{}{:x}", start_prefix, flush.begun);
   return fmt::format("version-{}.ranks-{}.{:x}.{:x}.{:x}", flush.version.label,
                      flush.version.shard_count, flush.version.stamp, flush.begun,
                      static_cast<std::uint64_t>(flush.version.job));
@@ -198,6 +201,9 @@ std::optional<Flush> parse_flush_name(std::string_view name) {
   Flush flush;
   Version& version = flush.version;
   std::string_view rest = name;
+  if (take_number(rest, start_prefix, flush.begun, 16))
+    return flush && flush.begun <= INT64_MAX && name_of(flush) == name ? std::optional(flush)
+                                                                       : std::nullopt;
   std::uint64_t job = 0;
   const bool parsed = take_number(rest, "version-", version.label) &&
                       take_number(rest, ".ranks-", version.shard_count) &&
@@ -214,7 +220,8 @@ std::optional<Flush> parse_flush_name(std::string_view name) {
 std::vector<Flush> flushes_in(int folder) {
   std::vector<Flush> flushes;
   for (const std::string& name : names_in(folder)) {
-    if (const std::optional<Flush> flush = parse_flush_name(name)) flushes.push_back(*flush);
+    if (const std::optional<Flush> flush = parse_flush_name(name); flush && flush->version)
+      flushes.push_back(*flush);
   }
   return flushes;
 }
@@ -339,6 +346,17 @@ void Folder::record_salvage(const Flush& flush) const {
   });
 }
 
+void Folder::record_start(const Flush& start, NodeId self, const View& view) const {
+  remove_if([&](const FoundFlush& found) { return found.flush < start; });
+  files_.run([&] {
+    const Descriptor own = make_to_change(open(FolderUse::write), start);
+    make_record(own.get(), path_of(start) / count_record(view.node_count()));
+    make_record(own.get(), path_of(start, self));
+    for (const NodeId node : view.evicted()) make_record(own.get(), path_of(start, node));
+    sync_folder(own.get(), path_of(start));
+  });
+}
+
 void Folder::record_history(const History& history) const {
   files_.run([&] {
     const OpenFolder folder = open(FolderUse::write);
@@ -390,12 +408,14 @@ void Folder::remove(const Flush& flush) const {
 void Folder::remove_if(const std::function<bool(const FoundFlush&)>& is_useless) const {
   try {
     const OpenFolder folder = open(FolderUse::remove);
-    for (const Flush& flush : flushes_in(folder.handle.get())) {
-      const fs::path route = fs::path(path_through(folder.handle.get())) / name_of(flush);
-      const FoundFlush found{.flush = flush,
+    for (const std::string& name : names_in(folder.handle.get())) {
+      const std::optional<Flush> flush = parse_flush_name(name);
+      if (!flush) continue;
+      const fs::path route = fs::path(path_through(folder.handle.get())) / name;
+      const FoundFlush found{.flush = *flush,
                              .is_committed = has_commit_record(route),
                              .is_salvaged = ::access((route / salvage_record).c_str(), F_OK) == 0};
-      if (is_useless(found)) remove(flush);
+      if (is_useless(found)) remove(*flush);
     }
   } catch (const Error&) {
     // The folder is gone, or is not this node's to change.

@@ -7,6 +7,7 @@
 //                                              /late-7      empty; part 7 was not among those
 //                                              /salvaged    empty; see salvage.hpp
 //                                              /claim-*     empty; see room_check.hpp
+//   .tocsin-start.<begun>/part-17, written-20               empty; see `start_of_run`
 //   .tocsin-branch.<next>.<restored>                        empty; see checkpoints/history.hpp
 //
 // A node writes what it holds and reads any part that it can see, so it never needs to know whether
@@ -33,6 +34,7 @@ namespace tocsin::store {
 [[nodiscard]] std::string name_of(const Flush& flush);
 [[nodiscard]] std::optional<Flush> parse_flush_name(std::string_view name);
 
+// Only those of versions, and not the start of a run.
 [[nodiscard]] std::vector<Flush> flushes_in(int folder);
 
 enum class FolderUse { read, write, remove };
@@ -76,6 +78,8 @@ class Folder {
   // the folder meanwhile, and a slower node has made it again for its own part.
   void require_part(const Flush& flush, NodeId seat) const;
   void record_salvage(const Flush& flush) const;
+  // An evicted node can take part in no flush, so this adds its part beside that of `self`.
+  void record_start(const Flush& start, NodeId self, const View& view) const;
   void record_history(const History& history) const;
 
   // Several nodes may do these at once. Errors are ignored.

@@ -118,6 +118,13 @@ void Loader::record(const History& history) {
   disk_.run(
       "note which checkpoint the job goes on from in",
       [history](Disk::Access& access) { access.folder.record_history(history); }, done);
+  if (history.newest().restored != 0 || context_.watermarks().written) return;
+  // The job does not wait for this record, which only a salvage needs.
+  disk_.run("note the start of the run in",
+            [start = checkpoints::start_of_run(history.newest().next), self = context_.self,
+             view = context_.view](Disk::Access& access) {
+              access.folder.record_start(start, self, view);
+            });
 }
 
 void Loader::on_seat(const DecisionId& order, Seat seat) {

@@ -15,13 +15,13 @@ constexpr Duration layout_patience = 8s;
 
 std::string failure_of(const Watermarks& watermarks) {
   const SearchResult& result = watermarks.search_result;
-  if (!result.lost || !result.failure.empty()) return result.failure;
-  if (result.is_void) return describe_void(result.lost);
-  if (result.parts_written > 0) return describe_missing_disks(result);
+  if (!result.has_loss() || !result.failure.empty()) return result.failure;
+  if (std::string refusal = describe_refusal(result); !refusal.empty()) return refusal;
   return fmt::format(
-      "checkpoint {} is lost: {} of its {} shards have no good copy in the memory of a live node{}",
+      "checkpoint {} is lost: {} of its {} shards have no good copy in the memory of a live "
+      "node{}{}",
       result.lost.label, result.lost_shards, result.lost.shard_count,
-      watermarks.folder.empty() ? "" : ", or on disk");
+      watermarks.folder.empty() ? "" : ", or on disk", describe_way_forward(result));
 }
 
 }  // namespace

@@ -27,14 +27,16 @@ std::vector<Part> parts_to_salvage(const ServerContext& context) {
   return parts;
 }
 
-// A search takes a salvaged version only beside an older one that is committed. So this is false
-// if the others have gone on to a newer flush, or have finished the job and removed all.
+// A search takes a salvaged version only beside an older one that is committed, or the start of the
+// run. So this is false if the others have gone on to a newer flush, or have finished the job and
+// removed all.
 bool is_of_use(const Folder& folder, const Version& version) {
-  Version newest;
+  std::optional<Version> newest;
   for (const FoundFlush& found : folder.list().flushes) {
-    if (found.is_committed) newest = std::max(newest, found.flush.version);
+    if (found.is_committed || !found.flush.version)
+      newest = std::max(newest, std::optional(found.flush.version));
   }
-  return newest && newest < version;
+  return newest && *newest < version;
 }
 
 }  // namespace

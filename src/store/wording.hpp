@@ -15,26 +15,10 @@ namespace tocsin::store {
   return fmt::format("{} MiB", ((bytes - 1) >> 20) + 1);
 }
 
-[[nodiscard]] inline std::string describe_void(const checkpoints::Version& version) {
-  return fmt::format(
-      "checkpoint {} was given up by a later run, which left none of its own on these disks. To "
-      "start over, remove the folder on every node; to go on from that checkpoint all the same, "
-      "remove the files .tocsin-branch.* in it",
-      version.label);
-}
-
-[[nodiscard]] inline std::string describe_missing_disks(const checkpoints::SearchResult& result) {
-  std::string found;
-  for (const auto [first, last] : result.parts_found) {
-    found += fmt::format("{}{}", found.empty() ? "" : ",", first);
-    if (last != first) found += fmt::format("-{}", last);
-  }
-  return fmt::format(
-      "checkpoint {0} is lost, or may not be the newest: {1} nodes wrote a part of it, and these "
-      "disks have only {2}. Resume with more than half of those disks. If the rest are gone for "
-      "good, and held nothing newer, remove version-{0}.*/written-{1} in the folder on every node",
-      result.lost.label, result.parts_written,
-      found.empty() ? "its commit record" : "part " + found);
-}
+// Why a search has read no version although the disks show one, and what to do. Empty if it has
+// tried, and found shards missing.
+[[nodiscard]] std::string describe_refusal(const checkpoints::SearchResult& result);
+// A sentence to follow any report of a loss. Empty unless a newer version has been given up.
+[[nodiscard]] std::string describe_way_forward(const checkpoints::SearchResult& result);
 
 }  // namespace tocsin::store

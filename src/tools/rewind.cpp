@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <map>
 
 #include "base/error.hpp"
 #include "store/folder.hpp"
@@ -19,7 +19,8 @@ The job's own command then goes on from the last one from before, and takes its 
 {}
 Examples:
   tocsin rewind saved
-      After you have ended the job. With a folder on each host, any one host of the next job will do.
+      After you have ended the job. With a folder on each host, use a host that
+      was in the job to its end, and will be in the next.
 )";
 
 // Records a branch of the run's history, as a job does that goes back to an older version
@@ -34,23 +35,31 @@ std::string rewind(const std::string& path) {
   const store::Folder folder(std::filesystem::absolute(path), files);
   const store::Folder::Contents contents = folder.list();
   auto history = checkpoints::History::from_records(contents.branches);
-  std::set<store::Version> versions;
-  store::Stamp last_stamp = history.newest().next;
+  std::map<store::Version, bool> versions;  // Whether this folder has all the parts of each.
+  store::Version salvaged;
   for (const store::FoundFlush& found : contents.flushes) {
     const store::Version& version = found.flush.version;
-    last_stamp = std::max({last_stamp, version.stamp, found.flush.begun});
-    if (found.is_committed && !history.voids(version)) versions.insert(version);
+    if (history.voids(version)) continue;
+    if (found.is_committed) versions[version] |= found.counted_parts() >= found.parts_written;
+    if (found.is_salvaged) salvaged = std::max(salvaged, version);
   }
+  const bool sees_all_disks = !versions.empty() && versions.rbegin()->second;
+  if (salvaged && versions.upper_bound(salvaged) == versions.end()) versions.try_emplace(salvaged);
   if (versions.empty()) throw Error(fmt::format("{} holds no checkpoint", path));
-  const store::Version newest = *versions.rbegin();
+  const store::Version newest = versions.rbegin()->first;
   if (versions.size() == 1)
     throw Error(fmt::format("{} holds no checkpoint older than {}", path, newest.label));
 
-  const store::Version fallback = *std::next(versions.rbegin());
-  history.add({.next = last_stamp + 1, .restored = fallback.stamp});
+  // This disk may have been left behind, so the branch voids nothing newer than the disk shows.
+  const store::Version fallback = std::next(versions.rbegin())->first;
+  history.add(
+      {.next = std::max(newest.stamp + 1, history.newest().next), .restored = fallback.stamp});
   folder.record_history(history);
-  return fmt::format("The run will go on from checkpoint {}, in place of {}.", fallback.label,
-                     newest.label);
+  return fmt::format("The run will go on from checkpoint {}, in place of {}.{}", fallback.label,
+                     newest.label,
+                     sees_all_disks ? ""
+                                    : "\nBut if other hosts have a newer one, it goes on from "
+                                      "that. Then rewind on one of those.");
 }
 
 }  // namespace

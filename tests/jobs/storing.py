@@ -39,6 +39,15 @@ def go_to_stage(job, stage):
     job.wait_for_output(f"^holding stage={stage}")
 
 
+def damage(file, offset):
+    """Overwrites a few bytes as a failing disk does, without changing the file's time."""
+    before = file.stat()
+    with file.open("r+b") as opened:
+        opened.seek(offset)
+        opened.write(b"damage")
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
 def keepers(job):
     """The id of the live thread of each keeper of `fills_memory`. /proc shows nothing of the first, which has exited."""
     threads = [int(path.name) for pid in processes.everyone() if processes.read(pid, "comm") == "tocsin-keeper\n"

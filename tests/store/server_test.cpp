@@ -611,5 +611,29 @@ TEST_P(CheckpointServerTest, AFolderThatCannotBeWrittenIsReportedAndTriedAgain) 
   EXPECT_EQ(servers.await(1, version(2, 4), disk), confirmed);
 }
 
+TEST_P(CheckpointServerTest, AWaitThatBeginsAfterAFlushHasFailedGetsATryOfItsOwn) {
+  std::ofstream(scratch_ + "/made") << "a file, in the way";
+  ServerCluster servers(4, folder_);
+  save(servers, version(1, 4));
+  const Await wait{.version = version(1, 4), .level = disk, .retries = true};
+  ASSERT_EQ(servers.await(1, wait.version, disk), failed);
+  const Flush first = servers.status(1).flush_failure.flush;
+  EXPECT_GT(servers.ask(1, wait).response.status.flush_failure.flush, first);
+
+  fs::remove(scratch_ + "/made");
+  EXPECT_EQ(servers.ask(1, wait).response.status.state_of(wait.version, disk), confirmed);
+}
+
+TEST_P(CheckpointServerTest, AWaitAfterTheLossOfADiskEndsOnlyWithAFlushToTheOthers) {
+  ServerCluster servers(6, scratch_ + "/disk%");
+  save(servers, version(1, 6));
+  ASSERT_EQ(servers.await(5, version(1, 6), disk), confirmed);
+  for (const std::size_t node : {0, 1, 2}) {
+    servers.evict(node);
+    ASSERT_EQ(servers.await(5, version(1, 6), disk), confirmed);
+    EXPECT_EQ(servers.status(5).parts_written.count, 5 - node);
+  }
+}
+
 }  // namespace
 }  // namespace tocsin::store

@@ -90,6 +90,21 @@ const FoundFlush* find_with_majority(const Listing& listing, const Version& vers
   return nullptr;
 }
 
+// The newest of the records that `start_of_run` names, or null.
+const FoundFlush* find_start(const Listing& listing) {
+  const auto start = listing.flushes.lower_bound(start_of_run(UINT64_MAX));
+  return start != listing.flushes.end() ? &start->second : nullptr;
+}
+
+// A flush that may have its commit record on the missing disks, which hold most of it. Or null.
+const FoundFlush* find_absent_flush(const Listing& listing, const History& history) {
+  for (const auto& [flush, found] : listing.flushes) {
+    if (flush.version && !history.voids(flush.version) && !found.suffices_to_resume())
+      return &found;
+  }
+  return nullptr;
+}
+
 // Only the job's first branch continues what earlier jobs have left on the disks.
 History known_history(const RootStep& step) {
   if (step.watermarks.history.revision != 0) return step.watermarks.history;
@@ -102,12 +117,12 @@ History known_history(const RootStep& step) {
 
 // The flushes that an earlier job has kept beside `source`, oldest first. See fallbacks.hpp.
 std::vector<Flush> find_fallbacks(const RootStep& step, const History& history,
-                                  const Flush& source) {
+                                  const Version& source) {
   std::set<Flush> older;
   for (const DiskReport& disk : step.job.disks) {
     for (const FoundFlush& found : disk.flushes) {
       const Version& version = found.flush.version;
-      if (found.is_committed && version < source.version && !history.voids(version))
+      if (found.is_committed && version < source && !history.voids(version))
         older.insert(found.flush);
     }
   }
@@ -131,7 +146,7 @@ void branch(RootStep& step, History history, const SearchResult& result, const F
   history.needs_consent = watermarks.search.undoes_files;
   ++history.revision;
   if (watermarks.search.undoes_files)
-    watermarks.fallbacks = {history.revision, 0, find_fallbacks(step, history, source.flush)};
+    watermarks.fallbacks = {history.revision, 0, find_fallbacks(step, history, result.version)};
   watermarks.history = std::move(history);
 }
 
@@ -181,7 +196,7 @@ void SearchCoordinator::step(RootStep& step) {
   FoundFlush source;
   if (!choose(step, history, result, source)) return;
 
-  const bool begins_afresh = result.failure.empty() && (!result.lost || search.accepts_none);
+  const bool begins_afresh = result.failure.empty() && (!result.has_loss() || search.accepts_none);
   if (result.version || begins_afresh) {
     branch(step, history, result, source);
     if (awaits_record(step)) return;
@@ -241,13 +256,21 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
   // A salvaged flush has too few parts to rule out a newer one, so it relies on the committed one
   // before it for that. The job's next flush must then supersede the committed one.
   const FoundFlush* basis = knows_newest ? nullptr : find_with_majority(*listing, newest);
+  // With none before it, it needs all the disks that the run began on.
+  const FoundFlush* start = knows_newest || newest ? nullptr : find_start(*listing);
   const FoundFlush* doubted = nullptr;
   for (const auto& [flush, found] : listing->flushes) {
-    if (history.voids(flush.version)) continue;
+    if (!flush.version || history.voids(flush.version)) continue;
     const bool relies_on_basis = found.is_salvaged && basis != nullptr && flush.version > newest;
+    const bool relies_on_start = found.is_salvaged && start != nullptr;
+    if (relies_on_start && start->counted_parts() < start->parts_written) {
+      newest = flush.version;
+      doubted = start;
+      break;
+    }
     // A lost root may have flushed a version that the survivors never heard of, and abandoned.
-    const bool is_vouched_for = found.is_committed || relies_on_basis || flush.version == safe ||
-                                flush == watermarks.flushing.flush;
+    const bool is_vouched_for = found.is_committed || relies_on_basis || relies_on_start ||
+                                flush.version == safe || flush == watermarks.flushing.flush;
     if (!is_vouched_for || (flush.version < newest && !accepts_older)) continue;
     // The disks that are missing may have gone on to a newer version without these. A majority of
     // an older flush does not rule that out, even if it is of the same version.
@@ -272,13 +295,22 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     if (stalled != nullptr && stalled->failure.empty()) return false;
     result.failure = stalled != nullptr ? stalled->failure : attempts_.failure;
   }
+  if (!newest) {
+    doubted = find_absent_flush(*listing, history);
+    if (doubted != nullptr) newest = doubted->flush.version;
+  }
   // If all versions are void, only the user knows whether the job was meant to begin afresh.
   result.lost = newest ? newest : newest_void;
   if (doubted != nullptr) {
     result.parts_written = doubted->parts_written;
     result.parts_found = subtract(doubted->seats, doubted->uncounted);
+    result.counts_start = doubted == start;
   }
-  result.is_void = history.voids(result.lost);
+  if (history.voids(result.lost))
+    result.given_up = result.lost;
+  else if (!knows_newest && newest_void > result.lost)
+    result.given_up = newest_void;
+  result.has_vanished = !result.lost && history.newest().restored != 0;
   result.lost_shards = attempts_.lost_shards.value_or(result.lost.shard_count -
                                                       count_of(step.job.shards_held(result.lost)));
   return true;

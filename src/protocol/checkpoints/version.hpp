@@ -66,4 +66,8 @@ struct Flush {
   return {layout.version, layout.stamp};
 }
 
+// A run that begins afresh leaves a flush of no version, with an empty part for each node. Until
+// the first real flush replaces it, that shows whether a later job has all of the run's disks.
+[[nodiscard]] inline Flush start_of_run(Stamp first) { return {{}, first}; }
+
 }  // namespace tocsin::checkpoints

@@ -23,8 +23,8 @@ bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
   if (fallbacks.contains(flush)) return false;
   const bool is_settled = history_settled == history.revision;
   if (is_settled && (history.voids(flush.version) || flush < history.source)) return true;
-  const bool is_vouched_for =
-      has_commit_record || flush == written || flush == on_disk || flush == history.source;
+  const bool is_vouched_for = has_commit_record || !flush.version || flush == written ||
+                              flush == on_disk || flush == history.source;
   return !is_vouched_for &&
          (flush == previous ||
           (is_settled && flush.begun < history.newest().next && flush != flushing.flush));
@@ -46,7 +46,7 @@ Flush Watermarks::flush_to_supersede() const {
 
 bool Watermarks::must_supersede(const Flush& older) const {
   const Flush confirmed = flush_to_supersede();
-  return older == confirmed || (older > std::max(confirmed, history.source) &&
+  return older == confirmed || (older.version && older > std::max(confirmed, history.source) &&
                                 older < flushing.flush && !history.voids(older.version));
 }
 

@@ -137,18 +137,25 @@ struct SearchResult {
   Directory holders;  // Of that version's shards, in memory.
   Version lost;       // If none could: the newest that was ever committed, if there is one.
   std::uint32_t lost_shards = 0;
-  bool is_void = false;    // `lost` may be whole, but a job has gone back past it.
+  // The newest committed version that a job or `tocsin rewind` has gone back past, unless `lost` is
+  // newer. It may be whole.
+  Version given_up;
   std::string failure;     // A disk that may hold a newer version has failed, or memory ran out.
   Stamp newest_stamp = 0;  // Of any version, flush or branch that was seen.
   // If not 0, `lost` was not read: of this many parts, too few are there to rule out a newer one.
   std::uint32_t parts_written = 0;
   ShardRanges parts_found;
+  bool counts_start = false;  // Those are parts of the run's start, since `lost` is only salvaged.
+  // No version is left, but a branch shows that a job had resumed from one.
+  bool has_vanished = false;
+
+  [[nodiscard]] bool has_loss() const { return lost || has_vanished; }
 
   friend auto operator<=>(const SearchResult&, const SearchResult&) = default;
   static auto fields(auto& self) {
     return std::tie(self.search, self.version, self.holders, self.lost, self.lost_shards,
-                    self.is_void, self.failure, self.newest_stamp, self.parts_written,
-                    self.parts_found);
+                    self.given_up, self.failure, self.newest_stamp, self.parts_written,
+                    self.parts_found, self.counts_start, self.has_vanished);
   }
 };
 

@@ -1,11 +1,15 @@
 """Nodes that exit for want of a majority first write what they hold of the newest checkpoint."""
 
 import re
+import shutil
+import signal
+import subprocess
 
 import pytest
-from harness import FENCED_STATUS
+from harness import FENCED_STATUS, processes, tool
 from harness.disks import LoopDisk
 from protecting import ORDINARY, check_files, finish, needs_images
+from storing import ON_DEMAND, begin_checkpoint, checkpoint, thread_held
 
 pytestmark = needs_images
 
@@ -69,3 +73,55 @@ def test_a_minority_adds_nothing_to_the_folder_of_a_job_that_has_finished_withou
     job.wait_until(lambda: job.events("rollback"), "a rollback")
     check_files(job, 3, finish(job, 3))
     assert job.launchers[2].returncode == FENCED_STATUS and not list(disk.path.glob("saved/version-*"))
+
+
+def start_three(job, folder):
+    job.launchers.clear()
+    for node in range(3):
+        job.start_node(node, flags=["--checkpoint-dir", folder.replace("%", str(node))])
+
+
+def salvage_on_node_0(job, folder, version):
+    """The other two nodes are lost once that version is confirmed in memory. Their disks have yet to take it."""
+    job.plan(ORDINARY, "files", ranks=3, nodes=3, flags=[*ON_DEMAND, "--outage-timeout", "6s"])
+    start_three(job, folder)
+    job.wait_until(lambda: len(list(job.folder.glob("saved*/.tocsin-start.*/part-*"))) == 3, "the record of the start")
+    for _ in range(version - 1):
+        checkpoint(job)
+    others = job.node_pids(1, 2)
+    with thread_held(job.agent_pid(1), "checkpoint-disk"), thread_held(job.agent_pid(2), "checkpoint-disk"):
+        command = begin_checkpoint(job)
+        job.wait_until(lambda: newest(job, "in_memory") == version, "the confirmation")
+        processes.send(others, signal.SIGSTOP)
+    job.kill_nodes(1, 2)
+    command.kill()
+    assert job.wait() == FENCED_STATUS and newest(job, "on_disk") == version - 1
+
+
+@pytest.mark.parametrize("folder", ["saved", "saved.%"])
+def test_a_checkpoint_is_salvaged_before_the_first_flush(job, folder):
+    salvage_on_node_0(job, folder, 1)
+    start_three(job, folder)
+    job.wait_for_output("resuming from checkpoint 1 ")
+    check_files(job, 3, finish(job, 3))
+    assert not list(job.folder.glob("saved*/.tocsin-start.*"))
+
+
+def test_such_a_checkpoint_is_not_passed_off_as_the_newest_without_the_other_disks(job):
+    salvage_on_node_0(job, "saved.%", 1)
+    shutil.rmtree(job.folder / "saved.1")
+    start_three(job, "saved.%")
+    assert job.wait() == 1 and "only 2 of that run's 3 nodes" in job.stderr
+    for record in job.folder.glob("saved.*/.tocsin-start.*/written-*"):  # As the message advises.
+        record.unlink()
+    start_three(job, "saved.%")
+    job.wait_for_output("resuming from checkpoint 1 ")
+    check_files(job, 3, finish(job, 3))
+
+
+def test_a_rewind_gives_up_only_the_salvaged_checkpoint(job):
+    salvage_on_node_0(job, "saved", 2)
+    assert "from checkpoint 1, in place of 2" in subprocess.check_output([tool("tocsin"), "rewind", "saved"], cwd=job.folder, text=True)
+    start_three(job, "saved")
+    job.wait_for_output("resuming from checkpoint 1 ")
+    check_files(job, 3, finish(job, 3))

@@ -1,0 +1,90 @@
+"""A version is on disk only if this job has written all of it, on the disks that it has now (promise 12)."""
+
+import os
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from harness import program
+from recovering import checkpoints, confirmed, finish, wait_until_running_without
+from storing import damage
+
+TABLE = program("saves_table")
+
+
+def restored_by(job):
+    return {record["version"] for record in job.records("restored")}
+
+
+def test_no_later_version_depends_on_a_file_of_an_older_one(run, tmp_path):
+    assert run(TABLE, tmp_path / "saved", 3).status == 0
+    (newest,) = tmp_path.glob("saved/version-3.*")
+    assert {file.name for file in newest.iterdir() if file.stat().st_size} == {"part-0"}
+    assert restored_by(run(TABLE, tmp_path / "saved", 0)) == {3}
+
+
+@pytest.mark.parametrize("damaged, offset", [(None, 0), ("part-0", 25), ("base-0", 1 << 20)], ids=["whole", "bad map", "bad base"])
+def test_a_flush_of_changes_by_release_0_3_0_is_restored_and_replaced(run, tmp_path, damaged, offset):
+    """That release made the archive's folder, with `mpiexec -n 2 --local-nodes 2 saves_table saved 2`."""
+    with tarfile.open(Path(__file__).with_name("delta-0.3.0.tar.xz")) as archive:
+        archive.extractall(tmp_path)
+    (old,) = tmp_path.glob("saved/version-2.*")
+    assert {part.read_bytes()[:8] for part in old.glob("part-*")} == {b"TOCSIND1"}
+    if damaged:
+        damage(old / damaged, offset)
+    job = run(TABLE, tmp_path / "saved", 1, ranks=2, nodes=2)
+    assert job.status == 0 and restored_by(job) == {2}
+    assert bool(confirmed(job, "bad_copy")) == bool(damaged) and not old.exists()
+
+
+@pytest.fixture
+def resume(run, tmp_path):
+    return lambda: run(*checkpoints(folder=tmp_path / "disk%", steps=0), ranks=5, nodes=5)
+
+
+def test_a_resume_spreads_a_version_that_one_disk_holds(run, resume, tmp_path):
+    assert run(*checkpoints(folder=tmp_path / "disk0", steps=10), ranks=5, nodes=5).status == 0
+    assert confirmed(resume(), "on_disk") == [10]
+    shutil.rmtree(tmp_path / "disk0")
+    assert restored_by(resume()) == {10}
+
+
+def test_a_resume_replaces_parts_whose_copies_are_cut_off(run, resume, tmp_path):
+    assert run(*checkpoints(folder=tmp_path / "disk%", steps=10), ranks=5, nodes=5).status == 0
+    for part in tmp_path.glob("disk*/version-*/part-*"):  # A node's own shard is the first third.
+        os.truncate(part, part.stat().st_size // 2)
+    assert confirmed(resume(), "on_disk") == [10]
+    shutil.rmtree(tmp_path / "disk4")
+    assert restored_by(resume()) == {10}
+
+
+def test_no_job_begins_afresh_on_disks_that_show_a_version_and_lack_it(run, resume, tmp_path):
+    def remove(pattern):
+        for file in tmp_path.glob(f"disk*/{pattern}"):
+            file.unlink()
+
+    assert run(*checkpoints(folder=tmp_path / "disk%", steps=10), ranks=5, nodes=5).status == 0
+    assert restored_by(resume()) == {10}
+    remove("version-*/part-*")  # This leaves what a disk has that took no part in the flush.
+    remove("version-*/committed")
+    for cure in ("version-10.*/written-5", ".tocsin-branch.*"):
+        refused = resume()
+        assert refused.status == 3 and cure in refused.stderr
+        remove(cure)
+    assert restored_by(resume()) == {-1}
+
+
+@pytest.mark.parametrize("folder, flushes_for_each_loss", [("disk%", 1), ("shared", 0)])
+def test_a_version_is_written_again_whenever_a_disk_of_it_is_lost(job, run, tmp_path, folder, flushes_for_each_loss):
+    job.start(*checkpoints(folder=tmp_path / folder, last=10), ranks=5, nodes=5)
+    job.wait_until(lambda: confirmed(job, "on_disk"), "the checkpoint")
+    for node in (1, 2, 3):
+        job.kill_nodes(node)
+        wait_until_running_without(job, node)
+        shutil.rmtree(tmp_path / f"disk{node}", ignore_errors=True)
+        job.wait_until(lambda: len(confirmed(job, "copied_afresh")) >= node, "new copies")
+        job.wait_until(lambda: len(confirmed(job, "on_disk")) > node * flushes_for_each_loss, "the flush")
+    finish(job, 5)
+    assert confirmed(job, "on_disk") == [10] * (1 + 3 * flushes_for_each_loss)
+    assert restored_by(run(*checkpoints(folder=tmp_path / folder, steps=0), ranks=5, nodes=5)) == {10}
