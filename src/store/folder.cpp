@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr const char* commit_record = "committed";
 constexpr const char* salvage_record = "salvaged";
 constexpr const char* start_prefix = ".tocsin-start.";
+constexpr const char* start_part_prefix = "node-";
 
 // Files are read, written and flushed in steps of this size, so that a slow disk shows progress.
 constexpr std::uint64_t step_size = 4 << 20;
@@ -112,6 +113,10 @@ std::optional<std::uint16_t> parse_part_name(std::string_view name,
   return parsed && seat < UINT16_MAX ? std::optional(seat) : std::nullopt;
 }
 
+const char* part_prefix_of(const Flush& flush) {
+  return flush.version ? "part-" : start_part_prefix;
+}
+
 std::string count_record(std::uint32_t parts_written) {
   return fmt::format("written-{}", parts_written);
 }
@@ -140,7 +145,8 @@ std::optional<Branch> parse_branch_name(std::string_view name) {
 bool is_part_of_flush(std::string_view name) {
   return name == commit_record || name == salvage_record || parse_count_record(name) ||
          parse_part_name(name) || parse_part_name(name, "base-") ||
-         parse_part_name(name, "late-") || RoomCheck::is_claim(name);
+         parse_part_name(name, "late-") || parse_part_name(name, start_part_prefix) ||
+         RoomCheck::is_claim(name);
 }
 
 // If the lookup fails for another reason, the record may exist: assume that it does.
@@ -155,7 +161,8 @@ FoundFlush examine_flush(const Flush& flush, const fs::path& folder) {
   for (fs::directory_iterator file(folder, error), end; !error && file != end;
        file.increment(error)) {
     const std::string name = file->path().filename();
-    if (const auto seat = parse_part_name(name)) found.seats.push_back({*seat, *seat});
+    if (const auto seat = parse_part_name(name, part_prefix_of(flush)))
+      found.seats.push_back({*seat, *seat});
     if (const auto seat = parse_part_name(name, "late-")) found.uncounted.push_back({*seat, *seat});
     if (const auto count = parse_count_record(name))
       found.parts_written = std::max(found.parts_written, *count);
@@ -477,8 +484,9 @@ void Folder::read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
 fs::path Folder::path_of(const Flush& flush) const { return path_ / name_of(flush); }
 
 fs::path Folder::path_of(const Flush& flush, NodeId seat, PartFile which) const {
-  return path_of(flush) /
-         fmt::format("{}-{}", which == PartFile::part ? "part" : "base", index_of(seat));
+  return path_of(flush) / fmt::format("{}{}",
+                                      which == PartFile::part ? part_prefix_of(flush) : "base-",
+                                      index_of(seat));
 }
 
 }  // namespace tocsin::store

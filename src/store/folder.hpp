@@ -7,7 +7,7 @@
 //                                              /late-7      empty; part 7 was not among those
 //                                              /salvaged    empty; see salvage.hpp
 //                                              /claim-*     empty; see room_check.hpp
-//   .tocsin-start.<begun>/part-17, written-20               empty; see `start_of_run`
+//   .tocsin-start.<begun>/node-17, written-20               empty; see `start_of_run`
 //   .tocsin-branch.<next>.<restored>                        empty; see checkpoints/history.hpp
 //
 // A node writes what it holds and reads any part that it can see, so it never needs to know whether

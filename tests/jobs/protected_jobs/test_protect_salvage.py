@@ -85,7 +85,7 @@ def salvage_on_node_0(job, folder, version):
     """The other two nodes are lost once that version is confirmed in memory. Their disks have yet to take it."""
     job.plan(ORDINARY, "files", ranks=3, nodes=3, flags=[*ON_DEMAND, "--outage-timeout", "6s"])
     start_three(job, folder)
-    job.wait_until(lambda: len(list(job.folder.glob("saved*/.tocsin-start.*/part-*"))) == 3, "the record of the start")
+    job.wait_until(lambda: len(list(job.folder.glob("saved*/.tocsin-start.*/node-*"))) == 3, "the record of the start")
     for _ in range(version - 1):
         checkpoint(job)
     others = job.node_pids(1, 2)
