@@ -66,7 +66,9 @@ struct Briefing {
   std::array<char, 64> file{};  // A path to the rank's shard.
   std::uint64_t end = 0;        // Of what the shard holds so far.
   FixedList<pid_t, image::relatives_max> pids;
-  FixedList<image::Inode, 1024> inodes;  // Of the files that several members have open.
+  // Of the files that several members have open. A pair of sockets goes by the lower of its two. A
+  // pipe or a pair of which the family has only one end has zeros here.
+  FixedList<image::Inode, 1024> inodes;
   // Those of pipes are left out: each worker of a pool has the pipes of all workers before it.
   FixedList<Holding, 4096> holdings;
 };

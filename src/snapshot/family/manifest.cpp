@@ -14,7 +14,7 @@ namespace tocsin::snapshot::family {
 namespace {
 
 struct Label {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'F', 'a', 'm', '3'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'F', 'a', 'm', '4'};
   static constexpr std::uint64_t size_max = 16 << 20;
 
   std::array<char, 8> magic = current_magic;

@@ -44,7 +44,7 @@ struct Member {
 struct SharedDescriptor {
   std::uint32_t member = 0;
   int number = 0;
-  std::uint32_t file = 0;         // The same for all descriptors of one inode.
+  std::uint32_t file = 0;         // The same for all descriptors of one inode or socket pair.
   std::uint32_t description = 0;  // The same for all that share an offset.
 
   static auto fields(auto& self) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/kcmp.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -50,6 +51,7 @@ struct OpenDescriptor {
   Inode inode;
   mode_t type = 0;            // Zero for an eventfd and its like, all of which have one inode.
   std::string kernel_object;  // Which of those it is, such as "anon_inode:[eventfd]".
+  bool is_named = false;
 };
 
 std::vector<OpenDescriptor> descriptors_of(pid_t process) {
@@ -65,14 +67,10 @@ std::vector<OpenDescriptor> descriptors_of(pid_t process) {
     descriptors.push_back({*number,
                            {status.st_dev, status.st_ino},
                            is_kernel_object ? 0 : status.st_mode & S_IFMT,
-                           is_kernel_object ? target : ""});
+                           is_kernel_object ? target : "",
+                           target.starts_with('/')});
   }
   return descriptors;
-}
-
-int flags_of(pid_t process, int number) {
-  const ShortText path("/proc/{}/fdinfo/{}", process, number);
-  return static_cast<int>(image::read_field(path.c_str(), "flags:", 8).value_or(0));
 }
 
 std::vector<pid_t> children_of(pid_t process) {
@@ -130,6 +128,36 @@ std::uint32_t index_of_member(const Manifest& manifest, pid_t pid) {
   return std::ranges::find(manifest.members, pid, &Member::pid) - manifest.members.begin();
 }
 
+using Holders = std::vector<std::pair<pid_t, OpenDescriptor>>;
+
+// Adds the descriptors of a pipe or a pair of sockets. False if the family has only one end of it,
+// so that a stranger may have the other. A named pipe's holders are searched for separately.
+bool add_stream(Manifest& manifest, std::uint32_t file, const Holders& holders) {
+  struct Description {
+    pid_t pid = 0;
+    int number = 0;
+    std::uint32_t id = 0;
+  };
+  // Other ranks may be using this stream, so its flags are left alone. Where kcmp is forbidden, all
+  // descriptors of an end that have the same flags count as one description.
+  std::map<std::pair<Inode, int>, std::vector<Description>> by_flags;
+  std::set<std::pair<Inode, int>> ends;
+  for (const auto& [pid, descriptor] : holders) {
+    const int flags = flags_of(pid, descriptor.number) & (O_ACCMODE | O_NONBLOCK);
+    ends.emplace(descriptor.inode, flags & O_ACCMODE);
+    const Description own{pid, descriptor.number,
+                          static_cast<std::uint32_t>(manifest.shared.size())};
+    std::vector<Description>& alike = by_flags[{descriptor.inode, flags}];
+    auto same = std::ranges::find_if(alike, [&](const Description& other) {
+      return image::system_call(SYS_kcmp, own.pid, other.pid, KCMP_FILE, own.number,
+                                other.number) <= 0;
+    });
+    if (same == alike.end()) same = alike.insert(same, own);
+    manifest.shared.push_back({index_of_member(manifest, pid), descriptor.number, file, same->id});
+  }
+  return ends.size() > 1 || holders.front().second.is_named;
+}
+
 }  // namespace
 
 Endowment survey_endowment(pid_t first) {
@@ -152,11 +180,17 @@ std::string name_of(pid_t process) {
 
 pid_t parent_of(pid_t process) { return ProcessStatus(process)[ProcessStatus::parent]; }
 
+int flags_of(pid_t process, int number) {
+  const ShortText path("/proc/{}/fdinfo/{}", process, number);
+  return static_cast<int>(image::read_field(path.c_str(), "flags:", 8).value_or(0));
+}
+
 bool is_in_container(pid_t process) {
-  return std::ranges::any_of(std::array{"ns/mnt", "ns/pid", "root"}, [&](const char* name) {
-    const std::string theirs = link_of(process, name);
-    return !theirs.empty() && theirs != link_of(::getpid(), name);
-  });
+  return std::ranges::any_of(std::array{"ns/mnt", "ns/pid", "ns/net", "root"},
+                             [&](const char* name) {
+                               const std::string theirs = link_of(process, name);
+                               return !theirs.empty() && theirs != link_of(::getpid(), name);
+                             });
 }
 
 bool has_changed_user(pid_t process) {
@@ -164,7 +198,8 @@ bool has_changed_user(pid_t process) {
     std::string identity;
     std::ifstream lines(ShortText("/proc/{}/status", each).c_str());
     for (std::string line; std::getline(lines, line);) {
-      if (line.starts_with("Uid:") || line.starts_with("Gid:")) identity += line;
+      if (line.starts_with("Uid:") || line.starts_with("Gid:") || line.starts_with("Groups:"))
+        identity += line;
     }
     return std::array{identity, link_of(each, "ns/user")};
   };
@@ -207,31 +242,37 @@ Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank) {
   return manifest;
 }
 
-void survey_holdings(Manifest& manifest, Briefing& briefing) {
+void survey_holdings(Manifest& manifest, Briefing& briefing, image::SocketPairs& socket_pairs) {
+  socket_pairs.forget_closed([&] {
+    std::set<Inode> open;
+    for (const Member& member : manifest.members) {
+      for (const OpenDescriptor& descriptor : descriptors_of(member.pid))
+        open.insert(descriptor.inode);
+    }
+    return open;
+  });
   if (manifest.members.size() == 1) return;
-  std::map<std::pair<Inode, std::string>, std::vector<std::pair<pid_t, OpenDescriptor>>> holders;
+  std::map<std::pair<Inode, std::string>, Holders> holders;
   for (const Member& member : manifest.members) {
     for (const OpenDescriptor& descriptor : descriptors_of(member.pid)) {
-      if (may_be_shared(descriptor, briefing.endowment))
-        holders[{descriptor.inode, descriptor.kernel_object}].emplace_back(member.pid, descriptor);
+      if (!may_be_shared(descriptor, briefing.endowment)) continue;
+      const Inode peer = socket_pairs.peer_of(descriptor.inode);
+      const Inode inode = peer != Inode{} ? std::min(descriptor.inode, peer) : descriptor.inode;
+      holders[{inode, descriptor.kernel_object}].emplace_back(member.pid, descriptor);
     }
   }
   bool has_room = true;
   for (const auto& [key, list] : holders) {
     if (list.front().first == list.back().first) continue;
     const auto file = static_cast<std::uint32_t>(briefing.inodes.count);
-    has_room &= briefing.inodes.add(key.first);
-    // A stream has no offset, and other ranks may be using this one, so its flags are left alone.
-    std::map<int, std::uint32_t> pipe_ends;
-    for (const auto& [pid, descriptor] : list) {
-      if (descriptor.type != S_IFIFO && descriptor.type != S_IFSOCK) {
-        has_room &= briefing.holdings.add({pid, descriptor.number, file});
-        continue;
-      }
-      const int flags = flags_of(pid, descriptor.number) & (O_ACCMODE | O_NONBLOCK);
-      const std::uint32_t end = pipe_ends.emplace(flags, manifest.shared.size()).first->second;
-      manifest.shared.push_back({index_of_member(manifest, pid), descriptor.number, file, end});
+    if (const mode_t type = list.front().second.type; type == S_IFIFO || type == S_IFSOCK) {
+      const bool is_whole = add_stream(manifest, file, list);
+      has_room &= briefing.inodes.add(is_whole ? key.first : Inode{});
+      continue;
     }
+    has_room &= briefing.inodes.add(key.first);
+    for (const auto& [pid, descriptor] : list)
+      has_room &= briefing.holdings.add({pid, descriptor.number, file});
   }
   if (!has_room)
     throw Error("shares too many open files with the processes beside it; have them close some");

@@ -6,6 +6,7 @@
 
 #include "snapshot/family/exchange.hpp"
 #include "snapshot/family/manifest.hpp"
+#include "snapshot/image/socket_pairs.hpp"
 
 namespace tocsin::snapshot::family {
 
@@ -15,7 +16,9 @@ namespace tocsin::snapshot::family {
 [[nodiscard]] std::string name_of(pid_t process);
 // Zero if it is gone.
 [[nodiscard]] pid_t parent_of(pid_t process);
-// Whether it has other mounts, another root or other pids than this process.
+// The status flags of one of its descriptors.
+[[nodiscard]] int flags_of(pid_t process, int number);
+// Whether it has other mounts, another root, another network or other pids than this process.
 [[nodiscard]] bool is_in_container(pid_t process);
 // Or its group, or its user namespace. A restore would give it those of mpiexec.
 [[nodiscard]] bool has_changed_user(pid_t process);
@@ -26,7 +29,7 @@ namespace tocsin::snapshot::family {
 [[nodiscard]] Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank);
 // Finds the descriptors of files that several members have open. Those of pipes and sockets go into
 // the manifest. The others go into `briefing`, for the relatives to find which share a description.
-void survey_holdings(Manifest& manifest, Briefing& briefing);
+void survey_holdings(Manifest& manifest, Briefing& briefing, image::SocketPairs& socket_pairs);
 // Adds those to the manifest, once the relatives have done so.
 void add_holdings(Manifest& manifest, const Briefing& briefing);
 

@@ -145,7 +145,8 @@ void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t da
   const sock_fprog filter = program.finish();
   system_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
   require_success(system_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                              SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_TSYNC, &filter),
+                              SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_TSYNC, &filter,
+                              0, SECCOMP_SET_MODE_FILTER, unwatched_mark),
                   "install a seccomp filter");
 }
 

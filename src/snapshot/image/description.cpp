@@ -108,6 +108,7 @@ void check_open_files(const Description& image) {
     previous = file.number;
     check_slice(image, file.path);
     check_slice(image, file.details);
+    check_slice(image, file.locks);
   }
   for (const OpenFile& file : image.open_files) {
     const OpenFile* other = image.find_open_file(file.other);
@@ -118,6 +119,8 @@ void check_open_files(const Description& image) {
       require(other != nullptr && other != &file && other->kind == file.kind, "a pair");
     }
     require(file.kind != Kind::timer || file.details.size == sizeof(itimerspec), "a timer");
+    require(file.kind != Kind::socket_pair || file.details.size >= sizeof(OpenFile::SocketState),
+            "a socket");
     require(file.kind == Kind::unlinked || file.contents_size == 0, "a file's contents");
   }
 }

@@ -138,7 +138,7 @@ MaybeObstacle describe_locks(Draft& draft, OpenFile& file) {
     if (const auto lock = parse_lock(*line)) draft.add_object(*lock);
   }
   if (lines.failed()) return cannot("read /proc/self/fdinfo");
-  file.details = draft.since(offset);
+  file.locks = draft.since(offset);
   return std::nullopt;
 }
 

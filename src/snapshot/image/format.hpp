@@ -12,6 +12,8 @@
 // enumeration in them may hold any value until description.hpp has checked it.
 #pragma once
 
+#include <sys/time.h>
+
 #include <array>
 #include <cstdint>
 
@@ -39,7 +41,7 @@ struct NumaHome {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'E'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'F'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -112,11 +114,11 @@ struct OpenFile {
     placeholder,
     inherited,    // The number under which the process was started with it.
     duplicate,    // The lower number that shares its open file description.
-    named,        // As `inherited`, or -1; the offset; an array of struct flock.
+    named,        // As `inherited`, or -1; the offset.
     unlinked,     // A lower number that has the same file open, or -1; the offset.
-    pipe,         // The other end, or -1 if that is closed; the capacity; the unread bytes.
+    pipe,         // The other end, or -1 if the process lacks it; the capacity; the unread bytes.
                   // A named one has its `path`.
-    socket_pair,  // As `pipe`; the socket's type; the unread bytes.
+    socket_pair,  // As `pipe`; the socket's type; a SocketState, and then the unread bytes.
     event,        // 1 for a semaphore; the count.
     timer,        // The clock; the expirations not yet read; a struct itimerspec.
     signals,      // Nothing; the mask.
@@ -137,6 +139,12 @@ struct OpenFile {
     std::uint32_t events = 0;
     std::uint64_t data = 0;
   };
+  struct SocketState {
+    timeval receive_timeout{};
+    timeval send_timeout{};
+    std::int32_t send_buffer_size = 0;
+    std::uint32_t has_input_ended = 0;  // By shutdown(2), or because the peer is closed.
+  };
 
   std::int32_t number = 0;
   Kind kind = Kind::placeholder;
@@ -146,13 +154,14 @@ struct OpenFile {
   std::uint64_t position = 0;
   std::uint64_t contents_size = 0;  // Of an unlinked file, whose bytes are in the image.
   std::uint64_t owner = 0;          // Of a named file.
-  // Of an unlinked file, which may yet be given a name. For a socket, its send buffer's size.
+  // Of an unlinked file, which may yet be given a name.
   // For a named file, 1 if it is open for writing and the offset is at its end.
   std::uint64_t mode = 0;
   std::uint64_t last_use = 0;  // Of an inherited file's offset. See offset_use.hpp.
   Inode unlinked;              // Of an unlinked file, so that its mappings can be found.
   Slice path;
   Slice details;
+  Slice locks;  // An array of struct flock. See fdinfo.hpp.
 
   [[nodiscard]] bool was_written_to_end() const { return kind == Kind::named && mode != 0; }
 };

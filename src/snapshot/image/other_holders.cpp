@@ -12,11 +12,6 @@
 namespace tocsin::image {
 namespace {
 
-// The search is slow, and a file without a name gains no holders. Its old name and its birth are
-// part of the key, because inode numbers are reused.
-std::array<std::size_t, 256> cleared_keys;
-std::size_t cleared_count = 0;
-
 bool holds(int pid, const HolderQuery& query, std::string_view path) {
   const Inode inode = query.inode;
   bool is_found = false;
@@ -41,16 +36,16 @@ bool is_of_frozen_node(int pid) {
              read_field(ShortText("/proc/{}/status", pid).c_str(), "TracerPid:").value_or(0));
 }
 
-std::optional<pid_t> find_holder(Inode inode, std::string_view path, std::span<const pid_t> exempt,
-                                 bool counts_mappings = false) {
-  HolderQuery query{inode, HolderQuery::hash_of(path), !exempt.empty(), counts_mappings};
+std::optional<pid_t> find_holder(Inode inode, std::string_view path, bool counts_mappings) {
+  HolderQuery query{inode, HolderQuery::hash_of(path), counts_mappings};
   system_call(SYS_write, HolderQuery::address, &query, sizeof query);
-  if (query.is_alone) return std::nullopt;
+  if (!query.needs_search) return std::nullopt;
 
   const auto tracer = static_cast<int>(read_field("/proc/self/status", "TracerPid:").value_or(0));
   NumberReader pids("/proc");
   while (const auto pid = pids.next()) {
-    if (*pid == start.pid || *pid == tracer || std::ranges::count(exempt, *pid) > 0) continue;
+    if (*pid == start.pid || *pid == tracer || std::ranges::count(start.relatives, *pid) > 0)
+      continue;
     if (holds(*pid, query, path) && !is_of_frozen_node(*pid)) return pid;
   }
   return std::nullopt;
@@ -65,45 +60,33 @@ Inode inode_behind(pid_t pid, int descriptor) {
 }
 
 std::optional<pid_t> find_stranger_with(Inode inode, std::string_view path) {
-  return find_holder(inode, path, {start.relatives.data(), start.relatives.size()});
+  return find_holder(inode, path, false);
 }
 
 MaybeObstacle check_for_other_holders(int descriptor, Inode inode, std::string_view path) {
-  struct statx status {};
-  raw::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BTIME, &status);
-  const std::size_t key = std::hash<std::string_view>()(path) ^ inode.number ^
-                          (std::size_t{status.stx_btime.tv_nsec} << 32);
-  if (std::ranges::count(cleared_keys, key) > 0) return std::nullopt;
-
-  if (const std::optional<pid_t> pid = find_holder(inode, path, {})) {
+  if (const std::optional<pid_t> pid = find_holder(inode, path, true)) {
+    struct statx status {};
+    raw::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BTIME, &status);
     Obstacle obstacle = passing(
         "shares {} with another process (pid {}), and a file without a name cannot be shared again "
         "after a rollback; have the program remove it only when it is done",
         path, *pid);
-    obstacle.subject = key;
+    // Inode numbers are reused.
+    obstacle.subject = inode.number ^ (std::uint64_t{status.stx_btime.tv_nsec} << 32);
     return obstacle;
   }
-  cleared_keys[cleared_count++ % cleared_keys.size()] = key;
   return std::nullopt;
 }
 
 MaybeObstacle check_for_strangers_sharing(Inode inode, std::string_view path) {
-  const std::size_t key = std::hash<std::string_view>()(path) ^ inode.number ^
-                          (static_cast<std::size_t>(start.pid) << 32);
-  if (std::ranges::count(cleared_keys, key) > 0) return std::nullopt;
-
-  if (const std::optional<pid_t> pid =
-          find_holder(inode, path, {start.relatives.data(), start.relatives.size()}, true)) {
+  if (const std::optional<pid_t> pid = find_holder(inode, path, true)) {
     Obstacle obstacle = passing(
         "shares the memory of {} with a process outside its rank (pid {}), which cannot be saved; "
         "have the program keep the file's name, or use MPI_Win_allocate_shared",
         path, *pid);
-    obstacle.subject = key;
+    obstacle.subject = inode.number;
     return obstacle;
   }
-  // A file system in memory counts its inodes up. One on a disk gives the same number again.
-  if (path.starts_with("/memfd:") || path.starts_with("/dev/shm/"))
-    cleared_keys[cleared_count++ % cleared_keys.size()] = key;
   return std::nullopt;
 }
 

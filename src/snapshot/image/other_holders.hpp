@@ -1,4 +1,5 @@
-// An image holds a copy of each file that has no name, so the process must be alone with it.
+// An image holds a copy of each file that has no name, so no process outside the family may have
+// it.
 #pragma once
 
 #include <string_view>
@@ -23,9 +24,8 @@ struct HolderQuery {
 
   Inode inode;
   std::uint64_t path_hash = 0;
-  bool ignores_relatives = false;
   bool counts_mappings = false;  // A process that has only mapped the file is a holder too.
-  bool is_alone = false;
+  bool needs_search = true;
 };
 
 // Calls `visit(descriptor, path)` with the target of each link in /proc/PID/fd.
@@ -48,11 +48,12 @@ void for_each_shared_mapping(pid_t pid, const auto& visit) {
 // All zero if the process has closed that descriptor.
 [[nodiscard]] Inode inode_behind(pid_t pid, int descriptor);
 
-// Looks among this machine's processes. `path` is the target of the file's link in /proc/self/fd.
+// Looks among this machine's processes, but for the relatives. `path` is the target of the file's
+// link in /proc/self/fd.
 [[nodiscard]] MaybeObstacle check_for_other_holders(int descriptor, Inode inode,
                                                     std::string_view path);
 
-// The same search, for a process that is neither this one nor a relative.
+// The same search, for a file that cannot be mapped.
 [[nodiscard]] std::optional<pid_t> find_stranger_with(Inode inode, std::string_view path);
 
 // The same for a file that this process has mapped, and which a stranger may have mapped too.

@@ -12,6 +12,7 @@ enum QueryAddress : int {
   id_query_address,
   name_query_address,
   offset_query_address,
+  peer_query_address,
   renewal_query_address,
 };
 

@@ -40,7 +40,6 @@ inline constexpr auto poll = call<SYS_poll>;
 inline constexpr auto pread = call<SYS_pread64, ssize_t>;
 inline constexpr auto pwritev = call<SYS_pwritev, ssize_t>;
 inline constexpr auto read = call<SYS_read, ssize_t>;
-inline constexpr auto recv = call<SYS_recvfrom, ssize_t>;
 inline constexpr auto send = call<SYS_sendto, ssize_t>;
 inline constexpr auto sendfile = call<SYS_sendfile, ssize_t>;
 inline constexpr auto statx = call<SYS_statx>;

@@ -7,7 +7,6 @@
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/sendfile.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
@@ -17,14 +16,13 @@
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
-#include "base/pipe.hpp"
 #include "base/unwatched.hpp"
 #include "snapshot/image/host.hpp"
 #include "snapshot/image/offset_use.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_locks.hpp"
-#include "snapshot/image/send_buffer.hpp"
+#include "snapshot/image/restore_streams.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -62,20 +60,6 @@ bool must_go_back(int inherited, const OpenFile& file) {
   }
   const bool has_grown = file.was_written_to_end() && offset > saved && status.st_size >= offset;
   return offset != saved && !has_grown;
-}
-
-// For reading and writing, which never waits for another end. An empty path stands for a new pipe.
-Descriptor open_pipe(const std::string& path) {
-  const std::string action = path.empty() ? "create a pipe" : fmt::format("open {} again", path);
-  const auto open_entry = [&] { return ::open(path.c_str(), O_PATH | O_NOFOLLOW); };
-  const Descriptor entry = path.empty()
-                               ? make_pipe().reading
-                               : Descriptor(checked(look_up_afresh(path, open_entry), action));
-  struct stat status {};
-  if (::fstat(entry.get(), &status) < 0 || !S_ISFIFO(status.st_mode))
-    throw Error(fmt::format("somebody else has changed {}: it is no longer a pipe", path));
-  const ShortText link("/proc/self/fd/{}", entry.get());
-  return Descriptor(checked(::open(link.c_str(), O_RDWR | O_NONBLOCK), action));
 }
 
 }  // namespace
@@ -164,6 +148,8 @@ void DescriptorTable::open_all() {
     if (file.kind != Kind::placeholder && file.kind != Kind::inherited) {
       ::fcntl(held_[file.number], F_SETFL, file.status_flags & lasting_flags);
     }
+    // A named file is locked as it is opened.
+    if (file.kind != Kind::named) take_locks(image_, file, held_[file.number]);
   }
   // Only now, since the mode may not allow them to be opened.
   for (const OpenFile& file : image_.open_files) {
@@ -265,37 +251,8 @@ void DescriptorTable::open_pair(const OpenFile& file) {
     return hold(file.number, ::open(link.c_str(), (file.status_flags & O_ACCMODE) | O_NONBLOCK),
                 action);
   }
-  const auto refill = [&](const OpenFile* reader, int writer) {
-    if (reader == nullptr || reader->details.size == 0) return;
-    const ByteView bytes = image_.bytes(reader->details);
-    const LargestSendBuffer room(writer);
-    if (::write(writer, bytes.data(), bytes.size()) != std::ssize(bytes)) {
-      throw Error("cannot put back the unread bytes of a pipe or a socket");
-    }
-  };
-  std::array<int, 2> ends{};
-  if (file.kind == Kind::pipe) {
-    const Descriptor pipe = open_pipe(image_.text(file.path));
-    ::fcntl(pipe.get(), F_SETPIPE_SZ, static_cast<int>(file.position));
-    const ShortText link("/proc/self/fd/{}", pipe.get());
-    const OpenFile* other = image_.find_open_file(file.other);
-    // Each end that can read has a copy of the same bytes.
-    const OpenFile& reader = file.details.size > 0 || other == nullptr ? file : *other;
-    refill(&reader, pipe.get());
-    const int access = file.status_flags & O_ACCMODE;
-    const int other_access = other != nullptr ? other->status_flags & O_ACCMODE : O_WRONLY;
-    ends[0] = checked(::open(link.c_str(), access | O_NONBLOCK), action);
-    ends[1] = checked(::open(link.c_str(), other_access | O_NONBLOCK), action);
-  } else {
-    const int type = static_cast<int>(file.position) | SOCK_NONBLOCK;
-    checked(::socketpair(AF_UNIX, type, 0, ends.data()), action);
-    refill(&file, ends[1]);
-    refill(image_.find_open_file(file.other), ends[0]);
-  }
-  if (file.kind == Kind::socket_pair && file.other >= 0) {
-    set_send_buffer(ends[0], static_cast<int>(file.mode));
-    set_send_buffer(ends[1], static_cast<int>(image_.find_open_file(file.other)->mode));
-  }
+  const std::array<int, 2> ends =
+      make_stream({&image_, &file}, {&image_, image_.find_open_file(file.other)});
   hold(file.number, ends[0], action);
   if (file.other >= 0) return hold(file.other, ends[1], action);
   ::close(ends[1]);

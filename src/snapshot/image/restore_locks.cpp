@@ -19,7 +19,7 @@ constexpr Duration long_wait = 10s;
 constexpr Duration wait_max = 5min;  // NFS keeps a lost client's locks for 90 s by default.
 
 std::vector<struct flock> locks_of(const Description& image, const OpenFile& file) {
-  return image.array<struct flock>(file.kind == OpenFile::Kind::named ? file.details : Slice{});
+  return image.array<struct flock>(file.locks);
 }
 
 int try_lock(int descriptor, struct flock lock) {

@@ -70,8 +70,7 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
     file.mode = status.st_mode & ALLPERMS;
     file.unlinked = inode;
     if (file.other < 0) file.contents_size = status.st_size;
-    const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0 &&
-                        std::ranges::count(draft.shared_inodes, inode) == 0;
+    const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0;
     return is_own ? check_for_other_holders(file.number, inode, path) : std::nullopt;
   }
   if (status.st_nlink == 0) {
@@ -86,7 +85,7 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
   // The size was read first, so a write of the caller's in between changes nothing.
   file.mode = (file.status_flags & O_ACCMODE) != O_RDONLY &&
               std::cmp_greater_equal(file.position, status.st_size);
-  return describe_locks(draft, file);
+  return std::nullopt;
 }
 
 MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& status) {
@@ -154,6 +153,9 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
     if (auto obstacle = S_ISDIR(status.st_mode) ? note_listing(number) : std::nullopt)
       return obstacle;
     if (auto obstacle = describe(draft, index, status)) return obstacle;
+    OpenFile& file = draft.open_files[index];
+    if (file.kind == Kind::duplicate || file.kind == Kind::placeholder) continue;
+    if (auto obstacle = describe_locks(draft, file)) return obstacle;
   }
   end_listings();
   note_signal_descriptors(draft);

@@ -15,7 +15,7 @@
 #include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
-#include "snapshot/image/send_buffer.hpp"
+#include "snapshot/image/socket_pairs.hpp"
 #include "snapshot/image/start.hpp"
 
 namespace tocsin::image {
@@ -35,10 +35,14 @@ Value socket_option(int socket, int name) {
   return value;
 }
 
-bool has_hung_up(int stream) {
+// Any of POLLRDHUP, POLLHUP and POLLERR.
+int hang_ups_of(int stream) {
   pollfd entry{.fd = stream, .events = POLLRDHUP};
-  return raw::poll(&entry, 1, 0) > 0;
+  raw::poll(&entry, 1, 0);
+  return entry.revents;
 }
+
+bool has_hung_up(int stream) { return hang_ups_of(stream) != 0; }
 
 // The lowest number under which the process has the pipe's other end, or -1.
 int other_end_of_pipe(const Draft& draft, std::size_t index) {
@@ -52,20 +56,14 @@ int other_end_of_pipe(const Draft& draft, std::size_t index) {
   return -1;
 }
 
-bool is_of_family(pid_t pid) {
-  return pid == start.pid || std::ranges::count(start.relatives, pid) > 0;
-}
-
-// Whether this process or a relative made the socket with socketpair(), which gives neither end a
-// name.
-bool is_of_own_pair(int socket) {
+// False once the program has given either end a name, or has connected the socket elsewhere.
+bool is_of_nameless_pair(int socket) {
   sockaddr_storage address{};
   socklen_t own_size = sizeof address;
   socklen_t peer_size = sizeof address;
   return raw::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &own_size) == 0 &&
          raw::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &peer_size) == 0 &&
-         address.ss_family == AF_UNIX && own_size + peer_size == 2 * sizeof(sa_family_t) &&
-         is_of_family(socket_option<ucred>(socket, SO_PEERCRED).pid);
+         address.ss_family == AF_UNIX && own_size + peer_size == 2 * sizeof(sa_family_t);
 }
 
 bool is_connected_to_host_service(int socket) {
@@ -75,56 +73,20 @@ bool is_connected_to_host_service(int socket) {
          peer.sun_family == AF_UNIX && is_socket_of_host_service(peer.sun_path);
 }
 
-// The kernel names a socket's peer only through a module that may not be loaded. So this sends a
-// byte, sees where it arrives, and takes it back. It borrows the end of the blob.
-int find_other_socket(Draft& draft, int socket) {
-  const std::size_t offset = draft.blob.size();
-  const auto is_candidate = [&](std::size_t index) {
-    return draft.open_inodes[index] != Inode{} && is_of_own_pair(draft.open_files[index].number);
-  };
-  for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
-    draft.add_object(is_candidate(index) ? unread_size(draft.open_files[index].number) : -1);
-  }
-  // The bytes that it takes back must fit, or they would be lost.
-  int unsent_size = 0;
-  raw::ioctl(socket, TIOCOUTQ, &unsent_size);
-  draft.overflowed |=
-      std::cmp_greater_equal(unsent_size, draft.blob.capacity() - draft.blob.size());
-  int found = -1;
-  const auto send_byte = [&] { return raw::send(socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) == 1; };
-  std::optional<LargestSendBuffer> room;
-  bool is_sent = !draft.overflowed && send_byte();
-  if (!is_sent && !draft.overflowed && errno == EAGAIN) {
-    room.emplace(socket);
-    is_sent = send_byte();
-  }
-  if (is_sent) {
-    for (std::size_t index = 0; index < draft.open_files.size() && found < 0; ++index) {
-      int size = 0;
-      std::memcpy(&size, &draft.blob[offset + index * sizeof size], sizeof size);
-      const int candidate = draft.open_files[index].number;
-      if (size < 0 || unread_size(candidate) == size) continue;
-      found = candidate;
-      const Slice bytes = draft.add_room(size + 1);
-      raw::recv(found, draft.at(bytes), bytes.size, MSG_DONTWAIT);
-      if (bytes.size > 1) raw::send(socket, draft.at(bytes), bytes.size - 1, MSG_DONTWAIT);
-    }
-  }
-  draft.blob.resize(offset);
-  return found;
-}
-
-// A buffer that is full, and as large as it can be, takes no byte. The other way may yet be open.
-int find_socket_that_reaches(Draft& draft, int socket) {
-  for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
-    const int number = draft.open_files[index].number;
-    if (draft.open_inodes[index] != Inode{} && is_of_own_pair(number) &&
-        socket_option<int>(number, SO_TYPE) == SOCK_STREAM && !has_hung_up(number) &&
-        find_other_socket(draft, number) == socket) {
-      return number;
-    }
-  }
-  return -1;
+// Adds them to the blob, and leaves them in the socket.
+MaybeObstacle copy_unread_bytes(Draft& draft, int socket) {
+  const int size = unread_size(socket);
+  const Slice bytes = draft.add_room(size);
+  if (size == 0 || draft.overflowed) return std::nullopt;
+  iovec piece{draft.at(bytes), bytes.size};
+  msghdr message{.msg_iov = &piece, .msg_iovlen = 1};
+  if (raw::call<SYS_recvmsg>(socket, &message, MSG_PEEK | MSG_DONTWAIT) == size &&
+      (message.msg_flags & MSG_CTRUNC) == 0)
+    return std::nullopt;
+  return passing(
+      "has descriptors or credentials waiting in a socket (descriptor {}), which cannot be saved; "
+      "have the program receive them",
+      socket);
 }
 
 Obstacle socket_obstacle(int socket) {
@@ -214,23 +176,33 @@ MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   const int type = socket_option<int>(file.number, SO_TYPE);
   file.kind = OpenFile::Kind::socket_pair;
   file.position = type;
-  file.mode = socket_option<int>(file.number, SO_SNDBUF);
+  const std::size_t offset = draft.blob.size();
+  file.details = draft.add_object(
+      OpenFile::SocketState{.receive_timeout = socket_option<timeval>(file.number, SO_RCVTIMEO),
+                            .send_timeout = socket_option<timeval>(file.number, SO_SNDTIMEO),
+                            .send_buffer_size = socket_option<int>(file.number, SO_SNDBUF),
+                            .has_input_ended = (hang_ups_of(file.number) & POLLRDHUP) != 0});
   if (is_connected_to_host_service(file.number)) return std::nullopt;
-  if (!is_of_own_pair(file.number) || has_hung_up(file.number)) return socket_obstacle(file.number);
+
+  PeerQuery query{.socket = draft.open_inodes[index]};
+  system_call(SYS_write, PeerQuery::address, &query, sizeof query);
+  if (query.peer == Inode{} || !is_of_nameless_pair(file.number))
+    return socket_obstacle(file.number);
+  if (const auto peer = std::ranges::find(draft.open_inodes, query.peer);
+      peer != draft.open_inodes.end())
+    file.other = draft.open_files[peer - draft.open_inodes.begin()].number;
+  const bool is_shared =
+      std::ranges::count(draft.shared_inodes, std::min(query.socket, query.peer)) > 0;
+  if (file.other < 0 && !is_shared && (hang_ups_of(file.number) & POLLHUP) == 0)
+    return socket_obstacle(file.number);
+
   int unsent_size = 0;
   raw::ioctl(file.number, TIOCOUTQ, &unsent_size);
-  const int size = unread_size(file.number);
-  // Taking datagrams out and putting them back would lose their boundaries.
-  if (type != SOCK_STREAM && (size > 0 || unsent_size > 0)) return socket_obstacle(file.number);
-
-  file.other = find_other_socket(draft, file.number);
-  if (file.other < 0) file.other = find_socket_that_reaches(draft, file.number);
-  if (file.other < 0) return socket_obstacle(file.number);
-  file.details = draft.add_room(size);
-  if (size > 0 && raw::recv(file.number, draft.at(file.details), file.details.size,
-                            MSG_PEEK | MSG_DONTWAIT) != size) {
+  // Only the first datagram can be seen without taking it out.
+  if (type != SOCK_STREAM && (unread_size(file.number) > 0 || unsent_size > 0))
     return socket_obstacle(file.number);
-  }
+  if (auto obstacle = copy_unread_bytes(draft, file.number)) return obstacle;
+  file.details = draft.since(offset);
   return std::nullopt;
 }
 

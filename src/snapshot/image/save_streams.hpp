@@ -1,5 +1,5 @@
-// Pipes and pairs of sockets. They can be saved if the process holds both ends, as an event loop
-// does to wake itself. Their unread bytes are copied, and stay where they are.
+// Pipes and pairs of sockets. They can be saved if the other end is closed, or if the process or a
+// relative holds it. Their unread bytes are copied, and stay where they are.
 #pragma once
 
 #include "snapshot/image/draft.hpp"

@@ -71,6 +71,7 @@ void Thread::save() {
               0);
   nice = 20 - static_cast<int>(system_call(SYS_getpriority, PRIO_PROCESS, 0));
   processor_time = ProcessorTime::of_thread();
+  settings.save();
 }
 
 void Thread::restore(bool keeps_cores) {
@@ -86,6 +87,7 @@ void Thread::restore(bool keeps_cores) {
     system_call(SYS_set_mempolicy, memory_policy, memory_nodes.data(), 8 * sizeof memory_nodes);
   }
   system_call(SYS_setpriority, PRIO_PROCESS, 0, nice);
+  settings.restore();
 }
 
 }  // namespace tocsin::image

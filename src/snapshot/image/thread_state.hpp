@@ -12,6 +12,7 @@
 #include "snapshot/image/processor_time.hpp"
 #include "snapshot/image/range.hpp"
 #include "snapshot/image/signals.hpp"
+#include "snapshot/image/thread_settings.hpp"
 
 namespace tocsin::image {
 
@@ -52,6 +53,7 @@ struct Thread {
   int memory_policy = 0;  // As numactl sets it, with its set of NUMA nodes.
   std::array<std::uint64_t, 16> memory_nodes{};
   ProcessorTime processor_time;
+  ThreadSettings settings;
 };
 
 [[nodiscard]] std::uint64_t own_thread_pointer();

@@ -1,19 +1,39 @@
 #include "snapshot/image/write_image.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <ranges>
+#include <utility>
 
 #include "base/shard_memory.hpp"
 #include "snapshot/image/page_layout.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
+#include "snapshot/image/start.hpp"
 
 namespace tocsin::image {
 namespace {
+
+// Closing any descriptor of a file releases the record locks that belong to the closer's table of
+// descriptors. So this runs `action` in a thread with a copy of the table, and waits for its end.
+template <typename Action>
+bool with_own_descriptors(Action action) {
+  constexpr int flags = CLONE_VM | CLONE_FS | CLONE_SIGHAND | CLONE_THREAD | CLONE_VFORK;
+  alignas(16) std::array<std::byte, 16 << 10> stack;
+  const auto run = [](void* argument) {
+    (*static_cast<Action*>(argument))();
+    return static_cast<int>(system_call(SYS_exit, 0));
+  };
+  const pid_t thread = ::clone(run, stack.data() + stack.size(), flags, &action);
+  if (thread < 0) return false;
+  constexpr timespec pause{.tv_nsec = 50'000};
+  while (system_call(SYS_tgkill, start.pid, thread, 0) == 0) system_call(SYS_nanosleep, &pause);
+  return true;
+}
 
 // Gathers pieces of memory into few system calls. After an error it writes nothing more.
 class Writer {
@@ -84,19 +104,26 @@ class Writer {
 
   void copy_file(const OpenFile& source) {
     flush();
-    // The program's own descriptor may be for writing only.
-    const raw::File reader(
-        raw::open(ShortText("/proc/self/fd/{}", source.number).c_str(), O_RDONLY | O_CLOEXEC));
-    raw::lseek(file_, size_, SEEK_SET);
-    for (std::uint64_t rest = source.contents_size; rest > 0 && error_ == 0;) {
-      rest -= note(raw::sendfile(file_, reader.get(), nullptr, rest));
-    }
+    if ((source.status_flags & (O_WRONLY | O_PATH | O_DIRECT)) == 0)
+      return copy_from(source.number, source.contents_size);
+    const bool has_run = with_own_descriptors([&] {
+      const raw::File reader(
+          raw::open(ShortText("/proc/self/fd/{}", source.number).c_str(), O_RDONLY | O_CLOEXEC));
+      copy_from(reader.get(), source.contents_size);
+    });
+    if (!has_run) error_ = errno;
   }
 
   [[nodiscard]] off_t size() const { return size_; }
   [[nodiscard]] int error() const { return error_; }
 
  private:
+  void copy_from(int reader, std::uint64_t size) {
+    raw::lseek(file_, size_, SEEK_SET);
+    for (off_t offset = 0; std::cmp_less(offset, size) && error_ == 0;)
+      note(raw::sendfile(file_, reader, &offset, size - offset));
+  }
+
   std::size_t note(ssize_t result) {
     if (result <= 0) {
       error_ = result < 0 ? errno : EIO;

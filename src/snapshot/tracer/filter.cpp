@@ -19,6 +19,7 @@
 #include "snapshot/image/offset_use.hpp"
 #include "snapshot/tracer/calls.hpp"
 #include "snapshot/tracer/change_times.hpp"
+#include "snapshot/tracer/families/families.hpp"
 #include "snapshot/tracer/families/sent_signals.hpp"
 #include "snapshot/tracer/families/signal_descriptors.hpp"
 
@@ -105,8 +106,9 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
     code.push_back(if_equal(call.number, 0, body.size()));
     code.insert(code.end(), body.begin(), body.end());
   }
-  for (const long number : std::array<long, 4>{SYS_uname, SYS_timer_create, SYS_rt_sigtimedwait,
-                                               image::epoll_pwait2_number}) {
+  for (const long number :
+       std::to_array<long>({SYS_uname, SYS_socketpair, SYS_timer_create, SYS_rt_sigtimedwait,
+                            image::epoll_pwait2_number, family::landlock_restrict_self_number})) {
     code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
   // The `statx` of a covered write (image/covered_writes.cpp). It has no argument to spare for
@@ -166,14 +168,15 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   };
   for (const long number : {SYS_tkill, SYS_rt_sigqueueinfo}) trap_if_ending(number, 1);
   for (const long number : {SYS_tgkill, SYS_rt_tgsigqueueinfo}) trap_if_ending(number, 2);
-  code.insert(code.end(), {if_equal(SYS_prctl, 0, 4), load_argument(0),
-                           if_equal(PR_SET_PDEATHSIG, 0, 1), trap, allow});
+  code.insert(code.end(),
+              {if_equal(SYS_prctl, 0, 5), load_argument(0), if_equal(PR_SET_SECCOMP, 1, 0),
+               if_equal(PR_SET_PDEATHSIG, 0, 1), trap, allow});
   // See Tracer::may_have_seen_sigterm, which has to know of a restored signalfd too.
   if (!family::can_hide_sigterm()) {
     for (const long number : {SYS_signalfd4, SYS_exit_group})
       code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
-  trap_unless_marked({SYS_signalfd4, SYS_rt_sigpending});
+  trap_unless_marked({SYS_signalfd4, SYS_rt_sigpending, SYS_seccomp});
   for (const long number : {SYS_dup2, SYS_dup3}) {
     trap_unless_marked({number});
     code.back().k |= plain_swap;

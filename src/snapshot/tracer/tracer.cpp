@@ -152,7 +152,8 @@ void Tracer::on_trap(pid_t thread) {
   const user_regs_struct& r = *registers;
   if (*data != foreign_call && !passes_swaps(thread, r, *data == plain_swap)) return;
   if (*data != foreign_call && !attempt(thread, [&] { offsets_.on_call(thread, r); })) return;
-  if (r.orig_rax == SYS_uname || r.orig_rax == SYS_rt_sigpending || SignalReads::is_watched(r))
+  if (family::Families::needs_result(r) || r.orig_rax == SYS_rt_sigpending ||
+      SignalReads::is_watched(r))
     return resume_until_return(thread);
   if (extra_traps().status && is_status_call(r)) return resume_until_return(thread);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
@@ -302,8 +303,7 @@ void Tracer::on_call_returned(pid_t thread) {
   }
   if (registers && registers->orig_rax == SYS_rt_sigpending && registers->rax == 0)
     on_pending_signals_listed(thread, registers->rdi);
-  if (registers && registers->orig_rax == SYS_uname)
-    families_.on_uname_returned(thread, registers->rdi);
+  if (registers) families_.on_returned(thread, *registers);
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
         edit_listing(thread, *registers,
                      families_.view_for_listing(thread, static_cast<int>(registers->rdi)));

@@ -169,6 +169,26 @@ TEST_F(Descriptors, ARestoreWaitsForALockThatIsStillHeld) {
   EXPECT_TRUE(std::filesystem::exists(marker));
 }
 
+TEST_F(Descriptors, ADescriptorOnItsWayPutsTheCheckpointOffAndArrives) {
+  const Pair pair(SOCK_STREAM);
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};  // It names descriptor 0.
+  char byte = 0;
+  iovec piece{&byte, 1};
+  msghdr message{.msg_iov = &piece,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  *CMSG_FIRSTHDR(&message) = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+  ASSERT_EQ(::sendmsg(pair.first.get(), &message, 0), 1);
+  EXPECT_THAT(checkpoint(), testing::HasSubstr("descriptors or credentials waiting"));
+  ASSERT_EQ(::recvmsg(pair.second.get(), &message, 0), 1);
+  ASSERT_GT(message.msg_controllen, 0);
+  int received = -1;
+  std::memcpy(&received, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof received);
+  EXPECT_EQ(::close(received), 0);
+  EXPECT_EQ(checkpoint(), "");
+}
+
 TEST_F(Descriptors, PipesAndSocketPairsKeepTheirUnreadBytes) {
   Pair pipe;
   Pair ended;

@@ -1,7 +1,10 @@
 #include "harness.hpp"
 
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
@@ -10,6 +13,7 @@
 
 #include "base/close_descriptors.hpp"
 #include "base/error.hpp"
+#include "snapshot/image/socket_pairs.hpp"
 #include "snapshot/image/staged_memory.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 
@@ -22,6 +26,20 @@ constexpr int move_status = 43;
 constexpr const char* role_variable = "IMAGE_TEST_ROLE";
 
 std::uint64_t newest_size = 0;
+
+// Stops each socketpair and each PeerQuery for the tracer.
+void trap_socket_pairs() {
+  std::array<sock_filter, 7> code{
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_socketpair, 3, 0),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 0, 3),
+       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(PeerQuery::address), 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{code.size(), code.data()};
+  ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  checked(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), "install a seccomp filter");
+}
 
 // Returns the program's exit status, or 128 plus its fatal signal.
 int run_traced(char** arguments, const char* role) {
@@ -36,15 +54,17 @@ int run_traced(char** arguments, const char* role) {
     ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
     ::dup2(::open("/proc/self/exe", O_RDONLY | O_CLOEXEC), inherited_file);
     ::setenv(role_variable, role, 1);
+    trap_socket_pairs();
     ::execv("/proc/self/exe", arguments);
     ::_exit(1);
   }
   checked(::ptrace(PTRACE_SEIZE, child, nullptr,
                    PTRACE_O_TRACECLONE | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
-                       PTRACE_O_TRACESECCOMP | PTRACE_O_EXITKILL),
+                       PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL),
           "trace the tests");
   ::close(gate[0]);
   ::close(gate[1]);
+  SocketPairs socket_pairs;
   while (true) {
     int status = 0;
     const pid_t thread = checked(::waitpid(-1, &status, __WALL), "wait for the tests");
@@ -53,15 +73,22 @@ int run_traced(char** arguments, const char* role) {
       continue;
     }
     const int event = status >> 16;
-    const int signal = event == 0 ? WSTOPSIG(status) : 0;
+    int signal = event == 0 ? WSTOPSIG(status) : 0;
+    user_regs_struct call{};
+    ::ptrace(PTRACE_GETREGS, thread, nullptr, &call);
     if (event == PTRACE_EVENT_SECCOMP) {
       unsigned long data = 0;
       ::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &data);
       std::ignore = on_seccomp_stop(thread, data);
+      if (call.orig_rax == SYS_write) socket_pairs.answer(thread, call.rsi);
+    } else if (signal == (SIGTRAP | 0x80)) {
+      socket_pairs.on_made(thread, call);
+      signal = 0;
     } else if (event == 0) {
       on_signal_stop(thread, signal);
     }
-    ::ptrace(PTRACE_CONT, thread, nullptr, signal);
+    const bool needs_result = event == PTRACE_EVENT_SECCOMP && call.orig_rax == SYS_socketpair;
+    ::ptrace(needs_result ? PTRACE_SYSCALL : PTRACE_CONT, thread, nullptr, signal);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "base/unwatched.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::family {
@@ -37,7 +38,8 @@ void install_deferred_filter() {
 
 void install_filter(std::span<sock_filter> code) {
   const sock_fprog filter{static_cast<unsigned short>(code.size()), code.data()};
-  checked(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter),
+  checked(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter,
+                    0, SECCOMP_SET_MODE_FILTER, unwatched_mark),
           "install a seccomp filter");
 }
 

@@ -50,7 +50,7 @@ bool holds_lock(int descriptor) {
 // does.
 bool is_parted(const CheckpointMessage& order, const std::string& path, const OpenFile& file) {
   const bool only_appends = (file.status_flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
-  const bool is_only_locked = file.details.size > 0 && file.position == 0;
+  const bool is_only_locked = file.locks.size > 0 && file.position == 0;
   struct stat status {};
   return order.is_parted && !only_appends && !is_only_locked && !image::is_ignored(path) &&
          !image::is_system_file(path) && ::stat(path.c_str(), &status) == 0 &&
@@ -118,7 +118,7 @@ InheritedFiles::InheritedFiles(std::vector<image::Description>& images,
         image::announce_restored_offset(number, file.last_use, has_parted);
         continue;
       }
-      const image::Slice locks = std::exchange(file.details, {});
+      const image::Slice locks = std::exchange(file.locks, {});
       // After `flock FILE mpiexec`, this host's own lock stands in for the old one's.
       files_.push_back(
           {member, file, agent_has_it && holds_lock(number) ? image::Slice{} : locks, has_parted});
@@ -144,7 +144,7 @@ void InheritedFiles::share(int shard, const board::CheckpointChannel& agent,
         trade(agent, fmt::format("{} {} {} {}", number, access, file.position, path), own));
     checked(::dup3(shared.get(), own, O_CLOEXEC), fmt::format("share {} again", path));
     mark_as_inherited(own);
-    file.details = each.locks;
+    file.locks = each.locks;
     image::take_locks(image, file, own);
     count_as_inherited(own, number);
     image::announce_restored_offset(own, file.last_use, each.is_parted);

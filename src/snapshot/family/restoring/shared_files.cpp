@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_descriptors.hpp"
+#include "snapshot/image/restore_streams.hpp"
 #include "snapshot/image/shared_memory.hpp"
 
 namespace tocsin::snapshot::family {
@@ -102,6 +103,7 @@ class SharedFiles {
 
   int open(const SharedDescriptor& shared) {
     const OpenFile& file = original_of(shared);
+    if (file.kind == OpenFile::Kind::socket_pair) return open_sockets(shared);
     const auto made = nameless_.find(shared.file);
     if (made != nameless_.end()) return reopen(made->second, file);
 
@@ -110,6 +112,20 @@ class SharedFiles {
       nameless_[shared.file] = descriptor;
     }
     return descriptor;
+  }
+
+  // The two ends of a pair count as one file, with two descriptions.
+  int open_sockets(const SharedDescriptor& shared) {
+    const auto peer = std::ranges::find_if(manifest_.shared, [&](const SharedDescriptor& other) {
+      return other.file == shared.file && other.description != shared.description &&
+             original_of(other).kind == OpenFile::Kind::socket_pair;
+    });
+    if (peer == manifest_.shared.end()) return open_for(shared.member, original_of(shared));
+    const auto [own_end, other_end] =
+        image::make_stream({&images_[shared.member], &original_of(shared)},
+                           {&images_[peer->member], &original_of(*peer)});
+    descriptions_[peer->description] = other_end;
+    return own_end;
   }
 
   static int reopen(int descriptor, const OpenFile& file) {

@@ -1,5 +1,6 @@
 #include "snapshot/tracer/families/families.hpp"
 
+#include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
@@ -30,6 +31,14 @@ bool is_thread_of(pid_t process, pid_t thread) {
   return ::syscall(SYS_tgkill, process, thread, 0) == 0 || errno == EPERM;
 }
 
+// Tocsin's own filters carry the mark of base/unwatched.hpp, and do not stop.
+bool enters_sandbox(const user_regs_struct& call) {
+  const auto operation = static_cast<int>(call.rdi);
+  return (call.orig_rax == SYS_seccomp && operation == SECCOMP_SET_MODE_FILTER) ||
+         (call.orig_rax == SYS_prctl && operation == PR_SET_SECCOMP) ||
+         call.orig_rax == landlock_restrict_self_number;
+}
+
 }  // namespace
 
 // The child may be a thread, or may have ended already.
@@ -53,7 +62,7 @@ void Families::add(pid_t process, pid_t parent) {
   processes_[process] = {.family = found->second.family,
                          .has_been_unshielded = found->second.has_been_unshielded,
                          .watched_descriptors = found->second.watched_descriptors};
-  found->second.family->add(process);
+  found->second.family->add(process, parent);
   for (const auto& family : restored_) family->known_ids()->on_reused(process);
 }
 
@@ -236,6 +245,11 @@ bool Families::on_call(pid_t thread, user_regs_struct& registers) {
   if (registers.orig_rax == SYS_write &&
       static_cast<int>(registers.rdi) == image::HolderQuery::address)
     answer_holder_query(thread, registers.rsi);
+  if (registers.orig_rax == SYS_write &&
+      static_cast<int>(registers.rdi) == image::PeerQuery::address) {
+    if (Family* family = find(process_of(thread)))
+      family->socket_pairs().answer(thread, registers.rsi);
+  }
   if (const auto sent = signal_sent_by(thread, registers)) on_signal_sent(thread, *sent);
   if (registers.orig_rax == SYS_prctl && static_cast<int>(registers.rdi) == PR_SET_PDEATHSIG)
     on_death_signal_set(thread, static_cast<int>(registers.rsi));
@@ -258,10 +272,13 @@ void Families::answer_holder_query(pid_t thread, std::uint64_t address) {
   if (!query) return;
   if (!open_files_) open_files_.emplace();
   const pid_t asker = process_of(thread);
-  const Family* family = query->ignores_relatives ? find(asker) : nullptr;
-  query->is_alone = std::ranges::all_of(open_files_->holders_of(*query), [&](pid_t holder) {
-    return holder == asker || (family != nullptr && find(holder) == family);
-  });
+  const Family* family = find(asker);
+  if (family == nullptr) return;
+  const auto is_relative = [&](pid_t holder) { return find(holder) == family; };
+  // A relative's obstacle only puts checkpoints off, so a rank is left to report what it has too.
+  query->needs_search =
+      !std::ranges::all_of(open_files_->holders_of(*query), is_relative) &&
+      (asker == family->rank() || !open_files_->is_open_for_writing(*query, family->rank()));
   write_remote(thread, address, &*query, sizeof *query);
 }
 
@@ -269,8 +286,18 @@ std::optional<IdView> Families::view_for_listing(pid_t thread, int folder) const
   return !restored_.empty() && path_of(thread, folder) == "/proc" ? view_of(thread) : std::nullopt;
 }
 
-void Families::on_uname_returned(pid_t thread, std::uint64_t address) const {
-  if (const Family* family = find(process_of(thread))) family->show_old_host_name(thread, address);
+bool Families::needs_result(const user_regs_struct& call) {
+  return call.orig_rax == SYS_uname || call.orig_rax == SYS_socketpair || enters_sandbox(call);
+}
+
+void Families::on_returned(pid_t thread, const user_regs_struct& call) {
+  if (!needs_result(call) || static_cast<long>(call.rax) < 0) return;
+  const pid_t process = process_of(thread);
+  Family* family = find(process);
+  if (family == nullptr) return;
+  if (call.orig_rax == SYS_uname) family->show_old_host_name(thread, call.rdi);
+  if (call.orig_rax == SYS_socketpair) family->socket_pairs().on_made(thread, call);
+  if (enters_sandbox(call)) family->on_sandboxed(process);
 }
 
 std::optional<IdView> Families::view_of(pid_t thread) const {

@@ -14,6 +14,8 @@
 
 namespace tocsin::snapshot::family {
 
+inline constexpr long landlock_restrict_self_number = 446;  // Older headers lack it.
+
 // Sorts a tracer's processes into families, by descent from the agent's children. A process stays
 // in its family when it leaves its group or loses its parent. The tracer reports each event here.
 class Families {
@@ -65,8 +67,9 @@ class Families {
   [[nodiscard]] bool on_call(pid_t thread, user_regs_struct& registers);
   // For a thread that is stopped in getdents64. Empty unless it lists /proc after a rollback.
   [[nodiscard]] std::optional<IdView> view_for_listing(pid_t thread, int folder) const;
-  // See Family::show_old_host_name.
-  void on_uname_returned(pid_t thread, std::uint64_t address) const;
+  // Whether a thread must stop again as this call returns, for `on_returned`.
+  [[nodiscard]] static bool needs_result(const user_regs_struct& call);
+  void on_returned(pid_t thread, const user_regs_struct& call);
   // Returns the signal that the thread is to get instead, or zero for none. Empty if the thread has
   // been continued from here.
   [[nodiscard]] std::optional<int> on_signal(pid_t thread, int signal);

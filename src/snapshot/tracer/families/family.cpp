@@ -25,6 +25,9 @@ constexpr std::string_view container_text =
 constexpr std::string_view user_text =
     "runs as another user or group than mpiexec, which a rollback could not keep; start mpiexec as "
     "that user";
+constexpr std::string_view sandbox_text =
+    "runs in a sandbox of seccomp or Landlock, which a rollback would lift; put mpiexec in the "
+    "sandbox instead";
 
 // Unlike a process's signals to its own threads, it names a sender.
 void send_park_signal(pid_t process, void* stack = nullptr) {
@@ -63,6 +66,11 @@ HostName real_host_name() {
 
 Family::Saving::~Saving() { ::fchmod(shard.get(), shard_mode); }
 
+void Family::add(pid_t process, pid_t parent) {
+  processes_.try_emplace(process);
+  if (sandboxed_.contains(parent)) sandboxed_.insert(process);
+}
+
 void Family::on_executed(pid_t process) {
   if (!endowment_) endowment_ = survey_endowment(process);
   if (process == first_) offer_to_oom_killer(process);
@@ -75,6 +83,7 @@ void Family::on_ended(pid_t process, bool is_fault) {
   const bool was_parked =
       processes_.at(process).caller || processes_.at(process).stage == Process::Stage::saving;
   processes_.erase(process);
+  sandboxed_.erase(process);
   if (process == rank_) {
     kill_saved_relatives();
     return release();
@@ -143,6 +152,8 @@ std::optional<Family::Hindrance> Family::park() {
   if (is_doomed_) return Hindrance{Kind::postponed, "has lost a process"};
   if (hindrance_) return hindrance_;
   if (auto hindrance = await_requested_ends()) return hindrance;
+  if (sandboxed_.contains(rank_)) return Hindrance{Kind::refused, std::string(sandbox_text)};
+  if (!sandboxed_.empty()) return hindrance_in(*sandboxed_.begin(), Kind::refused, sandbox_text);
   if (!has_checked_rank_) {
     if (is_in_container(rank_)) return Hindrance{Kind::refused, std::string(container_text)};
     if (has_changed_user(rank_)) return Hindrance{Kind::refused, std::string(user_text)};
@@ -259,7 +270,7 @@ void Family::begin_saving(Caller rank, int file) {
                        .end = Manifest::first_offset};
     path.copy(saving.briefing.file.data(), saving.briefing.file.size() - 1);
     for (const Member& member : saving.manifest.members) saving.briefing.pids.add(member.pid);
-    survey_holdings(saving.manifest, saving.briefing);
+    survey_holdings(saving.manifest, saving.briefing, socket_pairs_);
   } catch (const Error& error) {
     return end_saving(Hindrance{Kind::postponed, error.what()});
   }

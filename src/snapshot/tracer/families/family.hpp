@@ -8,6 +8,7 @@
 #include "base/time.hpp"
 #include "snapshot/family/exchange.hpp"
 #include "snapshot/family/manifest.hpp"
+#include "snapshot/image/socket_pairs.hpp"
 #include "snapshot/tracer/families/injection.hpp"
 #include "snapshot/tracer/families/known_ids.hpp"
 
@@ -16,9 +17,14 @@ namespace tocsin::snapshot::family {
 // The tracer's record of one family. It parks and saves the relatives when the rank asks.
 class Family {
  public:
-  Family(pid_t first, Duration grace) : first_(first), grace_(grace) { add(first); }
+  Family(pid_t first, Duration grace) : first_(first), grace_(grace) {
+    processes_.try_emplace(first);
+  }
 
-  void add(pid_t process) { processes_.try_emplace(process); }
+  void add(pid_t process, pid_t parent);
+  // It has confined itself, by a seccomp filter or by Landlock. Neither can be read back, so the
+  // process and its later children are never saved.
+  void on_sandboxed(pid_t process) { sandboxed_.insert(process); }
   void on_executed(pid_t process);
   void on_stopped(pid_t process, bool stopped) { processes_.at(process).is_stopped = stopped; }
   void on_ended(pid_t process, bool is_fault);
@@ -30,6 +36,9 @@ class Family {
   }
   [[nodiscard]] bool is_empty() const { return processes_.empty(); }
   [[nodiscard]] pid_t first() const { return first_; }
+  // Zero unless a checkpoint is under way.
+  [[nodiscard]] pid_t rank() const { return rank_; }
+  [[nodiscard]] image::SocketPairs& socket_pairs() { return socket_pairs_; }
 
   // Empty unless the family has been restored.
   [[nodiscard]] std::optional<KnownIds>& known_ids() { return known_ids_; }
@@ -116,6 +125,8 @@ class Family {
   std::optional<HostName> old_host_name_;  // Programs name files after it.
   std::optional<Endowment> endowment_;
   std::map<pid_t, Process> processes_;
+  std::set<pid_t> sandboxed_;
+  image::SocketPairs socket_pairs_;
   std::optional<Hindrance> hindrance_;  // That a relative has met since then.
   std::optional<Saving> saving_;
   bool is_doomed_ = false;  // A fault has taken one of it, and the agent will kill the rest.

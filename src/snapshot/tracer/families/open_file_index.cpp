@@ -1,5 +1,8 @@
 #include "snapshot/tracer/families/open_file_index.hpp"
 
+#include <fcntl.h>
+
+#include "snapshot/family/survey.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::family {
@@ -45,6 +48,15 @@ std::vector<pid_t> OpenFileIndex::holders_of(const image::HolderQuery& file) {
   for (auto [each, end] = mappers_->equal_range(file.inode); each != end; ++each)
     holders.push_back(each->second);
   return holders;
+}
+
+bool OpenFileIndex::is_open_for_writing(const image::HolderQuery& file, pid_t process) const {
+  const auto [first, last] = by_path_hash_.equal_range(file.path_hash);
+  return std::any_of(first, last, [&](const auto& entry) {
+    const auto& [pid, descriptor, inode] = entry.second;
+    return pid == process && inode == file.inode &&
+           (flags_of(pid, descriptor) & O_ACCMODE) != O_RDONLY;
+  });
 }
 
 }  // namespace tocsin::snapshot::family

@@ -17,6 +17,8 @@ class OpenFileIndex {
 
   // It leaves out the calling process.
   [[nodiscard]] std::vector<pid_t> holders_of(const image::HolderQuery& file);
+  // Call it after `holders_of` that file.
+  [[nodiscard]] bool is_open_for_writing(const image::HolderQuery& file, pid_t process) const;
 
  private:
   struct Holding {

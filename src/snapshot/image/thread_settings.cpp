@@ -1,0 +1,76 @@
+#include "snapshot/image/thread_settings.hpp"
+
+#include <asm/prctl.h>
+#include <sys/prctl.h>
+
+#include <bit>
+
+#include "snapshot/image/system_call.hpp"
+
+namespace tocsin::image {
+namespace {
+
+struct Control {
+  int get;  // Returns the value.
+  int set;
+};
+constexpr std::array<Control, 5> controls{{{PR_GET_TIMERSLACK, PR_SET_TIMERSLACK},
+                                           {PR_GET_THP_DISABLE, PR_SET_THP_DISABLE},
+                                           {PR_GET_DUMPABLE, PR_SET_DUMPABLE},
+                                           {PR_GET_SECUREBITS, PR_SET_SECUREBITS},
+                                           {66, 65}}};  // PR_GET_MDWE and PR_SET_MDWE.
+
+constexpr int io_priority_of_thread = 1;  // IOPRIO_WHO_PROCESS.
+
+void transfer_capabilities(long call, __user_cap_data_struct* sets) {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  system_call(call, &header, sets);
+}
+
+}  // namespace
+
+void ThreadSettings::save() {
+  for (std::size_t index = 0; index < controls.size(); ++index)
+    controls_[index] = system_call(SYS_prctl, controls[index].get);
+  personality_ = system_call(SYS_personality, UINT32_MAX);
+  io_priority_ = system_call(SYS_ioprio_get, io_priority_of_thread, 0);
+  policy_ = system_call(SYS_sched_getscheduler, 0);
+  system_call(SYS_sched_getparam, 0, &priority_);
+  system_call(SYS_arch_prctl, ARCH_GET_GS, &gs_base_);
+  transfer_capabilities(SYS_capget, capabilities_.data());
+  barred_capabilities_ = 0;
+  // Under no_new_privs, the bounding set can make a difference only to root.
+  if (system_call(SYS_geteuid) != 0) return;
+  for (int number = 0; number < 64; ++number) {
+    const long is_allowed = system_call(SYS_prctl, PR_CAPBSET_READ, number);
+    if (is_allowed < 0) break;
+    if (is_allowed == 0) barred_capabilities_ |= std::uint64_t{1} << number;
+  }
+}
+
+void ThreadSettings::restore() const {
+  for (std::size_t index = 0; index < controls.size(); ++index) {
+    if (controls_[index] >= 0 && controls_[index] != system_call(SYS_prctl, controls[index].get))
+      system_call(SYS_prctl, controls[index].set, controls_[index]);
+  }
+  if (personality_ > 0) system_call(SYS_personality, personality_);
+  if (io_priority_ > 0) system_call(SYS_ioprio_set, io_priority_of_thread, 0, io_priority_);
+  if (policy_ > 0) system_call(SYS_sched_setscheduler, 0, policy_, &priority_);
+  if (gs_base_ != 0) system_call(SYS_arch_prctl, ARCH_SET_GS, gs_base_);
+  drop_capabilities();
+}
+
+void ThreadSettings::drop_capabilities() const {
+  for (std::uint64_t rest = barred_capabilities_; rest != 0; rest &= rest - 1)
+    system_call(SYS_prctl, PR_CAPBSET_DROP, std::countr_zero(rest));
+  Capabilities sets{};
+  transfer_capabilities(SYS_capget, sets.data());
+  for (std::size_t word = 0; word < sets.size(); ++word) {
+    sets[word].effective &= capabilities_[word].effective;
+    sets[word].permitted &= capabilities_[word].permitted;
+    sets[word].inheritable &= capabilities_[word].inheritable;
+  }
+  transfer_capabilities(SYS_capset, sets.data());
+}
+
+}  // namespace tocsin::image

@@ -1,0 +1,162 @@
+"""A checkpoint changes nothing that a rank shares with its workers, and a rollback brings all of it back."""
+
+import os
+
+import pytest
+from gating import checkpoint_at, open_gate, roll_back_at, start
+from protecting import needs_images, tocsin
+
+pytestmark = needs_images
+
+
+def run_through_checkpoint_and_rollbacks(job, scenario):
+    start(job, scenario)
+    checkpoint_at(job, 1)
+    open_gate(job, 1)
+    roll_back_at(job, 2, 3)
+    assert job.wait() == 0
+
+
+@pytest.mark.parametrize("rank_closes, worker_closes", [(True, True), (False, True), (True, False)])
+def test_a_pair_of_sockets_keeps_its_bytes_whoever_has_its_ends(job, rank_closes, worker_closes):
+    run_through_checkpoint_and_rollbacks(job, f"""
+ours, theirs = socket.socketpair()
+def echo():
+    if {worker_closes}: ours.close()
+    for _ in range(3):
+        theirs.send(b"answer")
+        yield
+        assert theirs.recv(99) == b"question"
+    yield
+worker = Worker(echo)
+if {rank_closes}: theirs.close()
+for _ in range(3):
+    ours.send(b"question")
+    gate()
+    assert ours.recv(99) == b"answer"
+    worker.step()
+worker.finish()
+""")
+
+
+def test_a_socket_keeps_its_timeout_and_the_end_of_its_input(job):
+    run_through_checkpoint_and_rollbacks(job, """
+timeout = struct.pack("ll", 7, 0)
+for _ in range(3):
+    (left, gone), (reader, writer) = socket.socketpair(), socket.socketpair()
+    gone.send(b"last"), gone.close()
+    writer.send(b"all"), writer.shutdown(socket.SHUT_WR)
+    writer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
+    gate()
+    assert [left.recv(9), left.recv(9), reader.recv(9), reader.recv(9)] == [b"last", b"", b"all", b""]
+    assert fails(writer.send, b"more") and reader.send(b"back") and writer.recv(9) == b"back"
+    assert writer.getsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, 16) == timeout
+""")
+
+
+def test_locks_on_files_without_a_name_and_on_pipes_stay_held(job):
+    run_through_checkpoint_and_rollbacks(job, """
+os.mkfifo("fifo")
+def nameless(access):
+    return os.open(".", os.O_TMPFILE | access)
+files = [nameless(os.O_RDWR), nameless(os.O_WRONLY), os.memfd_create("table"), os.open("fifo", os.O_RDWR), os.pipe()[1]]
+def contend():
+    own = [os.open(f"/proc/self/fd/{file}", os.O_WRONLY) for file in files]
+    for _ in range(3):
+        yield
+        for file, lock in itertools.product(own, [fcntl.lockf, fcntl.flock]):
+            assert fails(lock, file, fcntl.LOCK_EX | fcntl.LOCK_NB), (own.index(file), lock)
+    yield
+worker = Worker(contend)
+for file in files:
+    os.write(file, b"bytes"), fcntl.lockf(file, fcntl.LOCK_EX), fcntl.flock(file, fcntl.LOCK_EX)
+for _ in range(3):
+    gate()
+    worker.step()
+worker.finish()
+assert open(f"/proc/self/fd/{files[1]}").read() == "bytes"
+""")
+
+
+def test_a_thread_keeps_its_settings_and_regains_no_capability(job):
+    run_through_checkpoint_and_rollbacks(job, f"""
+SET_TIMERSLACK, GET_TIMERSLACK, SET_THP_DISABLE, GET_THP_DISABLE, CAPBSET_DROP, NET_RAW = 29, 30, 41, 42, 24, 13
+libc.personality(0x40000), libc.prctl(SET_TIMERSLACK, 1234, 0, 0, 0), libc.prctl(SET_THP_DISABLE, 1, 0, 0, 0)
+os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+if {os.geteuid() == 0}:
+    header, sets = (ctypes.c_uint * 2)(0x20080522), (ctypes.c_uint * 6)()
+    libc.prctl(CAPBSET_DROP, NET_RAW, 0, 0, 0), libc.capget(header, sets)
+    sets[0] = sets[1] = sets[0] & ~(1 << NET_RAW)
+    assert libc.capset(header, sets) == 0
+def settings():
+    return [libc.personality(-1), libc.prctl(GET_TIMERSLACK, 0, 0, 0, 0), libc.prctl(GET_THP_DISABLE, 0, 0, 0, 0),
+            os.sched_getscheduler(0), *(line for line in open("/proc/self/status") if line.startswith("Cap"))]
+before = settings()
+for _ in range(3):
+    gate()
+    assert settings() == before, settings()
+""")
+
+
+def refusal_of(job, scenario, ranks=1):
+    start(job, scenario + "gate()", ranks=ranks)
+    job.wait_for_output("^at gate 1")
+    assert tocsin(job, "checkpoint").returncode != 0
+    assert job.wait() == 1
+    return job.stderr
+
+
+def test_a_removed_file_that_two_ranks_share_is_named_though_their_children_have_it_too(job):
+    assert "scratch (deleted) with another process" in refusal_of(job, """
+file = os.open("scratch", os.O_RDWR | os.O_CREAT)
+mpi.MPI_Barrier(WORLD)
+fails(os.unlink, "scratch")
+worker = Worker(lambda: [1])
+""", ranks=2)
+
+
+def test_so_is_one_that_another_rank_maps_after_the_first_checkpoint(job):
+    start(job, """
+file = os.memfd_create("table")
+os.write(file, b"x")
+owner, number = from_rank_0(os.getpid()), from_rank_0(file)
+gate()
+with open(f"/proc/{owner}/fd/{number}") as first:
+    libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, first.fileno(), None)
+gate()
+""", ranks=2)
+    checkpoint_at(job, 1)
+    open_gate(job, 1)
+    job.wait_for_output("^at gate 2")
+    assert tocsin(job, "checkpoint").returncode != 0
+    assert job.wait() == 1 and "shares /memfd:table" in job.stderr
+
+
+FORBID_UNLINK = """
+rules = ctypes.create_string_buffer(struct.pack("HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, 87, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
+sandbox = struct.pack("HP", 4, ctypes.addressof(rules))
+"""
+
+
+@pytest.mark.parametrize("call", ["prctl(22, 2, sandbox, 0, 0)", "syscall(317, 1, 0, sandbox)"], ids=["prctl", "seccomp"])
+def test_a_rank_in_a_sandbox_of_its_own_is_refused(job, call):
+    assert "runs in a sandbox" in refusal_of(job, f"{FORBID_UNLINK}assert libc.{call} == 0\n")
+
+
+def test_a_sandbox_puts_checkpoints_off_until_its_last_process_has_ended(job):
+    start(job, FORBID_UNLINK + """
+assert libc.syscall(317, 1, 0, None) < 0  # Libraries probe the call like this.
+reader, writer = os.pipe()
+def leave_confined_child():
+    yield
+    assert libc.prctl(22, 2, sandbox, 0, 0) == 0
+    subprocess.Popen("cat", stdin=reader)
+Worker(leave_confined_child).finish()
+gate()
+os.close(writer)
+gate()
+""", flags=["--checkpoint-every", "200ms"])
+    job.wait_for_output(r"cat\) that runs in a sandbox")
+    open_gate(job, 1)
+    roll_back_at(job, 2)
+    assert job.wait() == 0
