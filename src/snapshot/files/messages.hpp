@@ -265,7 +265,7 @@ struct Expect {
   std::vector<NodeRecord> records;
   // At a resume: the Refresh to come, and the `made_names` of all nodes' records.
   std::optional<Refresh> resumed;
-  std::vector<std::string> made_names;
+  std::vector<MadeName> made_names;
 
   static auto fields(auto& self) { return std::tie(self.records, self.resumed, self.made_names); }
 };

@@ -66,7 +66,12 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   record_hidden_files(tracer_.processes(), journals_);
   const std::vector<HeldFile> held = held_files();
-  inputs_.cut(cut.version, held);
+  std::function<bool(const std::string&)> may_have_written;
+  if (outputs_.is_durable())
+    may_have_written = [this](const auto& path) {
+      return outputs_.states().may_have_written(path);
+    };
+  inputs_.cut(cut.version, held, may_have_written);
   owned_.prune();
   records_.clear();
   for (const auto& [node, disks] : residents_.first_disks())

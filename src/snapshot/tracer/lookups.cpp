@@ -8,8 +8,20 @@
 #include "snapshot/image/lookup_calls.hpp"
 
 namespace tocsin::snapshot::files {
+namespace {
+
+std::optional<Lookup> decode_listing(const Tracee& call) {
+  std::optional<std::string> folder = read_link(call.descriptor(call.integer(0)));
+  if (!folder || !folder->starts_with('/') || is_kernel_interface(*folder + '/') ||
+      call.position_of(call.integer(0)).offset != 0)
+    return std::nullopt;
+  return Lookup{.path = std::move(*folder), .kind = Lookup::Kind::lists, .thread = call.thread()};
+}
+
+}  // namespace
 
 std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
+  if (number == SYS_getdents64) return decode_listing(call);
   constexpr auto removals = std::to_array<image::LookupCall>({{SYS_unlink}, {SYS_unlinkat, 1}});
   const bool removes = number == SYS_unlink || number == SYS_unlinkat;
   using Calls = std::span<const image::LookupCall>;
@@ -23,7 +35,7 @@ std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
   std::string path = call.path_as_given(folder, known->path_index);
   if (!path.starts_with('/') || is_kernel_interface(path)) return std::nullopt;
 
-  Lookup lookup{.path = std::move(path), .call = number};
+  Lookup lookup{.path = std::move(path), .call = number, .thread = call.thread()};
   lookup.is_from_working_folder =
       folder == AT_FDCWD && call.read<char>(call.argument(known->path_index)) != '/';
   if (removes) lookup.kind = Lookup::Kind::discards;

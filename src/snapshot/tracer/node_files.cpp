@@ -71,9 +71,9 @@ void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
   const std::optional<NodeId> node = node_of(thread);
   if (!node) return;
   inputs_.note_links(lookup, *node);
-  // Only a resume compares what was missing.
+  // Only a resume compares what was missing or listed.
   if (outputs_.is_durable())
-    inputs_.note_if_missing(lookup, *node, tracer_.families().first_of(thread));
+    inputs_.note_outcome(lookup, *node, tracer_.families().first_of(thread));
 }
 
 void NodeFiles::on_change(const Journal& journal, const std::string& path) {
@@ -161,14 +161,13 @@ NodeFiles::Work NodeFiles::on(const SampleStacks& wanted) {
 }
 
 NodeFiles::Work NodeFiles::on(const Expect& expect) {
-  std::set<std::string> outputs;
-  if (expect.resumed) outputs = OutputStates::paths_of(*expect.resumed);
-  outputs.insert(expect.made_names.begin(), expect.made_names.end());
+  JobsEntries own;
+  if (expect.resumed) own = {OutputStates::all_in(*expect.resumed), expect.made_names};
   std::vector<NodeRecord> records = expect.records;
   Work work{.answer = {.carried = outputs_.carried().expect(records, quiesced_version_,
                                                             residents_.disks())}};
   checks_.emplace(journals_, exemptions_, residents_.disks(), std::move(records),
-                  expect.resumed.has_value(), outputs);
+                  expect.resumed.has_value(), std::move(own));
   if (expect.resumed) return work;
   // This only learns which of them the job has changed, while the journals still tell.
   Forecast forecast(journals_, job_, quiesced_version_, {});

@@ -27,7 +27,7 @@ def test_signals_programs_caches_and_outputs_may_appear(next_run):
     def start():
         return next_run().start(STEPS, f"0:{looking}; true", "1:echo 1 >early", "@a", "1:echo 1 >late", "@b", ranks=2, nodes=2, flags=ON_DISK)
 
-    looking = ("cat early late flag; rm -f status; for step in 1 2; do cat STOP; done; (PATH=$PWD/bin:$PATH; date; uname); "
+    looking = ("cat early late; rm -f status; for step in 1 2; do cat STOP flag; done; (PATH=$PWD/bin:$PATH; date; uname); "
                "/usr/bin/python3 -B -c 'import physics'")
     shell(next_run(), "mkdir bin; echo g=1 >physics.py")
     save_at(job := start(), "a")

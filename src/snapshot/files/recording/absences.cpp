@@ -1,12 +1,43 @@
 #include "snapshot/files/recording/absences.hpp"
 
+#include <utility>
+
+#include "snapshot/files/recording/path_walk.hpp"
+
 namespace tocsin::snapshot::files {
+namespace {
+
+// A rank that waits for a file is taken to look at least this often.
+constexpr Duration polling_interval_max = 2s;
+
+std::string_view name_in(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+}  // namespace
 
 void Absences::on_missing(const Lookup& lookup, NodeId node, pid_t rank) {
-  Entry& entry = entries_[{lookup.path, node}];
+  on_missing_exempt(lookup, rank);
+  misses_[rank].times[lookup.path] = Clock::now();
+  const auto [found, is_new] = entries_.try_emplace({lookup.path, node});
+  Entry& entry = found->second;
+  if (is_new) {
+    names_.emplace(name_in(lookup.path), Name{lookup.path});
+    if (std::string real = walk_path(lookup.path).back(); real != lookup.path)
+      entry.real = std::move(real);
+  }
   entry.spans_versions |= entry.is_from_earlier_version;
   if (entry.spans_versions || entry.is_repeated) return;
   entry.is_repeated = !entry.callers.emplace(rank, lookup.call).second;
+}
+
+void Absences::on_missing_exempt(const Lookup& lookup, pid_t rank) {
+  Misses& misses = misses_[rank];
+  const std::pair miss(lookup.path, lookup.call);
+  if (std::exchange(misses.last, miss) == miss) misses.times.clear();
+}
+
+void Absences::note_name(const std::string& path) {
+  if (const auto found = names_.find(name_in(path)); found != names_.end())
+    found->second.is_of_search |= found->second.first_missed_at != path;
 }
 
 void Absences::forget(const std::string& path) {
@@ -16,9 +47,22 @@ void Absences::forget(const std::string& path) {
 
 void Absences::cut() {
   at_cut_.clear();
+  std::set<std::string> awaited;
+  for (const auto& [rank, misses] : std::exchange(misses_, {})) {
+    for (const auto& [path, time] : misses.times) {
+      if (Clock::now() - time < polling_interval_max) awaited.insert(path);
+    }
+  }
   for (auto& [key, entry] : entries_) {
-    at_cut_[key.second].push_back({key.first, entry.spans_versions || entry.is_repeated});
-    entry = {.is_from_earlier_version = true, .spans_versions = entry.spans_versions};
+    at_cut_[key.second].push_back(
+        {.path = key.first,
+         .real = entry.real,
+         .is_polled = entry.spans_versions || entry.is_repeated,
+         .may_be_awaited = awaited.contains(key.first),
+         .is_of_search = names_.find(name_in(key.first))->second.is_of_search});
+    entry = {.is_from_earlier_version = true,
+             .spans_versions = entry.spans_versions,
+             .real = entry.real};
   }
 }
 
@@ -29,10 +73,14 @@ void Absences::save(NodeRecord& record) const {
 
 void Absences::restore(std::span<const NodeRecord> records) {
   entries_.clear();
+  names_.clear();
   for (const NodeRecord& record : records) {
     for (const Absence& absence : record.absences) {
       entries_[{absence.path, record.node}] = {.is_from_earlier_version = true,
-                                               .spans_versions = absence.is_polled};
+                                               .spans_versions = absence.is_polled,
+                                               .real = absence.real};
+      names_.emplace(name_in(absence.path), Name{absence.path}).first->second.is_of_search |=
+          absence.is_of_search;
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "base/time.hpp"
 #include "snapshot/files/recording/lookup.hpp"
 #include "snapshot/files/recording/node_record.hpp"
 
@@ -25,6 +26,10 @@ class Absences {
  public:
   // `rank` is the first process of the rank that the caller belongs to.
   void on_missing(const Lookup& lookup, NodeId node, pid_t rank);
+  // The same for an exempt path, which only shows what the rank is waiting for.
+  void on_missing_exempt(const Lookup& lookup, pid_t rank);
+  // For every look-up, since a search may end at an exempt file.
+  void note_name(const std::string& path);
   // For a file that some process of the job has found, or is making.
   void forget(const std::string& path);
 
@@ -39,9 +44,21 @@ class Absences {
     bool is_repeated = false;                  // By one of those.
     bool is_from_earlier_version = false;
     bool spans_versions = false;
+    std::string real;
+  };
+  // Those of one rank, since the last checkpoint and since it last waited for a file.
+  struct Misses {
+    std::pair<std::string, long> last;  // Its path and system call.
+    std::map<std::string, Instant> times;
+  };
+  struct Name {
+    std::string first_missed_at;
+    bool is_of_search = false;
   };
 
   std::map<std::pair<std::string, NodeId>, Entry> entries_;
+  std::map<std::string, Name, std::less<>> names_;
+  std::map<pid_t, Misses> misses_;  // By rank.
   std::map<NodeId, std::vector<Absence>> at_cut_;
 };
 

@@ -24,6 +24,8 @@ bool is_cache_or_credential(std::string_view path) {
 
 Exemptions::Exemptions(const Journals& journals, const Settings& settings) : journals_(journals) {
   std::ranges::transform(settings.same, std::back_inserter(vouched_for_), resolve_path);
+  if (!settings.checkpoint_folder.empty())
+    checkpoint_folder_ = resolve_path(settings.checkpoint_folder);
   if (const char* home = std::getenv("HOME")) hidden_in_home_ = join(resolve_path(home), ".");
   // With several nodes on a machine, an agent's output is a pipe to its parent, the first mpiexec.
   const std::string program = read_link("/proc/self/exe").value_or("");
@@ -55,6 +57,11 @@ bool Exemptions::covers(const std::string& path) const {
          of_this_run_.contains(path) ||
          (!hidden_in_home_.empty() && path.starts_with(hidden_in_home_)) ||
          image::is_system_file(path);
+}
+
+// The slash is for a folder such as __pycache__, all of whose entries are exempt.
+bool Exemptions::covers_folder(const std::string& path) const {
+  return path == checkpoint_folder_ || covers(path + '/');
 }
 
 bool is_installed(const std::string& path) {

@@ -19,9 +19,11 @@ class Exemptions {
   [[nodiscard]] bool covers(const std::string& path) const;
   // For the entries that a look-up passes (path_walk.hpp).
   [[nodiscard]] bool covers_any(const std::vector<std::string>& passed) const;
+  [[nodiscard]] bool covers_folder(const std::string& path) const;
 
  private:
   const Journals& journals_;
+  std::string checkpoint_folder_;
   std::vector<std::string> vouched_for_;
   std::set<std::string> of_this_run_;  // mpiexec's output and lists of hosts.
   std::string hidden_in_home_;  // The user's home folder, and "/.". Empty if that is not known.

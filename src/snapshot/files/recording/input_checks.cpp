@@ -6,6 +6,8 @@
 #include <ranges>
 
 #include "base/build_id.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/recording/input_listings.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
 #include "snapshot/files/recording/path_walk.hpp"
 
@@ -16,20 +18,19 @@ using image::FileEdition;
 using Use = Input::Use;
 using Verdict = FileEdition::Verdict;
 
-bool is_at_or_under_any(std::string path, const std::set<std::string>& places) {
-  for (; path != "/"; path = parent_of(path)) {
-    if (places.contains(path)) return true;
-  }
-  return false;
-}
-
 // What the job has written, the undo and the states of its outputs answer for. This only keeps a
-// process from going on in another file that has taken the name.
-Verdict compare(const Input& input, const FileEdition& found) {
+// process from going on in another file that has taken the name. If the job itself
+// `has_moved_ctime` of a closed file that has no checksum, only the size and the time are left to
+// go by.
+Verdict compare(const Input& input, const FileEdition& found, bool has_moved_ctime) {
   const FileEdition& old = input.edition;
-  if (input.use != Use::updated) return old.compare(open_to_read(input.path).get());
   const bool has_old_time = found.size == old.size && found.modified_ns == old.modified_ns;
-  return found.handle == old.handle || has_old_time ? Verdict::same : Verdict::different;
+  if (input.use == Use::updated)
+    return found.handle == old.handle || has_old_time ? Verdict::same : Verdict::different;
+  const Verdict verdict = old.compare(open_to_read(input.path).get());
+  const bool goes_by_time =
+      verdict == Verdict::unknown && has_moved_ctime && input.use == Use::closed;
+  return goes_by_time && has_old_time ? Verdict::same : verdict;
 }
 
 std::string describe(const Input& input, const FileEdition& found, Verdict verdict) {
@@ -49,14 +50,21 @@ std::string describe(const Input& input, const FileEdition& found, Verdict verdi
       input.path, use);
 }
 
-// Whether `path` is a file that holds data: it is not empty, and is no program, script or library.
-bool holds_data(const std::string& path) {
-  const std::optional<Status> status = cached_status_of(path);
-  if (!status || !status->is_regular() || status->stamp.size == 0) return false;
+// Whether `path` is a program, a script or a library.
+bool is_code(const std::string& path, const Status& status) {
   const Descriptor file = open_to_read(path);
-  if (!file || is_elf_file(file.get())) return false;
-  const bool is_executable = (status->attributes.mode & S_IXUSR) != 0;
-  return !is_executable || read_at(file.get(), 0, 2, path) != Bytes{std::byte{'#'}, std::byte{'!'}};
+  if (!file || is_elf_file(file.get())) return bool(file);
+  const bool is_executable = (status.attributes.mode & S_IXUSR) != 0;
+  return is_executable && read_at(file.get(), 0, 2, path) == Bytes{std::byte{'#'}, std::byte{'!'}};
+}
+
+// Whether something is at `path` that the job would have taken for an input. An empty file may be a
+// signal for which it waits, and a new program on a search path is not its data.
+bool is_filled(const Absence& absence, const std::string& path) {
+  const std::optional<Status> status = cached_status_of(path);
+  if (!status || absence.is_polled) return false;
+  if (!status->is_regular() || status->stamp.size == 0) return !absence.may_be_awaited;
+  return !absence.is_of_search || !is_code(path, *status);
 }
 
 // For an alias that now leads to `found`: whether that will do in place of what it had led to. Each
@@ -78,26 +86,32 @@ bool leads_to_copy(const Alias& alias, const std::string& found, std::span<const
 }  // namespace
 
 InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const Disks& disks,
-                         std::vector<NodeRecord> records, bool resumes,
-                         const std::set<std::string>& outputs)
-    : journals_(journals), disks_(disks), records_(std::move(records)), resumes_(resumes) {
+                         std::vector<NodeRecord> records, bool resumes, JobsEntries own)
+    : journals_(journals),
+      exemptions_(exemptions),
+      disks_(disks),
+      records_(std::move(records)),
+      resumes_(resumes),
+      own_(std::move(own)) {
   // A later run may have other flags.
-  const auto is_left_out = [&](const Input& input) {
-    if (input.use == Use::mapped) return exemptions.is_vouched_for(input.path);
-    return exemptions.covers(input.path) ||
-           (resumes && input.use == Use::closed && is_at_or_under_any(input.path, outputs));
-  };
-  const auto is_exempt_or_own = [&](const std::string& path) {
-    const std::vector<std::string> passed = walk_path(path);
-    return exemptions.covers_any(passed) ||
-           std::ranges::any_of(passed, [&](const auto& entry) { return outputs.contains(entry); });
+  const auto is_exempt = [&](const std::string& path) {
+    return exemptions.covers_any(walk_path(path));
   };
   for (NodeRecord& record : records_) {
-    std::erase_if(record.inputs, is_left_out);
+    std::erase_if(record.inputs, [&](const Input& input) {
+      return input.use == Use::mapped ? exemptions.is_vouched_for(input.path)
+                                      : exemptions.covers(input.path);
+    });
     if (!resumes) continue;
-    std::erase_if(record.aliases, [&](const Alias& alias) { return is_exempt_or_own(alias.path); });
-    std::erase_if(record.absences,
-                  [&](const Absence& absence) { return is_exempt_or_own(absence.path); });
+    std::erase_if(record.aliases, [&](const Alias& alias) {
+      const std::vector<std::string> passed = walk_path(alias.path);
+      return is_exempt(alias.path) || own_.diverts_any(passed) || own_.contains(passed.back());
+    });
+    std::erase_if(record.absences, [&](const Absence& absence) {
+      return is_exempt(absence.path) || own_.contains(walk_path(absence.path).back());
+    });
+    std::erase_if(record.listings,
+                  [&](const InputListing& each) { return is_exempt(each.folder); });
   }
 }
 
@@ -123,20 +137,47 @@ std::optional<InputChecks::Objection> InputChecks::find_relinked(
   return std::nullopt;
 }
 
+// The job may have repointed a link of its own since it looked, so the old target counts then.
+std::optional<std::string> InputChecks::place_of(const Absence& absence) const {
+  for (const std::string& path : {absence.path, absence.real}) {
+    if (!path.empty() && !own_.diverts_any(walk_path(path))) return path;
+  }
+  return std::nullopt;
+}
+
 std::optional<InputChecks::Objection> InputChecks::find_added(
     const MayBeUndone& may_be_undone) const {
   if (!resumes_) return std::nullopt;
+  const auto object = [](const std::string& path, std::string_view why) {
+    return Objection{
+        fmt::format("somebody else has added {}{}\n"
+                    "  Remove it, or name it with --same-files to go on all the same.",
+                    path, why)};
+  };
+  std::set<std::string> read;
+  std::set<std::string> listed;
   for (const NodeRecord& record : records_) {
+    for (const Input& input : record.inputs) read.insert(input.path);
+    for (const Alias& alias : record.aliases) read.insert(alias.path);
+    for (const InputListing& listing : record.listings) listed.insert(listing.folder);
+  }
+  for (const NodeRecord& record : records_) {
+    const auto is_explained = [&](const std::string& path) {
+      const std::vector<std::string> passed = walk_path(path);
+      return record.first_disks.differ_at(passed.back(), disks_) ||
+             exemptions_.covers_any(passed) || exemptions_.covers_folder(passed.back()) ||
+             std::ranges::any_of(passed, may_be_undone);
+    };
     for (const Absence& absence : record.absences) {
-      if (absence.is_polled || !holds_data(absence.path)) continue;
-      const std::vector<std::string> passed = walk_path(absence.path);
-      if (record.first_disks.differ_at(passed.back(), disks_) ||
-          std::ranges::any_of(passed, may_be_undone))
-        continue;
-      return Objection{fmt::format(
-          "somebody else has added {}, which the run had looked for and gone on without\n"
-          "  Remove it, or name it with --same-files to go on all the same.",
-          absence.path)};
+      const std::optional<std::string> path = place_of(absence);
+      if (path && is_filled(absence, *path) && !is_explained(*path) &&
+          !left_folders().is_hidden(walk_path(*path).back()))
+        return object(*path, ", which the run had looked for and gone on without");
+    }
+    for (const InputListing& listing : record.listings) {
+      for (const std::string& path : find_new_inputs(listing, own_, read, listed)) {
+        if (!is_explained(path)) return object(path, " to a folder that the run had listed");
+      }
     }
   }
   return std::nullopt;
@@ -146,13 +187,13 @@ std::optional<InputChecks::Objection> InputChecks::find_objection(const Excuse& 
   std::optional<Objection> objection;
   for (NodeRecord& record : records_) {
     for (Input& input : record.inputs) {
-      if (input.use == Use::closed &&
-          (!resumes_ || input.is_live || record.first_disks.differ_at(input.path, disks_)))
+      if (input.use == Use::closed && (!resumes_ || input.is_live || own_.owns(input) ||
+                                       record.first_disks.differ_at(input.path, disks_)))
         continue;
       // If an open file has gone, its process reports that.
       const std::optional<FileEdition> found = edition_at(input.path);
       if (!found) continue;
-      const Verdict verdict = compare(input, *found);
+      const Verdict verdict = compare(input, *found, input.is_touched || own_.contains(input.path));
       if (verdict == Verdict::same && input.use != Use::updated) {
         // From now on the new stamp stands for the checksum, and the file need not be read again.
         const std::uint64_t checksum = input.edition.checksum;
@@ -181,6 +222,11 @@ std::optional<InputChecks::Objection> InputChecks::check_ahead(const MayBeUndone
 }
 
 std::optional<InputChecks::Objection> InputChecks::check(std::span<const image::Renewal> renewals) {
+  // Only now are the folders that the job has renamed back in their places.
+  for (NodeRecord& record : records_)
+    std::erase_if(record.inputs, [this](const Input& input) {
+      return input.use == Use::closed && own_.owns(input);
+    });
   const auto is_still_to_undo = [](const std::string&) { return false; };
   if (std::optional<Objection> relinked = find_relinked(is_still_to_undo)) return relinked;
   if (std::optional<Objection> added = find_added(is_still_to_undo)) return added;

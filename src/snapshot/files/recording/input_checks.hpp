@@ -4,6 +4,7 @@
 #include <set>
 
 #include "snapshot/files/recording/exemptions.hpp"
+#include "snapshot/files/recording/jobs_entries.hpp"
 #include "snapshot/files/recording/node_record.hpp"
 #include "snapshot/image/renewals.hpp"
 
@@ -19,12 +20,11 @@ namespace tocsin::snapshot::files {
 //
 // An open file may have grown. At a resume, the symbolic links by which the node has opened them
 // must still lead to them, or to copies, unless the job has made those links. A closed one is not
-// compared if the job itself has written it, has seen it change, or is now a guest on its disk;
-// inputs.hpp checks the last kind when it is opened.
+// compared if it is the job's own (jobs_entries.hpp), if the job has seen it change, or is now a
+// guest on its disk; inputs.hpp checks the last kind when it is opened.
 //
-// A resume is also refused for a file that somebody has added where the node had found none
-// (absences.hpp). An empty file is a signal and no input, and a new program on a search path is not
-// the job's data.
+// A resume is also refused for an entry that somebody has added where the node had found none
+// (absences.hpp), or to a folder that it had listed (input_listings.hpp).
 class InputChecks {
  public:
   struct Objection {
@@ -33,9 +33,8 @@ class InputChecks {
   };
   using MayBeUndone = std::function<bool(const std::string& path)>;
 
-  // `outputs` has the paths that any host's ranks had changed by then, or their folders.
   InputChecks(Journals& journals, const Exemptions& exemptions, const Disks& disks,
-              std::vector<NodeRecord> records, bool resumes, const std::set<std::string>& outputs);
+              std::vector<NodeRecord> records, bool resumes, JobsEntries own);
 
   // Before the undo. A file that the undo may change is left for afterwards.
   [[nodiscard]] std::optional<Objection> check_ahead(const MayBeUndone& may_be_undone);
@@ -53,12 +52,15 @@ class InputChecks {
   [[nodiscard]] std::optional<Objection> find_objection(const Excuse& is_excused);
   [[nodiscard]] std::optional<Objection> find_relinked(const MayBeUndone& may_be_undone) const;
   [[nodiscard]] std::optional<Objection> find_added(const MayBeUndone& may_be_undone) const;
+  [[nodiscard]] std::optional<std::string> place_of(const Absence& absence) const;
   [[nodiscard]] bool is_as_undo_left_it(const Input& input, const image::FileEdition& found) const;
 
   Journals& journals_;
+  const Exemptions& exemptions_;
   const Disks& disks_;
   std::vector<NodeRecord> records_;
   bool resumes_;
+  JobsEntries own_;
   std::set<std::string> undone_;  // The paths that `check_ahead` has left for afterwards.
 };
 

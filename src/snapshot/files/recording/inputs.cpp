@@ -31,6 +31,29 @@ bool may_read(const change::Open& open) {
 
 bool is_code(const std::string& path) { return is_elf_file(open_to_read(path).get()); }
 
+std::uint64_t folder_inode_of(const std::string& path) {
+  return cached_status_of(parent_of(path)).value_or(Status{}).id.inode;
+}
+
+// For an input that the job has touched. If it still has the bytes that were read, notes its new
+// stamp.
+bool renew_if_same(Input& input) {
+  const FileEdition& old = input.edition;
+  if (old.is_settled != 0 && input.folder_inode != 0 &&
+      cached_status_of(input.path).value_or(Status{}).changed_ns == old.changed_ns)
+    return true;
+  std::optional<FileEdition> found = edition_at(input.path);
+  if (!found || found->size != old.size) return false;
+  if (old.checksum != 0 ? old.compare(open_to_read(input.path).get()) != Verdict::same
+                        : found->handle != old.handle || found->modified_ns != old.modified_ns) {
+    return false;
+  }
+  found->checksum = old.checksum;
+  input.edition = *found;
+  input.folder_inode = folder_inode_of(input.path);
+  return true;
+}
+
 // DIR/NAME.py for DIR/__pycache__/NAME.TAG.pyc, and otherwise empty.
 std::string source_of_bytecode(const std::string& path) {
   const std::string folder = parent_of(path);
@@ -68,11 +91,18 @@ void Inputs::before(const change::Change& change, NodeId node) {
   note_made_name(change);
 }
 
-void Inputs::note_if_missing(const Lookup& lookup, NodeId node, pid_t rank) {
+void Inputs::note_outcome(const Lookup& lookup, NodeId node, pid_t rank) {
+  if (lookup.kind == Lookup::Kind::lists) {
+    if (!exemptions_.covers_folder(lookup.path)) listings_.on_listing(lookup, node, rank);
+    return;
+  }
+  if (lookup.kind == Lookup::Kind::tests) listings_.on_test(lookup);
+  absences_.note_name(lookup.path);
   if (lookup.kind == Lookup::Kind::discards || cached_status_of(lookup.path)) {
     absences_.forget(lookup.path);
-  } else if (is_absence(errno) && !exemptions_.covers(lookup.path)) {
-    absences_.on_missing(lookup, node, rank);
+  } else if (is_absence(errno)) {
+    exemptions_.covers(lookup.path) ? absences_.on_missing_exempt(lookup, rank)
+                                    : absences_.on_missing(lookup, node, rank);
   }
 }
 
@@ -97,10 +127,22 @@ void Inputs::note_links(const Lookup& lookup, NodeId node) {
   }
 }
 
+// Each link on the way gets an alias of its own, since the job may own the ones before it.
 void Inputs::note_alias(Alias alias, NodeId node) {
   const bool has_no_link = (std::filesystem::path(alias.path) / "").lexically_normal() ==
                            std::filesystem::path(alias.input) / "";
   if (!alias.path.starts_with('/') || is_kernel_interface(alias.path) || has_no_link) return;
+  const auto known = aliases_.find({alias.path, node});
+  if (known == aliases_.end() || known->second.opened_in != version_ ||
+      known->second.alias.input != alias.input) {
+    const std::vector<std::string> paths = paths_from_each_link(alias.path);
+    for (const std::string& path : paths | std::views::drop(1))
+      note_one_alias({.path = path, .input = alias.input, .is_entered = alias.is_entered}, node);
+  }
+  note_one_alias(std::move(alias), node);
+}
+
+void Inputs::note_one_alias(Alias alias, NodeId node) {
   AliasEntry& entry = aliases_.try_emplace({alias.path, node}, AliasEntry{alias}).first->second;
   alias.is_live = entry.alias.is_live || entry.alias.input != alias.input;
   alias.is_entered |= entry.alias.is_entered;
@@ -109,15 +151,39 @@ void Inputs::note_alias(Alias alias, NodeId node) {
 }
 
 void Inputs::note_made_name(const change::Change& change) {
-  const auto* create = std::get_if<change::Create>(&change);
-  if (create != nullptr && create->source.empty() && !create->folder_mode)
-    new_names_.insert(create->path);
-  const auto* rename = std::get_if<change::Rename>(&change);
-  const std::optional<Status> moved = rename != nullptr ? status_of(rename->path) : std::nullopt;
-  if (!moved || moved->is_regular()) return;
-  for (const std::string& name : {rename->path, rename->to}) {
-    forget_at_or_under(name);
-    new_names_.insert(name);
+  if (const auto* create = std::get_if<change::Create>(&change)) {
+    if (!create->source.empty()) {
+      link_sources_[create->path] = create->source;
+    } else if (!create->folder_mode || !cached_status_of(create->path)) {
+      new_names_[create->path] |= !create->folder_mode;
+    }
+  } else if (const auto* remove = std::get_if<change::Remove>(&change)) {
+    link_sources_.erase(remove->path);
+    if (made_names_.contains(remove->path)) new_names_.try_emplace(remove->path);
+  } else if (const auto* rename = std::get_if<change::Rename>(&change)) {
+    before_rename(*rename);
+  }
+}
+
+// Inputs follow their files. The call may yet fail, so both names stay until the next cut.
+void Inputs::before_rename(const change::Rename& rename) {
+  const std::optional<Status> status = status_of(rename.path);
+  if (!status) return;
+  link_sources_.erase(rename.path);
+  std::vector<std::pair<NodeId, Entry>> moved;
+  for (const std::string& name : {rename.path, rename.to}) {
+    if (!status->is_regular()) new_names_[name] = true;
+    for (auto found = entries_.lower_bound({name, NodeId{}});
+         found != entries_.end() && found->first.first.starts_with(name); ++found) {
+      if (!is_at_or_under(found->first.first, name)) continue;
+      touch(found->second);
+      if (name == rename.path && found->second.input.use != Use::updated)
+        moved.emplace_back(found->first.second, found->second);
+    }
+  }
+  for (auto& [node, entry] : moved) {
+    const std::string& path = entry.input.path.replace(0, rename.path.size(), rename.to);
+    if (!exemptions_.covers(path)) entries_[{path, node}] = entry;
   }
 }
 
@@ -127,7 +193,19 @@ void Inputs::before_reading(const std::string& path, NodeId node) {
     return before_reading(source, node);
   if (exemptions_.covers(path)) return;
   check_guest(path, node);
-  if (!changed_.contains(path)) note_opened(path, node);
+  changed_.contains(path) ? note_read_back(path, node) : note_opened(path, node);
+  // The user knows the file by its first name, and an editor may put a new one there.
+  const auto link = link_sources_.find(path);
+  if (link != link_sources_.end() && !exemptions_.covers(link->second))
+    note_read_back(link->second, node);
+}
+
+// Most such files are the job's own, so they are spared a checksum until the cut has kept them.
+void Inputs::note_read_back(const std::string& path, NodeId node) {
+  if (entries_.contains({path, node})) return;
+  if (const std::optional<FileEdition> edition = edition_at(path))
+    entries_[{path, node}] = {.input = {.path = path, .edition = *edition, .is_touched = true},
+                              .is_read_back = true};
 }
 
 void Inputs::check_guest(const std::string& path, NodeId node) const {
@@ -142,7 +220,7 @@ void Inputs::check_guest(const std::string& path, NodeId node) const {
   bool was_read = false;
   for (auto entry = entries_.lower_bound({path, NodeId{}});
        entry != entries_.end() && entry->first.first == path; ++entry) {
-    if (residents_.are_apart(node, entry->first.second, path)) continue;
+    if (residents_.are_apart(node, entry->first.second, path) || changed_.contains(path)) continue;
     const Entry& known = entry->second;
     if (known.is_of_this_disk ||
         known.input.edition.compare(open_to_read(path).get()) == Verdict::same)
@@ -182,7 +260,10 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
       (old.checksum != 0 && edition->checksum != 0 && old.checksum != edition->checksum);
   entry.input = {.path = path,
                  .edition = *edition,
-                 .is_live = entry.input.is_live || (!is_new && has_other_bytes)};
+                 .is_live = entry.input.is_live || (!is_new && has_other_bytes),
+                 .is_touched = entry.input.is_touched && !has_other_bytes,
+                 .folder_inode = folder_inode_of(path)};
+  entry.is_read_back = false;
   entry.progress = {};
   const bool is_news = !is_logged || has_other_bytes || !old.has_stamp_of(*edition);
   if (is_news && !entry.is_code) log_.append(node, version_, entry.input);
@@ -191,26 +272,42 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
 void Inputs::on_changed_by_job(const std::string& path) {
   absences_.forget(path);
   if (!changed_.insert(path).second) return;
-  auto entry = entries_.lower_bound({path, NodeId{}});
-  while (entry != entries_.end() && entry->first.first == path) entry = entries_.erase(entry);
+  for (auto entry = entries_.lower_bound({path, NodeId{}});
+       entry != entries_.end() && entry->first.first == path; ++entry)
+    touch(entry->second);
 }
 
-void Inputs::forget_at_or_under(const std::string& path) {
-  auto entry = entries_.lower_bound({path, NodeId{}});
-  while (entry != entries_.end() && entry->first.first.starts_with(path))
-    entry = is_at_or_under(entry->first.first, path) ? entries_.erase(entry) : std::next(entry);
+void Inputs::touch(Entry& entry) {
+  entry.input.is_touched = true;
+  entry.input.edition.is_settled = 0;  // A store through a mapping need not move the ctime.
+  entry.opened_in.reset();             // A rollback leaves it to the undo.
 }
 
-void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held) {
+// A file that is still held for writing is compared once it is not.
+void Inputs::drop_changed(const std::function<bool(const std::string&)>& may_have_written) {
+  const auto stays = [&](Entry& entry) {
+    Input& input = entry.input;
+    if (auto before = std::exchange(entry.before_update, {})) input = std::move(*before);
+    if (std::exchange(input.use, Use::closed) == Use::updated) return false;
+    if (!input.is_touched || !entry.is_of_this_disk) return true;
+    if (!may_have_written) return entry.opened_in.has_value();
+    if (std::exchange(entry.is_read_back, false) && may_have_written(input.path)) return false;
+    return changed_.contains(input.path) || renew_if_same(input);
+  };
+  for (auto entry = entries_.begin(); entry != entries_.end();)
+    entry = stays(entry->second) ? std::next(entry) : entries_.erase(entry);
+}
+
+void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held,
+                 const std::function<bool(const std::string&)>& may_have_written) {
   version_ = version;
   budget_ = bytes_per_version;
-  std::erase_if(entries_, [](const auto& entry) { return entry.second.input.use == Use::updated; });
-  for (Entry& entry : entries_ | std::views::values) entry.input.use = Use::closed;
   std::set<std::string> still_changing;
   for (const HeldFile& file : held) {
     if (file.may_write && changed_.contains(file.path)) still_changing.insert(file.path);
   }
   changed_ = std::move(still_changing);
+  drop_changed(may_have_written);
   // Most processes map the same libraries, so each is looked at once.
   std::map<std::string, bool> is_library;
   for (const HeldFile& file : held) {
@@ -218,13 +315,21 @@ void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held) {
       is_library[file.path] = is_code(file.path);
     if (!file.is_executable || !is_library[file.path]) note_held(file);
   }
-  for (const std::string& name : std::exchange(new_names_, {})) {
-    if (status_of(name)) made_names_.insert(name);
+  for (const auto& [name, diverts] : std::exchange(new_names_, {})) {
+    if (status_of(name)) {
+      made_names_[name] |= diverts;
+    } else if (!made_names_[name]) {
+      made_names_.erase(name);
+    }
   }
   log_.close();
   absences_.cut();
+  listings_.cut();
   aliases_at_cut_ = aliases_;
   at_cut_ = entries_;
+  std::erase_if(at_cut_, [this](const auto& entry) {
+    return entry.second.input.use == Use::closed && changed_.contains(entry.first.first);
+  });
 }
 
 // An image leaves out the pages of a mapped file, so even one of the system's has to be the same.
@@ -245,6 +350,7 @@ void Inputs::note_held(const HeldFile& held) {
   if (!edition) return;
   Entry& entry = entries_[{path, held.node}];
   const FileEdition& old = entry.input.edition;
+  if (use == Use::updated && entry.input.is_touched) entry.before_update = entry.input;
   if (!old.has_stamp_of(*edition) || old.is_settled == 0) {
     entry.input.edition = *edition;
     entry.progress = {};
@@ -291,7 +397,8 @@ void Inputs::save(NodeRecord& record) const {
     if (key.second == record.node) record.aliases.push_back(entry.alias);
   }
   absences_.save(record);
-  record.made_names.assign(made_names_.begin(), made_names_.end());
+  listings_.save(record);
+  for (const auto& [path, diverts] : made_names_) record.made_names.push_back({path, diverts});
 }
 
 void Inputs::adopt(std::span<const ReadLog::Note> notes, NodeId node) {
@@ -358,9 +465,11 @@ void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records)
   made_names_.clear();
   new_names_.clear();
   absences_.restore(records);
+  listings_.restore(records);
+  link_sources_.clear();
   for (const NodeRecord& record : records) {
     for (const Alias& alias : record.aliases) aliases_[{alias.path, record.node}] = {alias};
-    made_names_.insert(record.made_names.begin(), record.made_names.end());
+    for (const MadeName& name : record.made_names) made_names_[name.path] |= name.diverts;
     for (const Input& input : record.inputs) {
       if (input.use == Use::updated) {
         changed_.insert(input.path);

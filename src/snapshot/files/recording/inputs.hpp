@@ -8,6 +8,7 @@
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/recording/held_file.hpp"
+#include "snapshot/files/recording/input_listings.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
 #include "snapshot/files/recording/owned_paths.hpp"
 #include "snapshot/files/recording/read_log.hpp"
@@ -37,12 +38,18 @@ class Inputs {
   // For each call of `node` that has yet to run. Throws Error if it must not.
   void before(const change::Change& change, NodeId node);
   void note_links(const Lookup& lookup, NodeId node);
-  // `rank` is the first process of the rank that the caller belongs to.
-  void note_if_missing(const Lookup& lookup, NodeId node, pid_t rank);
+  // What the call misses or lists. `rank` is the first process of the rank that the caller belongs
+  // to.
+  void note_outcome(const Lookup& lookup, NodeId node, pid_t rank);
+  // The call may leave the bytes as they are, so the file stays an input until a cut shows
+  // otherwise.
   void on_changed_by_job(const std::string& path);
 
   // A checkpoint takes these steps in order. Only the first needs the processes to be parked.
-  void cut(std::uint64_t version, std::span<const HeldFile> held);
+  // `may_have_written` says whether this host may have changed the bytes of a file in this version.
+  // It is null if the job cannot be resumed, and so has no use for inputs that it has touched.
+  void cut(std::uint64_t version, std::span<const HeldFile> held,
+           const std::function<bool(const std::string&)>& may_have_written);
   // The inputs that lack a checksum. Reading them is left to another thread.
   [[nodiscard]] std::vector<InputReading> unread() const;
   void on_read(std::span<const InputReading> readings);
@@ -62,6 +69,8 @@ class Inputs {
     std::optional<std::uint64_t> opened_in;  // The newest version after which a process opened it.
     bool is_code = false;
     bool is_of_this_disk = true;  // False while a guest has yet to open it on this host.
+    bool is_read_back = false;    // This host had changed it in this version, before it read it.
+    std::optional<Input> before_update;  // While `input` is `updated`: what the job had read.
   };
   struct AliasEntry {
     Alias alias;
@@ -75,7 +84,11 @@ class Inputs {
   void note_alias(Alias alias, NodeId node);
   void note_made_name(const change::Change& change);
   void note_held(const HeldFile& held);
-  void forget_at_or_under(const std::string& path);
+  void note_read_back(const std::string& path, NodeId node);
+  void note_one_alias(Alias alias, NodeId node);
+  void before_rename(const change::Rename& rename);
+  static void touch(Entry& entry);
+  void drop_changed(const std::function<bool(const std::string&)>& may_have_written);
 
   Journals& journals_;
   const Exemptions& exemptions_;
@@ -83,6 +96,7 @@ class Inputs {
   const OwnedPaths& owned_;
   ReadLog& log_;
   Absences absences_;
+  InputListings listings_;
   std::uint64_t version_ = 0;
   std::uint64_t budget_ = 0;  // The bytes that `note_opened` may still read in this version.
   std::map<Key, Entry> entries_;
@@ -94,8 +108,9 @@ class Inputs {
   // Paths with symbolic links that a node has resolved, by their real paths. See `note_links`.
   std::map<Key, std::set<std::string>> resolved_;
   std::string working_folder_ = resolve_path(".");
-  std::set<std::string> made_names_;  // See NodeRecord.
-  std::set<std::string> new_names_;   // Those of this version, which may have gone again.
+  std::map<std::string, std::string> link_sources_;  // By the hard links that this host has made.
+  std::map<std::string, bool> made_names_;           // With `MadeName::diverts`.
+  std::map<std::string, bool> new_names_;  // Those of this version, which may have gone again.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <string>
 
 namespace tocsin::snapshot::files {
@@ -11,12 +13,14 @@ struct Lookup {
     resolves,  // Later calls can bypass the path's symbolic links: `readlink`, or a folder's open.
     enters,    // The same, by `chdir`.
     discards,  // It removes the file if there is one, so the program has no use for it: `rm -f`.
+    lists,     // It reads the first entries of an open folder.
   };
 
   std::string path;  // Absolute, with its symbolic links.
   long call = 0;     // The system call's number.
   Kind kind = Kind::tests;
   bool is_from_working_folder = false;  // The program gave a path relative to that.
+  pid_t thread = 0;
 };
 
 }  // namespace tocsin::snapshot::files

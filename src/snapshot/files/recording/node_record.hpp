@@ -30,6 +30,9 @@ struct Input {
   // It changed after the cut, while it was being noted. So `edition` may hold the job's later
   // writes.
   bool may_be_ahead = false;
+  // The job has linked, renamed or mapped it, or the like, and yet has left its bytes as they were.
+  bool is_touched = false;
+  std::uint64_t folder_inode = 0;  // Tells whether the job has since put another folder there.
 
   // A reader that has the file open may read on in what has been added. But a line that is added to
   // a closed one, such as a setting, makes it another input.
@@ -39,7 +42,8 @@ struct Input {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.path, self.use, self.edition, self.is_live, self.may_be_ahead);
+    return std::tie(self.path, self.use, self.edition, self.is_live, self.may_be_ahead,
+                    self.is_touched, self.folder_inode);
   }
 };
 
@@ -59,9 +63,35 @@ struct Alias {
 // A path at which a logical node has looked for a file, and found none. See absences.hpp.
 struct Absence {
   std::string path;  // With its symbolic links.
+  std::string real;  // Where those led, if that is another path.
   bool is_polled = false;
+  bool may_be_awaited = false;  // A rank had only just missed it, and may be about to look again.
+  bool is_of_search = false;    // The job has looked for that name in other folders too.
 
-  static auto fields(auto& self) { return std::tie(self.path, self.is_polled); }
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.real, self.is_polled, self.may_be_awaited, self.is_of_search);
+  }
+};
+
+// A folder as a logical node has listed it. See input_listings.hpp.
+struct InputListing {
+  std::string folder;
+  std::vector<std::uint64_t> names;  // Their checksums, sorted. None once it is polled.
+  bool is_polled = false;
+  bool may_be_of_import = false;  // It was listed in the way in which Python seeks modules.
+
+  static auto fields(auto& self) {
+    return std::tie(self.folder, self.names, self.is_polled, self.may_be_of_import);
+  }
+};
+
+// A name that the job has given to something other than a regular file.
+struct MadeName {
+  std::string path;
+  // It is a link or a renamed folder, so that the paths through it lead elsewhere than before.
+  bool diverts = false;
+
+  static auto fields(auto& self) { return std::tie(self.path, self.diverts); }
 };
 
 // A path on a host's own disk that a logical node has changed.
@@ -94,17 +124,16 @@ struct NodeRecord {
   Disks first_disks;    // Of the host on which the node began.
   Disks present_disks;  // Of the one that ran it at the checkpoint. The owned paths are on these.
   std::vector<Input> inputs;
+  std::vector<InputListing> listings;
   std::vector<Alias> aliases;
   std::vector<Absence> absences;
   std::vector<OwnedPath> owned;
   std::vector<CarriedFile> carried;
-  // The names that the job has given to folders and symbolic links. What is read there may be new
-  // by the job's doing.
-  std::vector<std::string> made_names;
+  std::vector<MadeName> made_names;
 
   static auto fields(auto& self) {
-    return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.aliases,
-                    self.absences, self.owned, self.carried, self.made_names);
+    return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.listings,
+                    self.aliases, self.absences, self.owned, self.carried, self.made_names);
   }
 };
 

@@ -249,6 +249,17 @@ void OutputStates::before_open(const change::Open& open) {
   }
 }
 
+bool OutputStates::may_have_written(const std::string& path) const {
+  return may_have_written(cached_status_of(path).value_or(Status{}));
+}
+
+bool OutputStates::may_have_written(const Status& file) const {
+  const auto found = changed_.find(file.id);
+  return file.stamp.size == 0 ||
+         (found != changed_.end() && (found->second.first_size != file.stamp.size ||
+                                      !found->second.overwritten.runs().empty()));
+}
+
 bool OutputStates::bring_up_to_date(Known& known, std::uint64_t version) {
   OutputState& state = known.state;
   const std::optional<Status> status = status_of(state.path);
@@ -257,6 +268,7 @@ bool OutputStates::bring_up_to_date(Known& known, std::uint64_t version) {
     return false;
   }
   removed_.erase(state.path);
+  state.is_written |= may_have_written(*status);
   // An output whose inode is not known, and so zero, may be one of those names too.
   if (known.is_stale && status->links > 1) linked_inodes_.insert({status->id.inode, 0});
   if (std::exchange(known.is_stale, false) || status->stamp != state.stamp)
@@ -348,10 +360,8 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files,
   return wire::encode(states);
 }
 
-std::set<std::string> OutputStates::paths_of(const Refresh& refresh) {
-  std::set<std::string> paths;
-  for (OutputState& state : states_in(refresh).first) paths.insert(std::move(state.path));
-  return paths;
+std::vector<OutputState> OutputStates::all_in(const Refresh& refresh) {
+  return states_in(refresh).first;
 }
 
 std::set<std::string> OutputStates::journals_of(const Refresh& refresh) {

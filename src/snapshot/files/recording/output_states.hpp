@@ -39,12 +39,14 @@ struct OutputState {
   // A file that still has this inode and ctime need not be read.
   std::uint64_t inode = 0;
   std::int64_t changed_ns = 0;
+  bool is_written = false;  // Otherwise this writer has changed only its names or attributes.
   // Not stored. In a restore: the checksums of all of the file's writers.
   std::shared_ptr<const BlockChecksums> all_checksums;
 
   static auto fields(auto& self) {
     return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.checksums,
-                    self.nodes, self.version, self.was_gone, self.inode, self.changed_ns);
+                    self.nodes, self.version, self.was_gone, self.inode, self.changed_ns,
+                    self.is_written);
   }
 };
 
@@ -98,12 +100,14 @@ class OutputStates {
   }
   [[nodiscard]] bool knows(const std::string& path) const { return known_.contains(path); }
   void before_save(std::map<FileId, ChangedRanges> changed) { changed_ = std::move(changed); }
+  // Between that and `save`: whether this host may have changed its bytes since the last cut.
+  [[nodiscard]] bool may_have_written(const std::string& path) const;
   // For a checkpoint. `open_files` has the flags of each file that is open. It looks only at those,
   // and at the ones that this host has changed since the last.
   [[nodiscard]] Bytes save(const std::map<std::string, int>& open_files,
                            const std::vector<FamilyNode>& families, std::uint64_t version);
   // Of all hosts' outputs. Throws Error.
-  [[nodiscard]] static std::set<std::string> paths_of(const Refresh& refresh);
+  [[nodiscard]] static std::vector<OutputState> all_in(const Refresh& refresh);
   // The journals that the outputs were written under. Throws Error.
   [[nodiscard]] static std::set<std::string> journals_of(const Refresh& refresh);
   // Before the undo. Throws Error for an output that `restore` is sure to refuse.
@@ -112,6 +116,7 @@ class OutputStates {
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
 
  private:
+  [[nodiscard]] bool may_have_written(const Status& file) const;
   // False if there is no longer a regular file.
   [[nodiscard]] bool bring_up_to_date(Known& known, std::uint64_t version);
   void update_checksums(Known& known, const Status& status, std::uint64_t version);

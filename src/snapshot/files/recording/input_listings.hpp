@@ -1,0 +1,57 @@
+// A job that takes its inputs from a listing, as of inputs/*.nc, must not resume once the user has
+// added one. But nothing tells which names a program was after, and most listings choose no input.
+// So a new name counts only if it looks like an input:
+//
+//   The folder                                A new name counts if
+//   is the working folder or above it, or     the job has read all the old files of its extension,
+//   holds outputs or Python modules, or       and it fits their names: part3.nc after part1.nc, or
+//   is open to all, as /tmp is, or was only   c.nc after a.nc and b.nc
+//   passed in a walk, as by du
+//   is any other                              an old name has its extension, or there was none
+//
+// Hidden names, logs, modules and libraries never count. Neither does a folder that the job polls.
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "snapshot/files/recording/jobs_entries.hpp"
+#include "snapshot/files/recording/lookup.hpp"
+#include "snapshot/files/recording/node_record.hpp"
+
+namespace tocsin::snapshot::files {
+
+// The folders that this host's logical nodes have listed.
+class InputListings {
+ public:
+  void on_test(const Lookup& lookup);
+  // `rank` is the first process of the rank that the caller belongs to.
+  void on_listing(const Lookup& lookup, NodeId node, pid_t rank);
+
+  // Fixes what `save` will give, while the processes are parked for a checkpoint.
+  void cut();
+  void save(NodeRecord& record) const;
+  void restore(std::span<const NodeRecord> records);
+
+ private:
+  struct Entry {
+    InputListing listing;
+    std::map<pid_t, int> counts;  // By rank, since the last checkpoint.
+  };
+
+  std::map<std::pair<std::string, NodeId>, Entry> entries_;
+  std::map<pid_t, std::string> last_tested_;  // By thread.
+  std::map<NodeId, std::vector<InputListing>> at_cut_;
+};
+
+// The paths of the new names that count. The job has `read` those files, and `listed` those
+// folders.
+[[nodiscard]] std::vector<std::string> find_new_inputs(const InputListing& listing,
+                                                       const JobsEntries& own,
+                                                       const std::set<std::string>& read,
+                                                       const std::set<std::string>& listed);
+
+}  // namespace tocsin::snapshot::files
