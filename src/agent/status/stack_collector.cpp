@@ -32,10 +32,10 @@ void StackCollector::collect(std::vector<int> pids, Handler done) {
 void StackCollector::start_thread(std::optional<std::vector<StackSample>> samples) {
   tracer_request_.reset();
   tracer_timeout_.stop();
-  using snapshot::Tracing;
-  const Tracing tracing = context_.watcher != nullptr ? Tracing::impossible : Tracing::by_nobody;
-  std::packaged_task<Stacks()> task([tracing, pids = pids_, given = std::move(samples)] {
-    const std::vector<StackSample> taken = given ? *given : snapshot::sample_stacks(pids, tracing);
+  const auto take =
+      context_.watcher != nullptr ? snapshot::sample_without_stop : snapshot::sample_untraced;
+  std::packaged_task<Stacks()> task([take, pids = pids_, given = std::move(samples)] {
+    const std::vector<StackSample> taken = given ? *given : take(pids);
     Stacks stacks;
     for (auto sample = taken.begin(); Stack & stack : unwind(taken))
       stacks[(sample++)->pid] = std::move(stack);

@@ -142,10 +142,10 @@ void LeaseEnforcer::on_stop(pid_t thread, int status) {
   const bool is_held =
       std::ranges::any_of(holds_, [=](const Hold& hold) { return hold.traced.contains(thread); });
   if (const auto found = completions_.find(thread); found != completions_.end()) {
-    const WriteCompletion::Step step = found->second.on_stop(is_at_call);
-    if (step == WriteCompletion::Step::running) return;
+    const snapshot::TransferCompletion::Step step = found->second.on_stop(is_at_call);
+    if (step == snapshot::TransferCompletion::Step::running) return;
     completions_.erase(found);
-    if (step == WriteCompletion::Step::cut_short && !is_held && !is_idle) {
+    if (step == snapshot::TransferCompletion::Step::cut_short && !is_held && !is_idle) {
       ::ptrace(PTRACE_DETACH, thread, nullptr, signal);
       return;
     }
@@ -169,7 +169,8 @@ void LeaseEnforcer::release(Hold& hold) {
 }
 
 void LeaseEnforcer::let_go(pid_t thread, int signal) {
-  if (const auto completion = signal == 0 ? WriteCompletion::begin(thread) : std::nullopt) {
+  if (const auto completion =
+          signal == 0 ? snapshot::TransferCompletion::begin(thread) : std::nullopt) {
     completions_.emplace(thread, *completion);
   } else {
     ::ptrace(PTRACE_DETACH, thread, nullptr, signal);

@@ -11,7 +11,7 @@
 
 #include "base/time.hpp"
 #include "launch/supervisor/shared_agent_state.hpp"
-#include "launch/supervisor/write_completion.hpp"
+#include "snapshot/tracer/transfer_completion.hpp"
 
 namespace tocsin::launch {
 
@@ -55,7 +55,7 @@ class LeaseEnforcer {
   std::vector<Hold> holds_;
   bool is_protected_;
   std::map<pid_t, int> intercepted_;  // For each thread that has stopped, the signal it was to get.
-  std::map<pid_t, WriteCompletion> completions_;
+  std::map<pid_t, snapshot::TransferCompletion> completions_;
   std::jthread thread_;
 };
 

@@ -51,7 +51,7 @@ std::string explain_parted_offset(const std::string& path) {
 
 std::vector<sock_filter> descriptor_traps(std::span<const int> descriptors) {
   if (descriptors.empty()) return {};
-  std::vector<sock_filter> body{load_argument(0)};
+  std::vector<sock_filter> body{load_argument(0)};  // mmap comes in after this, with its own.
   const std::array<sock_filter, 6> unless_marked{sock_filter BPF_STMT(BPF_MISC | BPF_TAX, 0),
                                                  load_argument(5),
                                                  if_equal(unwatched_mark, 0, 2),
@@ -64,13 +64,14 @@ std::vector<sock_filter> descriptor_traps(std::span<const int> descriptors) {
   }
   body.insert(body.end(), unless_marked.begin(), unless_marked.end());
 
-  constexpr auto calls = std::to_array<long>(
-      {SYS_read, SYS_readv, SYS_preadv2, SYS_lseek, SYS_dup, SYS_dup2, SYS_dup3});
+  constexpr auto calls = std::to_array<long>({SYS_read, SYS_readv, SYS_pread64, SYS_preadv,
+                                              SYS_preadv2, SYS_lseek, SYS_dup, SYS_dup2, SYS_dup3});
   const std::array<sock_filter, 4> if_duplicating{if_equal(SYS_fcntl, 0, 3 + body.size()),
                                                   load_argument(1), if_equal(F_DUPFD, 1, 0),
                                                   if_equal(F_DUPFD_CLOEXEC, 0, body.size())};
-  std::vector<sock_filter> code{load(offsetof(seccomp_data, nr))};
-  std::size_t left = calls.size() + if_duplicating.size();
+  std::uint32_t left = calls.size() + if_duplicating.size();
+  std::vector<sock_filter> code{load(offsetof(seccomp_data, nr)), if_equal(SYS_mmap, 0, 2),
+                                load_argument(4), BPF_STMT(BPF_JMP | BPF_JA, left + 1)};
   for (const long call : calls) code.push_back(if_equal(call, --left, 0));
   code.insert(code.end(), if_duplicating.begin(), if_duplicating.end());
   code.insert(code.end(), body.begin(), body.end());

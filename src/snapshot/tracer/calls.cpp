@@ -114,6 +114,7 @@ Decoded allocate(const Tracee& t) {
 
 // A mapping that is read-only counts too, since mprotect can change that.
 Decoded map(const Tracee& t) {
+  if ((t.integer(3) & MAP_SHARED) == 0) return std::nullopt;  // Trapped for an inherited file.
   if ((t.position_of(t.integer(4)).flags & O_ACCMODE) != O_RDWR) return std::nullopt;
   return Map{t.descriptor(t.integer(4)), (t.integer(2) & PROT_WRITE) != 0};
 }

@@ -53,6 +53,26 @@ Moved moved_by(const user_regs_struct& call) {
   }
 }
 
+// The descriptor that a call takes bytes from, or -1.
+int read_by(const user_regs_struct& call) {
+  switch (call.orig_rax) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_preadv2:
+    case SYS_splice:
+    case SYS_copy_file_range:
+      return static_cast<int>(call.rdi);
+    case SYS_sendfile:
+      return static_cast<int>(call.rsi);
+    case SYS_mmap:
+      return static_cast<int>(call.r8);
+    default:
+      return -1;
+  }
+}
+
 std::string link_of(pid_t thread, int descriptor) {
   return fmt::format("/proc/{}/fd/{}", thread, descriptor);
 }
@@ -92,6 +112,14 @@ void InheritedOffsets::on_call(pid_t thread, const user_regs_struct& call) {
   note_use(thread, moved.by_reading);
   writers_.erase(thread);
   if (note_use(thread, moved.by_writing)) writers_.insert(thread);
+}
+
+std::optional<std::string> InheritedOffsets::file_first_read_by(pid_t thread,
+                                                                const user_regs_struct& call) {
+  const int descriptor = read_by(call);
+  if (!find(thread, descriptor)) return std::nullopt;
+  const std::optional<std::string> path = read_link(link_of(thread, descriptor));
+  return path && read_by_[thread].insert(*path).second ? path : std::nullopt;
 }
 
 bool InheritedOffsets::note_use(pid_t thread, int descriptor) {

@@ -21,6 +21,10 @@ class InheritedOffsets {
 
   // For any trapped call. Throws Error if it would use an offset that has been parted.
   void on_call(pid_t thread, const user_regs_struct& call);
+  // If the call is the thread's first that reads or maps such a descriptor: the file's path.
+  [[nodiscard]] std::optional<std::string> file_first_read_by(pid_t thread,
+                                                              const user_regs_struct& call);
+  void on_gone(pid_t thread) { read_by_.erase(thread); }
   // The copy of such a descriptor that a call has made, if it needs a filter of its own. Or -1.
   [[nodiscard]] int copy_made_by(pid_t thread, const user_regs_struct& call) const;
   [[nodiscard]] bool is_inherited(pid_t thread, int descriptor) const {
@@ -57,6 +61,7 @@ class InheritedOffsets {
   std::vector<int> trapped_;  // In every process.
   std::set<const OffsetTable::Entry*> parted_;
   std::map<FileId, Adopted> adopted_;
+  std::map<pid_t, std::set<std::string>> read_by_;
   std::set<pid_t> writers_;                   // Whose latest trapped call writes at such an offset.
   std::map<pid_t, std::uint64_t> under_way_;  // Their bytes, from `begin_write` on.
 };

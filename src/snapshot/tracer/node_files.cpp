@@ -157,7 +157,8 @@ NodeFiles::Work NodeFiles::serve(const Request& request) {
 }
 
 NodeFiles::Work NodeFiles::on(const SampleStacks& wanted) {
-  return {.answer = {.stacks = sample_stacks(wanted.pids, Tracing::by_caller)}};
+  return {.answer = {.stacks = sample_tracees(wanted.pids,
+                                              std::bind_front(&Tracer::may_interrupt, &tracer_))}};
 }
 
 NodeFiles::Work NodeFiles::on(const Expect& expect) {

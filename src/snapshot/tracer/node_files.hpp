@@ -60,7 +60,7 @@ class NodeFiles {
   Work on(const Leave& leave);
   Work on(const ListKept& list);
   Work on(const Finish& finish);
-  static Work on(const SampleStacks& wanted);
+  Work on(const SampleStacks& wanted);
 
   void before_recording(const change::Change& change, pid_t thread);
   void on_lookup(const Lookup& lookup, pid_t thread);

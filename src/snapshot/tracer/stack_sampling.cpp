@@ -10,11 +10,18 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <iterator>
+#include <map>
 #include <string>
 #include <thread>
 
+#include "base/interrupted_call.hpp"
+#include "base/thread_id.hpp"
 #include "base/time.hpp"
+#include "snapshot/files/tracee.hpp"
+#include "snapshot/tracer/transfer_completion.hpp"
+#include "snapshot/tracer/woken_calls.hpp"
 
 namespace tocsin::snapshot {
 namespace {
@@ -63,38 +70,104 @@ bool sample_stopped(StackSample& sample) {
   return true;
 }
 
-// The thread may have stopped for a signal first, which it must still get.
-void detach(int pid) {
-  siginfo_t cause{};
-  ::ptrace(PTRACE_GETSIGINFO, pid, nullptr, &cause);
-  const long signal = cause.si_code >> 8 == PTRACE_EVENT_STOP ? 0 : cause.si_signo;
-  ::ptrace(PTRACE_DETACH, pid, nullptr, signal);
-}
-
-}  // namespace
-
-std::vector<StackSample> sample_stacks(std::span<const int> pids, Tracing tracing) {
+// `trace` returns whether the calling thread may interrupt the process.
+std::vector<StackSample> sample_all(std::span<const int> pids,
+                                    const std::function<bool(int)>& trace,
+                                    const std::function<void(int)>& on_sampled) {
   std::vector<StackSample> samples;
   std::vector<std::size_t> stopping;
   for (const int pid : pids) {
     const std::vector<std::string> call = read_call(pid);
     StackSample& sample = samples.emplace_back(StackSample{pid});
-    if (tracing != Tracing::impossible && may_be_stopped(call)) {
-      if (tracing == Tracing::by_nobody) ::ptrace(PTRACE_SEIZE, pid, nullptr, nullptr);
-      if (::ptrace(PTRACE_INTERRUPT, pid, nullptr, nullptr) == 0)
-        stopping.push_back(samples.size() - 1);
-    }
+    if (may_be_stopped(call) && trace(pid) &&
+        ::ptrace(PTRACE_INTERRUPT, pid, nullptr, nullptr) == 0)
+      stopping.push_back(samples.size() - 1);
     sample_blocked(sample, call);
   }
   for (const Instant end = Clock::now() + stop_patience; !stopping.empty() && Clock::now() < end;) {
     std::this_thread::sleep_for(200us);
     std::erase_if(stopping, [&](std::size_t index) {
       if (!sample_stopped(samples[index])) return false;
-      if (tracing == Tracing::by_nobody) detach(samples[index].pid);
+      on_sampled(samples[index].pid);
       return true;
     });
   }
   return samples;
+}
+
+// Lets go of the threads that the calling thread has attached to, as if they had never stopped.
+class Release {
+ public:
+  void on_stop(pid_t thread) {
+    siginfo_t cause{};
+    if (::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &cause) != 0) return;
+    const bool is_at_call = cause.si_signo == SIGTRAP && cause.si_code == (SIGTRAP | 0x80);
+    const bool is_idle = !is_at_call && (cause.si_code >> 8 == PTRACE_EVENT_STOP
+                                             ? cause.si_signo == SIGTRAP
+                                             : files::is_ignored(thread, cause.si_signo));
+    bool goes_on = is_idle;
+    if (const auto found = completions_.find(thread); found != completions_.end()) {
+      const TransferCompletion::Step step = found->second.on_stop(is_at_call);
+      if (step == TransferCompletion::Step::running) return;
+      goes_on |= step == TransferCompletion::Step::piece_done;
+      completions_.erase(found);
+    }
+    restart_interrupted_call(thread);
+    if (const auto completion = goes_on ? TransferCompletion::begin(thread) : std::nullopt) {
+      completions_.emplace(thread, *completion);
+    } else {
+      // The thread may have stopped for a signal first, which it must still get.
+      const bool has_signal = !is_at_call && cause.si_code >> 8 != PTRACE_EVENT_STOP;
+      ::ptrace(PTRACE_DETACH, thread, nullptr, long{has_signal ? cause.si_signo : 0});
+    }
+  }
+
+  // It polls, since the parent of these processes is in this process too, and a wait would take
+  // their exit statuses from it.
+  void finish(std::vector<int> pids) {
+    for (; !pids.empty(); std::this_thread::sleep_for(1ms)) {
+      for (const int pid : pids) on_stop(pid);
+      std::erase_if(pids, std::not_fn(is_live_tracee));
+    }
+  }
+
+ private:
+  static bool is_live_tracee(int pid) {
+    return files::proc_field(pid, "status", "TracerPid") == std::to_string(thread_id()) &&
+           !files::proc_field(pid, "status", "State").starts_with('Z');
+  }
+
+  std::map<pid_t, TransferCompletion> completions_;
+};
+
+}  // namespace
+
+// The rest of a transfer may take any time, so it has a thread of its own.
+std::vector<StackSample> sample_untraced(std::span<const int> pids) {
+  std::promise<std::vector<StackSample>> taken;
+  std::future<std::vector<StackSample>> samples = taken.get_future();
+  try {
+    std::thread([pids = std::vector(pids.begin(), pids.end()), taken = std::move(taken)]() mutable {
+      const auto attach = [](int pid) {
+        return ::ptrace(PTRACE_SEIZE, pid, nullptr, long{PTRACE_O_TRACESYSGOOD}) == 0;
+      };
+      Release release;
+      taken.set_value(sample_all(pids, attach, std::bind_front(&Release::on_stop, &release)));
+      release.finish(pids);
+    }).detach();
+  } catch (const std::system_error&) {  // The user is at `ulimit -u`.
+    return sample_without_stop(pids);
+  }
+  return samples.get();
+}
+
+std::vector<StackSample> sample_tracees(std::span<const int> pids,
+                                        const std::function<bool(int)>& may_stop) {
+  return sample_all(pids, may_stop, [](int) {});
+}
+
+std::vector<StackSample> sample_without_stop(std::span<const int> pids) {
+  return sample_tracees(pids, [](int) { return false; });
 }
 
 Bytes read_process_memory(int pid, std::uint64_t address, std::size_t size) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -9,17 +10,19 @@
 
 namespace tocsin::snapshot {
 
-enum class Tracing : std::uint8_t {
-  by_caller,  // The calling thread is the processes' tracer, and will resume each at its next wait.
-  by_nobody,  // The calling thread attaches. It must then exit, which releases any that never
-              // stopped.
-  impossible,
-};
+// These return a sample for each process, in order. Each process is stopped for a moment, unless it
+// is blocked in a system call that a stop would cut short. If it cannot be stopped, as when it
+// waits for a file server, /proc still gives its stack pointer and its instruction pointer.
+//
+// A process that runs may be inside such a call too, and nothing tells that beforehand.
 
-// Returns a sample for each process, in order. Each is stopped for a moment, unless a stop would
-// cut short the system call that it is blocked in. If it cannot be stopped, as when it waits for a
-// file server, /proc still gives its stack pointer and its instruction pointer.
-[[nodiscard]] std::vector<StackSample> sample_stacks(std::span<const int> pids, Tracing tracing);
+// For processes that nobody traces. A call that the stop has cut short is finished.
+[[nodiscard]] std::vector<StackSample> sample_untraced(std::span<const int> pids);
+// For the processes' tracer, which has to finish such a call and resume each at its next wait.
+[[nodiscard]] std::vector<StackSample> sample_tracees(std::span<const int> pids,
+                                                      const std::function<bool(int)>& may_stop);
+// For anybody else. It stops no process.
+[[nodiscard]] std::vector<StackSample> sample_without_stop(std::span<const int> pids);
 
 // Returns as much as can be read, up to `size` bytes.
 [[nodiscard]] Bytes read_process_memory(int pid, std::uint64_t address, std::size_t size);

@@ -48,16 +48,6 @@ std::vector<siginfo_t> waiting_for_process(pid_t thread) {
   return signals;
 }
 
-bool is_ignored(pid_t thread, int signal) {
-  const auto is_in = [&](std::string_view set) {
-    const auto bits = std::strtoull(proc_field(thread, "status", set).c_str(), nullptr, 16);
-    return (bits >> (signal - 1) & 1) != 0;
-  };
-  const bool by_default =
-      signal == SIGCHLD || signal == SIGWINCH || signal == SIGURG || signal == SIGCONT;
-  return by_default ? !is_in("SigCgt") : is_in("SigIgn");
-}
-
 }  // namespace
 
 void Tracer::attach(pid_t child) {
@@ -120,6 +110,7 @@ bool Tracer::add_to_round(idtype_t kind, pid_t thread) {
 
 void Tracer::on_stop(pid_t thread, int signal, int event) {
   swaps_.forget(thread);
+  copying_.erase(thread);
   if (event == PTRACE_EVENT_SECCOMP) return on_trap(thread);
   if (event == PTRACE_EVENT_STOP) return on_job_control(thread, signal != SIGTRAP);
   if (event == 0)
@@ -150,8 +141,9 @@ void Tracer::on_trap(pid_t thread) {
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
+  if (r.orig_rax == SYS_sendfile || r.orig_rax == SYS_copy_file_range) copying_.insert(thread);
   if (*data != foreign_call && !passes_swaps(thread, r, *data == plain_swap)) return;
-  if (*data != foreign_call && !attempt(thread, [&] { offsets_.on_call(thread, r); })) return;
+  if (*data != foreign_call && !attempt(thread, [&] { note_use_of_inherited(thread, r); })) return;
   if (family::Families::needs_result(r) || r.orig_rax == SYS_rt_sigpending ||
       SignalReads::is_watched(r))
     return resume_until_return(thread);
@@ -206,6 +198,14 @@ void Tracer::on_trap(pid_t thread) {
     turns_.on_call(thread, tracee, watched->decode);
   });
   if (!turns_.is_under_way(thread)) offsets_.end_write(thread);
+}
+
+// No rank has opened an inherited file, so its first read makes it an input.
+void Tracer::note_use_of_inherited(pid_t thread, const user_regs_struct& call) {
+  offsets_.on_call(thread, call);
+  if (const std::optional<std::string> path = offsets_.file_first_read_by(thread, call))
+    handlers_.of_changes.before_recording(change::Open{*path, O_RDONLY, [&] { return *path; }},
+                                          thread);
 }
 
 // False if the thread is held, or if nothing else has to see its call.
@@ -417,6 +417,11 @@ void Tracer::watch_copy_of_inherited(pid_t thread, const user_regs_struct& call)
 // A stack sample and a SIGCONT cause this kind of stop too, and a new thread begins with one.
 void Tracer::on_job_control(pid_t thread, bool stopped) {
   image::on_signal_stop(thread, 0);
+  // `tocsin stacks` stops a thread in this way, and that wakes it as an ignored signal does.
+  if (!stopped) {
+    restart_interrupted_call(thread);
+    cut_transfers_.on_ignored_signal(thread);
+  }
   ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
   attempt(thread, [&] {
     if (process_of(thread) != thread) return;
@@ -431,6 +436,8 @@ void Tracer::on_job_control(pid_t thread, bool stopped) {
 
 void Tracer::on_gone(pid_t thread) {
   processes_.erase(thread);
+  copying_.erase(thread);
+  offsets_.on_gone(thread);
   fatal_deliveries_.on_gone(thread);
   timed_waits_.on_gone(thread);
   cut_transfers_.on_gone(thread);

@@ -76,6 +76,9 @@ class Tracer {
   [[nodiscard]] MissingNames& missing_names() { return missing_names_; }
   [[nodiscard]] ExtraTraps extra_traps() const;
 
+  // False during a copy between files, whose rest this process could not do.
+  [[nodiscard]] bool may_interrupt(pid_t thread) const { return !copying_.contains(thread); }
+
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return turns_.is_idle(); }
   [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
@@ -88,6 +91,7 @@ class Tracer {
   bool add_to_round(idtype_t kind, pid_t thread);
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
+  void note_use_of_inherited(pid_t thread, const user_regs_struct& call);
   [[nodiscard]] bool passes_swaps(pid_t thread, const user_regs_struct& call, bool is_plain_swap);
   // False if the thread has to stay stopped, for a rollback.
   [[nodiscard]] bool answer_grant_query(pid_t thread, std::uint64_t address);
@@ -122,6 +126,7 @@ class Tracer {
   InheritedOffsets offsets_;
   family::Families families_;
   std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
+  std::set<pid_t> copying_;   // Threads whose last stop was at a sendfile or a copy_file_range.
   std::set<pid_t> stopped_;
   std::vector<image::Renewal> renewals_;
   ChangeTimes change_times_;

@@ -2,20 +2,18 @@
 
 #include <fmt/format.h>
 #include <sys/ptrace.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 
 #include <algorithm>
 #include <climits>
 #include <utility>
-#include <vector>
 
 #include "snapshot/family/remote.hpp"
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/image/call_timeout.hpp"
 #include "snapshot/image/short_transfer.hpp"
 #include "snapshot/tracer/detours.hpp"
+#include "snapshot/tracer/transfer_completion.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -63,59 +61,17 @@ bool is_stream(pid_t thread, int descriptor) {
                     S_ISCHR(status->attributes.mode));
 }
 
-// Before Linux 5.15 the name of a local socket's protocol does not tell.
-bool is_stream_socket(const std::string& link) {
-  std::array<char, 32> name{};
-  ::getxattr(link.c_str(), "system.sockprotoname", name.data(), name.size() - 1);
-  const std::string_view protocol = name.data();
-  return protocol.starts_with("TCP") || protocol == "UNIX-STREAM";
-}
-
-bool is_whole(pid_t thread, const image::SystemCall& call) {
-  const auto file = static_cast<int>(call.arguments[0]);
-  const auto link = [&] { return fmt::format("/proc/{}/fd/{}", thread, file); };
-  struct stat status {};
-  switch (image::whole_on(call)) {
-    case image::WholeOn::any:
-      return call.number == SYS_getrandom || is_stream(thread, file);
-    case image::WholeOn::endless_device:
-      return is_stream(thread, file) && ::stat(link().c_str(), &status) == 0 &&
-             image::is_endless(status);
-    case image::WholeOn::stream_socket:
-      return is_stream_socket(link());
-    default:
-      return false;
-  }
-}
-
-std::optional<image::SystemCall> rest_of(pid_t thread, const user_regs_struct& r) {
-  image::SystemCall call{static_cast<long>(r.orig_rax), {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}};
-  if (static_cast<long>(r.rax) <= 0 || image::whole_on(call) == image::WholeOn::none)
-    return std::nullopt;
-  // A list of buffers has to be in this process.
-  msghdr message{};
-  std::vector<iovec> pieces;
-  const auto fetch = [&](std::uint64_t address, std::size_t count) {
-    for (std::size_t index = 0; index < std::min<std::size_t>(count, IOV_MAX); ++index) {
-      pieces.push_back(
-          family::read_remote<iovec>(thread, address + index * sizeof(iovec)).value_or(iovec{}));
-    }
-  };
-  if (call.number == SYS_sendmsg || call.number == SYS_recvmsg) {
-    message = family::read_remote<msghdr>(thread, r.rsi).value_or(message);
-    fetch(image::as_argument(message.msg_iov), message.msg_iovlen);
-    message = {.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-    call.arguments[1] = image::as_argument(&message);
-  } else if (call.number == SYS_writev || call.number == SYS_readv || call.number == SYS_preadv) {
-    fetch(r.rsi, r.rdx);
-    call.arguments[1] = image::as_argument(pieces.data());
-    call.arguments[2] = pieces.size();
-  }
-  const std::optional<image::SystemCall> rest = image::rest_of_call(call, r.rax);
-  return rest && is_whole(thread, call) ? rest : std::nullopt;
-}
-
 }  // namespace
+
+bool is_ignored(pid_t thread, int signal) {
+  const auto is_in = [&](std::string_view set) {
+    const auto bits = std::strtoull(proc_field(thread, "status", set).c_str(), nullptr, 16);
+    return (bits >> (signal - 1) & 1) != 0;
+  };
+  const bool by_default =
+      signal == SIGCHLD || signal == SIGWINCH || signal == SIGURG || signal == SIGCONT;
+  return by_default ? !is_in("SigCgt") : is_in("SigIgn");
+}
 
 bool TimedWaits::on_call(pid_t thread, user_regs_struct registers) {
   unsigned long long* timeout = timeout_argument(registers);
@@ -244,8 +200,12 @@ void CutTransfers::on_gone(pid_t thread) {
 }
 
 void CutTransfers::go_on(pid_t thread, const user_regs_struct& call) {
-  const std::optional<image::SystemCall> rest = rest_of(thread, call);
-  if (rest && begin_detour(thread, call)) calls_[thread] = {call, *rest};
+  const std::optional<image::SystemCall> rest = rest_of_cut_transfer(thread, call);
+  if (!rest) return;
+  // The rest is not recorded, so it must change no file.
+  const bool is_harmless =
+      call.orig_rax == SYS_getrandom || is_stream(thread, static_cast<int>(call.rdi));
+  if (is_harmless && begin_detour(thread, call)) calls_[thread] = {call, *rest};
 }
 
 }  // namespace tocsin::snapshot::files

@@ -18,6 +18,8 @@
 
 namespace tocsin::snapshot::files {
 
+[[nodiscard]] bool is_ignored(pid_t thread, int signal);
+
 // epoll_wait and sigtimedwait would fail with EINTR, or begin their whole timeout again.
 class TimedWaits {
  public:

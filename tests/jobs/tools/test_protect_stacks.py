@@ -49,6 +49,21 @@ int main(int argc, char** argv) {
   return MPI_Abort(MPI_COMM_WORLD, 3);
 }"""
 
+TRANSFERRER = """#include <fcntl.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <sys/sendfile.h>
+#include <unistd.h>
+enum { SIZE = 16 << 20 };
+char buffer[SIZE];
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  int field = open("field", O_RDONLY), copy = creat("copy", 0600), noise = open("/dev/urandom", O_RDONLY);
+  dprintf(1, "running\\n");
+  for (; access("stop", F_OK); lseek(copy, 0, SEEK_SET)) if (CALL != SIZE) MPI_Abort(MPI_COMM_WORLD, 3);
+  return MPI_Finalize();
+}"""
+
 RESTART_SYSCALL, CLOCK_NANOSLEEP = 219, 230
 
 
@@ -112,3 +127,15 @@ def test_a_sampled_sleep_goes_on_after_a_rollback(job):
     saved = await_checkpoint(job)
     assert kill_rank(job, 0)["version"] == saved
     job.wait_until(lambda: is_in_call(CLOCK_NANOSLEEP), "the restored rank to sleep on")
+
+
+@pytest.mark.parametrize("flags", [[], pytest.param(["--protect"], marks=needs_images)], ids=["plain", "protected"])
+@pytest.mark.parametrize("call", ["sendfile(copy, field, &(off_t){0}, SIZE)", "read(noise, buffer, SIZE)"], ids=["sendfile", "read"])
+def test_a_call_that_is_running_is_not_cut_short(job, flags, call):
+    (job.folder / "field").write_bytes(bytes(16 << 20))
+    start(job, source=TRANSFERRER.replace("CALL", call), ranks=1, flags=flags)
+    job.wait_for_output("^running")
+    for _ in range(10):
+        assert tocsin(job, "stacks").returncode == 0
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
