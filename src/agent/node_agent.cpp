@@ -523,6 +523,7 @@ void NodeAgent::leave(JobResult departure) {
 void NodeAgent::on_signal(int signal) {
   const auto status = static_cast<std::uint8_t>(128 + signal);
   was_signalled_ |= signal != SIGCHLD;
+  if (was_signalled_ && resources_.input_spool) resources_.input_spool->end().on_stop_signal();
   if (signal == SIGINT && protection_) protection_->last_flush().skip();
   if (signal == SIGCHLD) {
     while (const auto change = next_child_change())

@@ -109,6 +109,22 @@ std::optional<CaseMark> mark_inherited_input(int number) {
   return mark;
 }
 
+// The job's working folder may be renamed with all that is in it, so the way from there will do
+// too.
+CaseMark mark_folder_of_program(const RunOptions& options, std::size_t appnum) {
+  const agent::AppContext& program = options.job.app_contexts[appnum];
+  const std::filesystem::path job_folder = real_working_folder(options);
+  std::error_code ignored;
+  const std::filesystem::path real =
+      std::filesystem::canonical(job_folder / program.folder, ignored);
+  const std::string kind = fmt::format("folder{}", appnum);
+  CaseMark mark = make_mark(kind, checksum_of(real),
+                            fmt::format("ran {} in another folder than {} leads to now",
+                                        program.command.front(), program.folder));
+  mark.alias = make_mark(kind, checksum_of(real.lexically_relative(job_folder)), "").name;
+  return mark;
+}
+
 }  // namespace
 
 std::string show_command(const RunOptions& options, Words program) {
@@ -143,6 +159,10 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
   for (std::size_t appnum = 1; appnum < options.job.app_contexts.size(); ++appnum)
     mark_program(fmt::format("program{}", appnum),
                  options.job.app_contexts[appnum].command.front());
+  for (std::size_t appnum = 0; appnum < options.job.app_contexts.size(); ++appnum) {
+    if (!options.job.app_contexts[appnum].folder.empty())
+      marks.push_back(mark_folder_of_program(options, appnum));
+  }
   marks.push_back(make_mark("id", checksum_of(options.run_id),
                             options.run_id.empty() ? "was begun with a --run-id"
                                                    : "was begun with another --run-id, or none"));

@@ -31,8 +31,11 @@ constexpr auto site_patterns = std::to_array<const char*>({
     "TOCSIN_*",
     // The machine and the login
     "HOST", "HOSTNAME", "HOSTTYPE", "TMPDIR", "HOME", "USER", "LOGNAME", "MAIL", "LANG", "LANGUAGE",
-    "LC_*", "SSH_*", "SUDO_*", "XDG_*", "DBUS_*", "KRB5CCNAME", "GPG_TTY", "MOTD_SHOWN", "DISPLAY",
+    "LC_*", "SUDO_*", "XDG_*", "DBUS_*", "KRB5CCNAME", "GPG_TTY", "MOTD_SHOWN", "DISPLAY",
     "WAYLAND_DISPLAY", "XAUTHORITY", "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID",
+    // OpenSSH. Its prefix would not do: to an ocean model, SSH is the sea surface height.
+    "SSH_AGENT_LAUNCHER", "SSH_AGENT_PID", "SSH_ASKPASS*", "SSH_AUTH_*", "SSH_CLIENT",
+    "SSH_CONNECTION", "SSH_ORIGINAL_COMMAND", "SSH_TTY", "SSH_TUNNEL", "SSH_USER_AUTH",
     // The shell and the terminal
     "_*", "BASH_*", "SHELL", "SHLVL", "PWD", "OLDPWD", "PS1", "PROMPT_COMMAND", "HISTCONTROL",
     "HISTFILE", "HISTSIZE", "EDITOR", "PAGER", "LESSOPEN", "LESSCLOSE", "LS_COLORS", "TERM",
@@ -48,15 +51,6 @@ constexpr auto site_patterns = std::to_array<const char*>({
 constexpr auto index_or_name_of_job = std::to_array<std::string_view>(
     {"LSB_JOBINDEX", "LSB_JOBNAME", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "PBS_JOBNAME", "SGE_TASK_ID",
      "SLURM_ARRAY_TASK_ID", "SLURM_JOB_NAME"});
-
-bool is_set_by_site(std::string_view name, std::string_view value) {
-  if (std::ranges::count(index_or_name_of_job, name) > 0) return false;
-  if (name == "TEMP" || name == "TMP") return value.starts_with('/');  // Or else a temperature.
-  if (name == "ENVIRONMENT") return value == "BATCH";
-  return std::ranges::any_of(site_patterns, [name = std::string(name)](const char* pattern) {
-    return ::fnmatch(pattern, name.c_str(), 0) == 0;
-  });
-}
 
 // Sites' prologs export a path for each job under a name of their own, such as
 // JOBSCRATCH=/local/31337. This returns "/local/%j" for that, in job 31337.
@@ -121,6 +115,15 @@ std::map<std::string, ListedValue> parse_list(const std::string& text) {
 }
 
 }  // namespace
+
+bool is_set_by_site(std::string_view name, std::string_view value) {
+  if (std::ranges::count(index_or_name_of_job, name) > 0) return false;
+  if (name == "TEMP" || name == "TMP") return value.starts_with('/');  // Or else a temperature.
+  if (name == "ENVIRONMENT") return value == "BATCH";
+  return std::ranges::any_of(site_patterns, [name = std::string(name)](const char* pattern) {
+    return ::fnmatch(pattern, name.c_str(), 0) == 0;
+  });
+}
 
 std::string list_variables(const VariableNames& left_out) {
   std::set<std::string> lines{line_for(software_line, describe_loaded_software())};

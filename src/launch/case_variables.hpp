@@ -6,10 +6,14 @@
 #include <cstdint>
 #include <set>
 #include <string>
+#include <string_view>
 
 namespace tocsin::launch {
 
 using VariableNames = std::set<std::string, std::less<>>;
+
+// Whether a scheduler or a login has set the variable, so that it says nothing about the case.
+[[nodiscard]] bool is_set_by_site(std::string_view name, std::string_view value);
 
 // Which variables a resume must have as the run's start had them.
 enum class ComparedVariables : std::uint8_t {

@@ -290,13 +290,60 @@ std::vector<Flag> all_flags_for(Given& given) {
   return flags;
 }
 
-// Returns `words` followed by the file's programs, between colons. A line that has only flags, as
-// Intel MPI allows, is joined to the next.
+// Whether the `words` after a colon, up to the next, are another program with its flags. If not,
+// they are more arguments of the program before. `folder` is where the job's ranks start.
+bool is_another_program(Words words, const std::filesystem::path& folder) {
+  if (resemble_our_flags(words)) return true;
+  Given scratch;
+  const auto& [request, context] = scratch.program;
+  try {
+    const Words command = parse_flags(all_flags_for(scratch), words);
+    if (command.empty()) return false;
+    // `cut -d : -f 1` and `awk -F : -f script` have a -f of their own.
+    const bool has_own_f = std::ranges::count(words.first(words.size() - command.size()), "-f") > 0;
+    const bool is_placed = request.ranks || request.ranks_per_node || !context.folder.empty() ||
+                           !context.environment.empty() || (request.read_hosts && !has_own_f);
+    if (is_placed || words.front().starts_with("./")) return true;
+    if (request.read_hosts) std::ignore = request.read_hosts(Repeats::are_slots);
+    return can_run(command.front(), folder);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+bool may_take_value(const std::string& argument) {
+  return argument.starts_with('-') && argument.find('=') == argument.npos;
+}
+
+// Returns `given` with a `program_separator` in place of each colon that is no option's value.
+std::vector<std::string> with_programs_separated(Words given) {
+  std::vector<std::string> words(given.begin(), given.end());
+  Given scratch;
+  const std::vector<Flag> flags = all_flags_for(scratch);
+  const auto first_argument = [&](auto start) {
+    const Words command = parse_flags(flags, {start, words.end()});
+    return command.empty() ? words.end() : words.end() - std::ssize(command) + 1;
+  };
+  auto colon = std::find(first_argument(words.begin()), words.end(), ":");
+  while (words.end() - colon > 1) {
+    auto next = std::find(colon + 1, words.end(), ":");
+    if (!may_take_value(colon[-1]) ||
+        is_another_program({colon + 1, next}, scratch.options.working_folder)) {
+      *colon = program_separator;
+      next = std::find(first_argument(colon + 1), words.end(), ":");
+    }
+    colon = next;
+  }
+  return words;
+}
+
+// Returns `words` followed by the file's programs. A line that has only flags, as Intel MPI allows,
+// is joined to the next.
 std::vector<std::string> with_programs_from(const std::string& path, Words words) {
   std::vector<std::string> all(words.begin(), words.end());
   bool follows_program = false;
   for (const std::vector<std::string>& line : read_lines_of_words(path)) {
-    if (follows_program) all.emplace_back(":");
+    if (follows_program) all.emplace_back(program_separator);
     all.insert(all.end(), line.begin(), line.end());
     Given scratch;
     follows_program = !parse_flags(all_flags_for(scratch), line).empty();
@@ -348,7 +395,7 @@ std::vector<agent::AppContext> read_programs(std::span<const Flag> flags, Words 
     if (!programs.empty() && words.empty()) throw Error("no program was named after the last `:`");
     if (!programs.empty() && given.options.binding != binding)
       throw Error("all programs are bound alike, so --bind-to and --map-by go before the first");
-    const Words command = words.first(length_of_command(words));
+    const Words command(words.begin(), std::ranges::find(words, program_separator));
     words = words.subspan(std::min(command.size() + 1, words.size()));
     ProgramFlags program = std::exchange(given.program, {});
     program.context.command.assign(command.begin(), command.end());
@@ -409,7 +456,10 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
     choose_transport(transport, given.options);
   }
   const std::vector<Flag> flags = all_flags_for(given);
-  const std::vector<agent::AppContext> programs = read_programs(flags, words, given);
+  // The launcher has separated them for its hosts, which may have other files.
+  const std::vector<std::string> separated =
+      context.layout ? std::vector(words.begin(), words.end()) : with_programs_separated(words);
+  const std::vector<agent::AppContext> programs = read_programs(flags, separated, given);
   if (given.version) return {.answer = version_line()};
   if (given.help && !context.help.empty()) return {.answer = std::string(context.help)};
   if (given.help) {
@@ -422,7 +472,7 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
     again.has_programs_of_file = true;
     return parse_run_options(command, with_programs_from(given.programs_file, words), again);
   }
-  given.options.words.assign(words.begin(), words.end());
+  given.options.words = separated;
   if (programs.front().command.empty() && context.needs_program) {
     throw Error(
         fmt::format("no program was named\n  Try `{0} -n 4 ./program`, or `{0} --help`.", command));

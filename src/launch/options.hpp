@@ -48,10 +48,12 @@ struct RunOptions {
   std::optional<Duration> timeout;  // After which the job is ended.
   bool libfabric = false;
   bool is_transport_given = false;
-  std::shared_ptr<Descriptor> checkpoint_folder;  // Open, once it has been checked.
+  std::shared_ptr<Descriptor> checkpoint_folder;     // Open, once it has been checked.
+  std::vector<agent::JobParameter> rank_parameters;  // See `parameters_of_ranks`.
 
   // For starting the other hosts.
-  std::vector<std::string> words;  // The command line, with the programs of any -configfile.
+  // The command line, with the programs of any -configfile, and with each `program_separator`.
+  std::vector<std::string> words;
   bool through_slurm = false;
   // Brings each lost host back in once it answers, so that the spares last. It is off because a
   // host that is still broken costs another rollback: set it where a reboot usually cures one.

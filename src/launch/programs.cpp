@@ -1,6 +1,7 @@
 #include "launch/programs.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -15,28 +16,13 @@
 namespace tocsin::launch {
 namespace {
 
-// Whether the words after a colon read as our flags, and so cannot be more options of the program.
-bool begins_with_our_flags(Words words) {
-  constexpr auto own_flags = std::to_array<std::string_view>(
-      {"-np", "--np", "-wdir", "--wdir", "-host", "--host", "-ppn"});
-  if (std::ranges::count(own_flags, words.front()) > 0) return true;
-  if (!words.front().starts_with('-')) return false;
-  for (std::size_t index = 0; index + 1 < words.size() && words[index] != ":"; ++index) {
-    const std::string& next = words[index + 1];
-    const bool is_count = !next.empty() && next.find_first_not_of("0123456789") == next.npos;
-    if (is_count && (words[index] == "-n" || words[index] == "-np" || words[index] == "--np"))
-      return true;
-  }
-  return false;
-}
-
 void find_program_in_own_folder(agent::AppContext& context) {
   namespace fs = std::filesystem;
   if (!fs::is_directory(context.folder)) {
     throw Error(fmt::format("cannot run {} in {}, which is not a folder", context.command.front(),
                             context.folder));
   }
-  context.folder = fs::absolute(context.folder);
+  context.folder = fs::canonical(context.folder);  // A link may be repointed before a restart.
   context.environment.push_back("PWD=" + context.folder);
   std::string& program = context.command.front();
   if (!agent::search_path(program)) program = find_program(fs::path(context.folder) / program);
@@ -44,16 +30,23 @@ void find_program_in_own_folder(agent::AppContext& context) {
 
 }  // namespace
 
-std::size_t length_of_command(Words words) {
-  for (std::size_t index = 1; index + 1 < words.size(); ++index) {
-    if (words[index] != ":") continue;
-    const bool follows_option = words[index - 1].starts_with('-');
-    if (!follows_option || words[index + 1].starts_with("./") ||
-        begins_with_our_flags(words.subspan(index + 1))) {
-      return index;
-    }
-  }
-  return words.size();
+bool resemble_our_flags(Words words) {
+  constexpr auto own_flags = std::to_array<std::string_view>(
+      {"-np", "--np", "-wdir", "--wdir", "-host", "--host", "-ppn"});
+  if (words.empty() || !words.front().starts_with('-')) return false;
+  const auto is_rank_count = [](const std::string& flag, const std::string& value) {
+    return (flag == "-n" || flag == "-np" || flag == "--np") && !value.empty() &&
+           value.find_first_not_of("0123456789") == value.npos;
+  };
+  return std::ranges::count(own_flags, words.front()) > 0 ||
+         std::ranges::adjacent_find(words, is_rank_count) != words.end();
+}
+
+bool can_run(const std::string& program, const std::filesystem::path& folder) {
+  std::error_code ignored;
+  return agent::search_path(program) ||
+         (std::filesystem::is_regular_file(folder / program, ignored) &&
+          ::access((folder / program).c_str(), X_OK) == 0);
 }
 
 std::vector<std::vector<std::string>> read_lines_of_words(const std::string& path) {

@@ -1,16 +1,23 @@
 // The programs on a command line such as `-n 2 ./coupler : -n 6 ./ocean`.
 #pragma once
 
-#include <cstddef>
+#include <filesystem>
+#include <string_view>
 
 #include "agent/agent.hpp"
 #include "launch/flags.hpp"
 
 namespace tocsin::launch {
 
-// `words` begins with a program. Returns how many of them are its command, which ends at the colon
-// before the next program. A colon that is the value of an option, as in `cut -d : -f 1`, is kept.
-[[nodiscard]] std::size_t length_of_command(Words words);
+// Stands between two programs, in place of the user's colon or the end of a line of an --app file.
+// A colon may also be an argument, as in `cut -d : -f 1`, but no command line can hold this word.
+inline constexpr std::string_view program_separator{"\0", 1};
+
+// Whether words that do not read as `FLAGS PROGRAM` were still meant so, as `--tpyo -n 2 ./air` is.
+[[nodiscard]] bool resemble_our_flags(Words words);
+
+// Whether a rank that starts in `folder` could run `program`.
+[[nodiscard]] bool can_run(const std::string& program, const std::filesystem::path& folder);
 
 // The lines of an --app file that are neither empty nor comments. Quotes keep a word together.
 // Throws Error.

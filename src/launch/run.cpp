@@ -2,7 +2,6 @@
 #include "launch/checkpoint_folder.hpp"
 
 #include <fcntl.h>
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <sodium.h>
 #include <sys/syscall.h>
@@ -27,13 +26,14 @@
 #include "launch/cores/shares.hpp"
 #include "launch/files.hpp"
 #include "launch/idle_fabric.hpp"
+#include "launch/job_parameters.hpp"
+#include "launch/library_variables.hpp"
 #include "launch/line_labels.hpp"
 #include "launch/messages.hpp"
 #include "launch/ports.hpp"
 #include "launch/programs.hpp"
 #include "launch/resident_code.hpp"
 #include "launch/supervisor/supervisor.hpp"
-#include "protocol/links/packet.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -49,31 +49,6 @@ void open_standard_streams() {
   }
 }
 
-// Takes the variable out of the job's own settings, which override those of this process.
-std::string take_value(std::vector<std::string>& environment, const std::string& name) {
-  const char* inherited = std::getenv(name.c_str());
-  std::string value = inherited != nullptr ? inherited : "";
-  std::erase_if(environment, [&](const std::string& setting) {
-    const bool is_it = setting.starts_with(name + '=');
-    if (is_it) value = setting.substr(name.size() + 1);
-    return is_it;
-  });
-  return value;
-}
-
-// A program that was built against MPICH, or a copy of this build, then finds this libmpi.
-void put_our_library_first(std::vector<std::string>& environment) {
-  const std::string folder = installation_folder() / "lib";
-  const std::string folders = take_value(environment, "LD_LIBRARY_PATH");
-  environment.push_back(
-      fmt::format("LD_LIBRARY_PATH={}{}{}", folder, folders.empty() ? "" : ":", folders));
-  // LD_PRELOAD has no way to quote a blank, but a bare name is searched for.
-  const std::string place = folder.find(' ') == std::string::npos ? folder + '/' : "";
-  const std::string preloaded = take_value(environment, "LD_PRELOAD");
-  environment.push_back(fmt::format("LD_PRELOAD={}{}{}libtocsin-preload.so", preloaded,
-                                    preloaded.empty() ? "" : ":", place));
-}
-
 std::string audit_library() { return installation_folder() / "lib" / "libtocsin-audit.so"; }
 
 std::vector<agent::NodeAddress> nodes_on_this_machine(std::uint32_t count,
@@ -84,25 +59,6 @@ std::vector<agent::NodeAddress> nodes_on_this_machine(std::uint32_t count,
   std::vector<agent::NodeAddress> nodes = locate_nodes({loopback}, count, first_port);
   for (agent::NodeAddress& node : nodes) node.name.replace(0, loopback.size(), name.data());
   return nodes;
-}
-
-std::vector<agent::JobParameter> parameters_of(const agent::AgentSettings& job) {
-  const auto seconds = [](Duration duration) {
-    return fmt::format("{}", std::chrono::duration<double>(duration));
-  };
-  return {{"the version", fmt::format("{}, protocol {}", TOCSIN_VERSION, protocol::wire_version)},
-          {"the number of nodes", std::to_string(job.founder_count())},
-          {"-n", std::to_string(job.rank_count)},
-          {"--spare-nodes", std::to_string(job.spare_nodes)},
-          {"--max-restarts", std::to_string(job.max_restarts)},
-          {"--protect", job.protect ? "given" : "unset"},
-          {"--checkpoint-dir", has_checkpoint_folder(job) ? "given" : "unset"},
-          {"--overlay-degree", job.overlay_degree ? std::to_string(*job.overlay_degree) : "unset"},
-          {"--transport", job.fabric_host ? "libfabric" : "tcp"},
-          {"--checksums", job.checksums ? "on" : "off"},
-          {"--pause-tolerance", seconds(job.pause_tolerance)},
-          {"--stall-timeout", job.stall_timeout ? seconds(*job.stall_timeout) : "never"},
-          {"--outage-timeout", seconds(job.outage_timeout)}};
 }
 
 // Until the agent takes them over, these signals simply end the process.
@@ -123,6 +79,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   const bool first_on_host = index % options.local_nodes == 0;
   settings.has_own_output = options.is_started_alone() && first_on_host;
   resources.join_parameters = parameters_for_joining(settings, parameters_of(settings));
+  std::ranges::copy(options.rank_parameters, std::back_inserter(resources.join_parameters));
   const auto report = [&](const std::string& text) {
     if (first_on_host) output.print(as_message(text));
   };
@@ -241,6 +198,7 @@ std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
 
 void prepare_to_run(RunOptions& options, std::size_t first) {
   agent::AgentSettings& job = options.job;
+  options.rank_parameters = parameters_of_ranks(options);
   if (has_checkpoint_folder(job)) claim_checkpoint_folder(options, first);
   if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
   if (!options.output_folder.empty())
@@ -280,6 +238,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
       .is_lazy = !options.job.protect,
       .is_compared = !relay && nodes.size() < options.job.nodes.size(),
       .may_be_other = !relay && (first != 0 || options.joins),
+      .doubts_end = !relay && has_checkpoint_folder(options.job),
       .cut_signal = relay ? std::move(relay->input_cut) : options.input_comparison.cut_signal(),
       .silence_signal = relay ? std::move(relay->input_silence) : Descriptor()});
   std::shared_ptr<const agent::InheritedFiles> inherited_files;

@@ -62,7 +62,7 @@ int run(std::string_view command, launch::Words given) {
   const std::vector<std::string> words = options.words;
   launch::prepare_launcher(options);
   if (has_checkpoint_folder(options.job)) {
-    launch::hand_over_to_runtime_of_run(options, words);
+    launch::hand_over_to_runtime_of_run(options, given);
     launch::take_blocks_of_run(options);
     options.inherited = launch::identify_inherited(options);
     launch::compare_with_recorded_input(options, launch::recorded_input(options));

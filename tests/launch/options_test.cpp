@@ -94,6 +94,16 @@ TEST(Options, AColonBeginsAnotherProgram) {
               ElementsAre("1 cut -d : -f 1", "2 other"));
 }
 
+TEST(Options, AProgramMayFollowOneThatEndsWithASwitch) {
+  for (const std::string next : {"-c 2 air", "--n 2 air", "--np=2 air", "--ntasks 2 air",
+                                 "-env A 1 air", "-H h2 air", "-hostfile hosts air", "true"}) {
+    EXPECT_THAT(parse("--show-command ocean --restart : " + next).answer,
+                testing::MatchesRegex("'ocean' '--restart' ':' ('-env' 'A=1' )?'(air|true)'\n"));
+  }
+  EXPECT_THAT([] { parse("-n 1 ocean --restart : true"); },
+              ThrowsMessage<Error>(HasSubstr("program 2 needs -n")));
+}
+
 TEST(Options, AVariableMayBeGivenInOneWordOrTwo) {
   EXPECT_THAT(parse("-genv A=1 -genv B 2=3 -genv=C=4 -env D= prog").job.environment,
               ElementsAre("A=1", "B=2=3", "C=4", "D="));
@@ -101,6 +111,8 @@ TEST(Options, AVariableMayBeGivenInOneWordOrTwo) {
 
 TEST(Options, AColonMayBeAnArgument) {
   EXPECT_THAT(parse("-n 1 sort -t : -k 2 -n list").job.command, testing::SizeIs(7));
+  EXPECT_THAT(parse("-n 1 cut -d : -f 1 true").job.command, testing::SizeIs(6));
+  EXPECT_THAT(parse("-n 1 model --separator : --verbose input").job.command, testing::SizeIs(5));
 }
 
 TEST(Slurm, TheTimeLeftHasThreeForms) {

@@ -40,7 +40,7 @@ BootstrapProtocol::Settings bootstrap_settings(const AgentSettings& settings,
   names.reserve(settings.nodes.size());
   for (const NodeAddress& node : std::span(settings.nodes).first(settings.founder_count()))
     names.push_back(node.name);
-  parameters.push_back({"the digest of the host list", fmt::format("{:x}", digest_of(names))});
+  parameters.push_back(digest_parameter("the host list", names));
   // Not `block_sizes`, which for equal blocks is filled in only on hosts that have read the run's
   // record.
   const protocol::Placement placement(shape_of(settings));
@@ -52,12 +52,16 @@ BootstrapProtocol::Settings bootstrap_settings(const AgentSettings& settings,
     counts.push_back(std::to_string(context.rank_count));
     commands.insert(commands.end(), context.command.begin(), context.command.end());
   }
-  parameters.push_back({"the digest of the rank counts", fmt::format("{:x}", digest_of(counts))});
+  parameters.push_back(digest_parameter("the rank counts", counts));
   return {settings.self, std::move(names), std::move(parameters), digest_of(commands),
           random_number};
 }
 
 }  // namespace
+
+JobParameter digest_parameter(std::string_view name, const std::vector<std::string>& words) {
+  return {fmt::format("the digest of {}", name), fmt::format("{:x}", digest_of(words))};
+}
 
 std::vector<JobParameter> parameters_for_joining(const AgentSettings& settings,
                                                  std::vector<JobParameter> flags) {

@@ -9,6 +9,10 @@
 
 namespace tocsin::agent {
 
+// For a value that may be too long for a datagram, or be a secret.
+[[nodiscard]] JobParameter digest_parameter(std::string_view name,
+                                            const std::vector<std::string>& words);
+
 // Adds digests of the host list, the rank counts and the command to the job's `flags`.
 [[nodiscard]] std::vector<JobParameter> parameters_for_joining(const AgentSettings& settings,
                                                                std::vector<JobParameter> flags);

@@ -25,19 +25,34 @@ constexpr Duration report_interval_max = 60s;
 // then.
 constexpr Duration refusal_patience = 2s;
 
+constexpr Duration ticket_lifetime = 2s;
+
+// Each answer has one, and the next request to that member echoes it. Nobody without the key can
+// put it into a request that they have recorded, so a recent ticket shows that a request is fresh.
+struct Ticket {
+  std::uint64_t issuer = 0;  // See JoinServer::identity_.
+  std::uint64_t job_age_ms = 0;
+
+  static auto fields(auto& self) { return std::tie(self.issuer, self.job_age_ms); }
+};
+
 struct Application {
   std::vector<JobParameter> parameters;
   protocol::JoinRequest request;
+  Ticket ticket;
 
-  static auto fields(auto& self) { return std::tie(self.parameters, self.request); }
+  static auto fields(auto& self) { return std::tie(self.parameters, self.request, self.ticket); }
 };
 
 struct Answer {
-  protocol::JoinReply reply;  // Only the nonce is set, if there is a refusal.
+  protocol::JoinReply reply;  // Only the nonce is set, if the request was refused or stale.
   std::string refusal;
-  std::uint64_t job_age_ms = 0;
+  bool was_stale = false;
+  Ticket ticket;
 
-  static auto fields(auto& self) { return std::tie(self.reply, self.refusal, self.job_age_ms); }
+  static auto fields(auto& self) {
+    return std::tie(self.reply, self.refusal, self.was_stale, self.ticket);
+  }
 };
 
 using Message = std::variant<Application, Answer>;
@@ -77,12 +92,12 @@ class JoinClient {
   // The member that answered last is asked too, since it forgets a claim that is not repeated. It
   // is not asked alone, since it may be cut off from the majority.
   void ask(const SocketAddress& contact) {
-    send_request(contact);
-    if (member_) send_request(*member_);
+    send_request(contact, {});
+    if (member_) send_request(*member_, members_ticket_);
     const Instant end = Clock::now() + protocol::Applicant::request_interval;
     while (!applicant_.seat() && Clock::now() < end)
       receive_until(socket_, end, std::bind_front(&JoinClient::on_datagram, this));
-    if (!member_ && refused_at_ && Clock::now() - *refused_at_ > refusal_patience)
+    if (is_being_refused() && Clock::now() - refused_at_.value() > refusal_patience)
       throw Error(refusal_);
     if (!applicant_.seat() && applicant_.log().vacant_seat_count() == 0) {
       throw Error(
@@ -92,6 +107,7 @@ class JoinClient {
     }
   }
 
+  [[nodiscard]] bool is_being_refused() const { return !member_ && refused_at_; }
   [[nodiscard]] std::string describe_wait() const {
     if (member_) {
       return "the job to let this machine in\n  It does so once each of its nodes answers, or has "
@@ -101,11 +117,14 @@ class JoinClient {
            "are the job's own.";
   }
   [[nodiscard]] const protocol::Applicant& applicant() const { return applicant_; }
-  [[nodiscard]] Duration job_age() const { return job_age_; }
+  [[nodiscard]] Duration job_age() const {
+    return std::chrono::milliseconds(members_ticket_.job_age_ms);
+  }
 
  private:
-  void send_request(const SocketAddress& to) const {
-    send_to(socket_, to, seal(authenticator_, Application{parameters_, applicant_.request()}));
+  void send_request(const SocketAddress& to, Ticket ticket) const {
+    send_to(socket_, to,
+            seal(authenticator_, Application{parameters_, applicant_.request(), ticket}));
   }
 
   bool on_datagram(const SocketAddress& sender, ByteView datagram) {
@@ -116,9 +135,14 @@ class JoinClient {
       if (!refused_at_) refused_at_ = Clock::now();
       return true;
     }
+    if (answer->was_stale) {
+      send_request(sender, answer->ticket);
+      return true;
+    }
     member_ = sender;
-    job_age_ = std::chrono::milliseconds(answer->job_age_ms);
-    if (applicant_.on_reply(answer->reply) && !applicant_.seat()) send_request(sender);
+    members_ticket_ = answer->ticket;
+    if (applicant_.on_reply(answer->reply) && !applicant_.seat())
+      send_request(sender, answer->ticket);
     return !applicant_.seat();
   }
 
@@ -127,7 +151,7 @@ class JoinClient {
   int socket_;
   protocol::Applicant applicant_;
   std::optional<SocketAddress> member_;
-  Duration job_age_{};
+  Ticket members_ticket_;
   std::string refusal_;
   std::optional<Instant> refused_at_;
 };
@@ -144,7 +168,7 @@ void join_running_job(AgentSettings& settings, const NodeAddress& own,
   for (std::size_t turn = randombytes_random(); !applicant.seat(); ++turn) {
     const Instant now = Clock::now();
     if (now - begin >= timeout) throw Error("gave up waiting for " + client.describe_wait());
-    if (now >= next_report) {
+    if (now >= next_report && !client.is_being_refused()) {
       report("still waiting for " + client.describe_wait());
       next_report = now + std::min(2 * (now - begin), report_interval_max);
     }
@@ -161,7 +185,9 @@ void join_running_job(AgentSettings& settings, const NodeAddress& own,
 }
 
 JoinServer::JoinServer(const AgentContext& context, const std::vector<JobParameter>& parameters)
-    : context_(context), parameters_(parameters), authenticator_(context.settings.key, JobId{}) {}
+    : context_(context), parameters_(parameters), authenticator_(context.settings.key, JobId{}) {
+  randombytes_buf(&identity_, sizeof identity_);
+}
 
 bool JoinServer::answer(int socket, const SocketAddress& sender, ByteView datagram) const {
   std::optional<Application> application = open<Application>(authenticator_, datagram);
@@ -170,16 +196,20 @@ bool JoinServer::answer(int socket, const SocketAddress& sender, ByteView datagr
   const AgentSettings& settings = context_.settings;
   const Instant now = Clock::now();
   Answer answer{.reply = {request.claim.nonce},
-                .job_age_ms = static_cast<std::uint64_t>(context_.job_age(now) / 1ms)};
-  if (application->parameters == parameters_) {
+                .ticket = {identity_, static_cast<std::uint64_t>(context_.job_age(now) / 1ms)}};
+  const Ticket& shown = application->ticket;
+  if (application->parameters != parameters_) {
+    answer.refusal = explain_difference(request.claim.name, application->parameters,
+                                        context_.describe(settings.self), parameters_);
+  } else if (shown.issuer != identity_ ||
+             std::cmp_greater(answer.ticket.job_age_ms - shown.job_age_ms, ticket_lifetime / 1ms)) {
+    answer.was_stale = true;
+  } else {
     // A machine that has come back quickly waits for the eviction of its old self.
     const auto old_self =
         node_with(SocketAddress::from_bytes(request.claim.address), settings.nodes);
     request.has_caught_up &= !old_self || context_.node.is_evicted(*old_self);
     answer.reply = context_.node.on_join_request(now, request);
-  } else {
-    answer.refusal = explain_difference(request.claim.name, application->parameters,
-                                        context_.describe(settings.self), parameters_);
   }
   send_to(socket, sender, seal(authenticator_, answer));
   return true;

@@ -31,6 +31,7 @@ class JoinServer {
   const AgentContext& context_;
   const std::vector<JobParameter>& parameters_;
   protocol::Authenticator authenticator_;
+  std::uint64_t identity_ = 0;  // Random, so that no other member or earlier job has it.
 };
 
 }  // namespace tocsin::agent

@@ -155,7 +155,7 @@ void InputFeed::record_head() {
 
 void InputFeed::record_given() const {
   if (handlers_.record && !is_comparing_ && !lacks_input_)
-    handlers_.record({hashed_, false, hash_.value()});
+    handlers_.record({hashed_, has_given_end_, hash_.value()});
 }
 
 // A pipe does not tell its writer of every read, so this looks from time to time.
@@ -208,8 +208,13 @@ void InputFeed::on_end() {
   if (!lacks_input_ && !spool_.is_cut() && fed_ <= size && !is_in_doubt) {
     check_bait();
     if (std::exchange(has_bait_, false)) discard_unread(writing_.get());
-    if (spool_.is_compared() && hashed_ == size) handlers_.on_given({size, true, hash_.value()});
-    if (handlers_.record && hashed_ == size) handlers_.record({size, true, hash_.value()});
+    if (handlers_.record && hashed_ == size) handlers_.on_closed({size, true, hash_.value()});
+    if (!spool_.end().is_certain(Clock::now())) {
+      writing_.set_events(0);
+      return bait_timer_.start(poll_interval);
+    }
+    has_given_end_ = hashed_ == size;
+    if (spool_.is_compared() && has_given_end_) handlers_.on_given({size, true, hash_.value()});
     return writing_.reset();
   }
   writing_.set_events(0);

@@ -24,9 +24,10 @@ class InputFeed {
     std::function<InputDigest()> job_input;
     std::function<void(InputDigest)> on_given;
     std::function<void()> on_missing;  // The job has to stop.
-    // If set, it is told of the stream's head as that grows, of what each checkpoint stands on, and
-    // of the whole at its end.
+    // These two are set together, or not at all. The first is told of the stream's head as that
+    // grows, and of what each checkpoint stands on. The second is told of the whole stream.
     std::function<void(InputDigest)> record;
+    std::function<void(InputDigest)> on_closed;
   };
 
   // The spool is a stream, or else is not known to be the job's input.
@@ -75,12 +76,13 @@ class InputFeed {
   std::uint64_t hashed_ = 0;
   RunningChecksum hash_;
   std::uint64_t recorded_ = 0;
+  bool has_given_end_ = false;  // And all that came before it has been hashed.
   bool has_bait_ = false;
   bool is_overdue_ = false;  // The bait is there only until the source has more.
   Duration offer_interval_ = 1ms;
   Timer offer_timer_;     // Runs until the rank has read some of the first bytes.
   Timer announce_timer_;  // Runs for a while after each announcement.
-  Timer bait_timer_;      // Runs while the rest is missing.
+  Timer bait_timer_;      // Runs while the rest is missing, or the end is in doubt.
 };
 
 }  // namespace tocsin::agent

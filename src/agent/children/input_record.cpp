@@ -32,7 +32,8 @@ void InputRecord::add(InputDigest given) {
 }
 
 bool InputRecord::sync() const {
-  return !thread_ || leave_mark(context_.settings.protect->checked_folder, name_of(latest_));
+  return (!thread_ && !whole_) ||
+         leave_mark(context_.settings.protect->checked_folder, name_of(whole_.value_or(latest_)));
 }
 
 std::string InputRecord::name_of(InputDigest digest) {

@@ -19,7 +19,9 @@ class InputRecord {
 
   // For the InputFeed. Empty if the job has no folder.
   [[nodiscard]] std::function<void(InputDigest)> recorder();
-  // Returns whether the latest digest is on disk. It blocks.
+  // Only a run that finishes is held to this. A checkpoint from before is good for a longer input.
+  void on_closed(InputDigest whole) { whole_ = whole; }
+  // For a run that has finished. Returns whether all that is known is on disk. It blocks.
   [[nodiscard]] bool sync() const;
 
   [[nodiscard]] static std::string name_of(InputDigest digest);
@@ -31,6 +33,7 @@ class InputRecord {
 
   const AgentContext& context_;
   InputDigest latest_;
+  std::optional<InputDigest> whole_;
   std::optional<store::DiskThread> thread_;
 };
 

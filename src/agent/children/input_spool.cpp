@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -73,6 +74,8 @@ InputSpool::InputSpool(Settings settings)
     relay_ = make_pipe();
     kept_.reset(checked(::memfd_create("tocsin-input", MFD_CLOEXEC | MFD_ALLOW_SEALING),
                         "keep standard input"));
+    failure_.reset(checked(::eventfd(0, EFD_CLOEXEC), "keep standard input"));
+    if (settings_.doubts_end) end_ = InputEnd(source());
   } else {
     // No other input can stand in for that of a device.
     digest_ = is_empty() ? InputDigest{.is_whole = true} : InputDigest{.length = UINT64_MAX};
@@ -129,7 +132,8 @@ bool InputSpool::fill() const {
   empty_relay();  // Another agent may have died before it could.
   const ssize_t size =
       ::splice(source(), nullptr, relay_.writing.get(), nullptr, block_size, SPLICE_F_NONBLOCK);
-  const bool is_open = size > 0 || (size < 0 && errno == EAGAIN);
+  const bool is_open = size > 0 || (size < 0 && (errno == EAGAIN || errno == EINTR));
+  if (size < 0 && !is_open) ::eventfd_write(failure_.get(), 1);
   empty_relay();
   return is_open;
 }
@@ -143,7 +147,7 @@ void InputSpool::empty_relay() const {
 
 std::uint64_t InputSpool::size() const { return status_of(kept_.get()).st_size; }
 
-bool InputSpool::is_cut() const { return is_raised(settings_.cut_signal); }
+bool InputSpool::is_cut() const { return is_raised(settings_.cut_signal) || is_raised(failure_); }
 
 bool InputSpool::is_launcher_silent() const { return is_raised(settings_.silence_signal); }
 

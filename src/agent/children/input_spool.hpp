@@ -8,6 +8,7 @@
 #include <string>
 
 #include "agent/children/input_digest.hpp"
+#include "agent/children/input_end.hpp"
 #include "base/descriptor.hpp"
 #include "base/pipe.hpp"
 
@@ -34,6 +35,8 @@ class InputSpool {
     bool is_compared = false;
     // And this is not the first, so an empty input may only mean that it was given none.
     bool may_be_other = false;
+    // The run can be resumed, and no launcher vouches for the stream's end. See InputEnd.
+    bool doubts_end = false;
     // Is readable once the stream is closed, if that is not the end of the job's input.
     Descriptor cut_signal;
     // Readable while the launcher, from which the stream comes, is silent.
@@ -71,6 +74,7 @@ class InputSpool {
   [[nodiscard]] std::uint64_t size() const;
   // Whether the stream, once it has ended, has done so early.
   [[nodiscard]] bool is_cut() const;
+  [[nodiscard]] InputEnd& end() const { return end_; }
   [[nodiscard]] bool is_launcher_silent() const;
   // Whether it can still be read from its start.
   [[nodiscard]] bool is_whole() const { return settings_.keeps_all || size() <= short_size_max; }
@@ -93,6 +97,8 @@ class InputSpool {
   // memory, and an agent that is killed loses none.
   Pipe relay_;
   Descriptor kept_;
+  Descriptor failure_;    // Readable once a read has failed, which a socket tells only one agent.
+  mutable InputEnd end_;  // Each agent has its own.
 };
 
 }  // namespace tocsin::agent

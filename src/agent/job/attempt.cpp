@@ -32,13 +32,15 @@ Attempt::Attempt(const AgentContext& context, Services services, const protocol:
       crash_loops_(earlier != nullptr && context.settings.protect
                        ? earlier->crash_loops_
                        : CrashLoopDetector(context.settings.protect.has_value())),
-      local_processes_(context, services.resources, services.program, placement_, number_, *this,
-                       std::bind_front(&Attempt::on_start_failure, this),
-                       {.job_input = [this] { return attribution_.job_input(); },
-                        .on_given = [this](InputDigest given) { attribution_.on_input(given); },
-                        .on_missing = [this] { attribution_.on_missing_input(); },
-                        .record = services.input_record.recorder()},
-                       [this](const std::string& name) { attribution_.on_leftover_killed(name); }),
+      local_processes_(
+          context, services.resources, services.program, placement_, number_, *this,
+          std::bind_front(&Attempt::on_start_failure, this),
+          {.job_input = [this] { return attribution_.job_input(); },
+           .on_given = [this](InputDigest given) { attribution_.on_input(given); },
+           .on_missing = [this] { attribution_.on_missing_input(); },
+           .record = services.input_record.recorder(),
+           .on_closed = std::bind_front(&InputRecord::on_closed, &services.input_record)},
+          [this](const std::string& name) { attribution_.on_leftover_killed(name); }),
       agreement_proxy_(context.node, local_processes_),
       spawner_(context, local_processes_, services.host_health, number_),
       attribution_(context, placement_, number_),

@@ -14,6 +14,7 @@
 #include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
 #include "launch/remote/late_hosts.hpp"
+#include "launch/remote/launcher_input.hpp"
 #include "launch/remote/preflight.hpp"
 #include "launch/run.hpp"
 
@@ -21,27 +22,6 @@ namespace tocsin::launch {
 namespace {
 
 constexpr std::size_t problems_shown_max = 3;
-constexpr Duration foreground_check_interval = 200ms;
-
-// Standard input may be a file, which epoll refuses, or a terminal that others share and that must
-// stay blocking. So a thread copies it to a pipe, for as long as the process lives.
-Descriptor input_as_a_pipe() {
-  Pipe pipe = make_pipe();
-  std::signal(SIGTTIN, SIG_IGN);  // In the background, a read fails instead of stopping us.
-  std::thread([writing = std::move(pipe.writing)] {
-    std::array<char, 65536> block;
-    while (true) {
-      const ssize_t size = ::read(STDIN_FILENO, block.data(), block.size());
-      if (size < 0 && (errno == EAGAIN || (errno == EIO && ::isatty(STDIN_FILENO) != 0))) {
-        std::this_thread::sleep_for(foreground_check_interval);
-      } else if (size <= 0 ||
-                 ::write(writing.get(), block.data(), static_cast<std::size_t>(size)) < 0) {
-        return;
-      }
-    }
-  }).detach();
-  return std::move(pipe.reading);
-}
 
 // The settings that `tocsin status` needs to find the job from the launcher's machine, which may
 // not be one of its nodes.
@@ -135,7 +115,10 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
   const Duration silence_max = job.pause_tolerance + 2s;
   bool has_named_wait = false;
   const bool is_all_kept = keeps_all_input(job);
-  PipeReader input(proxies.loop(), input_as_a_pipe(),
+  agent::InputEnd end_of_input =
+      has_checkpoint_folder(job) ? agent::InputEnd(STDIN_FILENO) : agent::InputEnd();
+  LauncherInput copied = copy_input_to_pipe();
+  PipeReader input(proxies.loop(), std::move(copied.pipe),
                    [&](std::string_view text) { proxies.send_input(text, is_all_kept); });
   bool input_ended = false;
   bool is_ending = false;
@@ -145,8 +128,10 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
     if (proxies.outcome() && proxies.outcome()->job_is_over && !std::exchange(is_ending, true))
       dismiss_hosts_without_seats(proxies, options);
     if (!is_ending && !stopped) late_hosts.advance();
-    if (input.has_ended() && !std::exchange(input_ended, true)) {
-      if (options.input_comparison.is_cut()) {
+    if (proxies.signal()) end_of_input.on_stop_signal();
+    if (input.has_ended() && end_of_input.is_certain(Clock::now()) &&
+        !std::exchange(input_ended, true)) {
+      if (options.input_comparison.is_cut() || !copied.is_whole.get()) {
         proxies.send(StdinData{.is_cut = true});
       } else {
         proxies.send_input("", is_all_kept);

@@ -16,10 +16,11 @@
 namespace tocsin::launch {
 namespace {
 
-// These describe the launcher's machine or login session, so they are not sent to the hosts.
-constexpr std::array<std::string_view, 10> variables_of_the_login{
-    "SSH_",  "XDG_RUNTIME_DIR=", "XDG_SESSION_", "DBUS_SESSION_", "DISPLAY=",
-    "HOST=", "HOSTNAME=",        "KRB5CCNAME=",  "XAUTHORITY=",   "_="};
+// These and ssh's own describe the launcher's machine or login session, so they are sent
+// to the hosts only if the user names them.
+constexpr auto variables_of_the_login = std::to_array<std::string_view>(
+    {"XDG_RUNTIME_DIR=", "XDG_SESSION_", "DBUS_SESSION_",
+     "DISPLAY=", "HOST=", "HOSTNAME=", "KRB5CCNAME=", "XAUTHORITY=", "_="});
 
 // srun would read these as options. They are meant for the ranks, whereas srun starts one launch
 // proxy per node.
@@ -61,6 +62,12 @@ constexpr std::array remedies{
     Remedy{"No such file", "Tocsin must be in the same folder on every host."},
     Remedy{"not found", "Tocsin must be in the same folder on every host."},
 };
+
+bool is_of_the_login(std::string_view name, std::string_view setting) {
+  return (name.starts_with("SSH_") && is_set_by_site(name, "")) ||
+         std::ranges::any_of(variables_of_the_login,
+                             [&](std::string_view start) { return setting.starts_with(start); });
+}
 
 void append(std::vector<std::string>& words, Words more) {
   words.insert(words.end(), more.begin(), more.end());
@@ -174,14 +181,12 @@ std::vector<std::string> variables_to_send(const RunOptions& options) {
   std::vector<std::string> variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view variable = *entry;
-    const bool wanted =
-        options.through_slurm
-            ? std::ranges::count(variables_hidden_from_srun,
-                                 variable.substr(0, variable.find('='))) > 0
-            : std::ranges::none_of(variables_of_the_login, [&](std::string_view start) {
-                return variable.starts_with(start);
-              });
-    if (wanted) variables.emplace_back(variable);
+    const std::string_view name = variable.substr(0, variable.find('='));
+    const bool is_wanted = options.through_slurm
+                               ? std::ranges::count(variables_hidden_from_srun, name) > 0
+                               : !is_of_the_login(name, variable);
+    if (is_wanted || std::ranges::count(options.passed_variables, name) > 0)
+      variables.emplace_back(variable);
   }
   return variables;
 }

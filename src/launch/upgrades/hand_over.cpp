@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "launch/library_variables.hpp"
 #include "launch/messages.hpp"
 #include "launch/options.hpp"
 #include "launch/upgrades/unlabelled_folder.hpp"
@@ -35,6 +36,13 @@ bool is_installed(const RuntimeLabel& label) {
   if (!label.installation.is_absolute() || !is_trusted(label.installation, true)) return false;
   return label.build.empty() ? writes_unlabelled_folders(label.installation)
                              : build_of(label.installation) == label.build;
+}
+
+// Release 0.3.0 gives the dynamic linker its own path as it is. From /tmp/run-07:40 it would load
+// /tmp/run-07, which any user can make.
+bool is_safe_to_run_in(const fs::path& runtime, const RuntimeLabel& label) {
+  std::error_code ignored;
+  return label.release != "0.3.0" || !is_misread_by_linker(fs::canonical(runtime, ignored));
 }
 
 // Returns only if that fails, with the reason.
@@ -71,8 +79,11 @@ void hand_over(const fs::path& folder, RuntimeLabel label, const RunOptions& opt
                       "  If nobody else can have changed it, run `chmod -R go-w {0}/{1}`.",
                       name, runtime_copy_name));
     }
-    obstacle = fmt::format("\n  The copy of it in {}/{} cannot be run: {}.", name,
-                           runtime_copy_name, execute(copy, command));
+    obstacle = is_safe_to_run_in(copy, label)
+                   ? fmt::format("\n  The copy of it in {}/{} cannot be run: {}.", name,
+                                 runtime_copy_name, execute(copy, command))
+                   : "\n  Or move that folder to a path with no `:`, `;` or `$`, and name it so. "
+                     "The copy of that release in it can then find its libraries.";
   }
   if (is_installed(label))
     obstacle += "\n  It is there, but cannot be run: " + execute(label.installation, command) + ".";

@@ -12,7 +12,8 @@
 
 namespace tocsin::protocol {
 
-// From a machine that has no seat yet, to any member. Repeating or replaying it does no harm.
+// From a machine that has no seat yet, to any member. Repeating it does no harm. The agent drops
+// one that is old (agent/bootstrap/joining.cpp).
 struct JoinRequest {
   SeatClaim claim;
   JobId job{};                   // Zero until a reply has named the job.

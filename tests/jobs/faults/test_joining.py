@@ -1,6 +1,11 @@
 """`mpiexec --join`, in jobs that recover by themselves or are restarted."""
 
+import socket
+import time
+
 import pytest
+from harness import HANG_LIMIT
+from harness.eavesdropper import PORT, Eavesdropper
 from joining import Hosts
 from recovering import checkpoints, finish, wait_for_checkpoint, wait_until_running_without
 
@@ -35,6 +40,8 @@ def test_a_restart_deals_ranks_to_a_host_that_has_come_back(job):
 @pytest.mark.parametrize(("flags", "error"), [
     (["--key-file", "other", "--start-timeout", "1s"], "gave up waiting for a running job to answer"),
     (["-n", 5], "-n is 5 on"),
+    (["-x", "SCALE=2"], "the digest of -x,"),
+    (["--wdir", ".."], "the digest of --wdir"),
 ])
 def test_a_machine_with_another_key_or_command_is_not_let_in(job, flags, error):
     hosts = Hosts(job.start_nodes(*checkpoints(), ranks=2, nodes=3, flags=["--spare-nodes", 1]))
@@ -45,4 +52,35 @@ def test_a_machine_with_another_key_or_command_is_not_let_in(job, flags, error):
     assert job.wait_for_exit(refused) == 1
     assert error in refused.errors.read_text()
     assert not job.events("admission")
+    finish(job, 2)
+
+
+def test_a_request_to_join_that_is_replayed_admits_nobody(job, new_network):
+    """Host 3 asks while node 2 is frozen, so it is not let in before it is ended."""
+    network = new_network(4)
+    job.start_nodes(*checkpoints(), ranks=2, nodes=4, flags=["--spare-nodes", 2, "--stall-timeout", "never"], network=network)
+    hosts = Hosts(job)
+    wait_for_checkpoint(job)
+    hosts.lose(3)
+    job.freeze_nodes(2)
+    with Eavesdropper(network, 0) as recorded:
+        applicant = job.start_node(3, flags=["--join"])
+        job.wait_for_output("waiting for the job to let this machine in")
+        job.kill_nodes(3)
+        applicant.wait()
+    time.sleep(2.5)  # A request counts as fresh for 2 s.
+    job.thaw_nodes(2)
+    wait_for_checkpoint(job)
+
+    requests = [datagram for datagram in recorded.datagrams if datagram[0] == 0xff]
+    assert requests
+    with network.socket(3, socket.AF_INET, socket.SOCK_DGRAM) as outsider:
+        outsider.settimeout(HANG_LIMIT)
+        for _ in range(20):
+            for request in requests[-3:]:
+                outsider.sendto(request, (network.addresses[0], PORT))
+                outsider.recv(2048)
+            time.sleep(0.05)
+    assert not job.events("admission")
+    assert hosts.bring_back(3) == 4
     finish(job, 2)

@@ -67,6 +67,27 @@ def test_rank_0_alone_reads_the_input(site, job):
     assert sorted(job.stdout.splitlines()) == [f"{rank} {sums[rank]} -" for rank in range(4)]
 
 
+def test_a_pause_of_the_launcher_drops_no_input(site, job):
+    """A block that does not fit leaves the launcher in the midst of a write, which the pause cuts short."""
+    def is_writing():
+        return any(processes.read(launcher.pid, f"task/{thread}/syscall").startswith("1 ") for thread in os.listdir(f"/proc/{launcher.pid}/task"))
+
+    script = "[ $TOCSIN_RANK != 0 ] || { echo waiting; until [ -e go ]; do sleep 0.05; done; wc -c; }"
+    launcher = site.launch(job, "mpiexec", *EVERY_HOST, "sh", "-c", script, stdin=subprocess.PIPE, bufsize=0)
+    job.wait_for_output("^waiting")
+    size = 0
+    os.set_blocking(launcher.stdin.fileno(), False)
+    while not is_writing():
+        size += launcher.stdin.write(bytes(40000)) or 0
+        time.sleep(0.05)
+    launcher.send_signal(signal.SIGSTOP)
+    os.waitpid(launcher.pid, os.WUNTRACED)
+    launcher.send_signal(signal.SIGCONT)
+    launcher.stdin.close()
+    (job.folder / "go").touch()
+    assert finish(site, job) == 0 and job.stdout == f"waiting\n{size}\n"
+
+
 def test_the_status_is_that_of_the_rank_that_failed(site, job):
     site.launch(job, "mpiexec", *EVERY_HOST, "sh", "-c", "exit $((TOCSIN_RANK == 2 ? 42 : 0))")
     assert finish(site, job) == 42

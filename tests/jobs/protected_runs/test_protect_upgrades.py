@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import processes, tool
+from harness import processes, program, tool
 from harness.job import BUILD, ROOT
 from protecting import needs_images, tocsin
 
@@ -14,6 +14,7 @@ pytestmark = needs_images
 
 # Made by scripts/build-release.
 RELEASE = ROOT / os.environ.get("TOCSIN_RELEASE", "build-release")
+RELEASE_0_3 = RELEASE / "0.3.0"
 needs_release = pytest.mark.skipif(not (RELEASE / "bin/mpiexec").exists(), reason="scripts/build-release has not been run")
 
 ON_DISK = ["-n", 2, "--local-nodes", 2, "--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]
@@ -162,3 +163,69 @@ def test_the_last_release_refuses_a_newer_folder(job, model):
     model.stop_at("a", tool("mpiexec"))
     assert job.wait_for_exit(model.start(RELEASE / "bin/mpiexec")) == 1 and "belongs to another job" in job.stderr
     model.finish(tool("mpiexec"))
+
+
+@needs_release
+def test_a_run_of_0_3_is_handed_over_to_its_copy(job, model, prefix):
+    install(RELEASE_0_3, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec")
+    install(BUILD, prefix)
+    model.finish(prefix / "bin/mpiexec")
+
+
+def plant_libraries(job):
+    """The dynamic linker complains of these if it splits the path run:40 or run;40."""
+    (job.folder / "run").mkdir()
+    (job.folder / "run/libc.so.6").write_text("not a library")
+
+
+@pytest.mark.parametrize("folder", ["run:40", "run;40"])
+def test_the_path_of_a_kept_copy_is_not_split(job, model, prefix, folder):
+    install(BUILD, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec", "--checkpoint-dir", folder)
+    install_another_build(prefix)
+    plant_libraries(job)
+    model.finish(prefix / "bin/mpiexec", "--checkpoint-dir", folder)
+    assert "ld.so" not in job.stderr
+
+
+@needs_release
+def test_a_copy_of_0_3_which_would_split_its_path_runs_once_it_is_moved(job, model, prefix):
+    install(RELEASE_0_3, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec", "--checkpoint-dir", "run:40")
+    install(BUILD, prefix)
+    plant_libraries(job)
+    assert job.wait_for_exit(model.start(prefix / "bin/mpiexec", "--checkpoint-dir", "run:40")) == 1
+    assert "move that folder" in job.stderr and "goes on under" not in job.stderr
+    (job.folder / "run:40").rename(job.folder / "saved")
+    model.finish(prefix / "bin/mpiexec")
+
+
+def test_a_run_whose_programs_are_in_a_file_is_handed_over(job, prefix):
+    (job.folder / "programs").write_text(f"-n 1 {program('file_steps')} @a\n" * 2)
+    command = ["--protect", "--checkpoint-dir", "saved", "--app", "programs"]
+    first = job.launch(tool("mpiexec"), *command)
+    job.wait_for_output("^at a")
+    first.terminate()
+    assert job.wait_for_exit(first) == 85
+    (job.folder / "a").touch()
+    install_another_build(prefix)
+    assert job.wait_for_exit(job.launch(prefix / "bin/mpiexec", *command)) == 0 and job.stdout.count("at a") == 1
+
+
+@needs_release
+@pytest.mark.parametrize("release", [RELEASE, RELEASE_0_3], ids=["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("flags, array", [([], ""), (["-x", "A=1 2", "--wdir=.", "-genv", "B", "3"], "7")], ids=["plain", "flags"])
+def test_the_batch_script_finds_the_run_that_a_releases_script_began(job, model, release, flags, array):
+    def submit(source, build, *more):
+        return job.launch("bash", source / "examples/protect.sbatch", "-n", 2, *more, *flags, "./model", *STEPS, env={
+            "PATH": f"{build}/bin:{os.environ['PATH']}", "SLURM_ARRAY_JOB_ID": array, "SLURM_ARRAY_TASK_ID": array})
+
+    first = submit(release / "source", release)
+    job.wait_for_output("^at a")
+    processes.send([first.pid, *processes.children(first.pid)], signal.SIGTERM)
+    assert job.wait_for_exit(first) == 85
+    for gate in "ab":
+        (job.folder / gate).touch()
+    assert job.wait_for_exit(submit(ROOT, BUILD, "--oversubscribe")) == 0
+    assert processes.text_of(job.folder / "log") == "one\ntwo\nthree\n" and len(list(job.folder.glob("checkpoints-*"))) == 1

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "launch/options.hpp"
 #include "launch/remote/framing.hpp"
+#include "launch/remote/launch_commands.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -39,6 +40,14 @@ TEST(Slurm, FlagsPrevailOverTheAllocation) {
   EXPECT_TRUE(in_allocation({"--hosts", "c,a", "model"}).through_slurm);
   EXPECT_FALSE(in_allocation({"--hosts", "a,elsewhere", "model"}).through_slurm);
   EXPECT_TRUE(in_allocation({"--local-nodes", "2", "model"}).hosts.empty());
+}
+
+TEST(Ssh, OnlyTheLoginsOwnVariablesStayBehindUnlessTheyAreNamed) {
+  for (const char* name : {"SSH_OFFSET", "SSH_TTY", "DISPLAY", "HOST"}) ::setenv(name, "1", 1);
+  const std::vector<std::string> words{"--hosts", "a,b", "-x", "DISPLAY", "model"};
+  const std::vector<std::string> sent = variables_to_send(parse_run_options("mpiexec", words));
+  EXPECT_THAT(sent, testing::IsSupersetOf({"SSH_OFFSET=1", "DISPLAY=1"}));
+  EXPECT_THAT(sent, testing::Each(testing::Not(testing::AnyOf("SSH_TTY=1", "HOST=1"))));
 }
 
 TEST(Framing, MessagesSurviveBeingMergedByLinesAmongOtherText) {

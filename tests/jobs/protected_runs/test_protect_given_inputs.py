@@ -1,0 +1,73 @@
+"""A resume is held to what the run was given through its command line, a descriptor or a pipe, and to no more."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import program, tool
+from protecting import needs_images
+from storing import ON_DEMAND, checkpoint
+
+pytestmark = needs_images
+
+SAVED = 85
+MPIEXEC = [tool("mpiexec"), *ON_DEMAND, "--checkpoint-dir", "saved", "--events", "events.jsonl"]
+STEPS = program("file_steps")
+
+
+def stop_at_gate(job, *command):
+    launcher = job.launch(*command)
+    job.wait_for_output("^at a")
+    launcher.terminate()
+    assert job.wait_for_exit(launcher) == SAVED
+
+
+def test_a_programs_own_folder_has_to_lead_to_the_same_case(job):
+    def point_to(case):
+        (job.folder / case).mkdir(exist_ok=True)
+        (job.folder / "current").unlink(missing_ok=True)
+        (job.folder / "current").symlink_to(case)
+
+    each = ["-n", 1, "-wdir", "current", STEPS, "@a"]
+    command = [*MPIEXEC, *each, ":", *each]
+    point_to("one")
+    stop_at_gate(job, *command)
+    (job.folder / "one/a").touch()
+    point_to("two")
+    assert job.wait_for_exit(job.launch(*command)) == 1 and "in another folder than current" in job.stderr
+    point_to("one")
+    assert job.wait_for_exit(job.launch(*command)) == 0
+
+
+@pytest.mark.parametrize("use, status", [
+    ("os.read(3, 9)", 1), ("os.pread(3, 9, 0)", 1), ("mmap.mmap(3, 0, access=mmap.ACCESS_COPY)", 1), ("pass", 0)])
+def test_an_inherited_file_is_an_input_once_it_has_been_read(job, use, status):
+    (job.folder / "case").write_text("11")
+    wrapper = f"import mmap, os, sys; {use}; os.close(3); os.execv(sys.argv[1], sys.argv[1:])"
+    command = ["sh", "-c", 'exec "$@" 3<case', "sh", *MPIEXEC, "/usr/bin/python3", "-c", wrapper, STEPS, "@a"]
+    stop_at_gate(job, *command)
+    (job.folder / "a").touch()
+    (job.folder / "case").write_text("22")
+    assert job.wait_for_exit(job.launch(*command)) == status
+    assert (f"{job.folder}/case" in job.stderr) == (status == 1)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+@pytest.mark.parametrize("count", [50, 150], ids=["awaited", "unread"])
+def test_a_pipe_whose_writer_is_signalled_with_the_job_has_not_ended(job, number, count):
+    command = [*MPIEXEC, program("reads_numbers")]
+    (job.folder / "stop").touch()
+    first = job.launch(*command, stdin=subprocess.PIPE, text=True)
+    print(*range(count), sep="\n", file=first.stdin, flush=True)
+    job.wait_for_output(f"^read {min(count, 100) - 1}$")
+    if number == signal.SIGINT:
+        checkpoint(job)
+    first.stdin.close()
+    time.sleep(0.05)
+    first.send_signal(number)
+    assert job.wait_for_exit(first) == (SAVED if number == signal.SIGTERM else 128 + number)
+
+    (job.folder / "go").touch()
+    assert job.wait_for_exit(job.launch("sh", "-c", 'seq 0 199 | "$@"', "sh", *command)) == 0
+    assert job.records("finished") == [{"steps": 200}] and job.stdout.count("read 0\n") == 1
