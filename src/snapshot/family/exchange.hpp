@@ -81,7 +81,8 @@ struct Exchange {
     release_relatives,
     restored,  // On the logical node `node`.
     // From a restorer.
-    inherited,  // The endowment has more descriptors.
+    inherited,   // The endowment has more descriptors.
+    succession,  // It is encoded in the bytes at `payload`.
     // From a relative.
     parked,
     saved,
@@ -107,6 +108,7 @@ struct Exchange {
   Kind kind = Kind::go_on;
   int file = -1;
   NodeId node{};
+  image::Range payload;
   std::array<char, 1024> characters{};  // From `under_way` on: why.
   Briefing briefing;
 };

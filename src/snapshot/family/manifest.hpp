@@ -9,6 +9,8 @@
 #include <tuple>
 #include <vector>
 
+#include "snapshot/family/identity.hpp"
+#include "snapshot/image/clocks.hpp"
 #include "snapshot/image/range.hpp"
 
 namespace tocsin::snapshot::family {
@@ -25,6 +27,7 @@ struct Member {
   std::string executable;
   std::uint64_t stack_limit = 0;
   std::uint64_t offset = 0;  // Of its image, unless it is the rank.
+  Identity identity;         // As the job saw it. The ids above are real.
 
   // It has ended and been reaped, but is listed because its pid still names a group or a
   // session. `session` is set only in the second case.
@@ -32,7 +35,7 @@ struct Member {
 
   static auto fields(auto& self) {
     return std::tie(self.parent, self.pid, self.group, self.session, self.wait_status, self.name,
-                    self.executable, self.stack_limit, self.offset);
+                    self.executable, self.stack_limit, self.offset, self.identity);
   }
 };
 
@@ -63,8 +66,20 @@ struct Manifest {
   std::vector<Member> members;
   std::uint32_t rank = 0;  // An index among them.
   std::vector<SharedDescriptor> shared;
+  std::vector<int> retired_ids;  // The known ids of members of earlier restores, which have ended.
 
-  static auto fields(auto& self) { return std::tie(self.members, self.rank, self.shared); }
+  static auto fields(auto& self) {
+    return std::tie(self.members, self.rank, self.shared, self.retired_ids);
+  }
+};
+
+// What a restorer tells the tracer, so that the new processes can pass for the saved ones.
+struct Succession {
+  Manifest manifest;
+  std::vector<int> pids;  // The new pid of each member.
+  image::ClockValues clock_shifts{};
+
+  static auto fields(auto& self) { return std::tie(self.manifest, self.pids, self.clock_shifts); }
 };
 
 }  // namespace tocsin::snapshot::family

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/ptrace.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -12,22 +11,21 @@
 #include <charconv>
 #include <climits>
 
+#include "snapshot/family/id_calls.hpp"
 #include "snapshot/family/proc_text.hpp"
 #include "snapshot/family/remote.hpp"
-#include "snapshot/family/survey.hpp"
+#include "snapshot/family/stopped_call.hpp"
 #include "snapshot/image/call_filter.hpp"
+#include "snapshot/image/id_query.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
 
-using image::pidfd_open_number;
 using image::take_prefix;
 
 constexpr long faccessat2_number = 439;  // Older headers lack it.
-
-constexpr std::uint64_t stack_in_use = 256;  // The red zone, and the note of tracer_hooks.cpp.
 
 // Those that have a path as their first argument, and as their second.
 constexpr auto looks =
@@ -35,23 +33,7 @@ constexpr auto looks =
 constexpr auto looks_at = std::to_array<long>(
     {SYS_newfstatat, SYS_statx, SYS_faccessat, faccessat2_number, SYS_readlinkat});
 
-// A restored process diverts these. Its commands inherit the filter, but not the translator.
-constexpr auto takes_id =
-    std::to_array<long>({SYS_kill, SYS_rt_sigqueueinfo, SYS_prlimit64, SYS_getpgid, SYS_getsid,
-                         SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_getparam,
-                         SYS_sched_setparam, SYS_sched_getscheduler, SYS_sched_setscheduler});
-
 bool has(const auto& numbers, long number) { return std::ranges::count(numbers, number) > 0; }
-
-// Null if the call names no process, or has been translated already.
-unsigned long long* id_argument(pid_t thread, user_regs_struct& registers) {
-  const auto number = static_cast<long>(registers.orig_rax);
-  if (number == SYS_getpriority || number == SYS_setpriority)
-    return registers.rdi != PRIO_USER ? &registers.rsi : nullptr;
-  const bool is_first = number == pidfd_open_number ||
-                        (has(takes_id, number) && !image::translates_its_calls(thread));
-  return is_first ? &registers.rdi : nullptr;
-}
 
 // Empty unless it is in /proc. A path that starts from a descriptor counts only if it shows pids.
 std::string read_proc_path(pid_t thread, int folder, std::uint64_t address) {
@@ -89,16 +71,13 @@ pid_t take_id(std::string_view& text) {
 }  // namespace
 
 void trap_named_pids() {
-  std::array<image::CallPattern, looks.size() + looks_at.size() + 1> patterns;
-  auto next = patterns.begin();
-  *next++ = {pidfd_open_number};
-  for (const long number : looks) *next++ = {.number = number, .passes_if_marked = true};
+  std::vector<image::CallPattern> patterns = undiverted_id_calls();
+  for (const long number : looks) patterns.push_back({.number = number, .passes_if_marked = true});
   for (const long number : looks_at) {
-    *next = {number};
+    patterns.push_back({number});
     // The C library makes its `fstat` from these two, with AT_EMPTY_PATH.
     if (number == SYS_newfstatat || number == SYS_statx)
-      next->conditions[0] = {number == SYS_statx ? 2U : 3U, AT_EMPTY_PATH, 0};
-    ++next;
+      patterns.back().conditions[0] = {number == SYS_statx ? 2U : 3U, AT_EMPTY_PATH, 0};
   }
   image::install_call_filter(patterns, 0);
 }
@@ -112,45 +91,35 @@ std::string path_of(pid_t thread, int descriptor) {
 std::optional<std::string> IdView::shown_name(std::string_view name) const {
   const pid_t real = take_id(name);
   if (real == 0) return std::string(name);
-  const pid_t known = known_pid(real);
-  if (real_id(known) == real) return std::to_string(known);
-  // A process of another logical node, whose old pid is taken here.
-  return real_id(real) == real ? std::optional(std::to_string(real)) : std::nullopt;
+  // The second is for a process of another logical node, whose known pid is taken here. The third
+  // is for a new thread or a stranger, whose real id is taken.
+  for (const pid_t id : {known_pid(real), real, real + image::id_limit}) {
+    if (real_id(id) == real) return std::to_string(id);
+  }
+  return std::nullopt;
 }
 
 void NamedPids::translate(pid_t thread, user_regs_struct& registers,
                           const std::function<std::optional<IdView>()>& get_view) {
   const auto number = static_cast<long>(registers.orig_rax);
   const bool is_at = number == SYS_openat || has(looks_at, number);
-  if (unsigned long long* argument = id_argument(thread, registers)) {
-    const auto known = static_cast<pid_t>(*argument);
-    const std::optional<IdView> view =
-        known == 0 || known == -1 || known == INT_MIN ? std::nullopt : get_view();
-    if (!view) return;
-    *argument = known > 0 ? view->real_id(known) : -view->real_id(-known);
-  } else if (number == SYS_getppid) {
-    const std::optional<IdView> view = get_view();
-    if (!view) return;
-    registers.orig_rax = -1;  // The kernel skips the call, and leaves its result as it finds it.
-    registers.rax = view->known_pid(parent_of(thread));
-  } else if (is_at || number == SYS_open || has(looks, number)) {
-    unsigned long long& address = is_at ? registers.rsi : registers.rdi;
-    const std::string path =
-        read_proc_path(thread, is_at ? static_cast<int>(registers.rdi) : AT_FDCWD, address);
-    const bool opens = number == SYS_open || number == SYS_openat;
-    // A process translates the ids of its own threads as it opens their files.
-    const bool is_own =
-        path.starts_with("/proc/self/task/") ? opens : path.starts_with("/proc/self");
-    const std::optional<IdView> view = path.empty() || is_own ? std::nullopt : get_view();
-    if (!view) return;
-    const std::string real = real_path(thread, path, use_of(registers), *view);
-    const std::uint64_t place = registers.rsp - stack_in_use - real.size() - 1;
-    if (real == path || !write_remote(thread, place, real.c_str(), real.size() + 1)) return;
-    address = place;
-  } else {
+  if ((!is_at && number != SYS_open && !has(looks, number)) || is_marked(registers)) return;
+  unsigned long long& address = is_at ? registers.rsi : registers.rdi;
+  const std::string path =
+      read_proc_path(thread, is_at ? static_cast<int>(registers.rdi) : AT_FDCWD, address);
+  const bool names_own_thread = path.starts_with("/proc/self/task/");
+  if (path.empty() ||
+      (path.starts_with("/proc/self") && !names_own_thread && path != "/proc/self/stat"))
     return;
-  }
-  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+  const std::optional<IdView> view = get_view();
+  if (!view) return;
+  // A restored process translates the ids of its own threads as it opens their files.
+  if (names_own_thread && (number == SYS_open || number == SYS_openat) &&
+      image::read_mailbox(thread).value_or(image::Mailbox{}).real_pid == view->process)
+    return;
+  const std::string real = real_path(thread, path, use_of(registers), *view);
+  if (real != path && point_to_copy(thread, registers, address, real.c_str(), real.size() + 1))
+    ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
 }
 
 // The path to a copy is a link, so it is of no use to a call that does not follow one.
@@ -173,24 +142,26 @@ std::string NamedPids::real_path(pid_t thread, std::string_view path, Use use, c
     const std::string name = view.old_host_name();
     return path_to_copy(thread, std::string(path), use, name.empty() ? "" : name + '\n');
   }
+  if (use != Use::other && path == "/proc/uptime")
+    return path_to_copy(thread, std::string(path), use, read_uptime(view));
   std::string_view rest = path;
   take_prefix(rest, "/proc/");
   const bool has_real_ids = take_prefix(rest, "./");
-  const auto take_real_id = [&] {
+  const auto take_real_id = [&](const auto& real_id) {
     const pid_t id = take_id(rest);
-    return id == 0 || has_real_ids ? id : view.real_id(id);
+    return id == 0 || has_real_ids ? id : real_id(id);
   };
-  const pid_t process = take_real_id();
-  if (process == 0 && !take_prefix(rest, "self")) return std::string(path);
-  std::string real = process != 0 ? fmt::format("/proc/./{}", process) : "/proc/self";
+  const pid_t process = take_prefix(rest, "self") ? view.process : take_real_id(view.real_id);
+  if (process == 0) return std::string(path);
+  std::string real = fmt::format("/proc/./{}", process);
   if (take_prefix(rest, "/task/")) {
-    const pid_t task = take_real_id();
+    const pid_t task = take_real_id(process == view.process ? view.real_thread_id : view.real_id);
     real += task != 0 ? fmt::format("/task/{}", task) : "/task/";
   }
   real += rest;
   if (use == Use::other || !take_prefix(rest, "/") || !shows_pids(rest) || !view.is_of_job(process))
     return real;
-  return path_to_copy(thread, real, use, read_with_known_pids(real, view.known_pid));
+  return path_to_copy(thread, real, use, read_with_known_pids(real, view));
 }
 
 std::string NamedPids::path_to_copy(pid_t thread, const std::string& original, Use use,

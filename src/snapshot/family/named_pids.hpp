@@ -1,6 +1,5 @@
-// After a rollback, processes hand old pids to commands that know nothing of them, as in `ps -p $!`
-// or `/bin/kill $helper`, and look for them in /proc. The tracer puts the real ones in their place,
-// and the old ones into what /proc shows.
+// After a rollback, processes look for each other in /proc by their known pids, as in `ps -p $!`.
+// The tracer puts the real ones into those paths, and the known ones into what /proc shows.
 #pragma once
 
 #include <sys/user.h>
@@ -11,23 +10,13 @@
 #include <string>
 
 #include "base/descriptor.hpp"
+#include "snapshot/family/id_view.hpp"
 
 namespace tocsin::snapshot::family {
 
 // Has the tracer see the calls, of this process and of all that it starts, that may name a process
 // and that it does not see already.
 void trap_named_pids();
-
-// The ids as one process is to see them.
-struct IdView {
-  // The name of an entry of /proc. Empty for a stranger whose pid is now another's old one.
-  [[nodiscard]] std::optional<std::string> shown_name(std::string_view name) const;
-
-  std::function<pid_t(pid_t)> real_id;
-  std::function<pid_t(pid_t)> known_pid;
-  std::function<bool(pid_t)> is_of_job;
-  std::function<std::string()> old_host_name;  // Empty if it is to see the kernel's.
-};
 
 class NamedPids {
  public:

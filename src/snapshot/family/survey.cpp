@@ -11,9 +11,9 @@
 #include <iterator>
 #include <map>
 #include <set>
-#include <sstream>
 
 #include "base/error.hpp"
+#include "snapshot/family/proc_text.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::family {
@@ -26,25 +26,6 @@ std::string link_of(pid_t process, std::string_view name) {
   std::array<char, PATH_MAX> buffer;
   return std::string(image::read_link(ShortText("/proc/{}/{}", process, name).c_str(), buffer));
 }
-
-// The fields of /proc/PID/stat, numbered as in proc(5).
-class ProcessStatus {
- public:
-  enum Field : std::uint8_t { parent = 4, group = 5, session = 6, exit_code = 52 };
-
-  explicit ProcessStatus(pid_t process) {
-    std::string text;
-    std::getline(std::ifstream(ShortText("/proc/{}/stat", process).c_str()), text, '\0');
-    std::istringstream words(text.substr(text.rfind(')') + 1));
-    fields_.insert(fields_.end(), std::istream_iterator<std::string>(words), {});
-  }
-  [[nodiscard]] int operator[](Field field) const {
-    return field < fields_.size() ? std::atoi(fields_[field].c_str()) : 0;
-  }
-
- private:
-  std::vector<std::string> fields_{3};
-};
 
 struct OpenDescriptor {
   int number = 0;
@@ -84,7 +65,7 @@ std::vector<pid_t> children_of(pid_t process) {
 }
 
 Member describe(pid_t process, std::optional<std::uint32_t> parent, bool has_ended) {
-  const ProcessStatus status(process);
+  const ProcessStatus status = ProcessStatus::of(process);
   rlimit stack{};
   ::prlimit(process, RLIMIT_STACK, nullptr, &stack);
   return {.parent = parent,
@@ -94,7 +75,8 @@ Member describe(pid_t process, std::optional<std::uint32_t> parent, bool has_end
           .wait_status = has_ended ? std::optional(status[ProcessStatus::exit_code]) : std::nullopt,
           .name = name_of(process),
           .executable = link_of(process, "exe"),
-          .stack_limit = stack.rlim_cur};
+          .stack_limit = stack.rlim_cur,
+          .identity = status.identity()};
 }
 
 bool is_gone(pid_t process) { return ::getpgid(process) < 0 && errno == ESRCH; }
@@ -108,12 +90,16 @@ void add_former_leaders(std::vector<Member>& members) {
     const int session = members[index].session;
     if (members[index].wait_status || is_listed(session) || !is_gone(session)) continue;
     if (can_remake_session(members, session))
-      members.push_back({.pid = session, .group = session, .session = session, .wait_status = 0});
+      members.push_back({.pid = session,
+                         .group = session,
+                         .session = session,
+                         .wait_status = 0,
+                         .identity = {session}});
   }
   for (std::size_t index = 1; index < members.size(); ++index) {
     const int group = members[index].group;
     if (members[index].wait_status || group == members[0].group || is_listed(group)) continue;
-    members.push_back({.pid = group, .group = group, .wait_status = 0});
+    members.push_back({.pid = group, .group = group, .wait_status = 0, .identity = {group}});
   }
 }
 
@@ -178,7 +164,7 @@ std::string name_of(pid_t process) {
   return std::string(name.next().value_or("name unknown"));
 }
 
-pid_t parent_of(pid_t process) { return ProcessStatus(process)[ProcessStatus::parent]; }
+pid_t parent_of(pid_t process) { return ProcessStatus::of(process)[ProcessStatus::parent]; }
 
 int flags_of(pid_t process, int number) {
   const ShortText path("/proc/{}/fdinfo/{}", process, number);

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "snapshot/image/children.hpp"
 #include "snapshot/image/direct_calls.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/futex.hpp"
@@ -64,6 +65,7 @@ void arrive(const Arrival* arrival) {
   departure.arrival = arrival;
   departure.state.restore_settings();
   renew_pids({saved_pid, start.pid}, {arrival->pids.data(), arrival->pids.size()});
+  renew_lasting_children();
   reset_old_ids();
   renew_old_inodes();
   renew_old_change_times();

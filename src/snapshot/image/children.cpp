@@ -16,7 +16,6 @@ namespace {
 // The rest of a family's places are left for its wrappers.
 constexpr std::size_t ended_children_max = relatives_max / 2;
 
-// By the ids that the process knows them by.
 [[gnu::init_priority(101)]] boost::container::static_vector<pid_t, relatives_max> lasting_children;
 
 // Calls `visit` with each child until it returns true. False if the kernel lists none.
@@ -52,9 +51,13 @@ void note_lasting_children() {
   lasting_children.clear();
   if (!has_children()) return;
   find_child([](pid_t child) {
-    lasting_children.push_back(pid_aliases().known_child(child));
+    lasting_children.push_back(child);
     return lasting_children.size() == lasting_children.capacity();
   });
+}
+
+void renew_lasting_children() {
+  for (pid_t& child : lasting_children) child = restored_pid_of(child).value_or(0);
 }
 
 MaybeObstacle check_for_children() {
@@ -62,7 +65,7 @@ MaybeObstacle check_for_children() {
   pid_t child = 0;
   std::size_t ended_count = 0;
   const bool is_listed = find_child([&](pid_t each) {
-    if (std::ranges::count(lasting_children, pid_aliases().known_child(each)) > 0) return false;
+    if (std::ranges::count(lasting_children, each) > 0) return false;
     if (has_ended(each) && ++ended_count <= ended_children_max) return false;
     child = each;
     return true;

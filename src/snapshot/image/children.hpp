@@ -10,6 +10,8 @@ namespace tocsin::image {
 // No checkpoint will wait for the children that the process has now: those that a script has left
 // it by `exec program`, or the workers of a pool, which have outlasted one wait.
 void note_lasting_children();
+// In a restored process, gives those their new pids.
+void renew_lasting_children();
 
 // Names any other child that runs. One that has ended is a relative too: a restore makes it again,
 // so that the process can collect its status.

@@ -18,14 +18,19 @@ std::int64_t read(clockid_t clock) {
   return time.tv_sec * second + time.tv_nsec;
 }
 
-}  // namespace
-
-std::int64_t shift_of(clockid_t clock) {
+std::int64_t look_up(const auto& shifts, clockid_t clock) {
   if (clock == CLOCK_MONOTONIC_COARSE) clock = CLOCK_MONOTONIC;
   if (clock == CLOCK_BOOTTIME_ALARM) clock = CLOCK_BOOTTIME;
   const auto* found = std::ranges::find(shifted_clocks, clock);
-  return found != shifted_clocks.end() ? current_shifts[found - shifted_clocks.begin()].load() : 0;
+  if (found == shifted_clocks.end()) return 0;
+  return shifts[found - shifted_clocks.begin()];
 }
+
+}  // namespace
+
+std::int64_t shift_of(clockid_t clock) { return look_up(current_shifts, clock); }
+
+std::int64_t shift_of(clockid_t clock, const ClockValues& shifts) { return look_up(shifts, clock); }
 
 timespec shifted(timespec time, std::int64_t nanoseconds) {
   time.tv_nsec += nanoseconds % second + second;

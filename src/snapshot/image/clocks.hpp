@@ -32,6 +32,7 @@ struct ClockReadings {
 void set_shifts(const ClockValues& shifts);
 [[nodiscard]] bool are_clocks_shifted();
 [[nodiscard]] std::int64_t shift_of(clockid_t clock);
+[[nodiscard]] std::int64_t shift_of(clockid_t clock, const ClockValues& shifts);
 [[nodiscard]] timespec shifted(timespec time, std::int64_t nanoseconds);
 
 // Takes the place of the vDSO's clock_gettime, which it calls as `host_clock_gettime`.

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 
@@ -36,8 +35,6 @@ enum class Use : std::uint8_t {
   returns_thread_id,
   returns_parent,
   takes_pid,
-  takes_two_pids,
-  waits_for_child,
   takes_thread_id,
   takes_both,
   takes_clock,  // The clock of a thread's processor time is named after its id.
@@ -74,19 +71,15 @@ constexpr Rule for_priority_futex(std::uint32_t command) {
 constexpr std::uint32_t negative = 1U << 31;
 constexpr std::uint32_t futex_bitset_operations = 8;
 
-// The first that matches applies.
+// The first that matches applies. The tracer translates the other calls that have an id, and all of
+// them once the process has executed another program (family/id_calls.hpp).
 constexpr auto rules = std::to_array<Rule>({
     {Use::returns_pid, 0, {SYS_getpid}},
     {Use::returns_thread_id, 0, {SYS_gettid}},
     unless_zero(SYS_kill, Use::takes_pid),
     unless_zero(SYS_rt_sigqueueinfo, Use::takes_pid),
     unless_zero(SYS_prlimit64, Use::takes_pid),
-    unless_zero(SYS_getpgid, Use::takes_pid),
-    unless_zero(SYS_getsid, Use::takes_pid),
     {Use::returns_parent, 0, {SYS_getppid}},
-    {Use::takes_two_pids, 0, {SYS_setpgid}},
-    {Use::waits_for_child, 0, {SYS_wait4}},
-    {Use::waits_for_child, 1, {SYS_waitid}},
     unless_zero(SYS_tgkill, Use::takes_both),
     unless_zero(SYS_rt_tgsigqueueinfo, Use::takes_both),
     unless_zero(SYS_tkill, Use::takes_thread_id),
@@ -131,21 +124,10 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::reads_signalfd, 0, {SYS_read}},
 });
 
-// A child that was forked has the filter, the translator and the clocks, and knows other processes
-// by their old ids. Its own pid is real, and so is the processor time that it has used.
-bool is_about_itself(const Rule& rule) {
-  return rule.use == Use::returns_pid || rule.use == Use::returns_thread_id ||
-         rule.use == Use::reads_usage || rule.use == Use::takes_path;
-}
-
 // The other calls with a deadline may give it in processor time, which is always behind.
 bool needs_shifted_clocks(const Rule& rule) {
   return rule.pattern.number == SYS_timerfd_settime ||
          (rule.use == Use::waits_until && rule.pattern.number == SYS_futex);
-}
-
-bool is_about_relatives(const Rule& rule) {
-  return rule.use == Use::takes_two_pids || rule.use == Use::waits_for_child;
 }
 
 // These calls are diverted only for the numbers that a signalfd has had.
@@ -165,7 +147,7 @@ long wait_in(const SystemCall& call, Caller caller) {
 long open_file(SystemCall call, std::size_t index, Caller caller) {
   // Only this first attempt shows that the path can be read.
   const long result = wait_in(call, caller);
-  if (result == -EFAULT) return result;
+  if (result == -EFAULT || is_fork()) return result;
   const auto own_path = real_path(reinterpret_cast<const char*>(call.arguments[index]));
   if (!own_path) return result;
   if (result >= 0) system_call(SYS_close, result);
@@ -177,15 +159,6 @@ clockid_t real_clock(clockid_t clock) {
   return clock < 0 ? with_owner(clock, real_thread_id(owner_of_clock(clock))) : clock;
 }
 
-std::int64_t lead_of(clockid_t clock) {
-  return is_fork() ? shift_of(clock) : added_to_clock(clock);
-}
-
-clockid_t clock_set_by(const SystemCall& call) {
-  const auto timer = static_cast<int>(call.arguments[0]);
-  return call.number == SYS_timer_settime ? clock_of_timer(timer) : clock_of_timerfd(timer);
-}
-
 long wait_until(SystemCall call, std::size_t index, Caller caller) {
   const bool is_futex = call.number == SYS_futex;
   if (is_futex && (call.arguments[1] & 0x7f) == FUTEX_CMP_REQUEUE_PI) {
@@ -194,7 +167,7 @@ long wait_until(SystemCall call, std::size_t index, Caller caller) {
   const auto clock = is_futex ? CLOCK_MONOTONIC : static_cast<clockid_t>(call.arguments[0]);
   const timespec deadline = *reinterpret_cast<const timespec*>(call.arguments[index]);
   do {
-    const timespec host_deadline = to_host_time(deadline, lead_of(clock));
+    const timespec host_deadline = to_host_time(deadline, added_to_clock(clock));
     call.arguments[index] = as_argument(&host_deadline);
     if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer))
       return *result;
@@ -229,41 +202,6 @@ long list_folder(const SystemCall& call) {
   if (!result) return tocsin_system_call(&call);
   if (call.number == SYS_getdents && *result > 0) convert_to_getdents(out.first(*result));
   return *result;
-}
-
-// Gives the child whose status wait4 or waitid has returned its old id.
-long name_child(const SystemCall& call, long result, const PidAliases& aliases) {
-  if (call.number == SYS_wait4) {
-    if (result <= 0) return result;
-    const pid_t child = aliases.known_child(static_cast<pid_t>(result));
-    const int status = *reinterpret_cast<const int*>(call.arguments[1]);
-    if (WIFEXITED(status) || WIFSIGNALED(status)) on_child_reaped(child);
-    return child;
-  }
-  auto& info = *reinterpret_cast<siginfo_t*>(call.arguments[2]);
-  if (result < 0 || info.si_pid == 0) return result;
-  info.si_pid = aliases.known_child(info.si_pid);
-  const bool has_ended =
-      info.si_code == CLD_EXITED || info.si_code == CLD_KILLED || info.si_code == CLD_DUMPED;
-  if (has_ended && (call.arguments[3] & WNOWAIT) == 0) on_child_reaped(info.si_pid);
-  return result;
-}
-
-long wait_for_child(SystemCall call, std::size_t index, Caller caller) {
-  siginfo_t own_status{};
-  if (call.arguments[index + 1] == 0) call.arguments[index + 1] = as_argument(&own_status);
-  const auto known = static_cast<pid_t>(call.arguments[index]);
-  const bool names_process =
-      call.number == SYS_wait4 || call.arguments[0] == P_PID || call.arguments[0] == P_PGID;
-  while (true) {
-    // A restore may follow the call at once, and its result is then an id from before.
-    const PidAliases aliases = pid_aliases();
-    if (names_process) call.arguments[index] = as_argument(real_pid_of(known));
-    if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer))
-      return name_child(call, *result, aliases);
-    const SignalAction action = claim_pending_signal(caller.blocked);
-    if (action.has_handler() && (action.flags & SA_RESTART) == 0) return -EINTR;
-  }
 }
 
 void divert_uses_of(std::uint32_t descriptor) {
@@ -317,29 +255,23 @@ long translate(SystemCall call, const Rule& rule, Caller caller) {
   itimerspec setting{};
   switch (rule.use) {
     case Use::returns_pid:
-      return mailbox->first_pid;
+      return own_known_pid();
     case Use::returns_thread_id:
-      return own_known_id();
+      return system_call(SYS_gettid) == real_pid() ? own_known_pid() : own_known_id();
     case Use::takes_both:
       call.arguments[1] = real_thread_id(static_cast<pid_t>(call.arguments[1]));
-      argument = as_argument(real_pid_of(id));
-      break;
-    case Use::takes_two_pids:
-      call.arguments[1] = as_argument(real_pid_of(static_cast<pid_t>(call.arguments[1])));
       [[fallthrough]];
     case Use::takes_pid:
       argument = as_argument(real_pid_of(id));
       break;
     case Use::returns_parent:
-      return pid_aliases().known_id(static_cast<pid_t>(tocsin_system_call(&call)));
-    case Use::waits_for_child:
-      return wait_for_child(call, rule.index, caller);
+      return known_parent_pid();
     case Use::takes_thread_id:
       argument = real_thread_id(id);
       break;
     case Use::takes_clock:
       argument = as_argument(real_clock(id));
-      if (call.number == SYS_clock_getres || (is_fork() && shift_of(id) == 0)) break;
+      if (call.number == SYS_clock_getres) break;
       [[fallthrough]];
     case Use::reads_usage:
       return read_clock(call);
@@ -375,7 +307,8 @@ long translate(SystemCall call, const Rule& rule, Caller caller) {
     case Use::sets_timer:
       setting = *reinterpret_cast<const itimerspec*>(argument);
       if (setting.it_value.tv_sec == 0 && setting.it_value.tv_nsec == 0) break;  // It disarms.
-      setting.it_value = to_host_time(setting.it_value, lead_of(clock_set_by(call)));
+      setting.it_value =
+          to_host_time(setting.it_value, added_to_clock(clock_set_by(real_pid(), call)));
       argument = as_argument(&setting);
       break;
   }
@@ -388,11 +321,12 @@ long translate(SystemCall call, const Rule& rule, Caller caller) {
 extern "C" [[gnu::used]] long tocsin_translate(const SystemCall* call, Caller caller) {
   const Rule& rule =
       *std::ranges::find_if(rules, [&](const Rule& each) { return each.pattern.matches(*call); });
-  if (!is_about_itself(rule) || !is_fork()) return translate(*call, rule, caller);
-  return rule.use == Use::takes_path ? wait_in(*call, caller) : tocsin_system_call(call);
+  return translate(*call, rule, caller);
 }
 
 bool can_divert() { return read_field("/proc/self/status", "TracerPid:") > 0U; }
+
+Ticks time_of_reaped_children() { return mailbox != nullptr ? mailbox->reaped_children : Ticks{}; }
 
 void divert_calls() {
   if (mailbox == nullptr) {
@@ -402,8 +336,8 @@ void divert_calls() {
                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
                         "map its mailbox"));
   }
-  *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(),
-              real_pid(),     as_argument(&pid_aliases()),    as_argument(&thread_aliases())};
+  *mailbox = {Mailbox::valid, as_argument(tocsin_translator), own_known_pid(), real_pid(),
+              as_argument(&thread_aliases())};
 
   const bool stops_lookups = must_stop_lookups();
   if (stops_lookups) stop_lookups();
@@ -411,7 +345,6 @@ void divert_calls() {
   std::size_t count = 0;
   for (const Rule& rule : rules) {
     if (uses_signalfd(rule)) continue;
-    if (is_about_relatives(rule) && !has_relatives()) continue;
     if (rule.use == Use::returns_status && !stops_lookups && !has_old_inodes() &&
         !has_old_change_times())
       continue;

@@ -8,6 +8,8 @@
 
 #include <cstdint>
 
+#include "snapshot/image/processor_time.hpp"
+
 namespace tocsin::image {
 
 // What a restored process tells its tracer. It is at an address that the kernel never chooses.
@@ -17,14 +19,18 @@ struct Mailbox {
 
   std::uint64_t magic = 0;
   std::uint64_t translator = 0;  // Entered like the kernel, with the return address in rcx.
-  pid_t first_pid = 0;
+  pid_t known_pid = 0;
   pid_t real_pid = 0;
-  std::uint64_t pid_aliases = 0;     // The address of old_pids.hpp's table.
   std::uint64_t thread_aliases = 0;  // The address of old_ids.hpp's span.
+  // The tracer adds here what each child that the process reaps had used before its restore.
+  Ticks reaped_children;
 };
 
 // Whether the calling process has a tracer. Without one, a diverted call would fail.
 [[nodiscard]] bool can_divert();
+
+// Zero unless the process has been restored.
+[[nodiscard]] Ticks time_of_reaped_children();
 
 // Call it in a restored process, before it starts threads.
 void divert_calls();

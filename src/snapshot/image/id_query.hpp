@@ -1,5 +1,5 @@
-// A restored process knows the old ids of its own threads and of its relatives. Only the tracer
-// knows those of the other ranks on the host.
+// A restored process knows its own pid, and the old ids of its own threads. It asks the tracer for
+// any other id.
 #pragma once
 
 #include <sys/types.h>
@@ -24,8 +24,15 @@ struct IdQuery {
     return query;
   }
 
+  [[nodiscard]] static IdQuery ask_by_real(pid_t real) {
+    IdQuery query{.known = real, .real = real, .is_by_real = true};
+    system_call(SYS_write, address, &query, sizeof query);
+    return query;
+  }
+
   pid_t known = 0;
   pid_t real = 0;
+  bool is_by_real = false;
   bool is_taken = false;  // Some restored thread on this host goes by that id.
 };
 

@@ -13,6 +13,7 @@
 #include <span>
 #include <utility>
 
+#include "snapshot/image/clocks.hpp"
 #include "snapshot/image/inode.hpp"
 #include "snapshot/image/obstacle.hpp"
 #include "snapshot/image/old_pids.hpp"
@@ -45,6 +46,8 @@ struct Relatives {
   // So is the memory that it shares with them: an index among the image's mapped files, and the
   // descriptor to map.
   std::span<const std::pair<int, int>> memories;
+  // Those of the whole family. Without them, they are computed from the image.
+  std::optional<ClockValues> clock_shifts;
 };
 
 // Has `save` lend most pages to the store instead of writing them (base/loan_format.hpp).

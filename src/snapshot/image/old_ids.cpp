@@ -31,7 +31,9 @@ void add_old_id(const Thread& thread) {
 
 pid_t real_thread_id(pid_t known) {
   if (known <= 0) return known;
-  if (is_fork() && system_call(SYS_tgkill, real_pid(), known % id_limit, 0) == 0)
+  if (known == own_known_pid()) return real_pid();
+  if (is_fork() && known % id_limit != real_pid() &&
+      system_call(SYS_tgkill, real_pid(), known % id_limit, 0) == 0)
     return known % id_limit;
   const auto alias = std::ranges::find(aliases, known, &ThreadAlias::known);
   return alias != aliases.end() ? alias->real : IdQuery::ask(known).real;
@@ -47,7 +49,7 @@ std::optional<ShortText> real_path(std::string_view path) {
   // The tracer has the old pids to put in a list of children.
   if (path.ends_with("/children") && !path.starts_with("/proc/self/")) return std::nullopt;
   if (!take_prefix(path, "/proc/")) return std::nullopt;
-  const bool names_pid = take_prefix(path, ShortText("{}/", first_pid()).c_str());
+  const bool names_pid = take_prefix(path, ShortText("{}/", own_known_pid()).c_str());
   if (!names_pid && !take_prefix(path, "self/")) return std::nullopt;
   if (path != "task/" && take_prefix(path, "task/")) {
     const pid_t id = real_thread_id(static_cast<pid_t>(take_number(path)));
@@ -60,6 +62,10 @@ void avoid_old_ids() {
   pid_t& id = own_known_id();
   // Before glibc 2.32 a thread can be saved before it gets here. It is then no new thread.
   if (id != system_call(SYS_gettid)) return;
+  if (id == real_pid()) {  // The tracer has chosen a fork's id.
+    id = own_known_pid();
+    return;
+  }
   const auto is_taken = [](pid_t wanted) {
     return std::ranges::count(aliases, wanted, &ThreadAlias::known) > 0 ||
            IdQuery::ask(wanted).is_taken;

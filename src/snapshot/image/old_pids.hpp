@@ -1,11 +1,12 @@
-// Lets a restored process go on using the pids by which it knew itself and its relatives: a shell
-// has `$$`, `$!` and a table of the children that it waits for. diversion.hpp has the calls that
-// take or return one translated. A child that is forked inherits the translations.
+// Lets a restored process go on using the pids by which it knew itself and others: a shell has
+// `$$`,
+// `$!` and a table of the children that it waits for. Each process has one *known* pid, which all
+// processes of the job see in place of the kernel's *real* one. The tracer keeps that table
+// (tracer/families/known_ids.hpp). A process only remembers its own entry, and its parent's.
 #pragma once
 
 #include <sys/types.h>
 
-#include <array>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -24,39 +25,23 @@ inline constexpr pid_t unused_pid = 1 << 30;
 struct NewPid {
   pid_t saved = 0;
   pid_t restored = 0;
-  bool is_child = false;
 };
 
-struct PidAliases {
-  struct Alias {
-    pid_t known = 0;
-    pid_t real = 0;  // Zero once the process is known to be gone.
-    bool is_child = false;
-  };
-
-  // The id under which the caller knows this process, or this child of its own.
-  [[nodiscard]] pid_t known_id(pid_t real) const;
-  [[nodiscard]] pid_t known_child(pid_t real) const;
-
-  // For a child that has just been forked. If the kernel has given it the id by which the process
-  // knows another child, this gives it one that no process has, and returns its place in the table.
-  [[nodiscard]] std::optional<std::size_t> rename_if_taken(pid_t child);
-
-  // The first is the restored process's own.
-  std::array<Alias, 2 * relatives_max> table{};
-};
-
-// A restore calls this once.
+// A save calls the first, and a restore the second.
+void save_known_pid();
 void renew_pids(NewPid own, std::span<const NewPid> relatives);
 
-[[nodiscard]] const PidAliases& pid_aliases();
-[[nodiscard]] pid_t first_pid();
+// Empty unless `saved` was the real pid of this process or a relative, in the newest restored
+// image.
+[[nodiscard]] std::optional<pid_t> restored_pid_of(pid_t saved);
+
 // Whether the caller is not the restored process, but has been forked from it.
 [[nodiscard]] bool is_fork();
-[[nodiscard]] bool has_relatives();
 
-// As for kill(2) and wait4(2), a number below -1 names a process group.
+[[nodiscard]] pid_t own_known_pid();
+[[nodiscard]] pid_t known_parent_pid();
+[[nodiscard]] pid_t known_pid_of(pid_t real);
+// As for kill(2), a number below -1 names a process group.
 [[nodiscard]] pid_t real_pid_of(pid_t known);
-void on_child_reaped(pid_t known);
 
 }  // namespace tocsin::image

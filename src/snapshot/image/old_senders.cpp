@@ -8,6 +8,7 @@
 
 #include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/signals.hpp"
 
 namespace tocsin::image {
 
@@ -36,9 +37,8 @@ void show_old_senders(int descriptor, std::span<std::byte> bytes) {
   if (bytes.size() % sizeof(signalfd_siginfo) != 0 || !is_signalfd(descriptor)) return;
   for (signalfd_siginfo info{}; !bytes.empty(); bytes = bytes.subspan(sizeof info)) {
     std::memcpy(&info, bytes.data(), sizeof info);
-    if (info.ssi_signo != SIGCHLD && info.ssi_code != SI_USER && info.ssi_code != SI_TKILL)
-      continue;
-    info.ssi_pid = pid_aliases().known_id(static_cast<pid_t>(info.ssi_pid));
+    if (!has_real_sender(static_cast<int>(info.ssi_signo), info.ssi_code)) continue;
+    info.ssi_pid = known_pid_of(static_cast<pid_t>(info.ssi_pid));
     std::memcpy(bytes.data(), &info, sizeof info);
   }
 }

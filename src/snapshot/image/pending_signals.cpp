@@ -21,8 +21,7 @@ struct Held {
   std::atomic<bool> is_used = false;
   pid_t target = whole_process;
   bool is_from_outside = false;
-  pid_t relative = 0;  // That has sent it, by the id that this process knows it by.
-  pid_t peer = 0;      // Likewise, a process of another rank.
+  pid_t known_sender = 0;  // Zero unless `info` has the real pid of a process of the job.
   unsigned restore_count = 0;
   siginfo_t info{};
 };
@@ -72,17 +71,15 @@ void hold_signals(pid_t target, SignalSet signals) {
     Held& held = table[held_count];
     if (system_call(SYS_rt_sigtimedwait, &signals, &held.info, &no_wait, sizeof signals) < 0)
       return;
-    const bool names_sender = held.info.si_code == SI_USER || held.info.si_code == SI_TKILL;
-    if (names_sender && held.info.si_pid == real_pid()) held.info.si_pid = ::getpid();
     held.target = target;
-    const bool is_from_relative = names_sender && held.info.si_pid != ::getpid() &&
-                                  std::ranges::count(start.relatives, held.info.si_pid) > 0;
-    held.relative = is_from_relative ? pid_aliases().known_id(held.info.si_pid) : 0;
-    // That is how the tracer names a sender that belongs to another rank (Families::vouch_for).
-    held.peer = 0;
-    if (held.info.si_code == SI_USER && held.info.si_errno < 0)
-      held.peer = -std::exchange(held.info.si_errno, 0);
-    held.is_from_outside = !is_from_relative && held.peer == 0 && is_from_outside(held.info);
+    const pid_t sender = held.info.si_pid;
+    const bool has_sender = has_real_sender(held.info.si_signo, held.info.si_code);
+    // That is how the tracer marks a sender that belongs to another rank (Families::vouch_for).
+    const bool is_from_peer =
+        held.info.si_code == SI_USER && std::exchange(held.info.si_errno, 0) < 0;
+    const bool is_from_relative = has_sender && std::ranges::count(start.relatives, sender) > 0;
+    held.is_from_outside = !is_from_relative && !is_from_peer && is_from_outside(held.info);
+    held.known_sender = has_sender && !held.is_from_outside ? known_pid_of(sender) : 0;
     held.restore_count = running_clock::restore_count;
     held.is_used = true;
     ++held_count;
@@ -100,8 +97,9 @@ void requeue_signals(pid_t saved_id) {
       continue;
     }
     const bool is_restored = held.restore_count != running_clock::restore_count;
-    if (is_restored && held.relative != 0) held.info.si_pid = real_pid_of(held.relative);
-    if (is_restored && held.peer != 0) held.info.si_pid = held.peer;
+    // Another rank may have yet to be restored, and so has no real pid.
+    if (is_restored && held.known_sender != 0)
+      held.info.si_pid = restored_pid_of(held.info.si_pid).value_or(held.known_sender);
     const bool is_void =
         is_restored && (is_park_request(held.info) || (held.is_from_outside && !disarm(held.info)));
     if (!is_void) {

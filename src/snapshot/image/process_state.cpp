@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "snapshot/image/host.hpp"
+#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/range.hpp"
@@ -56,6 +57,7 @@ MaybeObstacle ProcessState::save(Thread& saver) {
   for (std::size_t resource = 0; resource < limits_.size(); ++resource) {
     system_call(SYS_prlimit64, 0, resource, 0, &limits_[resource]);
   }
+  save_known_pid();
   save_processor_time();
   future_locking_ = future_locking();
   barrier_registrations_ = barrier_registrations();

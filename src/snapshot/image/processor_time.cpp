@@ -8,13 +8,14 @@
 #include <span>
 
 #include "snapshot/image/clocks.hpp"
+#include "snapshot/image/diversion.hpp"
+#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/parking.hpp"
 
 namespace tocsin::image {
 namespace {
 
-constexpr std::int64_t tick_ns = 10'000'000;  // The unit of times(2).
-constexpr clockid_t thread_clock_flag = 4;    // In a clock that is named after an id.
+constexpr clockid_t thread_clock_flag = 4;  // In a clock that is named after an id.
 
 struct ProcessTimes {
   ProcessorTime own;
@@ -41,8 +42,11 @@ ProcessorTime added_to_usage(int who) {
   return who == RUSAGE_SELF ? added.own : added.children;
 }
 
-std::int64_t ticks_of(timeval time) {
-  return (time.tv_sec * 1'000'000 + time.tv_usec) * 1000 / tick_ns;
+Ticks ticks_of(const ProcessorTime& used) {
+  const auto convert = [](timeval time) {
+    return (time.tv_sec * 1'000'000 + time.tv_usec) * 1000 / tick_ns;
+  };
+  return {convert(used.user), convert(used.system)};
 }
 
 ProcessorTime read(int who, clockid_t clock) {
@@ -54,6 +58,22 @@ ProcessorTime read(int who, clockid_t clock) {
 }
 
 }  // namespace
+
+void add_ticks(rusage& usage, Ticks ticks) {
+  const auto add = [](timeval& time, std::int64_t count) {
+    const timespec sum = shifted({time.tv_sec, time.tv_usec * 1000}, count * tick_ns);
+    time = {sum.tv_sec, sum.tv_nsec / 1000};
+  };
+  add(usage.ru_utime, ticks.user);
+  add(usage.ru_stime, ticks.system);
+}
+
+void add_ticks(tms& times, Ticks own, Ticks children) {
+  times.tms_utime += own.user;
+  times.tms_stime += own.system;
+  times.tms_cutime += children.user;
+  times.tms_cstime += children.system;
+}
 
 ProcessorTime ProcessorTime::of_thread() { return read(RUSAGE_THREAD, CLOCK_THREAD_CPUTIME_ID); }
 
@@ -72,6 +92,8 @@ void restore_processor_time(pid_t thread, const ProcessorTime& used) {
 }
 
 std::int64_t added_to_clock(clockid_t clock) {
+  // A fork has its parent's tables, but its own processor time has begun at zero.
+  if (is_fork()) return shift_of(clock);
   if (clock == CLOCK_PROCESS_CPUTIME_ID) return added.own.total_ns;
   if (clock == CLOCK_THREAD_CPUTIME_ID) return added_to_usage(RUSAGE_THREAD).total_ns;
   if (clock >= 0) return shift_of(clock);
@@ -89,16 +111,15 @@ long read_clock(const SystemCall& call) {
   if (call.number == SYS_clock_gettime) {
     auto& time = *reinterpret_cast<timespec*>(call.arguments[1]);
     time = shifted(time, added_to_clock(which));
-  } else if (call.number == SYS_getrusage) {
+  } else if (call.number == SYS_getrusage && !is_fork()) {
     auto& usage = *reinterpret_cast<rusage*>(call.arguments[1]);
     const ProcessorTime used = added_to_usage(which);
     timeradd(&usage.ru_utime, &used.user, &usage.ru_utime);
     timeradd(&usage.ru_stime, &used.system, &usage.ru_stime);
-  } else if (auto* times = reinterpret_cast<tms*>(call.arguments[0])) {
-    times->tms_utime += ticks_of(added.own.user);
-    times->tms_stime += ticks_of(added.own.system);
-    times->tms_cutime += ticks_of(added.children.user);
-    times->tms_cstime += ticks_of(added.children.system);
+    if (which == RUSAGE_CHILDREN) add_ticks(usage, time_of_reaped_children());
+  } else if (call.number == SYS_times && call.arguments[0] != 0 && !is_fork()) {
+    add_ticks(*reinterpret_cast<tms*>(call.arguments[0]), ticks_of(added.own),
+              ticks_of(added.children) + time_of_reaped_children());
   }
   return call.number == SYS_times ? result + shift_of(CLOCK_MONOTONIC) / tick_ns : result;
 }

@@ -2,10 +2,13 @@
 // another, so a restored process adds what it had used, by diverting the calls (diversion.hpp).
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/time.h>
+#include <sys/times.h>
 #include <sys/types.h>
 
 #include <cstdint>
+#include <tuple>
 
 #include "snapshot/image/system_call.hpp"
 
@@ -21,6 +24,23 @@ namespace tocsin::image {
 }
 // CLOCK_THREAD_CPUTIME_ID, named in that way.
 inline constexpr clockid_t own_thread_clock = -2;
+
+// The unit of times(2), and of /proc/PID/stat.
+inline constexpr std::int64_t tick_ns = 10'000'000;
+
+// Processor time in that unit.
+struct Ticks {
+  std::int64_t user = 0;
+  std::int64_t system = 0;
+
+  [[nodiscard]] Ticks operator+(Ticks other) const {
+    return {user + other.user, system + other.system};
+  }
+  static auto fields(auto& self) { return std::tie(self.user, self.system); }
+};
+
+void add_ticks(rusage& usage, Ticks ticks);
+void add_ticks(tms& times, Ticks own, Ticks children);
 
 struct ProcessorTime {
   // Of the calling thread, as the program sees it.

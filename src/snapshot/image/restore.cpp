@@ -71,7 +71,8 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
   checked(::fchdir(Descriptor(checked(look_up_afresh(folder, open_folder), action)).get()), action);
 
   Vdso vdso;
-  if (can_divert()) arrival.clock_shifts = shifts_from(image.header.clocks);
+  if (can_divert())
+    arrival.clock_shifts = relatives.clock_shifts.value_or(shifts_from(image.header.clocks));
   // Clocks can be shifted only in a vDSO that is redirected.
   const std::optional<std::uint64_t> vdso_place =
       arrival.clock_shifts == ClockValues{} ? vdso.place_in(image, file) : std::nullopt;

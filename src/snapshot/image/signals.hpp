@@ -73,4 +73,9 @@ inline SignalSet set_blocked(SignalSet blocked) {
 // handler and is not in `blocked` to the calling thread, and returns its action, if there is one.
 SignalAction claim_pending_signal(SignalSet blocked);
 
+// Whether the kernel has put a real pid into `si_pid`. With sigqueue, the sender fills that in.
+[[nodiscard]] constexpr bool has_real_sender(int signal, int code) {
+  return code == SI_USER || code == SI_TKILL || (signal == SIGCHLD && code > 0);
+}
+
 }  // namespace tocsin::image

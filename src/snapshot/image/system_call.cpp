@@ -21,6 +21,7 @@ tocsin_system_call:
     syscall
 tocsin_system_call_return:
     ret
+    .ascii "Tocsin!"                    # See raw_call_code.
     .cfi_endproc
     .popsection
 )");

@@ -23,6 +23,10 @@ long tocsin_system_call(const SystemCall* call);
 extern const std::byte tocsin_system_call_return[];
 }
 
+// The eight bytes at that address. By them the tracer knows a call whose ids are real, in any copy
+// of this code.
+inline constexpr std::string_view raw_call_code = "\303Tocsin!";
+
 template <typename Value>
 [[nodiscard]] std::uint64_t as_argument(Value value) {
   if constexpr (std::is_integral_v<Value> || std::is_enum_v<Value>) {

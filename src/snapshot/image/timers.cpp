@@ -24,20 +24,20 @@ const Thread* find_thread(const Thread* threads, pid_t saved_id) {
 
 }  // namespace
 
-clockid_t clock_of_timer(int id) {
+clockid_t clock_set_by(pid_t process, const SystemCall& call) {
+  const auto id = static_cast<int>(call.arguments[0]);
+  if (call.number == SYS_timerfd_settime) {
+    const ShortText path("/proc/{}/fdinfo/{}", process, id);
+    return static_cast<clockid_t>(read_field(path.c_str(), "clockid:").value_or(CLOCK_MONOTONIC));
+  }
   bool is_wanted = false;
-  LineReader lines("/proc/self/timers");
+  LineReader lines(ShortText("/proc/{}/timers", process).c_str());
   while (auto line = lines.next()) {
     const std::string_view key = take_word(*line);
     if (key == "ID:") is_wanted = static_cast<int>(take_number(*line)) == id;
     if (key == "ClockID:" && is_wanted) return static_cast<clockid_t>(take_number(*line));
   }
   return CLOCK_MONOTONIC;
-}
-
-clockid_t clock_of_timerfd(int descriptor) {
-  const ShortText path("/proc/self/fdinfo/{}", descriptor);
-  return static_cast<clockid_t>(read_field(path.c_str(), "clockid:").value_or(CLOCK_MONOTONIC));
 }
 
 MaybeObstacle Timers::save() {

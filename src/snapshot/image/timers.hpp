@@ -8,12 +8,13 @@
 #include <ctime>
 
 #include "snapshot/image/obstacle.hpp"
+#include "snapshot/image/system_call.hpp"
 #include "snapshot/image/thread_state.hpp"
 
 namespace tocsin::image {
 
-[[nodiscard]] clockid_t clock_of_timer(int id);
-[[nodiscard]] clockid_t clock_of_timerfd(int descriptor);
+// The clock of the timer that a call of timer_settime or timerfd_settime sets.
+[[nodiscard]] clockid_t clock_set_by(pid_t process, const SystemCall& call);
 
 class Timers {
  public:

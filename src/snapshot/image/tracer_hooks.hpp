@@ -6,10 +6,12 @@
 #include <sys/user.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "base/time.hpp"
+#include "snapshot/image/diversion.hpp"
 #include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_pids.hpp"
 
@@ -20,17 +22,14 @@ namespace tocsin::image {
 // `copy_size` is that of its last copy_file_range, as short_transfer.hpp has it.
 void on_signal_stop(pid_t thread, int signal, Duration waited = {}, std::uint64_t copy_size = 0);
 
-// Empty unless `thread` is of a process that has been restored, and not of a fork of one.
-[[nodiscard]] std::optional<PidAliases> pid_aliases_of(pid_t thread);
-[[nodiscard]] std::vector<ThreadAlias> thread_aliases_of(pid_t thread);
-// Also true of a fork of one.
-[[nodiscard]] bool translates_its_calls(pid_t thread);
+// Call it too when `thread` is about to be given a signal. It shows the sender by its known pid.
+// The C library ignores a cancellation whose sender is not getpid().
+void show_known_sender(pid_t thread, const std::function<pid_t(pid_t)>& known_pid);
 
-// Call it when `thread` has forked `child`. True means that the thread must stop again as that call
-// returns, for the next function. See PidAliases::rename_if_taken.
-[[nodiscard]] bool on_fork_stop(pid_t thread, pid_t child);
-// Call it as such a fork returns, or a sigtimedwait. It gives the child in the result its old id.
-void on_child_returned(pid_t thread);
+// Empty unless `thread` is of a restored process, or of a fork of one. `execve` removes it.
+[[nodiscard]] std::optional<Mailbox> read_mailbox(pid_t thread);
+[[nodiscard]] bool translates_its_calls(pid_t thread);
+[[nodiscard]] std::vector<ThreadAlias> thread_aliases_of(pid_t thread);
 
 // Call it at the start of timer_create. /proc does not say whose CLOCK_THREAD_CPUTIME_ID a timer
 // counts, so this names the thread in the call.

@@ -18,25 +18,15 @@ bool is_of_vdso(const Region& region) {
   return region.kind == Region::Kind::vdso || region.kind == Region::Kind::vdso_data;
 }
 
-// Calls `visit(name, address)` for each function. A vDSO is mapped whole, with its section headers.
+// Calls `visit(name, address)` for each function.
 template <typename Visitor>
 void for_each_function(Range code, Visitor visit) {
   if (code.size() == 0) return;
-  const auto* base = static_cast<const char*>(code.pointer());
-  const auto* header = reinterpret_cast<const Elf64_Ehdr*>(base);
-  const std::span sections(reinterpret_cast<const Elf64_Shdr*>(base + header->e_shoff),
-                           header->e_shnum);
-  for (const Elf64_Shdr& section : sections) {
-    if (section.sh_type != SHT_DYNSYM) continue;
-    const char* names = base + sections[section.sh_link].sh_offset;
-    for (const Elf64_Sym& symbol :
-         std::span(reinterpret_cast<const Elf64_Sym*>(base + section.sh_offset),
-                   section.sh_size / sizeof(Elf64_Sym))) {
-      const std::string_view name = names + symbol.st_name;
-      if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && name.starts_with("__vdso_")) {
-        visit(name, code.start + symbol.st_value);
-      }
-    }
+  const VdsoSymbols symbols(static_cast<char*>(code.pointer()));
+  for (const Elf64_Sym& symbol : symbols.entries) {
+    const std::string_view name = symbols.name_of(symbol);
+    if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && name.starts_with("__vdso_"))
+      visit(name, code.start + symbol.st_value);
   }
 }
 
@@ -70,6 +60,25 @@ void write_jump(std::uint64_t from, std::uint64_t to) {
 }
 
 }  // namespace
+
+VdsoSymbols::VdsoSymbols(char* base) {
+  const auto* header = reinterpret_cast<const Elf64_Ehdr*>(base);
+  const std::span sections(reinterpret_cast<const Elf64_Shdr*>(base + header->e_shoff),
+                           header->e_shnum);
+  const auto table = std::ranges::find(sections, SHT_DYNSYM, &Elf64_Shdr::sh_type);
+  if (table == sections.end()) return;
+  entries = {reinterpret_cast<Elf64_Sym*>(base + table->sh_offset),
+             table->sh_size / sizeof(Elf64_Sym)};
+  names = base + sections[table->sh_link].sh_offset;
+}
+
+Range vdso_of(pid_t process) {
+  LineReader lines(ShortText("/proc/{}/maps", process).c_str());
+  while (const auto line = lines.next()) {
+    if (line->ends_with("[vdso]")) return parse_maps_line(*line).region.range;
+  }
+  return {};
+}
 
 Vdso::Vdso() {
   LineReader lines("/proc/self/maps");

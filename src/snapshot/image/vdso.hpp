@@ -6,12 +6,28 @@
 // too on a host whose clocks have to be shifted.
 #pragma once
 
+#include <elf.h>
+
 #include <vector>
 
 #include "snapshot/image/description.hpp"
 #include "snapshot/image/script.hpp"
 
 namespace tocsin::image {
+
+// The symbols of a vDSO, which is mapped whole, with its section headers.
+struct VdsoSymbols {
+  explicit VdsoSymbols(char* base);
+  [[nodiscard]] std::string_view name_of(const Elf64_Sym& symbol) const {
+    return names + symbol.st_name;
+  }
+
+  std::span<Elf64_Sym> entries;
+  const char* names = nullptr;
+};
+
+// Where another process has the code. Empty if it has none.
+[[nodiscard]] Range vdso_of(pid_t process);
 
 // The calling process's vDSO and its data.
 class Vdso {

@@ -122,11 +122,7 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     processes_.insert(thread);
     families_.on_executed(thread);
   } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
-    families_.on_forked(thread, static_cast<pid_t>(*child));
-    if (image::on_fork_stop(thread, static_cast<pid_t>(*child))) {
-      renaming_.insert(thread);
-      return resume_until_return(thread);
-    }
+    if (families_.on_forked(thread, static_cast<pid_t>(*child))) return resume_until_return(thread);
   }
   resume(thread);
 }
@@ -144,12 +140,11 @@ void Tracer::on_trap(pid_t thread) {
   if (r.orig_rax == SYS_sendfile || r.orig_rax == SYS_copy_file_range) copying_.insert(thread);
   if (*data != foreign_call && !passes_swaps(thread, r, *data == plain_swap)) return;
   if (*data != foreign_call && !attempt(thread, [&] { note_use_of_inherited(thread, r); })) return;
-  if (family::Families::needs_result(r) || r.orig_rax == SYS_rt_sigpending ||
+  if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
+  if (families_.needs_result(thread, r) || r.orig_rax == SYS_rt_sigpending ||
       SignalReads::is_watched(r))
     return resume_until_return(thread);
   if (extra_traps().status && is_status_call(r)) return resume_until_return(thread);
-  if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
-  if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
   if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
     return resume_until_return(thread);
   attempt(thread, [&] {
@@ -163,8 +158,7 @@ void Tracer::on_trap(pid_t thread) {
     // It only looks, or the process has added a filter of its own.
     if (watched == calls.end()) return resume(thread);
     if (watched->number == SYS_getdents64) {
-      if (!ordered_listings_.on_call(thread, r) &&
-          families_.view_for_listing(thread, static_cast<int>(r.rdi)))
+      if (!ordered_listings_.on_call(thread, r) && families_.view_for_listing(thread, r))
         leave_room_for_pids(thread, r);
       return resume_until_return(thread);
     }
@@ -288,7 +282,6 @@ void Tracer::on_call_returned(pid_t thread) {
   if (turns_.reopenings().on_returned(thread) || signal_reads_.on_returned(thread) ||
       ordered_listings_.on_returned(thread))
     return resume(thread);
-  if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (registers && !turns_.is_under_way(thread)) {
     cut_transfers_.on_returned(thread, *registers);
@@ -305,8 +298,7 @@ void Tracer::on_call_returned(pid_t thread) {
     on_pending_signals_listed(thread, registers->rdi);
   if (registers) families_.on_returned(thread, *registers);
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
-        edit_listing(thread, *registers,
-                     families_.view_for_listing(thread, static_cast<int>(registers->rdi)));
+        edit_listing(thread, *registers, families_.view_for_listing(thread, *registers));
       })) {
     return;
   }
@@ -339,6 +331,7 @@ void Tracer::on_signal(pid_t thread, int received) {
     const Duration waited = timed_waits_.on_signal(thread, has_no_effect);
     image::on_signal_stop(thread, is_dropped ? 0 : signal, waited,
                           cut_transfers_.copy_size_of(thread));
+    if (!has_no_effect) families_.show_known_sender(thread);
     if (has_no_effect) restart_interrupted_call(thread);
     if (has_no_effect && signal != SIGPIPE) cut_transfers_.on_ignored_signal(thread);
     resume(thread, is_dropped ? 0 : signal);
@@ -446,7 +439,6 @@ void Tracer::on_gone(pid_t thread) {
   ordered_listings_.on_gone(thread);
   swaps_.forget(thread);
   in_plain_swap_.erase(thread);
-  renaming_.erase(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   turns_.on_gone(thread);
   attempt(thread, [&] { recorder_.contents().grants().on_process_gone(thread); });

@@ -125,8 +125,7 @@ class Tracer {
   RoomWaits room_waits_;
   InheritedOffsets offsets_;
   family::Families families_;
-  std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
-  std::set<pid_t> copying_;   // Threads whose last stop was at a sendfile or a copy_file_range.
+  std::set<pid_t> copying_;  // Threads whose last stop was at a sendfile or a copy_file_range.
   std::set<pid_t> stopped_;
   std::vector<image::Renewal> renewals_;
   ChangeTimes change_times_;

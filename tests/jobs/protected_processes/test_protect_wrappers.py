@@ -227,7 +227,7 @@ def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
         done
         until [ -e again ]; do sleep 0.02; done
         until grep -qsx $child new; do
-            echo $((child - 1)) >/proc/sys/kernel/ns_last_pid; sh -c 'echo $$ >new; exit 3'; echo $? >statuses
+            echo $((child - 1)) >/proc/sys/kernel/ns_last_pid; sh -c 'echo $$ >known; echo $(($$ % 4194304)) >new; exit 3'; echo $? >statuses
         done
         echo >stop; wait $child; echo $? >>statuses'''
     job.start(shell, "-c", script, "wrapper", *PROGRAM, flags=[*ON_DEMAND, "--protect-ignore", "killed"],
@@ -236,6 +236,7 @@ def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
     assert await_rollback(job, (job.folder / "go").touch)["version"] > 0
     assert tocsin(job, "checkpoint").returncode == 0  # The agent has then started its threads, none of which can keep that pid.
     assert end(job, "again") == 0 and text(job, "statuses") == "3\n0\n"
+    assert text(job, "known") != text(job, "new")
 
 
 def test_a_rank_can_wait_after_a_rollback_for_children_that_had_ended(job):

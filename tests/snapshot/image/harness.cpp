@@ -86,6 +86,9 @@ int run_traced(char** arguments, const char* role) {
       signal = 0;
     } else if (event == 0) {
       on_signal_stop(thread, signal);
+      const Mailbox own = read_mailbox(thread).value_or(Mailbox{});
+      show_known_sender(thread,
+                        [&](pid_t real) { return real == own.real_pid ? own.known_pid : real; });
     }
     const bool needs_result = event == PTRACE_EVENT_SECCOMP && call.orig_rax == SYS_socketpair;
     ::ptrace(needs_result ? PTRACE_SYSCALL : PTRACE_CONT, thread, nullptr, signal);

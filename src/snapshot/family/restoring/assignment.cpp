@@ -9,11 +9,13 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <memory>
 
 #include "base/build_id.hpp"
 #include "base/error.hpp"
 #include "base/mapping.hpp"
 #include "board/checkpoint_channel.hpp"
+#include "snapshot/family/exchange.hpp"
 #include "snapshot/family/library_path.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/image/image.hpp"
@@ -87,6 +89,15 @@ void execute_under_audit(int executable, const std::string& name) {
   ::fexecve(executable, const_cast<char* const*>(arguments.data()), environment.data());
 }
 
+void announce_succession(const Assignment& assignment) {
+  const Bytes bytes =
+      wire::encode(Succession{assignment.manifest, assignment.pids, assignment.clock_shifts});
+  const std::uint64_t address = image::as_argument(bytes.data());
+  const auto exchange = std::make_unique<Exchange>();  // The program's stack may be too small.
+  exchange->payload = {address, address + bytes.size()};
+  exchange->ask(Exchange::Kind::succession);
+}
+
 // If one dies instead, so does the rank, and the rollback begins again.
 void await_relatives(const Assignment& assignment) {
   auto count = std::ranges::count_if(assignment.manifest.members,
@@ -101,8 +112,7 @@ void await_relatives(const Assignment& assignment) {
   std::vector<image::NewPid> pids;
   for (std::size_t index = 0; index < members.size(); ++index) {
     if (index == assignment.member) continue;
-    pids.push_back(
-        {members[index].pid, assignment.pids[index], members[index].parent == assignment.member});
+    pids.push_back({members[index].pid, assignment.pids[index]});
   }
   std::vector<std::pair<int, int>> opened;
   opened.reserve(assignment.opened.size());
@@ -114,7 +124,7 @@ void await_relatives(const Assignment& assignment) {
   for (const auto& [index, descriptor] : assignment.memories)
     memories.emplace_back(index, descriptor);
   image::restore(assignment.shard, members[assignment.member].offset, assignment.passed,
-                 {pids, opened, memories}, staged);
+                 {pids, opened, memories, assignment.clock_shifts}, staged);
 }
 
 }  // namespace
@@ -175,7 +185,10 @@ void become_image(const Assignment& assignment, const image::StagedMemory* stage
   const Manifest& manifest = assignment.manifest;
   try {
     image::note_start();
-    if (assignment.member == manifest.rank) await_relatives(assignment);
+    if (assignment.member == manifest.rank) {
+      announce_succession(assignment);
+      await_relatives(assignment);
+    }
     restore_member(assignment, staged);
   } catch (const Error&) {
     report_failure(assignment.orders, preface_for(manifest, manifest.members[assignment.member]));

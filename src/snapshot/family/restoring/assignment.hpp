@@ -29,6 +29,7 @@ struct Assignment {
   Manifest manifest;
   std::uint32_t member = 0;  // An index into the manifest.
   std::vector<int> pids;     // The new pid of each member.
+  image::ClockValues clock_shifts{};
   int shard = -1;
   int orders = -1;   // The checkpoint channel, for reporting a failure.
   int reports = -1;  // For the rank: gives a byte for each relative that has been restored.
@@ -40,8 +41,9 @@ struct Assignment {
   std::optional<Unverified> unverified;
 
   static auto fields(auto& self) {
-    return std::tie(self.manifest, self.member, self.pids, self.shard, self.orders, self.reports,
-                    self.passed, self.opened, self.memories, self.unverified);
+    return std::tie(self.manifest, self.member, self.pids, self.clock_shifts, self.shard,
+                    self.orders, self.reports, self.passed, self.opened, self.memories,
+                    self.unverified);
   }
 };
 

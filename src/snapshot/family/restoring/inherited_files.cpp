@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <memory>
 #include <thread>
 #include <utility>
 
@@ -82,9 +83,9 @@ int trade(const board::CheckpointChannel& agent, const std::string& key, int off
 void count_as_inherited(int descriptor, int number) {
   struct stat status {};
   ::fstat(descriptor, &status);
-  Exchange exchange;
-  exchange.briefing.endowment.descriptors.add({number, {status.st_dev, status.st_ino}});
-  exchange.ask(Exchange::Kind::inherited);
+  const auto exchange = std::make_unique<Exchange>();
+  exchange->briefing.endowment.descriptors.add({number, {status.st_dev, status.st_ino}});
+  exchange->ask(Exchange::Kind::inherited);
 }
 
 }  // namespace

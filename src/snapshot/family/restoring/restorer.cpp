@@ -61,6 +61,8 @@ void inspect_family(const board::CheckpointChannel& orders,
     images.push_back(member.wait_status ? image::Description{}
                                         : image::Description::read(shard, member.offset));
   }
+  // The rank was saved last, so no member's clock goes back.
+  assignment.clock_shifts = image::shifts_from(images[manifest.rank].header.clocks);
   image::note_start();
   const InheritedFiles inherited(images, order);
   auto [opened, memories] = open_shared_files(manifest, images, shard);

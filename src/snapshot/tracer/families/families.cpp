@@ -12,9 +12,9 @@
 
 #include "base/logical_node.hpp"
 #include "snapshot/family/remote.hpp"
+#include "snapshot/family/shifted_vdso.hpp"
 #include "snapshot/family/survey.hpp"
 #include "snapshot/image/fatal_signals.hpp"
-#include "snapshot/image/id_query.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/tracer/families/signal_descriptors.hpp"
 #include "snapshot/tracer/process_variables.hpp"
@@ -27,10 +27,6 @@ pid_t status_field(pid_t thread, std::string_view key) {
   return static_cast<pid_t>(image::read_field(path.c_str(), key).value_or(0));
 }
 
-bool is_thread_of(pid_t process, pid_t thread) {
-  return ::syscall(SYS_tgkill, process, thread, 0) == 0 || errno == EPERM;
-}
-
 // Tocsin's own filters carry the mark of base/unwatched.hpp, and do not stop.
 bool enters_sandbox(const user_regs_struct& call) {
   const auto operation = static_cast<int>(call.rdi);
@@ -39,16 +35,30 @@ bool enters_sandbox(const user_regs_struct& call) {
          call.orig_rax == landlock_restrict_self_number;
 }
 
+bool concerns_family(const user_regs_struct& call) {
+  return call.orig_rax == SYS_uname || call.orig_rax == SYS_socketpair || enters_sandbox(call);
+}
+
 }  // namespace
 
+bool Families::is_thread_of(pid_t process, pid_t thread) {
+  return ::syscall(SYS_tgkill, process, thread, 0) == 0 || errno == EPERM;
+}
+
+void Families::on_attached(pid_t first) {
+  processes_[first] = {std::make_shared<Family>(first, grace_)};
+  on_id_reused(first);
+}
+
 // The child may be a thread, or may have ended already.
-void Families::on_forked(pid_t thread, pid_t child) {
+bool Families::on_forked(pid_t thread, pid_t child) {
   if (!processes_.contains(child) && is_thread_of(child, child) &&
       status_field(child, "TracerPid:") != 0) {
     add(child, process_of(thread));
   }
   if (const auto found = processes_.find(child); found != processes_.end())
     found->second.parent_thread = thread;
+  return !restored_.empty() && translate_fork(thread, child);
 }
 
 // The parent is still in its fork unless that has been reported.
@@ -61,15 +71,22 @@ void Families::add(pid_t process, pid_t parent) {
   if (found == processes_.end()) return;
   processes_[process] = {.family = found->second.family,
                          .has_been_unshielded = found->second.has_been_unshielded,
-                         .watched_descriptors = found->second.watched_descriptors};
+                         .watched_descriptors = found->second.watched_descriptors,
+                         .shifting_code = found->second.shifting_code};
   found->second.family->add(process, parent);
-  for (const auto& family : restored_) family->known_ids()->on_reused(process);
+  choose_known_pid(process, *found->second.family);
 }
 
 void Families::on_executed(pid_t process) {
   Family* family = find(process);
   if (family == nullptr) return;
   family->on_executed(process);
+  edited_calls_.erase(process);
+  if (const std::optional<KnownIds>& ids = family->known_ids()) {
+    const image::ClockValues shifts = ids->leads_of(process).shifts;
+    processes_.at(process).shifting_code =
+        shifts != image::ClockValues{} ? shift_vdso(process, shifts) : image::Range{};
+  }
   if (restored_.empty() || process != family->first() || family->known_ids()) return;
   // A process that is spawned beside restored ranks shares their host, and so its old name.
   const std::optional<std::uint32_t> node = number_in_variable(process, logical_node_variable);
@@ -117,7 +134,7 @@ void Families::vouch_for(pid_t thread, std::uint64_t address, siginfo_t info) co
       find(info.si_pid) != nullptr ? info.si_pid : real_id(*process.family, info.si_pid);
   if (const Family* sender = find(real)) {
     if (sender == process.family.get()) return;  // It knows its relatives.
-    info.si_errno = -known_pid(real);
+    info.si_errno = -1;
     return void(write_remote(thread, address, &info, sizeof info));
   }
   const image::SignalSet signal = image::set_of(info.si_signo) & image::termination_signals;
@@ -226,6 +243,7 @@ void Families::on_killed(pid_t process) {
 std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status) {
   named_pids_.on_gone(thread);
   thread_groups_.erase(thread);
+  edited_calls_.erase(thread);
   const auto entry = processes_.extract(thread);
   if (!entry) return std::nullopt;
   const std::shared_ptr<Family>& family = entry.mapped().family;
@@ -239,9 +257,7 @@ std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status
 }
 
 bool Families::on_call(pid_t thread, user_regs_struct& registers) {
-  if (!restored_.empty()) named_pids_.translate(thread, registers, [&] { return view_of(thread); });
-  if (registers.orig_rax == SYS_write && static_cast<int>(registers.rdi) == image::IdQuery::address)
-    answer_id_query(thread, registers.rsi);
+  if (!restored_.empty()) translate_call(thread, registers);
   if (registers.orig_rax == SYS_write &&
       static_cast<int>(registers.rdi) == image::HolderQuery::address)
     answer_holder_query(thread, registers.rsi);
@@ -282,67 +298,19 @@ void Families::answer_holder_query(pid_t thread, std::uint64_t address) {
   write_remote(thread, address, &*query, sizeof *query);
 }
 
-std::optional<IdView> Families::view_for_listing(pid_t thread, int folder) const {
-  return !restored_.empty() && path_of(thread, folder) == "/proc" ? view_of(thread) : std::nullopt;
+bool Families::needs_result(pid_t thread, const user_regs_struct& call) const {
+  return concerns_family(call) || edited_calls_.contains(thread);
 }
 
-bool Families::needs_result(const user_regs_struct& call) {
-  return call.orig_rax == SYS_uname || call.orig_rax == SYS_socketpair || enters_sandbox(call);
-}
-
-void Families::on_returned(pid_t thread, const user_regs_struct& call) {
-  if (!needs_result(call) || static_cast<long>(call.rax) < 0) return;
+void Families::on_returned(pid_t thread, user_regs_struct& call) {
+  translate_result(thread, call);
+  if (!concerns_family(call) || static_cast<long>(call.rax) < 0) return;
   const pid_t process = process_of(thread);
   Family* family = find(process);
   if (family == nullptr) return;
   if (call.orig_rax == SYS_uname) family->show_old_host_name(thread, call.rdi);
   if (call.orig_rax == SYS_socketpair) family->socket_pairs().on_made(thread, call);
   if (enters_sandbox(call)) family->on_sandboxed(process);
-}
-
-std::optional<IdView> Families::view_of(pid_t thread) const {
-  const pid_t process = process_of(thread);
-  Family* family = find(process);
-  if (family == nullptr || family->is_being_saved(process)) return std::nullopt;
-  return IdView{.real_id = [this, family](pid_t known) { return real_id(*family, known); },
-                .known_pid = [this](pid_t real) { return known_pid(real); },
-                .is_of_job = [this](pid_t real) { return processes_.contains(real); },
-                .old_host_name = [family, thread] { return family->old_host_name_for(thread); }};
-}
-
-// One number may be an old id and a new one. The asker then means the process nearest to it.
-pid_t Families::real_id(Family& asker, pid_t known) const {
-  const std::optional<KnownIds>& own = asker.known_ids();
-  if (find(known) == &asker && !(own && own->known_pid(known))) return known;
-  if (const std::optional<pid_t> real = own ? own->real_id(known) : std::nullopt) return *real;
-  for (const auto& family : restored_) {
-    const KnownIds& ids = *family->known_ids();
-    const std::optional<pid_t> real = ids.real_id(known);
-    if (real && real != image::unused_pid && (!own || own->node() == ids.node())) return *real;
-  }
-  return known % image::id_limit;
-}
-
-pid_t Families::known_pid(pid_t real) const {
-  if (Family* family = find(real))
-    return family->known_ids() ? family->known_ids()->known_pid(real).value_or(real) : real;
-  // The pid of a leader that has ended still names its group or its session.
-  for (const auto& family : restored_) {
-    const std::optional<pid_t> known = family->known_ids()->known_pid(real);
-    if (known && has_exited(real)) return *known;
-  }
-  return real;
-}
-
-void Families::answer_id_query(pid_t thread, std::uint64_t address) const {
-  std::optional<image::IdQuery> query = read_remote<image::IdQuery>(thread, address);
-  Family* asker = find(process_of(thread));
-  if (!query || asker == nullptr) return;
-  query->real = real_id(*asker, query->known);
-  query->is_taken = std::ranges::any_of(restored_, [&](const auto& family) {
-    return family->known_ids()->real_id(query->known).has_value();
-  });
-  write_remote(thread, address, &*query, sizeof *query);
 }
 
 std::optional<int> Families::on_signal(pid_t thread, int signal) {

@@ -23,9 +23,10 @@ class Families {
   // See Family::on_asked_to_end for `grace`.
   explicit Families(Duration grace) : grace_(grace) {}
 
-  void on_attached(pid_t first) { processes_[first] = {std::make_shared<Family>(first, grace_)}; }
-  // The two stops of a fork, which come in either order. The first is the parent's.
-  void on_forked(pid_t thread, pid_t child);
+  void on_attached(pid_t first);
+  // The two stops of a fork, which come in either order. The first is the parent's, which must stop
+  // again as its call returns if the result is true.
+  [[nodiscard]] bool on_forked(pid_t thread, pid_t child);
   void on_started(pid_t process);
   void on_executed(pid_t process);
   void on_stopped(pid_t process, bool stopped);
@@ -65,11 +66,15 @@ class Families {
   // For a seccomp stop, whose arguments it may change. True if the call is an exchange. The thread
   // is then continued from here.
   [[nodiscard]] bool on_call(pid_t thread, user_regs_struct& registers);
-  // For a thread that is stopped in getdents64. Empty unless it lists /proc after a rollback.
-  [[nodiscard]] std::optional<IdView> view_for_listing(pid_t thread, int folder) const;
+  // For a thread that is stopped in getdents64. Empty unless it lists ids in /proc after a
+  // rollback.
+  [[nodiscard]] std::optional<IdView> view_for_listing(pid_t thread,
+                                                       const user_regs_struct& call) const;
   // Whether a thread must stop again as this call returns, for `on_returned`.
-  [[nodiscard]] static bool needs_result(const user_regs_struct& call);
-  void on_returned(pid_t thread, const user_regs_struct& call);
+  [[nodiscard]] bool needs_result(pid_t thread, const user_regs_struct& call) const;
+  void on_returned(pid_t thread, user_regs_struct& call);
+  // Call it last for a thread that is about to be given a signal.
+  void show_known_sender(pid_t thread) const;
   // Returns the signal that the thread is to get instead, or zero for none. Empty if the thread has
   // been continued from here.
   [[nodiscard]] std::optional<int> on_signal(pid_t thread, int signal);
@@ -82,12 +87,26 @@ class Families {
   void on_death_signal_set(pid_t thread, int signal);
   [[nodiscard]] pid_t process_of(pid_t thread) const;  // Zero if it has gone.
   [[nodiscard]] Family* find(pid_t process) const;
-  // Empty if the thread is to see the kernel's ids.
+  [[nodiscard]] static bool is_thread_of(pid_t process, pid_t thread);
+  void answer_holder_query(pid_t thread, std::uint64_t address);
+
+  // These are in translation.cpp.
+  void on_id_reused(pid_t real);
+  [[nodiscard]] bool is_taken(pid_t known) const;
+  void choose_known_pid(pid_t process, Family& family);
+  [[nodiscard]] bool translate_fork(pid_t thread, pid_t child);
+  void translate_call(pid_t thread, user_regs_struct& call);
+  void translate_result(pid_t thread, user_regs_struct& call);
+  void pass_time_to_parent(pid_t thread, pid_t child, std::uint64_t usage_address) const;
+  // Empty if the thread has the kernel's clocks, or translates them itself.
+  [[nodiscard]] std::optional<ClockLeads> leads_to_apply(pid_t thread,
+                                                         const user_regs_struct& call) const;
+  // Empty if the thread has gone. The second is also empty while its process is being saved.
   [[nodiscard]] std::optional<IdView> view_of(pid_t thread) const;
+  [[nodiscard]] std::optional<IdView> view_of_proc(pid_t thread) const;
   [[nodiscard]] pid_t real_id(Family& asker, pid_t known) const;
   [[nodiscard]] pid_t known_pid(pid_t real) const;
   void answer_id_query(pid_t thread, std::uint64_t address) const;
-  void answer_holder_query(pid_t thread, std::uint64_t address);
 
   struct Process {
     std::shared_ptr<Family> family;
@@ -100,6 +119,9 @@ class Families {
     bool has_revealed_sigterm = false;
     bool has_been_unshielded = false;
     std::set<int> watched_descriptors;
+    // Set once it has executed a program in a restored family, and so has no translator. See
+    // shifted_vdso.hpp.
+    std::optional<image::Range> shifting_code;
 
     void expect_sigterm(pid_t pid);
     [[nodiscard]] bool has_asked_for(int signal) const;
@@ -110,7 +132,8 @@ class Families {
   mutable std::map<pid_t, pid_t> thread_groups_;  // A cache of the process of each other thread.
   std::set<std::shared_ptr<Family>> restored_;    // Until the last of their processes has ended.
   NamedPids named_pids_;
-  std::optional<OpenFileIndex> open_files_;  // Made since the last time that a rank parked.
+  std::map<pid_t, image::SystemCall> edited_calls_;  // By thread, as the program has made them.
+  std::optional<OpenFileIndex> open_files_;          // Made since the last time that a rank parked.
 };
 
 }  // namespace tocsin::snapshot::family

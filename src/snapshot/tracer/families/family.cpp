@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/oom_score.hpp"
 #include "base/signal_name.hpp"
+#include "base/wire.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/family/survey.hpp"
 #include "snapshot/image/signals.hpp"
@@ -54,6 +55,13 @@ std::optional<Exchange> read_exchange(pid_t thread, std::uint64_t address) {
     if (!read_remote(thread, address, &*exchange, size)) return std::nullopt;
   }
   return exchange;
+}
+
+Succession read_succession(pid_t thread, image::Range payload) {
+  constexpr std::uint64_t size_max = 32 << 20;
+  Bytes bytes(std::min(payload.size(), size_max));
+  if (!read_remote(thread, payload.start, bytes.data(), bytes.size())) return {};
+  return wire::decode<Succession>(bytes).value_or(Succession{});
 }
 
 HostName real_host_name() {
@@ -129,9 +137,11 @@ void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
       return answer(caller, std::nullopt);
     case Kind::restored:
       node_ = exchange->node;
-      known_ids_.emplace(exchange->node);
+      known_ids_.emplace(exchange->node, std::exchange(succession_, {}));
       old_host_name_ = exchange->briefing.host_name;
-      for (const pid_t member : processes_ | std::views::keys) known_ids_->add(member);
+      return answer(caller, std::nullopt);
+    case Kind::succession:
+      succession_ = read_succession(thread, exchange->payload);
       return answer(caller, std::nullopt);
     case Kind::inherited:
       for (const Endowment::Given& given : exchange->briefing.endowment.descriptors.all()) {
@@ -265,6 +275,7 @@ void Family::begin_saving(Caller rank, int file) {
     saving.shard.reset(checked(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "open " + path));
     const auto pids = processes_ | std::views::keys;
     saving.manifest = survey_members({pids.begin(), pids.end()}, first_, rank_);
+    if (known_ids_) known_ids_->hand_down(saving.manifest);
     saving.briefing = {.endowment = endowment_.value_or(Endowment{}),
                        .host_name = old_host_name_.value_or(real_host_name()),
                        .end = Manifest::first_offset};

@@ -121,6 +121,7 @@ class Family {
   bool has_checked_rank_ = false;  // Its namespaces and its user, since it parked.
   Duration grace_;
   std::optional<NodeId> node_;
+  Succession succession_;  // Until the restore is complete.
   std::optional<KnownIds> known_ids_;
   std::optional<HostName> old_host_name_;  // Programs name files after it.
   std::optional<Endowment> endowment_;

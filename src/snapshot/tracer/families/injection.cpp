@@ -16,6 +16,7 @@
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/signals.hpp"
+#include "snapshot/image/vdso.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -108,15 +109,6 @@ std::optional<Doorplate> read_doorplate(pid_t process) {
   return plate && plate->magic == Doorplate::valid ? plate : std::nullopt;
 }
 
-bool is_in_vdso(pid_t process, std::uint64_t address) {
-  image::LineReader lines(image::ShortText("/proc/{}/maps", process).c_str());
-  while (const auto line = lines.next()) {
-    if (line->ends_with("[vdso]"))
-      return image::parse_maps_line(*line).region.range.contains(address);
-  }
-  return false;
-}
-
 // A frame may be left over, and a shell blocks SIGCHLD while it waits, so this holds only for a
 // time.
 bool may_be_handling(pid_t thread, const image::Delivery& delivery, std::uint64_t stack_pointer) {
@@ -142,7 +134,7 @@ bool Injection::is_safe(pid_t thread, const std::optional<image::Delivery>& inte
   user_regs_struct registers{};
   if (::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return false;
   // `arm` takes no lock. But under another kernel, the thread could not go on in this one's vDSO.
-  if (read_doorplate(thread)) return !is_in_vdso(thread, registers.rip);
+  if (read_doorplate(thread)) return !image::vdso_of(thread).contains(registers.rip);
   if (interruption && may_be_handling(thread, *interruption, registers.rsp)) return false;
   const auto number = static_cast<long>(registers.orig_rax);
   // A write to a full pipe returns what it has done so far, and the handler does the rest.

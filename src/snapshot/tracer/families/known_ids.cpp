@@ -1,5 +1,9 @@
 #include "snapshot/tracer/families/known_ids.hpp"
 
+#include <algorithm>
+
+#include "snapshot/family/stopped_call.hpp"
+#include "snapshot/image/id_query.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 
 namespace tocsin::snapshot::family {
@@ -12,25 +16,76 @@ std::optional<pid_t> look_up(const std::map<pid_t, pid_t>& ids, pid_t id) {
 
 }  // namespace
 
-void KnownIds::add(pid_t process) {
-  const std::optional<image::PidAliases> aliases = image::pid_aliases_of(process);
-  if (!aliases) return;
-  for (const auto& [known, real] : image::thread_aliases_of(process)) real_ids_[known] = real;
-  // Members may know each other by different ids. A process's own word counts most.
-  known_pids_[process] = aliases->table[0].known;
-  for (const image::PidAliases::Alias& alias : aliases->table) {
-    if (alias.real != 0) {
-      real_ids_[alias.known] = alias.real;
-      known_pids_.emplace(alias.real, alias.known);
-    } else if (alias.known != 0) {
-      real_ids_.emplace(alias.known, image::unused_pid);
+KnownIds::KnownIds(NodeId logical_node, const Succession& succession)
+    : node_(logical_node), clock_shifts_(succession.clock_shifts) {
+  for (const pid_t known : succession.manifest.retired_ids) real_ids_[known] = image::unused_pid;
+  for (const pid_t process : succession.pids) {
+    for (const auto& [known, real] : image::thread_aliases_of(process)) {
+      if (real != process) rename(real, known);
     }
+  }
+  const std::vector<Member>& members = succession.manifest.members;
+  for (std::size_t index = 0; index < std::min(members.size(), succession.pids.size()); ++index) {
+    rename(succession.pids[index], members[index].identity.pid);
+    restored_[succession.pids[index]] = members[index].identity;
   }
 }
 
+void KnownIds::rename(pid_t real, pid_t known) {
+  real_ids_[known] = real;
+  known_pids_[real] = known;
+}
+
 void KnownIds::on_reused(pid_t real) {
+  restored_.erase(real);
   const auto entry = known_pids_.extract(real);
-  if (entry) real_ids_[entry.mapped()] = image::unused_pid;
+  if (!entry || real_id(entry.mapped()) != real) return;
+  // An id that was made from the real one is free again with that.
+  if (entry.mapped() % image::id_limit == real) {
+    real_ids_.erase(entry.mapped());
+  } else {
+    real_ids_[entry.mapped()] = image::unused_pid;
+  }
+}
+
+image::Ticks KnownIds::on_reaped(pid_t parent, pid_t child) {
+  const auto entry = restored_.extract(child);
+  const auto heir = restored_.find(parent);
+  if (!entry || heir == restored_.end()) return {};
+  const image::Ticks used = entry.mapped().own + entry.mapped().children;
+  heir->second.children = heir->second.children + used;
+  if (image::translates_its_calls(parent)) {
+    edit_result<image::Ticks>(parent,
+                              image::Mailbox::address + offsetof(image::Mailbox, reaped_children),
+                              [&](image::Ticks& sum) { sum = sum + used; });
+  }
+  return used;
+}
+
+Identity KnownIds::known_identity(const Identity& real) const {
+  const auto found = restored_.find(real.pid);
+  if (found == restored_.end()) {
+    const std::int64_t shift = image::shift_of(CLOCK_BOOTTIME, clock_shifts_) / image::tick_ns;
+    return {known_pid(real.pid).value_or(real.pid), real.start_time + shift, real.own,
+            real.children};
+  }
+  const Identity& saved = found->second;
+  return {saved.pid, saved.start_time, saved.own + real.own, saved.children + real.children};
+}
+
+ClockLeads KnownIds::leads_of(pid_t process) const {
+  const Identity identity = known_identity({process});
+  return {clock_shifts_, identity.own, identity.children};
+}
+
+void KnownIds::hand_down(Manifest& manifest) const {
+  for (Member& member : manifest.members) member.identity = known_identity(member.identity);
+  // The next restore gives its own entries to those that are still in use.
+  for (const auto& [known, real] : real_ids_) {
+    if (manifest.retired_ids.size() == 2 * image::relatives_max) break;
+    if (std::ranges::count(manifest.members, real, &Member::pid) == 0)
+      manifest.retired_ids.push_back(known);
+  }
 }
 
 std::optional<pid_t> KnownIds::real_id(pid_t known) const { return look_up(real_ids_, known); }

@@ -4,30 +4,45 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/ids.hpp"
+#include "snapshot/family/clock_calls.hpp"
+#include "snapshot/family/manifest.hpp"
 
 namespace tocsin::snapshot::family {
 
-// The ids by which the threads and processes of one restored family go.
+// Who the threads and processes of one restored family are in the job's eyes (image/old_pids.hpp).
+// An entry outlives its process, whose pid may still name a zombie, a group or a session.
 class KnownIds {
  public:
-  explicit KnownIds(NodeId logical_node) : node_(logical_node) {}
+  // Call it once all members have been restored.
+  KnownIds(NodeId logical_node, const Succession& succession);
 
-  // Reads the tables of a process that has just been restored.
-  void add(pid_t process);
-  // The kernel has given `real` to a new process, so its last owner is gone.
+  // For a new process whose real pid is another's known one.
+  void rename(pid_t real, pid_t known);
+  // The kernel has given `real` to a new thread or process, so its last owner is gone.
   void on_reused(pid_t real);
+  // Returns the processor time that `child` had used before the restore, and adds it to the
+  // parent's.
+  image::Ticks on_reaped(pid_t parent, pid_t child);
 
   [[nodiscard]] std::optional<pid_t> real_id(pid_t known) const;
   [[nodiscard]] std::optional<pid_t> known_pid(pid_t real) const;
+  // `real` is what the kernel says of a process of the family.
+  [[nodiscard]] Identity known_identity(const Identity& real) const;
+  [[nodiscard]] ClockLeads leads_of(pid_t process) const;
+  // Has the next restore go on with these ids. The manifest has the kernel's identities so far.
+  void hand_down(Manifest& manifest) const;
   // Ranks of one logical node have always shared a host, and so have no id in common.
   [[nodiscard]] NodeId node() const { return node_; }
 
  private:
   NodeId node_;
+  image::ClockValues clock_shifts_;
   std::map<pid_t, pid_t> real_ids_;
   std::map<pid_t, pid_t> known_pids_;
+  std::map<pid_t, Identity> restored_;  // By real pid: what each member was when it was saved.
 };
 
 }  // namespace tocsin::snapshot::family
