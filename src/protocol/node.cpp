@@ -77,14 +77,13 @@ void Node::on_datagram(Instant now, ByteView bytes) {
   } else if (const auto* probe = std::get_if<LossProbe>(&packet->body)) {
     membership_.paths().on_probe(now, packet->from, *probe);
   } else {
-    receive(now, packet->from, std::get<Traffic>(std::move(packet->body)),
-            packet->relay.has_value());
+    receive(now, packet->from, std::get<Traffic>(std::move(packet->body)), packet->relay);
   }
 }
 
-void Node::receive(Instant now, NodeId from, Traffic traffic, bool by_detour) {
+void Node::receive(Instant now, NodeId from, Traffic traffic, std::optional<NodeId> relay) {
   const std::optional<ReceivedMessages> received =
-      links_.receive(now, from, std::move(traffic), by_detour);
+      links_.receive(now, from, std::move(traffic), relay);
   if (!received) return;
   membership_.consensus().on_contact(now, from, received->view);
 

@@ -164,7 +164,7 @@ class Node final : private Flood::NoticeSender,
     ControlMessage message;
   };
 
-  void receive(Instant now, NodeId from, Traffic traffic, bool by_detour);
+  void receive(Instant now, NodeId from, Traffic traffic, std::optional<NodeId> relay);
   void dispatch(NodeId from, ControlMessage message);
   [[nodiscard]] bool is_well_formed(const Fact& fact) const;
   void learn(const Fact& fact) { learn(settings_.self, {fact, settings_.self}); }

@@ -70,6 +70,7 @@ void ControlLinks::flush(Instant now, std::uint32_t view, std::vector<Datagram>&
       traffic->view = view;
       if (!traffic->segments.empty()) peer->detour.expect_answer(now);
       traffic->wants_detour = peer->detour.is_wanted_here(now);
+      if (traffic->wants_detour) traffic->hears_through = relay_from(now, *peer);
       // An agreement waits for each of its messages, so on a lossy network it would wait for a
       // resend at every level of its tree. The receiver drops the second copy as a replay.
       const bool twice = is_lossy(now) && congestion == 0s && is_all_stream(*traffic) &&
@@ -83,7 +84,12 @@ void ControlLinks::flush(Instant now, std::uint32_t view, std::vector<Datagram>&
       };
       if (peer->detour.take(now)) {
         emit_copy(self_);
-        if (const auto relay = choose_relay(now, *peer, relays)) emit_copy(relay);
+        // The proven relay may fail in its turn, so the others are still tried.
+        std::optional<NodeId> proven = peer->detour.relay_to_peer().get(now);
+        if (!proven) proven = relay_from(now, *peer);
+        const std::optional<NodeId> next = choose_relay(now, *peer, relays);
+        if (proven) emit_copy(proven);
+        if (next && next != proven) emit_copy(next);
       } else if (twice) {
         emit_copy(std::nullopt);
       }
@@ -99,6 +105,13 @@ void ControlLinks::flush(Instant now, std::uint32_t view, std::vector<Datagram>&
   to_fence_.clear();
   std::ranges::move(unlinked_, std::back_inserter(out));
   unlinked_.clear();
+}
+
+// The peer tries only its own neighbors. If none of them works, one that serves another peer may.
+std::optional<NodeId> ControlLinks::relay_from(Instant now, Peer& peer) const {
+  if (const std::optional<NodeId> own = peer.detour.relay_from_peer().get(now)) return own;
+  const std::optional<NodeId> any = relay_from_any_.get(now);
+  return any != peer.node ? any : std::nullopt;
 }
 
 std::optional<NodeId> ControlLinks::choose_relay(Instant now, const Peer& peer,
@@ -149,13 +162,24 @@ std::optional<ControlPacket> ControlLinks::open(ByteView bytes) {
 }
 
 std::optional<ReceivedMessages> ControlLinks::receive(Instant now, NodeId from, Traffic traffic,
-                                                      bool by_detour) {
+                                                      std::optional<NodeId> relay) {
   Peer& peer = activate(from);
   const bool wants_detour = traffic.wants_detour;
+  const std::optional<NodeId> hears_through = traffic.hears_through;
   std::optional<ReceivedMessages> received = peer.link.receive(now, std::move(traffic));
   if (!received) ++counters_.datagrams_repeated;
   if (received)
-    peer.detour.on_arrival(now, by_detour, wants_detour, peer.link.round_trip().congestion());
+    peer.detour.on_arrival(now, relay.has_value(), wants_detour,
+                           peer.link.round_trip().congestion());
+  const auto is_third_node = [&](NodeId node) {
+    return node != from && node != self_ && index_of(node) < node_count_;
+  };
+  if (received && relay && is_third_node(*relay)) {
+    peer.detour.relay_from_peer().set(now, *relay);
+    relay_from_any_.set(now, *relay);
+  }
+  if (received && hears_through && is_third_node(*hears_through))
+    peer.detour.relay_to_peer().set(now, *hears_through);
   if (received && received->after_gap) lossy_until_ = now + loss_memory;
   latest_round_trip_ = peer.link.round_trip();
   return received;

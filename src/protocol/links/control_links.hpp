@@ -48,7 +48,7 @@ class ControlLinks {
   [[nodiscard]] std::optional<ControlPacket> open(ByteView bytes);
   // Empty if `traffic` has been seen before.
   [[nodiscard]] std::optional<ReceivedMessages> receive(Instant now, NodeId from, Traffic traffic,
-                                                        bool by_detour = false);
+                                                        std::optional<NodeId> relay = {});
   // Forwards a datagram that names this node as its relay.
   void forward(NodeId to, ByteView bytes);
   // Sends the probe in a separate datagram at the next flush.
@@ -82,6 +82,7 @@ class ControlLinks {
   };
 
   Peer& activate(NodeId node);
+  [[nodiscard]] std::optional<NodeId> relay_from(Instant now, Peer& peer) const;
   [[nodiscard]] std::optional<NodeId> choose_relay(Instant now, const Peer& peer,
                                                    std::span<const NodeId> relays);
 
@@ -94,6 +95,7 @@ class ControlLinks {
   std::vector<Eviction> to_fence_;
   std::vector<Datagram> unlinked_;  // Probes, and datagrams being relayed.
   std::size_t relays_tried_ = 0;
+  RecentRelay relay_from_any_;
   unsigned notice_backoff_ = 0;
   Duration pacing_gap_max_{};
   Instant lossy_until_ = Instant::min();

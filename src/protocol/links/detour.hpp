@@ -1,10 +1,28 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
+#include "base/ids.hpp"
 #include "base/time.hpp"
 
 namespace tocsin::protocol {
+
+// A third node that has lately passed on a datagram.
+class RecentRelay {
+ public:
+  void set(Instant now, NodeId relay) {
+    relay_ = relay;
+    expiry_ = now + 2s;
+  }
+  [[nodiscard]] std::optional<NodeId> get(Instant now) const {
+    return now < expiry_ ? std::optional(relay_) : std::nullopt;
+  }
+
+ private:
+  NodeId relay_{};
+  Instant expiry_ = Instant::min();
+};
 
 // Decides whether each datagram for one peer also needs copies that take a detour.
 //
@@ -25,6 +43,11 @@ class Detour {
     unanswered_since_ = by_detour ? now - direct_timeout : Instant::max();
     is_wanted_by_peer_ = peer_wants_detour;
   }
+
+  // Perhaps only one third node reaches a peer, and only one way. So each end tells the other which
+  // relay it hears through, and the other keeps to that.
+  [[nodiscard]] RecentRelay& relay_from_peer() { return relay_from_peer_; }
+  [[nodiscard]] RecentRelay& relay_to_peer() { return relay_to_peer_; }
 
   // Whether the direct route from the peer seems dead.
   [[nodiscard]] bool is_wanted_here(Instant now) const {
@@ -50,6 +73,8 @@ class Detour {
   Instant trusted_until_ = Instant::min();
   Instant last_taken_ = Instant::min();
   bool is_wanted_by_peer_ = false;
+  RecentRelay relay_from_peer_;
+  RecentRelay relay_to_peer_;
 };
 
 }  // namespace tocsin::protocol

@@ -17,12 +17,12 @@
 namespace tocsin::protocol {
 
 // The first byte of every datagram. Raise it whenever any message changes.
-inline constexpr std::uint8_t wire_version = 12;
+inline constexpr std::uint8_t wire_version = 13;
 
 // With IPv6 and UDP this is 1,280 bytes, which every IPv6 path must carry, and so tunnels do.
 inline constexpr std::size_t datagram_size_max = 1232;
 // What remains after the tag and the longest possible header.
-inline constexpr std::size_t packet_payload_max = datagram_size_max - 80;
+inline constexpr std::size_t packet_payload_max = datagram_size_max - 84;
 inline constexpr std::size_t segment_overhead = 16;
 // A longer message must be fragmented, which only the ordered stream can do.
 inline constexpr std::size_t unfragmented_size_max = packet_payload_max - segment_overhead - 2;
@@ -62,11 +62,12 @@ struct Traffic {
   SelectiveAck ack;
   Bytes unreliable;  // Whole messages.
   std::vector<Segment> segments;
-  bool wants_detour = false;  // The sender gets no direct datagrams from the receiver.
+  bool wants_detour = false;            // The sender gets no direct datagrams from the receiver.
+  std::optional<NodeId> hears_through;  // The relay that has lately passed some on.
 
   static auto fields(auto& self) {
     return std::tie(self.view, self.number, self.clock, self.echo, self.ack, self.unreliable,
-                    self.segments, self.wants_detour);
+                    self.segments, self.wants_detour, self.hears_through);
   }
 };
 

@@ -82,6 +82,22 @@ TEST(ABadUplinkOfAlmostHalfOfTheJob, CostsJustTheSmallerSide) {
   }
 }
 
+TEST(ANodeThatReachesOnlyOnePeer, GoesAlone) {
+  const NodeId faulty = node_at(2);
+  for (const std::size_t size : {4, 6, 12, 32}) {
+    for (std::size_t run = 0; run < 8; ++run) {
+      sim::Cluster cluster({.nodes = size, .seed = sim::test_seed() + run});
+      const sim::RingWorkload workload(cluster);
+      const Nodes lost =
+          sim::all_but(cluster, {faulty, node_at(std::array{0, 1, 3, 4}[run / 2] % size)});
+      cluster.network().cut_one_way(lost, {faulty});
+      if (run % 2 == 0) cluster.network().cut_one_way({faulty}, lost);
+      EXPECT_TRUE(sim::run_until_evicted(cluster, {faulty}, 30s)) << size << " " << run;
+      EXPECT_EQ(sim::evicted_nodes(cluster), Nodes{faulty}) << size << " " << run;
+    }
+  }
+}
+
 TEST(ALinkThatStaysStuckOnALossyPath, CostsOneEndBeforeTheOutageTimeout) {
   sim::Cluster cluster({.nodes = 5, .seed = sim::test_seed(), .protocol = {.outage_timeout = 90s}});
   cluster.network().set_conditions({.loss = 0.08});
