@@ -70,17 +70,26 @@ thread_local CachedLookups* cached_lookups = nullptr;
 // Kept for as long as any CachedLookups exists.
 thread_local std::map<std::string, Caching> caching_by_folder;
 
-// On NFS each `statfs` is a call to the server, so a device is asked only once.
+std::optional<Caching> ask_for_caching(const char* path) {
+  constexpr long xfs = 0x58465342;
+  constexpr long zfs = 0x2fc12fc1;
+  constexpr auto local =
+      std::to_array<long>({EXT4_SUPER_MAGIC, xfs, zfs, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                           TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
+  struct statfs found {};
+  if (::statfs(path, &found) != 0) return std::nullopt;
+  if (found.f_type == NFS_SUPER_MAGIC) return Caching::nfs;
+  return std::ranges::count(local, found.f_type) > 0 ? Caching::none : Caching::close_to_open;
+}
+
 Caching caching_of_folder(const std::string& folder) {
-  thread_local std::map<std::uint64_t, Caching> by_device;
   if (const auto known = caching_by_folder.find(folder); known != caching_by_folder.end())
     return known->second;
   const std::optional<Status> status = cached_status_of(folder);
   if (!status) return Caching::none;
-  const auto [known, is_new] = by_device.try_emplace(status->id.device);
-  if (is_new) known->second = caching_of(folder);
-  if (cached_lookups != nullptr) caching_by_folder[folder] = known->second;
-  return known->second;
+  const Caching caching = caching_of(folder, status->id.device);
+  if (cached_lookups != nullptr) caching_by_folder[folder] = caching;
+  return caching;
 }
 
 // The file system keeps these itself.
@@ -259,15 +268,14 @@ std::vector<std::string> extended_attribute_names(const std::string& path) {
 }
 
 Caching caching_of(const std::string& path) {
-  constexpr long xfs = 0x58465342;
-  constexpr long zfs = 0x2fc12fc1;
-  constexpr auto local =
-      std::to_array<long>({EXT4_SUPER_MAGIC, xfs, zfs, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
-                           TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
-  struct statfs found {};
-  if (::statfs(path.c_str(), &found) != 0) return Caching::close_to_open;
-  if (found.f_type == NFS_SUPER_MAGIC) return Caching::nfs;
-  return std::ranges::count(local, found.f_type) > 0 ? Caching::none : Caching::close_to_open;
+  return ask_for_caching(path.c_str()).value_or(Caching::close_to_open);
+}
+
+Caching caching_of(const std::string& path, std::uint64_t device) {
+  thread_local std::map<std::uint64_t, std::optional<Caching>> by_device;
+  std::optional<Caching>& known = by_device[device];
+  if (!known) known = ask_for_caching(ShortPath(path).c_str());
+  return known.value_or(Caching::close_to_open);
 }
 
 bool is_networked(const std::string& path) { return caching_of(path) != Caching::none; }
@@ -336,16 +344,17 @@ std::vector<std::string> list_folder(DIR* stream, std::string_view folder) {
   return names;
 }
 
-// Linux's client asks for none if the file is opened with O_DIRECT.
+// Linux's client asks for none if the file is opened with O_DIRECT, which on NFS needs no
+// alignment.
 int open_undelegated(const std::string& path, int flags) {
   const bool creates = (flags & O_CREAT) != 0;
-  const bool may_get_one = (flags & (O_WRONLY | O_PATH | O_DIRECTORY)) == 0 &&
-                           caching_of_folder(creates ? parent_of(path) : path) == Caching::nfs &&
-                           (creates || cached_status_of(path).value_or(Status()).is_regular());
-  const int file = ::open(ShortPath(path).c_str(), flags | O_CLOEXEC | (may_get_one ? O_DIRECT : 0),
-                          S_IRUSR | S_IWUSR);
-  if (file >= 0 && may_get_one) ::fcntl(file, F_SETFL, flags);
-  return file;
+  const std::string known = creates ? parent_of(path) : path;
+  const std::optional<Status> status =
+      (flags & (O_WRONLY | O_PATH | O_DIRECTORY)) == 0 ? cached_status_of(known) : std::nullopt;
+  const bool may_get_one = status && (creates || status->is_regular()) &&
+                           caching_of(known, status->id.device) == Caching::nfs;
+  return ::open(ShortPath(path).c_str(), flags | O_CLOEXEC | (may_get_one ? O_DIRECT : 0),
+                S_IRUSR | S_IWUSR);
 }
 
 Descriptor open_file(const std::string& path, int flags) {
@@ -354,6 +363,7 @@ Descriptor open_file(const std::string& path, int flags) {
     file.reset(open_undelegated(path, flags));
     if (!file) throw_system_error("open " + shown(path));
   });
+  if ((flags & (O_WRONLY | O_PATH)) == 0) ::fcntl(file.get(), F_SETFL, flags);
   return file;
 }
 
@@ -398,6 +408,8 @@ void sync_file(int file, std::string_view path) {
     throw_system_error("sync " + shown(path));
   }
 }
+
+void drop_cached_pages(int file) { ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED); }
 
 void sync_file_system_of(std::string path) {
   Descriptor folder;

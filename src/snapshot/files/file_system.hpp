@@ -149,6 +149,8 @@ enum class Caching : std::uint8_t {
 };
 
 [[nodiscard]] Caching caching_of(const std::string& path);
+// The same for a path on `device`. On NFS each `statfs` is a call to the server, so this asks once.
+[[nodiscard]] Caching caching_of(const std::string& path, std::uint64_t device);
 // Whether other hosts may have the file system of `path` too, each with a cache of its own.
 [[nodiscard]] bool is_networked(const std::string& path);
 
@@ -171,8 +173,13 @@ enum class Caching : std::uint8_t {
 
 // As open(2), but asks an NFS 4 server for no delegation. If this host died with one, no other
 // could change the file for 90 s. See journal/nfs-delegations.md.
+//
+// Use it for every read of the job's files. On NFS such reads go to the server, and leave nothing
+// in the client's cache. A cached page may be stale, and it changes what the program's writes do:
+// the client sends all of a page that it has, and so overwrites other hosts' parts of that page.
 [[nodiscard]] int open_undelegated(const std::string& path, int flags);
-// These two wait for room (room.hpp). The folder may exist already.
+// These two wait for room (room.hpp). The file is read through the cache. The folder may exist
+// already.
 [[nodiscard]] Descriptor open_file(const std::string& path, int flags);
 void make_private_folder(const std::string& path);
 // Fewer bytes than `size` if the file ends first. `path` is for the error.
@@ -182,6 +189,8 @@ void make_private_folder(const std::string& path);
 [[nodiscard]] std::uint64_t next_data_in(int file, std::uint64_t offset);
 void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path);
 void sync_file(int file, std::string_view path);
+// For one of the job's files that Tocsin has written and synced. See `open_undelegated` for why.
+void drop_cached_pages(int file);
 // Syncs the regular file or the folder at `path`, if there is one that can be read.
 void sync_path(const std::string& path);
 // Through the nearest folder above `path` that can be opened.

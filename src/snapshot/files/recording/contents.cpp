@@ -316,7 +316,7 @@ void Contents::save(FileId id, Extent extent) {
   std::optional<Target> target = find_again(file.handle.get(), id, *file.journal, journals_);
   if (!target) return;
   if (target->is_moved) follow(file, *target);
-  // Opening it anew makes NFS drop what it has cached from before another node's writes.
+  // A close-to-open client drops its stale pages only when the file is opened anew.
   const Descriptor source(open_undelegated(path_through(file.handle.get()), O_RDONLY));
   if (!source) throw_system_error("read the old contents of " + target->path);
   for (const Extent& part : file.saved.add(extent)) {

@@ -56,7 +56,7 @@ std::optional<FileEdition> edition_at(const std::string& path) {
 
 Descriptor open_to_read(const std::string& path) {
   if (!cached_status_of(path).value_or(Status{}).is_regular()) return {};
-  return Descriptor(::open(ShortPath(path).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  return Descriptor(open_undelegated(path, O_RDONLY | O_NONBLOCK));
 }
 
 void read_inputs(std::span<InputReading> readings, std::uint64_t budget) {

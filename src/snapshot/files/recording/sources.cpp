@@ -33,7 +33,7 @@ change::Source source_in_file(const Tracee& tracee, int descriptor, std::uint64_
                                                   : tracee.read<std::uint64_t>(offset_address);
   if (!offset) return {};
   const auto read = [file, start = *offset](std::uint64_t from, std::span<std::byte> out) {
-    const Descriptor opened(::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    const Descriptor opened(open_undelegated(file, O_RDONLY | O_NONBLOCK));
     const ssize_t size = ::pread(opened.get(), out.data(), out.size(), start + from);
     return static_cast<std::size_t>(std::max<ssize_t>(size, 0));
   };

@@ -15,7 +15,7 @@ std::optional<Status> status_if_syncable(const std::string& path) {
 // Returns what was synced.
 std::optional<FileId> sync_and_identify(const std::string& path) {
   if (!status_if_syncable(path)) return std::nullopt;
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const Descriptor file(open_undelegated(path, O_RDONLY | O_NONBLOCK));
   const std::optional<Status> status = file ? cached_status_of(file.get()) : std::nullopt;
   if (!status) return std::nullopt;
   sync_file(file.get(), path);

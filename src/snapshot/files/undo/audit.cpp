@@ -90,7 +90,7 @@ class Audit {
     if (authorship_.was_resized_by_others(file, status)) return false;
     if (!authorship_.may_be_foreign(file, status)) return true;
     const Place place(journal_.reach(path));
-    const Descriptor opened(::open(place.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    const Descriptor opened(open_undelegated(place.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
     return !opened || !authorship_.examine(file, opened.get(), false).is_foreign;
   }
 

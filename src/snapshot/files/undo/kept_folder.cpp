@@ -47,7 +47,7 @@ void for_each_part(const std::vector<Extent>& extents, const std::function<void(
 Descriptor open_regular(const std::string& path) {
   const std::optional<Status> status = status_of(path);
   if (!status || !status->is_regular()) return {};
-  return Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  return Descriptor(open_undelegated(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
 }
 
 // False if the file system has no hard links. `name` is for the error.

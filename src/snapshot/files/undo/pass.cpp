@@ -296,6 +296,7 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
       rescue_.after_change(step, file.get());  // The part that was written is nobody else's.
       throw;
     }
+    if (journal_.is_networked()) drop_cached_pages(file.get());
     rescue_.after_change(step, file.get());
   });
   progress_.sync_later(path);

@@ -101,7 +101,7 @@ std::optional<Preview> Preview::after_undo(const History& history, const std::st
 }
 
 std::optional<Bytes> Preview::read(std::uint64_t offset, std::size_t size) const {
-  const Descriptor file(::open(place_.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const Descriptor file(open_undelegated(place_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
   if (!file) return std::nullopt;
   Bytes bytes = read_at(file.get(), offset, size, place_);
   if (history_ != nullptr) bytes.resize(size);  // The job may have cut it.
@@ -117,7 +117,7 @@ std::optional<Bytes> Preview::read(std::uint64_t offset, std::size_t size) const
 }
 
 std::uint64_t Preview::next_data(std::uint64_t offset) const {
-  const Descriptor file(::open(place_.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const Descriptor file(open_undelegated(place_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
   std::uint64_t next = next_data_in(file.get(), offset);
   for (const Step* step : old_bytes_) {
     const std::uint64_t start = std::get<OldBytes>(step->entry).offset;

@@ -123,7 +123,7 @@ bool is_core_dump(const std::string& path) {
   const Place place(path);
   const std::optional<Status> status = place.status();
   if (!status || !status->is_regular() || status->attributes.owner != ::geteuid()) return false;
-  const Descriptor file(::open(place.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const Descriptor file(open_undelegated(place.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
   Elf64_Ehdr header{};
   return ::read(file.get(), &header, sizeof header) == sizeof header &&
          std::memcmp(&header.e_ident[0], ELFMAG, SELFMAG) == 0 && header.e_type == ET_CORE;
@@ -149,7 +149,7 @@ void move_core_dumps_out_of(const Place& folder) {
 
 Descriptor open_to_undo(int handle, const std::string& path, int access) {
   const std::string way = path_through(handle);
-  const auto open = [&] { return Descriptor(::open(way.c_str(), access | O_CLOEXEC)); };
+  const auto open = [&] { return Descriptor(open_undelegated(way, access)); };
   const mode_t mode = status_through(handle, path).attributes.mode & permission_bits;
   Descriptor file = open();
   if (!file && errno == EACCES && ::chmod(way.c_str(), mode | S_IRUSR | S_IWUSR) == 0) {
@@ -275,7 +275,9 @@ void make_folder_like(const Place& original, const Place& place) {
 }
 
 Status make_copy(int handle, const Place& place, std::uint64_t size) {
-  const Descriptor original = open_file(path_through(handle), O_RDONLY);
+  const std::string way = path_through(handle);
+  const Descriptor original(open_undelegated(way, O_RDONLY));
+  if (!original) throw_system_error("open " + shown(way));
   const Status status = status_through(original.get(), place.name());
   const Descriptor copy = create_with_layout_of(original.get(), place);
   copy_flags(original.get(), copy.get());
@@ -283,6 +285,7 @@ Status make_copy(int handle, const Place& place, std::uint64_t size) {
   copy_extended_attributes(original.get(), copy.get());
   set_attributes(copy.get(), status.attributes, place.name());
   sync_file(copy.get(), place.name());
+  if (is_networked(way)) drop_cached_pages(copy.get());
   set_modified(copy.get(), status.stamp.modified_ns);
   return status_through(copy.get(), place.name());
 }
