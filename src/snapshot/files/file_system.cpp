@@ -17,10 +17,10 @@
 #include <cstring>
 #include <filesystem>
 #include <map>
-#include <memory>
 #include <random>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/listed_folders.hpp"
 #include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
@@ -327,8 +327,16 @@ std::optional<std::string> read_link(const std::string& path) {
   return std::string(target.data(), size);
 }
 
+FolderStream open_to_list(const std::string& folder) {
+  const auto close = [](DIR* stream) {
+    note_listing(::dirfd(stream));
+    ::closedir(stream);
+  };
+  return {::opendir(ShortPath(folder).c_str()), close};
+}
+
 std::vector<std::string> list_folder(const std::string& folder) {
-  const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(folder.c_str()), ::closedir);
+  const FolderStream stream = open_to_list(folder);
   if (!stream && (errno == ENOENT || errno == ENOTDIR || errno == ESTALE)) return {};
   if (!stream) throw_system_error("list " + shown(folder));
   return list_folder(stream.get(), folder);

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -166,6 +167,9 @@ enum class Caching : std::uint8_t {
 // For a message: such a path, or one that starts so, by the name that it has now. Keeps errno.
 [[nodiscard]] std::string shown(std::string_view path);
 [[nodiscard]] std::optional<std::string> read_link(const std::string& path);
+// Open the job's folders only by this, which notes the listing as it closes (listed_folders.hpp).
+using FolderStream = std::unique_ptr<DIR, void (*)(DIR*)>;
+[[nodiscard]] FolderStream open_to_list(const std::string& folder);
 // Empty if there is no such folder.
 [[nodiscard]] std::vector<std::string> list_folder(const std::string& folder);
 // The rest of an open one. `folder` is for the error.

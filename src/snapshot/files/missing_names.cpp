@@ -8,6 +8,7 @@
 
 #include "base/checksum.hpp"
 #include "snapshot/files/file_system.hpp"
+#include "snapshot/files/listed_folders.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -20,20 +21,25 @@ void MissingNames::doubt_all_on(std::uint64_t device) {
   refreshed_.clear();
 }
 
+bool MissingNames::has_doubts() const { return !doubted_devices_.empty() || has_noted_listings(); }
+
 void MissingNames::refresh(const std::string& path) const {
   constexpr std::size_t refreshed_max = 1 << 20;  // To forget a name only costs another look.
-  if (doubted_devices_.empty()) return;
+  if (!has_doubts()) return;
   if (refreshed_.size() > refreshed_max) refreshed_.clear();
   for (std::size_t slash = path.find('/'), next = 0; slash != path.npos; slash = next) {
     next = path.find('/', slash + 1);
     const std::string above = path.substr(0, slash + 1);
     const std::optional<Status> folder = cached_status_of(above);
     if (!folder) return;
-    if (!doubted_devices_.contains(folder->id.device)) continue;
+    const bool is_doubted = doubted_devices_.contains(folder->id.device);
+    const std::uint64_t listings = count_listings_of(folder->id);
+    if (!is_doubted && listings == 0) continue;
     const std::string entry = path.substr(0, next);
-    const std::string key =
-        fmt::format("{} {} {}", folder->id.device, folder->id.inode, entry.substr(slash));
+    const std::string key = fmt::format("{} {} {} {}", folder->id.device, folder->id.inode,
+                                        listings, entry.substr(slash));
     if (!refreshed_.insert(checksum(std::as_bytes(std::span(key)))).second) continue;
+    if (!is_doubted && !read_link(entry) && errno == ENOENT) continue;  // No listing has had it.
     const bool is_link = status_of(entry).value_or(Status()).is_symbolic_link();
     if (const std::optional<std::string> target = is_link ? read_link(entry) : std::nullopt)
       refresh(target->starts_with('/') ? *target : above + *target);
@@ -41,7 +47,7 @@ void MissingNames::refresh(const std::string& path) const {
 }
 
 bool MissingNames::is_any_in(std::string_view path) const {
-  if (!doubted_devices_.empty()) return true;
+  if (has_doubts()) return true;
   return std::ranges::any_of(path | std::views::split('/'), [this](const auto& name) {
     return hashes_.contains(std::hash<std::string_view>()({name.begin(), name.end()}));
   });

@@ -8,7 +8,8 @@
 
 namespace tocsin::snapshot::files {
 
-// The names of which this node's cache may be wrong because of a rollback (undo/cached_paths.hpp).
+// The names of which this node's cache may be wrong because of a rollback (undo/cached_paths.hpp),
+// or because Tocsin has listed their folder (listed_folders.hpp).
 class MissingNames {
  public:
   // An undo has taken `path` away, and this node has looked it up since. It goes on believing that
@@ -18,6 +19,7 @@ class MissingNames {
   // Other nodes may have changed any name on that file system.
   void doubt_all_on(std::uint64_t device);
 
+  // Listings do not count.
   [[nodiscard]] bool is_empty() const { return hashes_.empty() && doubted_devices_.empty(); }
   [[nodiscard]] bool is_any_in(std::string_view path) const;
   // Before a look at `path`. Has the file server asked for each name in it that is still in doubt.
@@ -27,10 +29,12 @@ class MissingNames {
   [[nodiscard]] bool look_again(const std::string& path) const;
 
  private:
+  [[nodiscard]] bool has_doubts() const;
+
   // Of the last names alone, since a call's path may be relative, and cannot be resolved.
   std::unordered_set<std::size_t> hashes_;
   std::set<std::uint64_t> doubted_devices_;
-  // A hash of each name that is no longer in doubt, and of its folder's inode.
+  // A hash of each name that is no longer in doubt, with its folder's inode and count of listings.
   mutable std::unordered_set<std::uint64_t> refreshed_;
 };
 

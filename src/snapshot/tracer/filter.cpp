@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/unwatched.hpp"
+#include "snapshot/files/listed_folders.hpp"
 #include "snapshot/image/call_timeout.hpp"
 #include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/image/offset_use.hpp"
@@ -132,8 +133,11 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   };
   // These show where symbolic links lead (recording/lookup.hpp).
   trap_unless_marked({SYS_chdir, SYS_readlink, SYS_readlinkat});
-  // These show which files are missing, which only a resume compares.
-  if (settings.durable) {
+  // On NFS, no look-up may be answered from a listing by the tracer (files/listed_folders.hpp).
+  const bool may_use_nfs = has_nfs_client();
+  if (may_use_nfs) trap_unless_marked({SYS_execve, SYS_execveat});
+  // These also show which files are missing, which only a resume compares.
+  if (settings.durable || may_use_nfs) {
     trap_unless_marked({SYS_stat, SYS_lstat, SYS_access, SYS_faccessat, image::faccessat2_number});
     // The C library makes its `fstat` from these two, with AT_EMPTY_PATH.
     for (const auto& [number, flags] : {std::pair{SYS_newfstatat, 3}, std::pair{SYS_statx, 2}}) {

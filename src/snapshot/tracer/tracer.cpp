@@ -11,6 +11,7 @@
 #include "base/unwatched.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/listed_folders.hpp"
 #include "snapshot/image/hidden_links.hpp"
 #include "snapshot/image/inspection.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
@@ -132,7 +133,8 @@ void Tracer::on_trap(pid_t thread) {
     return resume_until_return(thread);
   if (may_have_seen_sigterm(thread)) return void(::kill(thread, SIGKILL));
   const std::optional<unsigned long> data = event_data_of(thread);
-  if (data && *data != foreign_call && extra_traps().lookups && fails_lookup(thread)) return;
+  const bool checks_lookups = extra_traps().lookups || has_noted_listings();
+  if (data && *data != foreign_call && checks_lookups && fails_lookup(thread)) return;
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;

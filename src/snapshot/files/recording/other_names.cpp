@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <memory>
 #include <ranges>
 
 namespace tocsin::snapshot::files {
@@ -60,7 +59,7 @@ class Searcher {
   std::optional<std::string> search_in(const std::string& folder, const std::string& searched) {
     const std::optional<Status> status = status_of(folder);
     if (!status || !status->is_folder() || status->id.device != id_.device) return std::nullopt;
-    const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(folder.c_str()), ::closedir);
+    const FolderStream stream = open_to_list(folder);
     for (const dirent* entry = nullptr;
          stream && budget_ > 0 && (entry = ::readdir(stream.get())) != nullptr; --budget_) {
       const std::string_view name = entry->d_name;

@@ -5,7 +5,6 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
-#include <memory>
 #include <unordered_map>
 
 #include "base/checksum.hpp"
@@ -90,8 +89,7 @@ void add_to_list(const Journal& journal, std::vector<Order> renewed) {
 }  // namespace
 
 std::vector<FolderEntry> read_entries(const std::string& folder) {
-  const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(ShortPath(folder).c_str()),
-                                                   ::closedir);
+  const FolderStream stream = open_to_list(folder);
   if (!stream) return {};
   std::vector<FolderEntry> entries;
   while (const dirent* entry = (errno = 0, ::readdir(stream.get()))) {
