@@ -13,6 +13,7 @@ void throw_system_error(std::string_view action) {
   if (code == EMFILE)
     throw OutOfDescriptors(text + "\n  Raise the limit on file descriptors with `ulimit -n`.");
   if (code == ENOSPC || code == EDQUOT) throw NoRoom(text);
+  if (code == ESTALE) throw StaleHandle(text);
   if (code == EFBIG) text += "\n  Raise the limit on the size of files with `ulimit -f`.";
   throw Error(text);
 }

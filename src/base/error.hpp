@@ -25,6 +25,13 @@ class NoRoom : public Error {
   using Error::Error;
 };
 
+// ESTALE: an NFS server does not know a file. Either it has been removed, or its whole export is
+// missing, as during a failover.
+class StaleHandle : public Error {
+ public:
+  using Error::Error;
+};
+
 // Throws Error("cannot <action>: <description of errno>").
 [[noreturn]] void throw_system_error(std::string_view action);
 

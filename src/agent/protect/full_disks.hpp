@@ -24,7 +24,8 @@ class FullDisks {
                                                std::uint64_t version);
 
  private:
-  [[nodiscard]] Verdict on_lost_writes(const std::string& path, std::uint64_t version);
+  [[nodiscard]] Verdict on_lost_writes(const snapshot::files::OutOfRoom& news,
+                                       std::uint64_t version);
 
   const AgentContext& context_;
   WaitRegistry::Registration wait_;

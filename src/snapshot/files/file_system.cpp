@@ -22,6 +22,8 @@
 #include "base/checksum.hpp"
 #include "snapshot/files/listed_folders.hpp"
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/stale_handles.hpp"
+#include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -318,6 +320,15 @@ std::string shown(std::string_view path) {
   return name;
 }
 
+std::string last_name_of(const std::string& path) {
+  std::string name = shown(path);
+  if (name.starts_with("/proc/")) name = read_link(name).value_or(name);
+  const std::string_view suffix = image::deleted_suffix;
+  const std::size_t at = (name + '/').rfind(fmt::format("{}/", suffix));
+  if (path.starts_with("/proc/") && at != name.npos) name.erase(at, suffix.size());
+  return name;
+}
+
 std::optional<std::string> read_link(const std::string& path) {
   std::array<char, PATH_MAX> target;
   const ShortPath link(path);
@@ -336,10 +347,13 @@ FolderStream open_to_list(const std::string& folder) {
 }
 
 std::vector<std::string> list_folder(const std::string& folder) {
-  const FolderStream stream = open_to_list(folder);
-  if (!stream && (errno == ENOENT || errno == ENOTDIR || errno == ESTALE)) return {};
-  if (!stream) throw_system_error("list " + shown(folder));
-  return list_folder(stream.get(), folder);
+  std::vector<std::string> names;
+  with_room(folder, [&] {
+    const FolderStream stream = open_to_list(folder);
+    if (!stream && !has_failed_as_removed(folder)) throw_system_error("list " + shown(folder));
+    if (stream) names = list_folder(stream.get(), folder);
+  });
+  return names;
 }
 
 std::vector<std::string> list_folder(DIR* stream, std::string_view folder) {
@@ -348,7 +362,8 @@ std::vector<std::string> list_folder(DIR* stream, std::string_view folder) {
     const std::string_view name = entry->d_name;
     if (name != "." && name != "..") names.emplace_back(name);
   }
-  if (errno != 0 && errno != ENOENT && errno != ESTALE) throw_system_error("list " + shown(folder));
+  if (errno != 0 && !has_failed_as_removed(path_through(::dirfd(stream))))
+    throw_system_error("list " + shown(folder));
   return names;
 }
 
@@ -410,11 +425,25 @@ void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view p
   }
 }
 
-void sync_file(int file, std::string_view path) {
-  // EINVAL: this file system has nothing to sync for such a file. The others: it has been removed.
-  if (::fsync(file) != 0 && errno != EINVAL && errno != ESTALE && errno != ENOENT) {
+void sync_written(int file, std::string_view path) {
+  // EINVAL: this file system has nothing to sync for such a file. ENOENT: it has been removed.
+  if (::fsync(file) != 0 && errno != EINVAL && errno != ENOENT)
     throw_system_error("sync " + shown(path));
-  }
+}
+
+void sync_file(int file, std::string_view path) try {
+  sync_written(file, path);
+} catch (const StaleHandle&) {
+  if (!is_gone_from_server(path_through(file))) throw;
+}
+
+Descriptor open_for_sync(const std::string& path, int flags) {
+  const auto open = [&](int access) {
+    return with_retries([&] { return open_undelegated(path, access | flags | O_NONBLOCK); });
+  };
+  Descriptor file(open(O_RDONLY));
+  if (!file && errno == EACCES && (flags & O_DIRECTORY) == 0) file.reset(open(O_WRONLY));
+  return file;
 }
 
 void drop_cached_pages(int file) { ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED); }
@@ -431,16 +460,15 @@ void sync_file_system_of(std::string path) {
 void sync_path(const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
   if (status ? !(status->is_regular() || status->is_folder()) : is_lasting(errno)) return;
-  const auto open = [&](int access) {
-    return with_retries([&] { return open_undelegated(path, access | O_NONBLOCK); });
-  };
-  Descriptor file(open(O_RDONLY));
-  if (!file && errno == EACCES && status && status->is_regular()) file.reset(open(O_WRONLY));
+  const Descriptor file = open_for_sync(path, status && status->is_folder() ? O_DIRECTORY : 0);
   if (file) return sync_file(file.get(), path);
   if (is_absence(errno)) return;
   if (errno == ESTALE) {
     // The NFS server may no longer have the file. `path` can be a link in /proc, so follow it.
-    if (!query(AT_FDCWD, ShortPath(path).c_str(), AT_STATX_FORCE_SYNC) && errno == ESTALE) return;
+    if (!query(AT_FDCWD, ShortPath(path).c_str(), AT_STATX_FORCE_SYNC) && errno == ESTALE) {
+      if (has_failed_as_removed(path)) return;
+      throw_system_error("sync " + shown(path));
+    }
   } else if (!is_lasting(errno) && errno != EWOULDBLOCK) {
     throw_system_error("sync " + shown(path));
   }

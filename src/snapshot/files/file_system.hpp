@@ -166,6 +166,8 @@ enum class Caching : std::uint8_t {
 [[nodiscard]] std::string path_through(int file);
 // For a message: such a path, or one that starts so, by the name that it has now. Keeps errno.
 [[nodiscard]] std::string shown(std::string_view path);
+// The same for any process's descriptor, without the kernel's suffix for a name that it has lost.
+[[nodiscard]] std::string last_name_of(const std::string& path);
 [[nodiscard]] std::optional<std::string> read_link(const std::string& path);
 // Open the job's folders only by this, which notes the listing as it closes (listed_folders.hpp).
 using FolderStream = std::unique_ptr<DIR, void (*)(DIR*)>;
@@ -192,7 +194,11 @@ void make_private_folder(const std::string& path);
 // The first offset from `offset` on that is not in a hole. UINT64_MAX if there is none.
 [[nodiscard]] std::uint64_t next_data_in(int file, std::uint64_t offset);
 void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path);
+// The first passes over a file that is gone from its server. The second throws StaleHandle.
 void sync_file(int file, std::string_view path);
+void sync_written(int file, std::string_view path);
+// Opens `path` in any way that its mode allows. Closed, with errno set, if there is none.
+[[nodiscard]] Descriptor open_for_sync(const std::string& path, int flags);
 // For one of the job's files that Tocsin has written and synced. See `open_undelegated` for why.
 void drop_cached_pages(int file);
 // Syncs the regular file or the folder at `path`, if there is one that can be read.

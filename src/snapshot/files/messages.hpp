@@ -422,8 +422,11 @@ struct OutOfRoom {
   Event event = Event::wait_began;
   std::string path;
   std::uint64_t held_bytes = 0;  // With `gave_up`: the room that undo records take on that disk.
+  bool is_stale = false;         // The disk is not full, but missing from its server's exports.
 
-  static auto fields(auto& self) { return std::tie(self.event, self.path, self.held_bytes); }
+  static auto fields(auto& self) {
+    return std::tie(self.event, self.path, self.held_bytes, self.is_stale);
+  }
 };
 
 // Bytes that an undo has taken out of the file at `path`, or that file itself.

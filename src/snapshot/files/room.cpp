@@ -8,6 +8,7 @@
 
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/stale_handles.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -50,8 +51,11 @@ std::string known_to_user(const std::string& path) {
 
 void set_room_policy(RoomPolicy policy) { waits().policy = std::move(policy); }
 
-RoomWait::RoomWait(const std::string& path) : path_(known_to_user(path)) {
-  if (waits().count++ == 0) waits().policy.report({OutOfRoom::Event::wait_began, path_});
+RoomWait::RoomWait(const std::string& path, Outage outage)
+    : path_(known_to_user(path)), is_stale_(outage == Outage::missing_export) {
+  if (waits().count++ == 0)
+    waits().policy.report(
+        {.event = OutOfRoom::Event::wait_began, .path = path_, .is_stale = is_stale_});
 }
 
 RoomWait::~RoomWait() {
@@ -62,16 +66,23 @@ bool RoomWait::gives_up() const {
   RoomPolicy& policy = waits().policy;
   if (Clock::now() - began_ < policy.patience) return false;
   policy.patience = {};  // The job is over, so nothing else is worth waiting for.
-  policy.report({OutOfRoom::Event::gave_up, path_});
+  policy.report({.event = OutOfRoom::Event::gave_up, .path = path_, .is_stale = is_stale_});
   return true;
 }
 
 void with_room(const std::string& path, const std::function<void()>& action) {
+  // The export may have come back just after the failure, so that alone is no reason to give up.
+  constexpr int stale_tries_max = 3;
+  int stale_tries = 0;
   for (std::optional<RoomWait> wait;; std::this_thread::sleep_for(room_retry_interval)) {
     try {
       return action();
     } catch (const NoRoom&) {
       if (!wait) wait.emplace(path);
+      if (waits().policy.is_ending() || wait->gives_up()) throw;
+    } catch (const StaleHandle&) {
+      if (!is_export_missing(path) && ++stale_tries == stale_tries_max) throw;
+      if (!wait) wait.emplace(path, Outage::missing_export);
       if (waits().policy.is_ending() || wait->gives_up()) throw;
     }
   }
@@ -86,9 +97,11 @@ bool has_room_beside(const std::string& path) {
   }
 }
 
-void recover_lost_writes(const std::string& path) {
-  with_room(path, [&] { probe_beside(path); });
-  waits().policy.report({OutOfRoom::Event::lost_writes, shown(path)});
+void recover_lost_writes(const std::string& path, Outage outage) {
+  const bool is_stale = outage == Outage::missing_export;
+  is_stale ? await_export(path) : with_room(path, [&] { probe_beside(path); });
+  waits().policy.report(
+      {.event = OutOfRoom::Event::lost_writes, .path = shown(path), .is_stale = is_stale});
 }
 
 }  // namespace tocsin::snapshot::files

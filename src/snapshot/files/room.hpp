@@ -1,6 +1,7 @@
 // A full disk, or a quota that is used up, makes a protected job wait for room, and fail if none
 // comes within --outage-timeout. This is that wait, for the tracer's own writes and for the
-// program's (tracer/room_waits.hpp). See journal/full-disks.md.
+// program's (tracer/room_waits.hpp). See journal/full-disks.md. An export that is missing from its
+// NFS server is waited for likewise (stale_handles.hpp).
 #pragma once
 
 #include <functional>
@@ -12,6 +13,9 @@
 namespace tocsin::snapshot::files {
 
 inline constexpr Duration room_retry_interval = 100ms;
+
+// Why a write has failed, and may succeed later.
+enum class Outage : bool { full_disk, missing_export };
 
 struct RoomPolicy {
   Duration patience{};
@@ -27,7 +31,7 @@ void set_room_policy(RoomPolicy policy);
 class RoomWait {
  public:
   // `path` is the file for which there is no room.
-  explicit RoomWait(const std::string& path);
+  explicit RoomWait(const std::string& path, Outage outage = Outage::full_disk);
   RoomWait(const RoomWait&) = delete;
   ~RoomWait();
 
@@ -36,11 +40,13 @@ class RoomWait {
 
  private:
   std::string path_;
+  bool is_stale_;
   Instant began_ = Clock::now();
 };
 
-// Runs `action`, which writes `path`, again and again for as long as it throws NoRoom. The tracer
-// does nothing else meanwhile, as when a file server stalls. Throws NoRoom if it gives up.
+// Runs `action`, which writes `path`, again and again for as long as it throws NoRoom, or
+// StaleHandle while the export is missing. The tracer does nothing else meanwhile, as when a file
+// server stalls. Throws that error if it gives up.
 //
 // A file server may refuse data only when it is synced, and the client then drops that data. So an
 // action that syncs must also do the writing.
@@ -50,9 +56,9 @@ void with_room(const std::string& path, const std::function<void()>& action);
 // does not show.
 [[nodiscard]] bool has_room_beside(const std::string& path);
 
-// For data that the job has written to `path`, and that a full disk has lost afterwards. Only a
+// For data that the job has written to `path`, and that an outage has lost afterwards. Only a
 // rollback writes it again, so this waits for room and then asks the agent for one. Throws NoRoom
 // if it gives up.
-void recover_lost_writes(const std::string& path);
+void recover_lost_writes(const std::string& path, Outage outage = Outage::full_disk);
 
 }  // namespace tocsin::snapshot::files

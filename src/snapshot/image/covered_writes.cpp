@@ -208,6 +208,7 @@ long complete(const Write& write, long result) {
     ask_tracer({.descriptor = write.descriptor, .trouble = GrantQuery::Trouble::no_room});
     return write.run(0);
   }
+  if (result == -ESTALE) return write.run(0);
   if (result <= 0 || is_at_size_limit(write.descriptor)) return result;
   Write rest{write.descriptor, write.bytes + result, write.size - result};
   if (write.offset) rest.offset = *write.offset + result;

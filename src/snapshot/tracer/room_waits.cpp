@@ -11,6 +11,7 @@
 
 #include "base/overloaded.hpp"
 #include "snapshot/family/remote.hpp"
+#include "snapshot/files/recording/lost_writes.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/tracer/detours.hpp"
 
@@ -61,22 +62,6 @@ std::optional<std::string> file_needing_room(const change::Change& change) {
           [](const auto& other) -> File { return other.file; },
       },
       change);
-}
-
-std::string path_of(const std::string& file) {
-  return file.starts_with("/proc/") ? read_link(file).value_or(file) : file;
-}
-
-// A cgroup's files give ENOSPC for other reasons. And a rank writes its image to a nameless file of
-// the agent's, which deals with a lack of room itself.
-bool is_programs_file(const std::string& file) {
-  const std::string path = path_of(file);
-  if (is_kernel_interface(path) || path.starts_with("/memfd:")) return false;
-  const std::optional<Status> status = cached_status_of(file);
-  if (!status || status->links > 0) return true;
-  return std::ranges::none_of(descriptors_of(::getppid()), [&](const std::string& agents) {
-    return cached_status_of(agents).value_or(Status()).id == status->id;
-  });
 }
 
 // To write the rest would raise SIGXFSZ.
@@ -146,6 +131,11 @@ bool RoomWaits::on_returned(pid_t thread, const user_regs_struct& registers) {
   const Call& call = returned.mapped();
   const auto result = static_cast<long>(registers.rax);
   if (result == -ENOSPC || result == -EDQUOT) return on_no_room(thread, call, registers);
+  if (result == -ESTALE && (call.is_write || is_any_of(registers, {SYS_fsync, SYS_fdatasync})) &&
+      may_have_lost_writes(call.file)) {
+    recover_lost_writes(last_name_of(call.file), Outage::missing_export);
+    return false;
+  }
 
   const auto wait = waits_.find(thread);
   if (wait != waits_.end() && wait->second.number == registers.orig_rax &&
@@ -161,7 +151,7 @@ bool RoomWaits::on_returned(pid_t thread, const user_regs_struct& registers) {
 
 bool RoomWaits::on_no_room(pid_t thread, const Call& call, const user_regs_struct& registers) {
   if (!is_programs_file(call.file)) return true;
-  const std::string path = path_of(call.file);
+  const std::string path = last_name_of(call.file);
   // A disk with room refuses these too if they ask for too much, and programs then do without.
   const bool may_ask_too_much =
       is_any_of(registers, {SYS_fallocate, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr});
@@ -206,7 +196,7 @@ bool RoomWaits::on_rest_written(pid_t thread, const Call& call, long result) {
     // Another process has appended to the file in between, so the write has been torn in two.
     if (!has_offset(write.registers) &&
         offset_of_descriptor(thread, write.registers) != write.offset) {
-      recover_lost_writes(path_of(call.file));
+      recover_lost_writes(last_name_of(call.file));
       return false;
     }
     if (write.registers.rax < write.size && aim_at_rest(thread, write.registers)) return true;

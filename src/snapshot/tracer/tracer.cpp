@@ -160,6 +160,7 @@ void Tracer::on_trap(pid_t thread) {
     // It only looks, or the process has added a filter of its own.
     if (watched == calls.end()) return resume(thread);
     if (watched->number == SYS_getdents64) {
+      recorder_.contents().unrecorded().let_go_of_hidden();
       if (!ordered_listings_.on_call(thread, r) && families_.view_for_listing(thread, r))
         leave_room_for_pids(thread, r);
       return resume_until_return(thread);

@@ -10,6 +10,7 @@
 
 #include "base/mark_file.hpp"
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/stale_handles.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -164,6 +165,7 @@ std::uint64_t Journal::tick() {
   const std::optional<Status> status = clock_ ? status_of(clock_.get()) : std::nullopt;
   if (!status) {
     const int error = errno;
+    clock_.reset();  // A stale handle stays so, even once the export is back.
     check_fence();
     errno = error;
     throw_system_error("read " + name_of(path));
@@ -215,9 +217,12 @@ bool Journal::is_fenced(const std::string& writer) const {
   const std::string path = fence_path(writer);
   // To open it with O_PATH asks no server.
   const int access = caching_ == Caching::close_to_open ? O_RDONLY : O_PATH;
-  const Descriptor file(::open(path.c_str(), access | O_CLOEXEC));
-  const std::optional<Status> status = file ? status_of(file.get()) : std::nullopt;
-  if (!status && errno != ENOENT && errno != ESTALE) throw_system_error("read " + name_of(path));
+  std::optional<Status> status;
+  with_room(path, [&] {
+    const Descriptor file(::open(path.c_str(), access | O_CLOEXEC));
+    status = file ? status_of(file.get()) : std::nullopt;
+    if (!status && !has_failed_as_removed(path)) throw_system_error("read " + name_of(path));
+  });
   return !status || status->stamp.size > 0;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/stale_handles.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -36,8 +37,8 @@ void remove_entry(const std::string& path) {
 std::optional<JournalFolder> JournalFolder::open_private(std::string name) {
   Descriptor handle(::open(name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   if (!handle) {
-    constexpr std::array absent{ENOENT, ENOTDIR, ELOOP, EACCES, ESTALE};
-    if (std::ranges::count(absent, errno) == 0) throw_system_error("open " + name);
+    if (errno != ELOOP && errno != EACCES && !has_failed_as_removed(name))
+      throw_system_error("open " + name);
     return std::nullopt;
   }
   JournalFolder folder(std::move(name), std::move(handle));

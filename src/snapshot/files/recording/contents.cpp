@@ -142,7 +142,7 @@ void Contents::before_mapping(const change::Map& map) {
     return;
   }
   FileId id;
-  File* state = continue_burst(map.file, id);
+  File* state = continue_burst(map.file, id, Cause::mapping);
   if (state == nullptr) return;
   save(id, {0, state->first_size});
   state->is_mapped = true;
@@ -183,6 +183,12 @@ void Contents::on_brought_in(const std::string& file) {
     state->hashes.on_brought_in(state->held(), inode_state_of(*status));
   }
   end_burst_if_idle(id);
+}
+
+void Contents::before_losing_name(const std::string& path) {
+  if (unrecorded_.is_empty()) return;
+  const Status status = cached_status_of(path).value_or(Status());
+  status.is_folder() ? unrecorded_.let_go_of_hidden() : unrecorded_.let_go_of(status.id);
 }
 
 void Contents::let_go_of(FileId id, const std::string& path) {
@@ -237,7 +243,12 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
     end_burst(id);
     if (status->stamp != state.left.stamp) ++state.interruption_count;
   }
-  return start_burst(file, id, cause);
+  File* started = start_burst(file, id, cause);
+  if (started == nullptr && file.starts_with("/proc/")) {
+    using enum UnrecordedWrites::Way;
+    unrecorded_.before_write(file, *status, cause == Cause::mapping ? mapping : call);
+  }
+  return started;
 }
 
 Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause cause) {
@@ -337,14 +348,16 @@ void Contents::end_burst_if_idle(FileId id) {
 }
 
 // Each name of a file may have a cache of its own.
-void Contents::flush(File& file) try {
+void Contents::flush(File& file) {
   if (!file.journal->is_networked() || !file.has_written) return;
   const std::string way = path_through(file.handle.get());
-  if (!file.opened || shown(path_through(file.opened.get())) != shown(way)) sync_path(way);
-  if (file.opened) sync_file(file.opened.get(), file.path);
-} catch (const NoRoom&) {
+  const std::optional<Outage> outage = find_loss(way, [&] {
+    if (!file.opened || shown(path_through(file.opened.get())) != shown(way)) sync_path(way);
+    if (file.opened) sync_written(file.opened.get(), file.path);
+  });
+  if (!outage) return;
   file.hashes.before_unseen_changes(file.held());  // The server may have any part of a write.
-  recover_lost_writes(file.path);
+  recover_lost_writes(file.path, *outage);
   // The file is now shorter than this node's writes have made it, and that is nobody else's doing.
   if (const auto status = status_of(file.handle.get())) file.left = inode_state_of(*status);
 }
@@ -370,10 +383,12 @@ void Contents::end_idle_bursts(Instant now) {
   for (const FileId id : std::set(bursting_)) {
     if (files_.at(id).last_write <= now - idle_time) end_burst_if_idle(id);
   }
+  unrecorded_.let_go_of_idle(now - idle_time);
 }
 
 void Contents::flush_open_bursts() {
   for (const FileId id : bursting_) flush(files_.at(id));
+  unrecorded_.flush();
 }
 
 std::map<FileId, ChangedRanges> Contents::changed_ranges() const {
@@ -394,6 +409,8 @@ std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {
       mapped.emplace(id.inode, Mapped{open_file(path_through(file.handle.get()), O_PATH)});
     end_burst(id);
   }
+  for (auto& [id, handle] : unrecorded_.take_mapped())
+    mapped.emplace(id.inode, Mapped{std::move(handle)});
   grants_.end_version();
   files_.clear();
   has_met_moved_file_ = false;

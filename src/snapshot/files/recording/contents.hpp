@@ -9,6 +9,7 @@
 #include "snapshot/files/recording/changed_ranges.hpp"
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/grants.hpp"
+#include "snapshot/files/recording/lost_writes.hpp"
 #include "snapshot/files/recording/target.hpp"
 #include "snapshot/files/recording/write_hashes.hpp"
 
@@ -49,6 +50,7 @@ class Contents {
   // Call it every `Grants::collect_interval` while there are grants.
   void collect_covered_writes();
   [[nodiscard]] Grants& grants() { return grants_; }
+  [[nodiscard]] UnrecordedWrites& unrecorded() { return unrecorded_; }
   // Saves the whole file, whose burst then lasts until `end_all`. For a mapping that is read-only
   // that is put off until some shared mapping is made writable, so that any change is another's.
   void before_mapping(const change::Map& map);
@@ -57,6 +59,8 @@ class Contents {
   void before_removal(const std::string& file);
   // Records what the file is like now, so that it can be told from somebody else's by any name.
   void identify(const std::string& file);
+  // For any `path` that a call may remove or replace, even an ignored one.
+  void before_losing_name(const std::string& path);
   // For a name that is about to be removed. FUSE would only hide it while the file is open here.
   void let_go_of(FileId id, const std::string& path);
   // Before a folder is removed, this waits for other nodes to let go of its files.
@@ -69,7 +73,7 @@ class Contents {
   [[nodiscard]] const std::string& path_of(FileId id) const { return files_.at(id).path; }
   // Whether this node has made the file since the cut, and has seen nobody else change it.
   [[nodiscard]] bool is_new(const Target& target) const;
-  [[nodiscard]] bool has_bursts() const { return !bursting_.empty(); }
+  [[nodiscard]] bool has_bursts() const { return !bursting_.empty() || !unrecorded_.is_empty(); }
   void end_idle_bursts(Instant now);
   // Writes back what a file server lacks of the bursts that are not idle, such as of mapped files.
   void flush_open_bursts();
@@ -110,6 +114,7 @@ class Contents {
   // Why a burst starts.
   enum class Cause {
     write,
+    mapping,
     creation,  // The call that has made the file still has its name locked.
     naming,    // The file only gains or loses a name, and the burst ends at once.
   };
@@ -130,6 +135,7 @@ class Contents {
   std::set<FileId> own_output_;  // What mpiexec's output is redirected to. It is not rolled back.
   std::map<FileId, File> files_;
   std::set<FileId> bursting_;
+  UnrecordedWrites unrecorded_;
   Grants grants_{{.on_written = std::bind_front(&Contents::on_covered_write, this),
                   .on_ended = std::bind_front(&Contents::after_grant, this)}};
   std::map<FileId, Descriptor> mapped_read_only_;

@@ -106,12 +106,7 @@ std::optional<Target> find_again(int handle, FileId id, Journal& journal, Journa
 
 std::optional<Descriptor> open_to_sync(const Target& target) {
   if (target.is_removed || !target.journal->is_networked()) return Descriptor();
-  const auto open = [&](int access) {
-    return with_retries(
-        [&] { return open_undelegated(target.path, access | O_NOFOLLOW | O_NONBLOCK); });
-  };
-  Descriptor file(open(O_RDONLY));
-  if (!file && errno == EACCES) file.reset(open(O_WRONLY));
+  Descriptor file = open_for_sync(target.path, O_NOFOLLOW);
   const std::optional<Status> status = file ? cached_status_of(file.get()) : std::nullopt;
   if (!status || status->id != target.status.id) return std::nullopt;
   return file;

@@ -261,6 +261,8 @@ void Recorder::record(const change::Create& create, Call& call) {
 }
 
 void Recorder::record(const change::Remove& remove, Call& call) {
+  contents_.before_losing_name(remove.path);
+  if (remove.needs_folder && is_unwatched(remove.path)) contents_.await_hidden_files(remove.path);
   if (is_unwatched(remove.path) || !look_up(remove.path) || !start_call(remove.path, call)) return;
   record_removal(remove.path, call, Keep::a_link);
 }
@@ -354,6 +356,7 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   const std::optional<Status> moved = look_up(rename.path);
   const std::optional<Status> replaced = look_up(rename.to);
   if (!moved || (replaced ? replaced->id == moved->id : rename.exchanges)) return;
+  if (replaced) contents_.before_losing_name(rename.to);
   for (const auto& [folder, journal] : journals_.opened()) {
     if (!is_at_or_under(folder, rename.path) || !journal.is_at(folder)) continue;
     throw Error(fmt::format("it is renaming {}, which holds the job's undo records", rename.path));

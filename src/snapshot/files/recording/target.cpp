@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "snapshot/files/recording/lost_writes.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 
 namespace tocsin::snapshot::files {
@@ -10,19 +11,20 @@ namespace {
 
 bool is_descriptor(const std::string& file) { return file.starts_with("/proc/"); }
 
-// Returns if the process's own call will fail too. ESTALE: another node has removed the open file.
+// Returns if the process's own call will fail too, or another node has removed the open file.
 void throw_unless_shared(const std::string& file) {
   if (errno == EMFILE || errno == ENFILE || (errno == EACCES && is_descriptor(file))) {
     throw_system_error("examine " + file);
   }
-  if (!is_lasting(errno) && !(errno == ESTALE && is_descriptor(file))) {
-    throw LookupError(file, errno);
-  }
+  if (errno == ESTALE && is_descriptor(file)) return fail_call_if_stale(file);
+  if (!is_lasting(errno)) throw LookupError(file, errno);
 }
 
 bool has_no_name(int handle) {
   const std::optional<Status> status = status_of(handle);
-  return status ? status->links == 0 : errno == ESTALE;
+  if (status || errno != ESTALE) return status && status->links == 0;
+  fail_call_if_stale(path_through(handle));
+  return true;
 }
 
 // An undo that replaced the file under a link in the journal would leave its real name behind.
