@@ -24,6 +24,9 @@
 namespace tocsin::snapshot::files {
 
 inline constexpr std::uint64_t piece_size_max = 4096;
+// Up to this size, hashes alone are asked whether somebody has edited a file between two of the
+// job's writes. A larger file has to show that by its time. See recording/possible_edits.hpp.
+inline constexpr std::uint64_t small_file_size_max = 16 * piece_size_max;
 
 // Fills `out` with a write's bytes from `from` on, and returns how many there are.
 using ReadBytes = std::function<std::size_t(std::uint64_t from, std::span<std::byte> out)>;

@@ -120,6 +120,8 @@ void WriteLog::drop_folded_records() {
     const LogReader reader(path_);
     for (const auto& [key, old] : files_) {
       File& file = files[key] = {.folded_bytes = old.folded_bytes};
+      // An empty write stands for those that are dropped.
+      if (old.folded_bytes > 0) log.append(0, 0, Written{.file = key});
       for (const std::uint64_t offset : old.offsets)
         append(log, file, reader.record_at(offset).entry);
       if (old.done) append(log, file, *old.done);
@@ -139,7 +141,8 @@ std::map<FileKey, LoggedWrites> read_write_log(const std::string& undo_log) {
   const auto on_record = [&](Record record, std::uint64_t) {
     if (auto* write = std::get_if<Written>(&record.entry)) {
       LoggedWrites& file = files[write->file];
-      file.writes.push_back(std::move(*write));
+      file.lacks_overwritten |= write->size == 0;
+      if (write->size > 0) file.writes.push_back(std::move(*write));
       file.is_exact = is_final = false;
     } else if (const auto* done = std::get_if<WritesDone>(&record.entry)) {
       LoggedWrites& file = files[done->file];

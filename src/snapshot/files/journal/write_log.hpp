@@ -67,6 +67,8 @@ struct LoggedWrites {
   bool is_exact = false;
   // No later write can have started without leaving a record, whatever became of the node.
   bool is_final = false;
+  // Folded records have left the log, so `writes` no longer prove all that the file has held.
+  bool lacks_overwritten = false;
 };
 
 // A log that is missing or damaged gives what it can, none of it exact.

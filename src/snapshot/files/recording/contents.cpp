@@ -32,6 +32,16 @@ bool Contents::File::has_been_changed(const Status& now) const {
   return is_exact() && hashes.is_idle() && now.stamp != left.stamp;
 }
 
+Extent Contents::File::to_save_for(Extent write) const {
+  write.end = std::min(write.end, first_size);
+  if (saved.contains(write)) return {};
+  // Only a whole block can be compared with the hashes of other nodes' earlier writes.
+  const std::uint64_t unit = first_size <= small_file_size_max ? piece_size_max : block_size;
+  const std::uint64_t read_ahead = std::min(saved.run_before(write.begin), read_ahead_max);
+  const std::uint64_t end = std::max(write.end, write.begin + read_ahead) + unit - 1;
+  return {write.begin - write.begin % unit, std::min(end - end % unit, first_size)};
+}
+
 Contents::Contents(Journals& journals, std::function<void(Journal&, const std::string&)> on_burst)
     : journals_(journals), on_burst_(std::move(on_burst)) {
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
@@ -94,7 +104,8 @@ void Contents::grant(const std::string& file, pid_t process, image::GrantQuery& 
   const Grants::Terms terms{
       .file = id,
       .born_ns = state->hashes.file().born_ns,
-      .covered_from = state->first_size - state->saved.run_before(state->first_size)};
+      .covered_from = std::max(state->first_size - state->saved.run_before(state->first_size),
+                               state->hashes.edits().end())};
   grants_.grant(process, *state->journal, terms, query, [&] {
     state->has_written = true;
     state->last_write = Clock::now();
@@ -163,7 +174,7 @@ void Contents::before_removal(const std::string& file) {
   FileId id;
   File* state = continue_burst(file, id, Cause::naming);
   if (state == nullptr) return;
-  save(id, {0, state->first_size});
+  save(id, {0, UINT64_MAX});
   end_burst_if_idle(id);
 }
 
@@ -209,6 +220,12 @@ void Contents::await_hidden_files(const std::string& path) {
        Clock::now() < deadline && holds_only_hidden_files(path);) {
     std::this_thread::sleep_for(20ms);
   }
+}
+
+void Contents::before_revisit(const Status& status) {
+  const auto found = files_.find(status.id);
+  if (found != files_.end() && !found->second.is_exact())
+    found->second.hashes.edits().on_doubt(status.stamp.size);
 }
 
 void Contents::on_created(const std::string& file) {
@@ -294,8 +311,11 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
     state = {.generation = generation,
              .first_size = status.stamp.size,
              .hashes = WriteHashes({id.inode, status.born_ns})};
-  } else if (!state.journal->is_networked() && status.stamp != state.left.stamp) {
+  } else if (state.journal->is_networked()) {
+    state.hashes.edits().on_doubt(status.stamp.size);
+  } else if (status.stamp != state.left.stamp) {
     state.is_new = false;
+    state.hashes.edits().on_changed(status.stamp.size);
   }
   state.journal = target->journal;
   state.path = target->path;
@@ -317,12 +337,9 @@ void Contents::follow(File& file, Target& target) {
 
 void Contents::save(FileId id, Extent extent) {
   File& file = files_.at(id);
-  extent.end = std::min(extent.end, file.first_size);
-  if (file.saved.contains(extent)) return;
-  const std::uint64_t read_ahead = std::min(file.saved.run_before(extent.begin), read_ahead_max);
-  const std::uint64_t end = std::max(extent.end, extent.begin + read_ahead) + block_size - 1;
-  extent = {extent.begin - extent.begin % block_size,
-            std::min(end - end % block_size, file.first_size)};
+  std::vector<Extent> parts = file.hashes.edits().take(extent);
+  const Extent unsaved = file.to_save_for(extent);
+  if (parts.empty() && unsaved.end == 0) return;
 
   std::optional<Target> target = find_again(file.handle.get(), id, *file.journal, journals_);
   if (!target) return;
@@ -330,7 +347,11 @@ void Contents::save(FileId id, Extent extent) {
   // A close-to-open client drops its stale pages only when the file is opened anew.
   const Descriptor source(open_undelegated(path_through(file.handle.get()), O_RDONLY));
   if (!source) throw_system_error("read the old contents of " + target->path);
-  for (const Extent& part : file.saved.add(extent)) {
+  std::erase_if(parts, [&](Extent part) { return file.hashes.edits().is_own(source.get(), part); });
+  for (const Extent& part : parts)
+    file.saved.add({part.begin, std::min(part.end, file.first_size)});
+  std::ranges::copy(file.saved.add(unsaved), std::back_inserter(parts));
+  for (const Extent& part : parts) {
     for (std::uint64_t offset = part.begin; offset < part.end; offset += old_bytes_max) {
       const std::size_t size = std::min<std::uint64_t>(part.end - offset, old_bytes_max);
       Bytes bytes = read_at(source.get(), offset, size, target->path);

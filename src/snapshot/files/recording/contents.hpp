@@ -65,6 +65,8 @@ class Contents {
   void let_go_of(FileId id, const std::string& path);
   // Before a folder is removed, this waits for other nodes to let go of its files.
   void await_hidden_files(const std::string& path);
+  // The job is about to reach the file by its name again, to write or remove it.
+  void before_revisit(const Status& status);
   void on_created(const std::string& file);
   // For a new name of a file that has contents already, as after `link`.
   void on_brought_in(const std::string& file);
@@ -108,6 +110,8 @@ class Contents {
     [[nodiscard]] bool is_exact() const;
     // By another node or an outsider, since this node's last write.
     [[nodiscard]] bool has_been_changed(const Status& now) const;
+    // Empty if all the old bytes under `write` have been saved.
+    [[nodiscard]] Extent to_save_for(Extent write) const;
     [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get()}; }
   };
 

@@ -223,6 +223,7 @@ void Recorder::record(const change::Open& open, Call& call) {
                                       : changes                       ? look_up(open.file)
                                                                       : status_of(open.file);
   if (found && (!found->is_regular() || (open.flags & O_EXCL) != 0)) return;
+  if (found) contents_.before_revisit(*found);
   if (found && (open.flags & O_TRUNC) != 0) record(change::Truncate{open.file, 0}, call);
   if ((open.flags & O_CREAT) == 0) {
     // A node that has been fenced must not reach the copy that replaced a file of its own.
@@ -283,6 +284,7 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
     removed.target = *text;
   }
   const bool is_new = contents_.is_new(*target);
+  contents_.before_revisit(status);
   if (keep == Keep::a_link && !status.is_folder() && !is_new) keep_file(*target, removed, call);
   const bool is_kept = removed.kept || removed.spare;
   if (status.is_regular() && is_kept) contents_.identify(path);

@@ -55,6 +55,7 @@ std::uint64_t WriteHashes::log(Handle handle, const Written& write, const change
   std::uint64_t size = 0;
   for (const Written& record : hash_pieces(write, source.read)) {
     handle.journal.writes().add(record);
+    edits_.on_written(record);
     size += record.size;
   }
   return size;
@@ -169,6 +170,7 @@ void WriteHashes::before_grant(Handle handle) {
 void WriteHashes::on_covered_write(Handle handle, const Written& write) {
   if (handle.journal.is_networked()) written_.add({write.offset, write.end()});
   handle.journal.writes().add(write);
+  edits_.on_written(write);
 }
 
 void WriteHashes::after_grant(Handle handle, bool is_exact, const InodeState& left) {

@@ -3,6 +3,7 @@
 #include "snapshot/files/extents.hpp"
 #include "snapshot/files/journal/journal.hpp"
 #include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/recording/possible_edits.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -52,6 +53,7 @@ class WriteHashes {
   void after_grant(Handle handle, bool is_exact, const InodeState& left);
 
   [[nodiscard]] FileKey file() const { return file_; }
+  [[nodiscard]] PossibleEdits& edits() { return edits_; }
   [[nodiscard]] bool has_calls() const { return under_way_ > 0; }
   [[nodiscard]] bool has_grants() const { return grant_count_ > 0; }
   [[nodiscard]] bool is_idle() const { return !has_calls() && !has_grants(); }
@@ -60,7 +62,7 @@ class WriteHashes {
   [[nodiscard]] Call plan(Handle handle, const change::Write& write, std::uint64_t begin);
   [[nodiscard]] Call start(Handle handle, Call call);
   // Returns how many bytes `read` had.
-  static std::uint64_t log(Handle handle, const Written& write, const change::Source& source);
+  std::uint64_t log(Handle handle, const Written& write, const change::Source& source);
   void log_result(Handle handle, const Call& call, std::uint64_t count, const InodeState& left);
   void read_back(Handle handle, const Written& write);
   void fold(Handle handle, std::uint64_t size, bool is_closing);
@@ -72,6 +74,7 @@ class WriteHashes {
   std::uint64_t call_count_ = 0;
   std::uint64_t size_at_burst_ = 0;
   Extents written_;  // Only on a file server.
+  PossibleEdits edits_;
 };
 
 }  // namespace tocsin::snapshot::files

@@ -1,5 +1,7 @@
 #include "snapshot/files/undo/authorship.hpp"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -77,6 +79,29 @@ void judge(const MatchedBlock& block, Restoration& restoration, Authorship::Verd
     }
     verdict.unproven.add(lost);
   }
+}
+
+// The file's OldBytes steps that may hold something other than what it had at the checkpoint.
+std::vector<const Step*> find_later_saves(const File& file) {
+  std::vector<const Step*> later;
+  Extents changed;
+  changed.add({file.is_old ? burst_of(file.bursts.front()).before.size : 0, UINT64_MAX});
+  for (const Step* step : file.steps) {
+    const auto* old = std::get_if<OldBytes>(&step->entry);
+    if (old != nullptr &&
+        size_of(changed.add({old->offset, saturated_sum(old->offset, step->old_size)})) <
+            step->old_size)
+      later.push_back(step);
+  }
+  return later;
+}
+
+// A block counts as whole if the record reaches the end of a file of `size` bytes. A small file is
+// saved by whole blocks.
+Extent whole_blocks_in(const OldBytes& old, std::uint64_t size) {
+  const std::uint64_t end = old.offset + old.bytes.size();
+  return {(old.offset + piece_size_max - 1) / piece_size_max * piece_size_max,
+          end >= size || size <= small_file_size_max ? end : end - end % piece_size_max};
 }
 
 }  // namespace
@@ -197,6 +222,41 @@ bool Authorship::was_resized_by_others(const File& file,
                            found > last->size_left;
     return found < least || has_grown;
   });
+}
+
+void Authorship::find_overwritten(const File& file,
+                                  const std::function<void(int, const Extents&)>& keep) const {
+  constexpr std::size_t comparisons_max = 1 << 20;  // Of a record with a write.
+  if (file.is_untracked || file.bursts.empty()) return;
+  const std::vector<const Step*> saves = find_later_saves(file);
+  if (saves.empty()) return;
+  // A lone writer of a local file saves bytes again only after somebody else's change. In any other
+  // case the hashes decide, so they have to be complete.
+  const bool is_alone = has_one_writer(history_, file);
+  const bool is_shown_by_time = is_alone && !file.bursts.front()->is_cached;
+  for (const Logged* logged : logged_for(file)) {
+    if (!logged->writes.is_exact || (logged->writes.lacks_overwritten && !is_shown_by_time)) return;
+  }
+  const std::vector<const Written*> writes = writes_to(file);
+  Restoration restoration(history_, file, false);
+  std::size_t comparisons = 0;
+  for (const Step* step : saves | std::views::reverse) {
+    // Another node may have been writing those bytes while they were saved.
+    if (!is_alone && step->seen.stamp.size > small_file_size_max) continue;
+    const OldBytes old = read_old_bytes(history_, *step);
+    const Extent blocks = whole_blocks_in(old, step->seen.stamp.size);
+    if (blocks.begin >= blocks.end) continue;
+    const Descriptor copy(
+        checked(::memfd_create("overwritten", MFD_CLOEXEC), "examine " + old.path));
+    write_at(copy.get(), old.offset, old.bytes, old.path);
+    Verdict verdict;
+    PieceMatcher(copy.get(), writes).match(blocks, [&](const MatchedBlock& block) {
+      judge(block, restoration, verdict);
+    });
+    if (!verdict.unproven.empty()) keep(copy.get(), verdict.unproven);
+    comparisons += writes.size();
+    if (comparisons > comparisons_max && !is_shown_by_time) return;
+  }
 }
 
 Authorship::Verdict Authorship::examine(const File& file, int opened, bool loses_all) const {

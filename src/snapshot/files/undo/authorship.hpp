@@ -35,6 +35,10 @@ class Authorship {
   // `opened` reads what is now in the place of `file`. With `loses_all` the undo is about to remove
   // that, and otherwise to take it back to what `file` held at the checkpoint.
   [[nodiscard]] Verdict examine(const File& file, int opened, bool loses_all) const;
+  // Finds the bytes that somebody else has put into `file`, and that the job has overwritten since.
+  // `keep` gets a descriptor that has them at their offsets.
+  void find_overwritten(const File& file,
+                        const std::function<void(int, const Extents&)>& keep) const;
   // False if `examine` need not be asked whether a file with that status is somebody else's.
   [[nodiscard]] bool may_be_foreign(const File& file, const Status& status) const;
   // Whether the job has found `file`, or `status` shows it, with a size that it cannot have caused.

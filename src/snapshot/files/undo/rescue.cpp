@@ -63,13 +63,15 @@ bool Rescue::is_rescued(const File& file, const Status& status) const {
   return found != rescued_.end() && found->second == status.stamp;
 }
 
+void Rescue::keep_bytes(const File& file, int opened, const Extents& bytes,
+                        const std::string& path) {
+  keep_or_explain(
+      path, [&] { kept_.push_back(folder_.keep_bytes(opened, bytes, names_of(file, path))); });
+}
+
 void Rescue::rescue(const File& file, int opened, const std::string& path, bool loses_all) {
   const Authorship::Verdict verdict = authorship_.examine(file, opened, loses_all);
-  if (!verdict.unproven.empty()) {
-    keep_or_explain(path, [&] {
-      kept_.push_back(folder_.keep_bytes(opened, verdict.unproven, names_of(file, path)));
-    });
-  }
+  if (!verdict.unproven.empty()) keep_bytes(file, opened, verdict.unproven, path);
   if (!holds_ || verdict.at_risk.empty()) return;
   try {
     folder_.keep_bytes(opened, verdict.at_risk, names_of(file, path), true);
@@ -102,6 +104,13 @@ void Rescue::lease(int handle, FileId id) {
     if (tries == lease_tries_max) held_open_.insert(id);
     std::this_thread::sleep_for(100us);
   }
+}
+
+void Rescue::before_undo(const File& file) {
+  if (discards_) return;
+  authorship_.find_overwritten(file, [&](int copy, const Extents& bytes) {
+    keep_bytes(file, copy, bytes, path_of(file.bursts.back()->entry));
+  });
 }
 
 void Rescue::before_change(const Step& step, int handle, const std::string& path) {

@@ -15,6 +15,8 @@ class Rescue {
   // With `discards` it does nothing: the user has given --protect-discard.
   Rescue(const Journal& journal, const Authorship& authorship, bool discards);
 
+  // Keeps what somebody else has written to the file, and the job has overwritten since.
+  void before_undo(const Lineage::File& file);
   // Only a file's first step reads it, unless somebody changes it between two steps. Here
   // `handle` is open for writing. Where it can be, it is leased, which holds off other writers
   // until it is closed.
@@ -37,6 +39,7 @@ class Rescue {
   [[nodiscard]] const File& file_of(const History::Step& step) const;
   [[nodiscard]] KeptFolder::Names names_of(const File& file, const std::string& path) const;
   [[nodiscard]] bool is_rescued(const File& file, const Status& status) const;
+  void keep_bytes(const File& file, int opened, const Extents& bytes, const std::string& path);
   void lease(int handle, FileId id);
   void rescue_and_lease(const File& file, int handle, const std::string& path, bool loses_all);
   void rescue(const File& file, int opened, const std::string& path, bool loses_all);

@@ -149,6 +149,7 @@ std::vector<KeptFile> AuditedHistory::undo(const Undo& request) {
         step.outcome == History::Outcome::unknown && authorship_.is_between_writes(step);
   }
   Rescue rescue(journal_, authorship_, request.discards);
+  for (const Lineage::File& file : lineage_.files()) rescue.before_undo(file);
   Pass(journal_, history_, rescue, request,
        {std::move(may_wake_), std::move(stamps_), find_kept_by_others(journal_, lineage_)})
       .run();
