@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -78,6 +79,7 @@ def test_a_file_that_loses_its_last_link_as_it_is_written(new_node, folder, tmp_
     sanitizer = f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
     cluster = Cluster([new_node(folder, 0, enter=["env", sanitizer, f"LD_PRELOAD={tmp_path}/gate.so"]), new_node(folder, 1)])
     (folder / "scratch").touch()
+    os.truncate(folder / "scratch", shutil.disk_usage(folder).total)  # With no room for a copy, the journal links it.
     worker = cluster[0].worker()
     worker("file = os.open('scratch', os.O_WRONLY); os.unlink('scratch')")
     cluster.cut(1)

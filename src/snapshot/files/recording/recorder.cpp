@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/recording/open_elsewhere.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
@@ -342,6 +343,14 @@ void Recorder::keep_file(const Target& target, Removed& removed, Call& call) {
       return;
     }
   }
+  if (!status.is_regular() && status.links > 1) {
+    const std::optional<std::string> twin = find_twin(status.id, removed.path);
+    if (twin && !journals_.is_ignored(*twin)) removed.kept = twin;
+    return;
+  }
+  if (status.is_regular() && status.links == 1 &&
+      should_copy_removed(target, locked_.contains(status.id)))
+    return;
   removed.kept = call.journal->keep(target.handle.get(), status.id.inode);
   if (status.links == 1) call.kept = removed.kept;
 }

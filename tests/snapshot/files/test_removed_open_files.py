@@ -1,0 +1,28 @@
+"""A program counts no link of the journal's on a file that has lost its name."""
+
+import pytest
+from nodes import tree
+
+
+@pytest.mark.parametrize("size", [0, 1 << 20])
+@pytest.mark.parametrize("remover", [0, 1], ids=["same node", "other node"])
+@pytest.mark.parametrize("removal", ["rm data", "echo new >draft; mv draft data"])
+def test_an_open_file_has_no_links_once_it_is_removed(new_cluster, folder, removal, remover, size):
+    (folder / "data").write_bytes(b"x" * size)
+    before = tree(folder, times=True)
+    cluster = new_cluster(2)
+    holder = cluster[0].worker()
+    holder("file = os.open('data', os.O_RDWR); os.write(file, b'before')")
+    cluster[remover].shell(removal)
+    assert holder("os.write(file, b'after'); result = os.fstat(file).st_nlink") == 0
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before and cluster.end_run() == {}
+
+
+def test_a_symbolic_link_loses_one_of_its_two_names(new_cluster, folder):
+    cluster = new_cluster()
+    cluster[0].shell("ln -s nowhere one; ln -P one two")
+    cluster.cut(1)
+    cluster[0].shell("rm one; test $(stat -c %h two) = 1; rm two")
+    cluster.roll_back(1)
+    assert (folder / "one").lstat().st_ino == (folder / "two").lstat().st_ino
