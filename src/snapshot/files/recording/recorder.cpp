@@ -36,6 +36,11 @@ bool may_only_read(const change::Open& open) {
   return (open.flags & O_ACCMODE) != O_WRONLY && (open.flags & (O_APPEND | O_TRUNC)) == 0;
 }
 
+bool starts_empty(const change::Open& open) {
+  if ((open.flags & (O_TRUNC | O_EXCL)) == O_TRUNC) return true;
+  return !status_of(open.file) && errno == ENOENT;
+}
+
 // Empty if any is not known.
 std::optional<std::int64_t> latest_time_of(const std::set<std::string>& folders) {
   std::optional<std::int64_t> latest;
@@ -183,6 +188,7 @@ void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock); }
 
 std::set<FileId> Recorder::end_version() {
   links_made_.clear();
+  own_ignored_.clear();
   spares_.clear();
   ordered_.clear();
   hashed_.clear();
@@ -207,7 +213,11 @@ void Recorder::record_lock(const change::Lock& lock) {
 }
 
 void Recorder::record(const change::Open& open, Call& call) {
-  if (is_unwatched(open.file)) return;
+  if (is_unwatched(open.file)) {
+    if ((open.flags & (O_CREAT | O_TRUNC)) != 0 && starts_empty(open))
+      own_ignored_.insert(open.file);
+    return;
+  }
   const std::optional<Status> cached = cached_status_of(open.file);
   if (cached && cached->is_pipe()) {
     const bool is_by_name = !open.file.starts_with("/proc/");  // A restore opens it otherwise.
@@ -247,6 +257,9 @@ void Recorder::record(const change::Open& open, Call& call) {
 }
 
 void Recorder::record(const change::Create& create, Call& call) {
+  if (is_unwatched(create.path) && (create.source.empty() || !is_unwatched(create.source)) &&
+      !status_of(create.path))
+    own_ignored_.insert(create.path);
   // A link moves its file's ctime, wherever it is made.
   if (is_unwatched(create.path) && !is_unwatched(create.source)) {
     record_attributes(create.source, call);
@@ -265,7 +278,8 @@ void Recorder::record(const change::Create& create, Call& call) {
 void Recorder::record(const change::Remove& remove, Call& call) {
   contents_.before_losing_name(remove.path);
   if (remove.needs_folder && is_unwatched(remove.path)) contents_.await_hidden_files(remove.path);
-  if (is_unwatched(remove.path) || !look_up(remove.path) || !start_call(remove.path, call)) return;
+  if (is_unwatched(remove.path)) return record_ignored_removal(remove.path, call);
+  if (!look_up(remove.path) || !start_call(remove.path, call)) return;
   record_removal(remove.path, call, Keep::a_link);
 }
 
@@ -292,18 +306,19 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   if (status.is_regular() && !is_kept) contents_.before_removal(path);
   if (status.is_regular()) contents_.let_go_of(status.id, path);
   if (status.is_folder()) contents_.await_hidden_files(path);
-  if (!is_kept && !is_new) {
-    for (const std::string& name : extended_attribute_names(path)) {
-      call.journal->append(OldExtendedAttribute{path, name, extended_attribute(path, name)},
-                           call.number);
-    }
-  }
+  if (!is_kept && !is_new) record_extended_attributes(path, call);
   if (status.is_regular() && call.journal->is_networked()) {
     call.journal->append(
         MayBeHidden{parent_of(path), status.id.inode, generation_of(target->handle.get(), status)});
   }
   call.journal->append(std::move(removed), call.number);
   call.folders.push_back(parent_of(path));
+}
+
+void Recorder::record_extended_attributes(const std::string& path, Call& call) {
+  for (const std::string& name : extended_attribute_names(path))
+    call.journal->append(OldExtendedAttribute{path, name, extended_attribute(path, name)},
+                         call.number);
 }
 
 // Before `path` leaves its folder. Of the records of several nodes, the oldest has all the names.
@@ -361,57 +376,6 @@ std::optional<std::string> Recorder::spare_of(const Target& target, Journal& jou
       spares_[{target.status.id, generation_of(target.handle.get(), target.status)}];
   if (!spare) spare = keep_copy(target, journal);
   return spare;
-}
-
-void Recorder::record(const change::Rename& rename, Call& call) {
-  const std::optional<Status> moved = look_up(rename.path);
-  const std::optional<Status> replaced = look_up(rename.to);
-  if (!moved || (replaced ? replaced->id == moved->id : rename.exchanges)) return;
-  if (replaced) contents_.before_losing_name(rename.to);
-  for (const auto& [folder, journal] : journals_.opened()) {
-    if (!is_at_or_under(folder, rename.path) || !journal.is_at(folder)) continue;
-    throw Error(fmt::format("it is renaming {}, which holds the job's undo records", rename.path));
-  }
-  // Between two file systems it can only fail.
-  const Journal* source = journals_.journal_for(rename.path);
-  const Journal* destination = journals_.journal_for(rename.to);
-  if (source != nullptr && destination != nullptr && source != destination) return;
-  if (!start_call(rename.to, call) && !start_call(rename.path, call)) return;
-  if (!moved->is_folder() && !rename.exchanges) {
-    // Across the edge of --protect-ignore, a file just appears or disappears.
-    if (journals_.is_ignored(rename.to)) return record_removal(rename.path, call, Keep::a_copy);
-    if (journals_.is_ignored(rename.path)) {
-      if (replaced) record_removal(rename.to, call, Keep::a_link);
-      call.may_create = rename.to;
-      return call.journal->append(Created{rename.to, folder_of(rename.to, *call.journal)},
-                                  call.number);
-    }
-  }
-  on_change_(*call.journal, rename.path);
-  if (moved->is_regular()) contents_.identify(rename.path);
-
-  record_order(rename.path, *call.journal);
-  if (rename.exchanges) record_order(rename.to, *call.journal);
-  call.folders = {parent_of(rename.path), parent_of(rename.to)};
-  const auto append = [&](const std::string& from, const std::string& to, const Status& file,
-                          bool ends_exchange = false) {
-    call.journal->append(Renamed{from, to, sighting_of(file), ends_exchange, source != destination,
-                                 folder_of(from, *call.journal), folder_of(to, *call.journal)},
-                         call.number);
-  };
-  if (rename.exchanges) {
-    if (replaced->is_regular()) contents_.identify(rename.to);
-    // Undone as three renames, since each of those shows whether it has been undone already.
-    const std::string aside = temporary_beside(rename.path);
-    append(rename.path, aside, *moved);
-    append(rename.to, rename.path, *replaced);
-    append(aside, rename.to, *moved, true);
-  } else {
-    if (replaced) record_removal(rename.to, call, Keep::a_link);
-    append(rename.path, rename.to, *moved);
-    call.subject = rename.to;
-  }
-  call.takes = {rename.path, moved->id};
 }
 
 // A copy in the file's place would not stop such a call, so it counts as one by path.

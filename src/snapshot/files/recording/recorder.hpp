@@ -78,6 +78,12 @@ class Recorder {
   void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);
   void record_removal(const std::string& path, Call& call, Keep keep);
+  void record_ignored_removal(const std::string& path, Call& call);
+  // For what is about to be renamed to an ignored path.
+  void record_departure(const std::string& path, const Status& status, Call& call);
+  // Logs all that `folder` holds as removed.
+  void record_emptying(const std::string& folder, Call& call);
+  static void record_extended_attributes(const std::string& path, Call& call);
   void record_order(const std::string& path, Journal& journal);
   void keep_file(const Target& target, Removed& removed, Call& call);
   [[nodiscard]] std::optional<std::string> spare_of(const Target& target, Journal& journal);
@@ -95,6 +101,8 @@ class Recorder {
   std::set<FileId> hashed_;   // The same for OldNames.
   std::map<std::pair<FileId, std::string>, std::string> links_made_;  // Each with its source.
   std::map<std::pair<FileId, std::uint64_t>, std::optional<std::string>> spares_;  // By generation.
+  std::set<std::string>
+      own_ignored_;  // Ignored paths whose files a restored job would put there again.
   std::uint64_t call_count_ = 0;
 };
 

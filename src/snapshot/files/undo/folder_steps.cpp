@@ -98,7 +98,8 @@ void check_made_folders(const History& history, const Lineage& lineage) {
   for (const std::string_view path : lineage.names() | std::views::keys)
     known.insert(path.substr(path.rfind('/') + 1));
   for (const auto& [path, name] : lineage.names()) {
-    if (!name.is_sure || name.file == nullptr || name.file->is_old) continue;
+    if (!name.is_sure || name.file == nullptr || name.file->is_old || name.file->is_untracked)
+      continue;
     if (name.file->last.type() != S_IFDIR || !is_at_or_under_any(path, disturbed) ||
         ::access(path.c_str(), R_OK) != 0) {
       continue;

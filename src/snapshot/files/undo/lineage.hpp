@@ -48,6 +48,7 @@ class Lineage {
 
   [[nodiscard]] const std::deque<File>& files() const { return files_; }
   [[nodiscard]] const std::map<std::string, Name>& names() const { return names_; }
+  [[nodiscard]] const IsIgnored& is_ignored() const { return is_ignored_; }
   [[nodiscard]] const File* file_with(std::uint64_t inode) const;
   // A name that a record found taken or vacant, where the job had left it otherwise.
   [[nodiscard]] const std::optional<std::string>& surprise() const { return surprise_; }

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <ranges>
 
 #include "base/overloaded.hpp"
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/undo/departures.hpp"
 #include "snapshot/files/undo/joint_folders.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
@@ -29,6 +31,12 @@ std::string vacancy_near(const std::string& path) {
   return place == path && !Place(path).status() ? path : temporary_beside(place);
 }
 
+void make_with_parents(const std::string& folder) {
+  if (Place(folder).status()) return;
+  make_with_parents(parent_of(folder));
+  make_private_folder(Place(folder).c_str());
+}
+
 }  // namespace
 
 Pass::Pass(const Journal& journal, const History& history, Rescue& rescue, const Undo& request,
@@ -39,6 +47,7 @@ Pass::Pass(const Journal& journal, const History& history, Rescue& rescue, const
       version_(request.version),
       may_wake_(std::move(findings.may_wake)),
       kept_by_others_(std::move(findings.kept_by_others)),
+      is_ignored_(std::move(findings.is_ignored)),
       progress_(journal, history, request),
       replacer_(journal, history, may_wake_, std::move(findings.stamps), rescue, progress_,
                 renewals_) {}
@@ -243,6 +252,25 @@ void Pass::copy_back(const Step& step, Removed removed) {
   undo_by_path(step, removed);  // It makes any other kind of file anew.
 }
 
+// False if the rename has left the watched paths, and there is nothing to rename back.
+bool Pass::prepare_return(const Step& step, const Renamed& renamed) {
+  const std::optional<Departure> departure = Departure::of(history_, step);
+  if (!departure) return true;
+  if (Place(renamed.path).status()) return departure->is_in_place();
+  if (!departure->is_in_place()) {
+    undo_removal(step, departure->as_removal());
+    return false;
+  }
+  for (const std::string& path : departure->find_additions()) {
+    // A part that was ignored under its old name too has no records.
+    if (is_ignored_(renamed.path + path.substr(renamed.to.size()))) continue;
+    rescue_.before_removal(Step(), path);
+    progress_.by_path(path, [&] { checked(std::remove(Place(path).c_str()), "remove " + path); });
+  }
+  if (S_ISDIR(renamed.seen.mode)) reverse(OldTime{renamed.to, renamed.seen});
+  return true;
+}
+
 void Pass::undo_rename(const Step& step, Renamed renamed) {
   const bool is_unsure = renamed.ends_exchange && step.outcome == History::Outcome::unknown;
   if (is_unsure && !is_at_new_name(renamed)) return;
@@ -250,8 +278,16 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
       step.outcome == History::Outcome::succeeded && !history_.is_of_earlier_job(step);
   if (step.leaves_ignored && (has_run || is_at_new_name(renamed)) &&
       Place(renamed.path).status().value_or(Status()).id !=
-          Place(renamed.to).status().value_or(Status()).id)
-    renamed.path = vacancy_near(renamed.path);
+          Place(renamed.to).status().value_or(Status()).id) {
+    if (S_ISREG(renamed.seen.mode) && !Place(parent_of(renamed.path)).status())
+      progress_.by_path(renamed.path, [&] { make_with_parents(parent_of(renamed.path)); });
+    const std::string vacancy = vacancy_near(renamed.path);
+    // Nobody would find a file under a hidden name, so it goes to the kept folder.
+    if (vacancy != renamed.path && S_ISREG(renamed.seen.mode))
+      return undo_creation(step, Created{renamed.to, renamed.to_folder});
+    renamed.path = vacancy;
+  }
+  if (!prepare_return(step, renamed)) return;
   undo_by_path(step, renamed);
   renewals_.on_renamed(renamed.to, renamed.path);
   renewals_.on_touched(renamed.path, renamed.seen);
@@ -267,6 +303,9 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
   const auto* burst = std::get_if<BurstStart>(&step.entry);
   const bool has_ended = step.outcome == History::Outcome::succeeded && predecessors_.empty();
   if (burst != nullptr && has_ended && burst->before == status->stamp) return;
+  if (!step.may_have_written && step.seen.stamp == status->stamp &&
+      status->attributes.owner != history_.user)
+    return;
 
   with_room(path, [&] {
     if (kept_by_others_.contains(status->id)) {

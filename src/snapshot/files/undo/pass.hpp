@@ -18,6 +18,7 @@ class Pass {
     std::set<std::string> may_wake;   // The writers that are lost, but not known to be dead.
     std::map<FileId, Stamp> stamps;   // Of the files, when they were audited.
     std::set<FileId> kept_by_others;  // New files to which somebody else has made a hard link.
+    IsIgnored is_ignored;
   };
 
   // Both throw Error.
@@ -35,6 +36,7 @@ class Pass {
   void undo_time(const History::Step& step, OldTime old);
   void undo_removal(const History::Step& step, Removed removed);
   void copy_back(const History::Step& step, Removed removed);
+  [[nodiscard]] bool prepare_return(const History::Step& step, const Renamed& renamed);
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const History::Step& step, const Kind& record);
@@ -57,6 +59,7 @@ class Pass {
   std::uint64_t version_;
   std::set<std::string> may_wake_;
   std::set<FileId> kept_by_others_;
+  IsIgnored is_ignored_;
   RemovalBin bin_{journal_};  // Before `progress_`, which checks the fence.
   ProgressLog progress_;
   Renewals renewals_;

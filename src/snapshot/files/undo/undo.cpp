@@ -151,7 +151,8 @@ std::vector<KeptFile> AuditedHistory::undo(const Undo& request) {
   Rescue rescue(journal_, authorship_, request.discards);
   for (const Lineage::File& file : lineage_.files()) rescue.before_undo(file);
   Pass(journal_, history_, rescue, request,
-       {std::move(may_wake_), std::move(stamps_), find_kept_by_others(journal_, lineage_)})
+       {std::move(may_wake_), std::move(stamps_), find_kept_by_others(journal_, lineage_),
+        lineage_.is_ignored()})
       .run();
   rescue.after_undo(history_.share.has_value());
   return rescue.kept();

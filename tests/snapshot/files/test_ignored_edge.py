@@ -1,0 +1,84 @@
+"""What crosses the edge of --protect-ignore costs no bytes that the restored job cannot write again."""
+
+import os
+import subprocess
+
+import pytest
+from nodes import tree
+
+
+@pytest.fixture
+def cluster(new_cluster, folder):
+    for name in "box", "run":
+        (folder / name).mkdir()
+    return new_cluster(2, ignored=[folder / "box"])
+
+
+@pytest.mark.parametrize("taking", [
+    "mv box/in/data run",
+    "mv box/in/data box/claimed; mv box/claimed run/data; mv run/data run/done",
+    "mv box/in/data run/old",
+    "mv box/in/data run; echo more >>run/data",
+    "mv box/in/data run; rm run/data",
+    "mv box/in/data run; rmdir box/in",
+    "ln box/in/data run; rm box/in/data",
+])
+def test_a_file_that_the_job_has_taken_from_there_goes_back(cluster, folder, taking):
+    (folder / "run/old").write_text("old")
+    before = tree(folder / "run", times=True)
+    (folder / "box/in").mkdir()
+    (folder / "box/in/data").write_text("the only copy")
+    cluster[0].shell(taking)
+    cluster.roll_back(0)
+    assert tree(folder / "run", times=True) == before and cluster.end_run() == {}
+    assert (folder / "box" / ("claimed" if "claimed" in taking else "in/data")).read_text() == "the only copy"
+
+
+def test_it_is_kept_if_another_has_its_name_by_then(cluster, folder):
+    (folder / "box/data").write_text("first")
+    cluster[0].shell("mv box/data run")
+    (folder / "box/data").write_text("second")
+    cluster.roll_back(0)
+    assert os.listdir(folder / "run") == [] and os.listdir(folder / "box") == ["data"]
+    assert list(cluster.end_run().values()) == [b"first"] and (folder / "box/data").read_text() == "second"
+
+
+def test_only_a_file_that_the_job_has_made_since_the_checkpoint_is_removed(cluster, folder):
+    cluster[0].shell("echo early >>box/early")
+    cluster.cut(1)
+    cluster[0].shell("echo late >>box/draft; mv box/draft box/late; mv box/early box/late run")
+    cluster.roll_back(1)
+    assert os.listdir(folder / "run") == [] and os.listdir(folder / "box") == ["early"]
+
+
+@pytest.mark.parametrize("by_job", [True, False], ids=["by the job", "by another"])
+@pytest.mark.parametrize("change, kept", [
+    ("true", []),
+    ("rm -r box/day", []),
+    ("rm -r box/day/sub box/day/link", []),
+    ("mv box/day box/sent", []),
+    ("chmod 700 box/day box/day/a", []),
+    ("printf packed >box/day/a.gz; rm box/day/a", [b"packed"]),
+    ("printf other >box/day/sub/b", [b"other"]),
+    ("rm box/day/a; mkdir box/day/a; printf inner >box/day/a/c", [b"inner"]),
+])
+def test_a_folder_that_the_job_has_moved_there_comes_back_as_it_was(cluster, folder, change, kept, by_job):
+    cluster[0].shell("mkdir -p run/day/sub; cd run/day; echo 42 >a; echo 43 >sub/b; ln -s a link; mkfifo pipe")
+    cluster.cut(1)
+    before = tree(folder / "run", times=True)
+    cluster[1].shell("echo 44 >>run/day/a; echo 45 >run/day/new")
+    cluster[0].shell("mv run/day box")
+    cluster[1].shell(change) if by_job else subprocess.run(change, shell=True, check=True, cwd=folder)
+    cluster.roll_back(1)
+    assert tree(folder / "run", times=True) == before and not (folder / "box/day").exists()
+    assert list(cluster.end_run().values()) == kept
+
+
+@pytest.mark.parametrize("names", ["b'run/data', -100, b'box/data'", "b'box/data', -100, b'run/data'"])
+def test_so_does_a_file_that_it_has_exchanged(cluster, folder, names):
+    (folder / "run/data").write_text("result")
+    (folder / "box/data").write_text("draft")
+    before = tree(folder / "run", times=True)
+    assert cluster[0].worker()(f"result = libc.renameat2(-100, {names}, 2); os.truncate('box/data', 0)") == 0
+    cluster.roll_back(0)
+    assert tree(folder / "run", times=True) == before and (folder / "box/data").read_text() == "draft"
