@@ -72,8 +72,17 @@ int open_checked(const std::string& path, int flags, std::uint64_t owner) {
 
 }  // namespace
 
+std::string present_place_of(const std::string& path) {
+  PlaceQuery query;
+  if (path.size() >= query.path.size()) return path;
+  path.copy(query.path.data(), path.size());
+  std::ignore = ::write(PlaceQuery::address, &query, sizeof query);
+  return query.path.data();
+}
+
 int open_again(const std::string& path, int flags, std::uint64_t owner) {
-  return look_up_afresh(path, [&] { return open_checked(path, flags, owner); });
+  const std::string place = present_place_of(path);
+  return look_up_afresh(place, [&] { return open_checked(place, flags, owner); });
 }
 
 void refresh_folders_above(const std::string& path) {

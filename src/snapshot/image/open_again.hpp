@@ -1,10 +1,24 @@
 #pragma once
 
+#include <array>
 #include <cerrno>
+#include <climits>
 #include <cstdint>
 #include <string>
 
+#include "snapshot/image/query_addresses.hpp"
+
 namespace tocsin::image {
+
+// The tracer replaces the path, if what the saved process held there has been moved.
+struct PlaceQuery {
+  static constexpr int address = place_query_address;
+
+  std::array<char, PATH_MAX> path{};
+};
+
+// Where that is now. See files/recording/held_inodes.hpp.
+[[nodiscard]] std::string present_place_of(const std::string& path);
 
 // Like open(2), for a file that the saved process had open. Its mode may since forbid that, or may
 // from the start, as after creat(path, 0444). If this user owns it, the mode gives way for a

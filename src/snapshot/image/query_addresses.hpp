@@ -13,6 +13,7 @@ enum QueryAddress : int {
   name_query_address,
   offset_query_address,
   peer_query_address,
+  place_query_address,
   renewal_query_address,
 };
 

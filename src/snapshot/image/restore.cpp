@@ -65,7 +65,7 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
   descriptors.open_all();
   arrival.start = start;
   arrival.pids.assign(relatives.pids.begin(), relatives.pids.end());
-  const std::string folder = image.text(image.header.working_folder);
+  const std::string folder = present_place_of(image.text(image.header.working_folder));
   const std::string action = fmt::format("work in {} again", folder);
   const auto open_folder = [&] { return open_folder_by_trusted_links(folder).release(); };
   checked(::fchdir(Descriptor(checked(look_up_afresh(folder, open_folder), action)).get()), action);

@@ -78,6 +78,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
     owned_.save(records_.emplace_back(NodeRecord{node, disks, residents_.disks()}));
   std::vector<CarriedSize> carried = outputs_.carried().pack(
       records_, residents_, std::bind_front(&Outputs::journal_of, &outputs_));
+  for (NodeRecord& record : records_) held_inodes_.save(held, record);
   is_leaving_ = cut.is_leaving;
   return {
       .answer = {.manifest = note_manifest(cut.version),

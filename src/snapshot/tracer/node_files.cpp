@@ -50,6 +50,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                [this](const std::string& path) {
                  return !forecast_ || forecast_->may_change(path);
                },
+           .place_of = [this](const std::string& path) { return held_inodes_.place_of(path); },
            .on_lookup = std::bind_front(&NodeFiles::on_lookup, this)}) {
   start_afresh({});
 }
@@ -185,6 +186,7 @@ NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
   if (objection)
     return {.answer = {.error = objection->reason, .is_host_unfit = objection->is_about_host}};
   if (check.is_before_undo) return {};
+  held_inodes_.find_again(checks_->records(), quiesced_version_, residents_.disks());
   take_up(checks_->records());
   checks_.reset();
   return {};

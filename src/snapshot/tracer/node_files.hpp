@@ -1,6 +1,7 @@
 #pragma once
 
 #include "snapshot/files/journal/run_marks.hpp"
+#include "snapshot/files/recording/held_inodes.hpp"
 #include "snapshot/files/recording/input_checks.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/outputs.hpp"
@@ -96,6 +97,7 @@ class NodeFiles {
   NameLocks name_locks_;
   Tracer tracer_;
   std::optional<Forecast> forecast_;
+  HeldInodes held_inodes_{journals_, exemptions_, job_};
   Sharing sharing_{job_, journals_};
   std::optional<InputChecks> checks_;   // During a restore.
   std::vector<NodeRecord> records_;     // Of the last cut, as yet without their inputs.

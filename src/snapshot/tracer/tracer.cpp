@@ -14,6 +14,7 @@
 #include "snapshot/files/listed_folders.hpp"
 #include "snapshot/image/hidden_links.hpp"
 #include "snapshot/image/inspection.hpp"
+#include "snapshot/image/open_again.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/true_name.hpp"
 #include "snapshot/tracer/calls.hpp"
@@ -177,6 +178,10 @@ void Tracer::on_trap(pid_t thread) {
       answer_change_query(thread, r.rsi);
       return resume(thread);
     }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::PlaceQuery::address) {
+      answer_place_query(thread, r.rsi);
+      return resume(thread);
+    }
     if (watched->number == SYS_write &&
         static_cast<int>(r.rdi) == image::HiddenLinksQuery::address) {
       answer_hidden_links_query(thread, r.rsi);
@@ -277,6 +282,17 @@ void Tracer::answer_change_query(pid_t thread, std::uint64_t address) const {
   if (!query) return;
   query->path.back() = '\0';
   query->may_be_undone = handlers_.may_be_undone(query->path.data());
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_place_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::PlaceQuery>(thread, address);
+  if (!query) return;
+  query->path.back() = '\0';
+  const std::string place = handlers_.place_of(query->path.data());
+  if (place.size() >= query->path.size())
+    throw Error("its file has moved to too long a path, " + place);
+  query->path[place.copy(query->path.data(), place.size())] = '\0';
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 

@@ -37,6 +37,7 @@ class Tracer {
     std::function<void(const Exit&)> on_exit;
     Turns::Handlers of_changes;
     std::function<bool(const std::string& path)> may_be_undone;
+    std::function<std::string(const std::string& path)> place_of;
     std::function<void(const Lookup&, pid_t thread)> on_lookup;
   };
 
@@ -95,6 +96,7 @@ class Tracer {
   [[nodiscard]] bool passes_swaps(pid_t thread, const user_regs_struct& call, bool is_plain_swap);
   // False if the thread has to stay stopped, for a rollback.
   [[nodiscard]] bool answer_grant_query(pid_t thread, std::uint64_t address);
+  void answer_place_query(pid_t thread, std::uint64_t address) const;
   void answer_change_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
   bool fails_lookup(pid_t thread);

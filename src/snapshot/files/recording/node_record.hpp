@@ -9,6 +9,7 @@
 #include "base/ids.hpp"
 #include "base/wire.hpp"
 #include "snapshot/files/recording/disks.hpp"
+#include "snapshot/files/recording/held_file.hpp"
 #include "snapshot/image/file_edition.hpp"
 
 namespace tocsin::snapshot::files {
@@ -130,10 +131,12 @@ struct NodeRecord {
   std::vector<OwnedPath> owned;
   std::vector<CarriedFile> carried;
   std::vector<MadeName> made_names;
+  std::vector<HeldInode> held;
 
   static auto fields(auto& self) {
     return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.listings,
-                    self.aliases, self.absences, self.owned, self.carried, self.made_names);
+                    self.aliases, self.absences, self.owned, self.carried, self.made_names,
+                    self.held);
   }
 };
 
