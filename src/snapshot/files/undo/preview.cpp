@@ -16,6 +16,7 @@ struct Trail {
   std::string place;
   std::set<std::uint64_t> inodes;  // That the records give it.
   bool was_gone = false;           // The job has made a file at its place.
+  bool is_in_records = false;      // It has been removed, and all its bytes have been saved.
 
   // False if the trail is lost.
   bool follow(const Step& step, InodeCache& cache) {
@@ -31,6 +32,8 @@ struct Trail {
       if (removed->path == place) {
         inodes.insert(removed->seen.inode);
         place = removed->kept.value_or("");
+        is_in_records = has_run && S_ISREG(removed->seen.mode) && !removed->kept &&
+                        !removed->seen.has_other_names;
         // For one with other names, the undo chooses between a twin and a copy.
         return has_run && removed->kept && !step.spares_twin;
       }
@@ -77,6 +80,12 @@ std::optional<Preview> Preview::after_undo(const History& history, const std::st
   Trail trail{path};
   for (const Step& step : history.steps) {
     if (step.outcome == Outcome::failed || trail.follow(step, cache)) continue;
+    if (trail.is_in_records && trail.inodes.size() == 1) {
+      Preview preview;
+      const bool is_known = preview.take_back(history, {history.steps.data(), &step},
+                                              std::get<Removed>(step.entry).seen);
+      return is_known && preview.stamp_ ? std::optional(preview) : std::nullopt;
+    }
     return trail.was_gone ? std::optional(Preview()) : std::nullopt;
   }
   Preview preview(trail.place);
@@ -85,25 +94,29 @@ std::optional<Preview> Preview::after_undo(const History& history, const std::st
   if (!status || !preview.stamp_ || !preview.read(0, 0)) return std::nullopt;
   trail.inodes.insert(status->id.inode);
   if (trail.inodes.size() > 1) return std::nullopt;
+  return preview.take_back(history, history.steps, sighting_of(*status)) ? std::optional(preview)
+                                                                         : std::nullopt;
+}
 
-  // The job may have written to it under any of its names.
-  preview.history_ = &history;
-  for (const Step& step : history.steps | std::views::reverse) {
+// The job may have written to it under any of its names.
+bool Preview::take_back(const History& history, std::span<const Step> steps, const Sighting& file) {
+  history_ = &history;
+  for (const Step& step : steps | std::views::reverse) {
     if (step.outcome == Outcome::failed) continue;
     const auto* old = std::get_if<OldBytes>(&step.entry);
-    if (old != nullptr && old->inode == status->id.inode) preview.old_bytes_.push_back(&step);
+    if (old != nullptr && old->inode == file.inode) old_bytes_.push_back(&step);
     const auto* burst = std::get_if<BurstStart>(&step.entry);
-    if (burst == nullptr || burst->inode != status->id.inode) continue;
-    if (burst->seen().has_other_birth_than(sighting_of(*status))) return std::nullopt;
-    preview.stamp_ = burst->before;
+    if (burst == nullptr || burst->inode != file.inode) continue;
+    if (burst->seen().has_other_birth_than(file)) return false;
+    stamp_ = burst->before;
   }
-  return preview;
+  return true;
 }
 
 std::optional<Bytes> Preview::read(std::uint64_t offset, std::size_t size) const {
   const Descriptor file(open_undelegated(place_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
-  if (!file) return std::nullopt;
-  Bytes bytes = read_at(file.get(), offset, size, place_);
+  if (!file && !place_.empty()) return std::nullopt;
+  Bytes bytes = file ? read_at(file.get(), offset, size, place_) : Bytes();
   if (history_ != nullptr) bytes.resize(size);  // The job may have cut it.
   for (const Step* step : old_bytes_) {
     const std::uint64_t start = std::get<OldBytes>(step->entry).offset;

@@ -38,8 +38,11 @@ class Preview {
 
  private:
   Preview() = default;
+  // False if the steps are about another file with the same number.
+  [[nodiscard]] bool take_back(const History& history, std::span<const History::Step> steps,
+                               const Sighting& file);
 
-  std::string place_;  // Where the file is now.
+  std::string place_;  // Where the file is now. Empty if only the records have it.
   std::optional<Stamp> stamp_;
   std::uint64_t inode_ = 0;
   std::int64_t changed_ns_ = 0;
