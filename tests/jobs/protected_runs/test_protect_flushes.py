@@ -10,6 +10,7 @@ from harness.power import PoweredDisk
 from protecting import ORDINARY, finish, kill_nodes, needs_images, tocsin
 from recovering import confirmed
 from storing import ON_DEMAND, checkpoint, damage
+from test_protect_resuming import STEPS, go_on, kill_all, save_at
 
 pytestmark = needs_images
 
@@ -101,3 +102,17 @@ def test_a_rewind_on_a_disk_that_was_left_behind_gives_up_nothing_newer(job):
     job.wait_for_output("resuming from checkpoint 3 ")
     finish(job, 3)
     assert "from checkpoint 1, in place of 2" in said and "if other hosts have a newer one" in said
+
+
+@pytest.mark.parametrize("folder, tidying", [(".", "find . -type f ! -name '[ab]' ! -name 'e*' ! -name 'out.*' -delete"), ("saved", "find saved -empty -delete")],
+                         ids=["works in the folder", "has it below"])
+def test_a_job_that_tidies_up_does_not_remove_its_checkpoints(job, folder, tidying):
+    def start():
+        return job.start(STEPS, "@a", f"0:{tidying}", "@b", ranks=2, nodes=2, flags=[*ON_DEMAND, "--checkpoint-dir", folder])
+
+    save_at(start(), "a")
+    go_on(job, "a", to="b")
+    kill_all(job)
+    job.launchers.clear()
+    (job.folder / "b").touch()
+    assert start().wait() == 0 and "resuming from checkpoint 1 " in job.stderr

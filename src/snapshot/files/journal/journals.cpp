@@ -10,6 +10,7 @@
 
 #include "base/image_folder.hpp"
 #include "base/shared_pointer_file.hpp"
+#include "snapshot/files/journal/store_entries.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -98,6 +99,7 @@ Journals::Journals(const Settings& settings, std::function<void(const NewJournal
       checkpoint_folder_(settings.checkpoint_folder),
       list_copy_(open_list_copy(checkpoint_folder_, JournalFolder::open)),
       home_(&open_home(settings)) {
+  hide_store_entries_of(checkpoint_folder_);
   std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve_path);
   open_file(home_->path(std::string(home_prefix) + writer_), O_RDONLY | O_CREAT).reset();
   if (durable_) sync_path(home_->path());

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/journal/store_entries.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/tracee.hpp"
@@ -99,6 +100,7 @@ LeftFolders& left_folders() {
 
 bool is_hidden_from_job(const std::string& folder, std::string_view name) {
   return name.starts_with(journal_prefix) || is_hidden_by_fuse(name) ||
+         is_hidden_store_entry(folder, name) ||
          (!left_folders().is_empty() && left_folders().is_hidden(join(folder, name)));
 }
 

@@ -76,8 +76,8 @@ class LeftFolders {
 // The tracer's own. Each look at a name for an undo goes by it (undo/place.hpp).
 [[nodiscard]] LeftFolders& left_folders();
 
-// Whether the job's listings of `folder` leave out that entry: a journal, a hidden folder, or a
-// removed file that FUSE is keeping for another node's tracer.
+// Whether the job's listings of `folder` leave out that entry: a journal, a checkpoint, a hidden
+// folder, or a removed file that FUSE is keeping for another node's tracer.
 [[nodiscard]] bool is_hidden_from_job(const std::string& folder, std::string_view name);
 
 // For a job that has ended, with the folder that has its `notes`. A folder that is still hidden is
