@@ -8,6 +8,9 @@
 namespace tocsin::store {
 namespace {
 
+// The records are empty, but their folder may need another block.
+constexpr std::uint64_t room_for_records = 1 << 20;
+
 // A disk that lacks `newest` must not be left with fallbacks alone, or a later job could take one
 // of them for the newest (journal/disk-majorities.md).
 void remove_superseded(const Folder& folder, const Flush& newest,
@@ -16,6 +19,22 @@ void remove_superseded(const Folder& folder, const Flush& newest,
   folder.remove_if([&](const FoundFlush& found) {
     return found.flush < newest && !fallbacks.contains(found.flush);
   });
+}
+
+// Runs `write`. If that throws, `is_refusal_unexplained` tells whether the disk showed room for
+// `size` both before and after. Otherwise it was plainly full, or another writer has filled it.
+void write_noting_room(const Folder& folder, std::uint64_t size, bool& is_refusal_unexplained,
+                       const std::function<void()>& write) {
+  const auto shows_room = [&] { return shown_room(folder.path()) >= size; };
+  const bool had_shown_room = shows_room();
+  try {
+    write();
+  } catch (const WouldNotFit&) {
+    throw;
+  } catch (const Error&) {
+    is_refusal_unexplained = had_shown_room && shows_room();
+    throw;
+  }
 }
 
 }  // namespace
@@ -70,17 +89,22 @@ void Flusher::advance() {
 }
 
 void Flusher::record_commit(const checkpoints::PartCount& parts) {
-  const auto sees_all_parts = std::make_shared<bool>();
+  struct Outcome {
+    bool sees_all_parts = false;
+    bool is_refusal_unexplained = false;
+  };
+  const auto outcome = std::make_shared<Outcome>();
   record_task_ = disk_.run(
       "write a checkpoint to",
-      [parts, sees_all_parts, self = context_.self](Disk::Access& access) {
-        access.folder.record_commit(parts);
+      [parts, outcome, self = context_.self](Disk::Access& access) {
+        write_noting_room(access.folder, room_for_records, outcome->is_refusal_unexplained,
+                          [&] { access.folder.record_commit(parts); });
         access.folder.require_part(parts.flush, self);
-        *sees_all_parts = access.folder.examine(parts.flush).counted_parts() >= parts.count;
+        outcome->sees_all_parts = access.folder.examine(parts.flush).counted_parts() >= parts.count;
       },
-      [this, sees_all_parts, flush = parts.flush](const std::string& failure) {
-        if (progress_.flush == flush) progress_.is_shared = *sees_all_parts;
-        report_if_filled(flush, failure);
+      [this, outcome, flush = parts.flush](const std::string& failure) {
+        if (progress_.flush == flush) progress_.is_shared = outcome->sees_all_parts;
+        if (outcome->is_refusal_unexplained) report_if_filled(flush, failure);
         complete_stage(flush, FlushStage::recorded, failure);
       });
 }
@@ -115,24 +139,21 @@ void Flusher::begin(const StartedFlush& started) {
   for (const Parity& parity : seat->parity) size += parity.size;
   struct Outcome {
     std::vector<FoundFlush> superseded;
-    // False if the disk showed its lack of room in time, so that this part did not fill it.
-    bool seemed_to_fit = false;
+    bool is_refusal_unexplained = false;
   };
   const auto outcome = std::make_shared<Outcome>();
   auto task = [flush = started.flush, previous = previous_, outcome, known = context_.watermarks(),
                seat = *seat, shards = std::move(*column), size,
-               path = disk_.folder()](Disk::Access& access) {
+               node_count = context_.view.live().size()](Disk::Access& access) {
     access.folder.remove_left_overs(known, previous);
     if (!known.fallbacks.flushes.empty())
       remove_superseded(access.folder, known.fallbacks.flushes.back(), known.fallbacks);
     access.bytes_left = static_cast<std::int64_t>(size);
-    outcome->seemed_to_fit = shown_room(path) >= size;
-    try {
-      access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
-    } catch (const WouldNotFit&) {
-      outcome->seemed_to_fit = false;
-      throw;
-    }
+    // The nodes may share the disk, and each frees its unfinished part when it is refused.
+    write_noting_room(
+        access.folder, size * node_count + room_for_records, outcome->is_refusal_unexplained, [&] {
+          access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
+        });
     for (FoundFlush& found : access.folder.list().flushes) {
       if (known.must_supersede(found.flush)) outcome->superseded.push_back(std::move(found));
     }
@@ -140,7 +161,7 @@ void Flusher::begin(const StartedFlush& started) {
   const auto on_written = [this, outcome, flush = started.flush](const std::string& failure) {
     if (progress_.flush == flush) note_superseded(outcome->superseded);
     if (failure.empty()) own_parts_.push_back(flush);
-    if (outcome->seemed_to_fit) report_if_filled(flush, failure);
+    if (outcome->is_refusal_unexplained) report_if_filled(flush, failure);
     if (progress_.flush == flush) is_writing_ = false;
     complete_stage(flush, FlushStage::written, failure);
   };

@@ -46,7 +46,8 @@ std::uint64_t shown_room(const std::filesystem::path& path) {
   const Descriptor file(::open(path.c_str(), O_PATH | O_CLOEXEC));
   if (!file && path.has_relative_path()) return shown_room(path.parent_path());
   struct statvfs disk {};
-  return ::fstatvfs(file.get(), &disk) != 0 || disk.f_blocks == 0 ? UINT64_MAX : free_bytes(disk);
+  return ::fstatvfs(file.get(), &disk) != 0 || disk.f_blocks == 0 ? UINT64_MAX
+                                                                  : disk.f_frsize * disk.f_bavail;
 }
 
 bool RoomCheck::is_claim(std::string_view name) { return parse_claim(name).has_value(); }

@@ -84,3 +84,13 @@ def test_a_flush_that_sees_the_limit_leaves_room_for_the_output(job):
     assert job.wait() == 0
     assert job.stdout == "whole\n"
     assert "did not reach the disk" in job.stderr and "may be short" not in job.stderr
+
+
+@pytest.mark.parametrize("available", ['access("refused", F_OK) == 0 ? 0 : 1 << 30', "0"], ids=["another writer fills it", "its free blocks are reserved"])
+def test_a_disk_that_shows_itself_full_fails_only_the_flush(job, available):
+    (job.folder / "answer").touch()
+    start(job, QUOTA.replace(".f_bavail = 1 << 30", f".f_bavail = {available}"), awaits_flush=True)
+    job.wait_until(lambda: any(event["state"] == "failed" for event in job.events("checkpoint")), "the flush to fail")
+    (job.folder / "go").touch()
+    assert job.wait() == 0
+    assert "did not reach the disk" in job.stderr and "may be short" not in job.stderr
