@@ -52,13 +52,19 @@ constexpr CgroupFiles cgroup_v2{"sys/fs/cgroup", "memory.max", "memory.current",
 struct Bound {
   std::int64_t limit = 0;
   std::int64_t available = 0;
+  std::int64_t swap = 0;  // Only for the machine: as much of its swap as the cgroups allow.
 };
 
 void add_cgroup(const fs::path& root, const CgroupFiles& files, fs::path group,
                 std::vector<Bound>& bounds) {
   for (;; group = group.parent_path()) {
     const fs::path folder = root / files.mount / group.relative_path();
-    const auto limit = read_number(folder / files.limit);
+    auto limit = read_number(folder / files.limit);
+    // Above this the kernel throttles the group until it has reclaimed enough, which may be never.
+    if (const auto high = read_number(folder / "memory.high"))
+      limit = std::min(*high, limit.value_or(*high));
+    const std::int64_t swap_max = read_number(folder / "memory.swap.max").value_or(INT64_MAX);
+    bounds.front().swap = std::min(bounds.front().swap, swap_max);
     const auto usage = read_number(folder / files.usage);
     if (limit && usage) {
       // The kernel reclaims the page cache before it kills.
@@ -73,8 +79,9 @@ void add_cgroup(const fs::path& root, const CgroupFiles& files, fs::path group,
 
 std::vector<Bound> read_bounds(const fs::path& root) {
   const fs::path machine = root / "proc/meminfo";
-  std::vector<Bound> bounds{
-      {read_field(machine, "MemTotal:") << 10, read_field(machine, "MemAvailable:") << 10}};
+  std::vector<Bound> bounds{{read_field(machine, "MemTotal:") << 10,
+                             read_field(machine, "MemAvailable:") << 10,
+                             read_field(machine, "SwapTotal:") << 10}};
   // Each line is "number:controllers:path". Version 2 names no controller.
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string number, controllers, path; std::getline(groups, number, ':') &&
@@ -96,8 +103,8 @@ std::int64_t spare_memory(const fs::path& root, Margin margin) {
 }
 
 std::int64_t memory_limit(const fs::path& root) {
-  return std::ranges::min(read_bounds(root), {}, &Bound::limit).limit +
-         (read_field(root / "proc/meminfo", "SwapTotal:") << 10);
+  const std::vector<Bound> bounds = read_bounds(root);
+  return std::ranges::min(bounds, {}, &Bound::limit).limit + bounds.front().swap;
 }
 
 }  // namespace tocsin::store

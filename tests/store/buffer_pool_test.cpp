@@ -132,6 +132,13 @@ TEST(SpareMemory, IsTheLeastOfTheMachineAndOfEveryCgroupAbove) {
   write("sys/fs/cgroup/job/memory.current", 500 * mebibyte);
   write("sys/fs/cgroup/job/memory.stat", "shmem 99\ninactive_file 1048576\nactive_file 2097152\n");
   EXPECT_EQ(spare_memory(root), (800 - 497 - 100) * mebibyte);
+  write("sys/fs/cgroup/job/step/memory.high", 160 * mebibyte);
+  EXPECT_EQ(spare_memory(root), (160 - 20) * mebibyte - 1);
+
+  write("proc/meminfo", "MemTotal: 8388608 kB\nMemAvailable: 4194304 kB\nSwapTotal: 65536 kB\n");
+  EXPECT_EQ(memory_limit(root), (160 + 64) * mebibyte);
+  write("sys/fs/cgroup/job/memory.swap.max", 8 * mebibyte);
+  EXPECT_EQ(memory_limit(root), (160 + 8) * mebibyte);
 
   write("proc/self/cgroup", "5:cpu:/other\n4:memory:/job\n");
   write("sys/fs/cgroup/memory/job/memory.limit_in_bytes", 80 * mebibyte);
