@@ -38,14 +38,17 @@ void FolderTier::reserve(std::uint64_t ticket, const Reserve& request, const Res
   if (tickets_.empty()) remove_useless();
   tickets_.insert(ticket);
   node_image_bytes_ = request.node_image_bytes;
-  const auto task = [ticket, request, drafts = drafts_, job = disk_.user().job,
+  const auto is_shared = std::make_shared<std::atomic<bool>>();
+  const auto task = [ticket, request, is_shared, drafts = drafts_, job = disk_.user().job,
                      unproved = is_proved_shared_ ? std::vector<NodeId>()
                                                   : nodes_with_locks(context_.view, context_.self)](
                         const ImageFiles& files, Disk::Access&) {
     if (!unproved.empty()) files.check_shared_by(job, unproved);
+    *is_shared = true;
     return Reply{{.ticket = ticket}, files.make_draft(drafts, ticket, request.node_image_bytes)};
   };
-  run("write a checkpoint to", task, [this, ticket, request, respond](Reply reply) {
+  run("write a checkpoint to", task, [this, ticket, request, is_shared, respond](Reply reply) {
+    reply.response.is_for_folder = *is_shared;
     if (!reply.file) {
       tickets_.erase(ticket);
       return respond(std::move(reply));
@@ -72,6 +75,7 @@ void FolderTier::stage(std::uint64_t ticket, std::uint64_t size, const Responder
   context_.workers.run_on_blocks(size, std::bind_front(&StagedImage::populate, image),
                                  [this, ticket, respond] {
                                    auto [loan, reply] = keepers_.begin_loan(ticket);
+                                   reply.response.is_for_folder = true;
                                    stages_.at(ticket).loan = std::move(loan);
                                    respond(std::move(reply));
                                  });

@@ -34,6 +34,7 @@ void RequestHandler::handle(Requester requester, Operation operation, Responder 
       return respond(responder, one_copy_tier_.borrow(*loan));
     folder_tier_.borrow(*loan, std::bind_front(&RequestHandler::respond, this, responder));
   } else if (auto* shard = std::get_if<Publish>(&operation)) {
+    tiers_.announce(disk_.folder());
     if (one_copy_tier_.has_reserved(shard->ticket)) {
       one_copy_tier_.publish(std::move(*shard));
       return respond(responder, {});
@@ -120,15 +121,22 @@ void RequestHandler::reserve_in_best_tier(Pending pending) {
   const Reserve request = std::get<Reserve>(pending.operation);
   if (pending.requester || request.node_image_bytes == 0)
     return reserve_in_pool(std::move(pending));
-  const TierChoice::Choice choice = tiers_.choose(request.node_image_bytes);
+  const TierChoice::Choice choice = tiers_.choose(request.node_image_bytes, request.prefers_folder);
   if (choice.best == choice.without_folder || !disk_.has_folder()) {
     folder_problem_ = disk_.has_folder() ? "" : "the job has none";
     return reserve_on_node(choice.without_folder, std::move(pending));
   }
   folder_tier_.reserve(++last_id_, request, [this, choice, pending](Reply reply) {
     folder_problem_ = reply.response.failure_text;
-    if (!reply.file) return reserve_on_node(choice.without_folder, pending);
-    tiers_.announce(choice.best, disk_.folder());
+    if (!reply.file) {
+      const auto respond = [pending, is_for_folder = reply.response.is_for_folder](Reply other) {
+        other.response.is_for_folder = is_for_folder && !other.file;
+        pending.respond(std::move(other));
+      };
+      return reserve_on_node(choice.without_folder,
+                             {pending.requester, pending.operation, respond});
+    }
+    tiers_.on_reserved(choice.best);
     context_.buffers.expect_only_lists();
     respond(pending.respond, std::move(reply));
   });
@@ -136,7 +144,7 @@ void RequestHandler::reserve_in_best_tier(Pending pending) {
 
 void RequestHandler::reserve_on_node(Tier tier, Pending pending) {
   if (tier != Tier::one_copy) {
-    tiers_.announce(tier, "");
+    tiers_.on_reserved(tier);
     return reserve_in_pool(std::move(pending));
   }
   context_.commit.merge({.is_short_of_memory = true});
@@ -145,7 +153,7 @@ void RequestHandler::reserve_on_node(Tier tier, Pending pending) {
   if (!request.may_lend) return reserve_in_pool(std::move(pending));
   try {
     respond(pending.respond, one_copy_tier_.reserve(++last_id_, request));
-    tiers_.announce(tier, "");
+    tiers_.on_reserved(tier);
   } catch (const NoRoom& problem) {
     respond(pending.respond, explain(problem, request.size));
   }

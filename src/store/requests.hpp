@@ -38,6 +38,7 @@ struct Reserve {
   std::uint64_t node_image_bytes = 0;
   // If so, the answer may have a `keeper_socket`, and the writer must then lend its memory.
   bool may_lend = false;
+  bool prefers_folder = false;  // Other nodes may have no room for this image's parity.
   static auto fields(auto& self) { return std::tie(self.size, self.node_image_bytes); }
 };
 
@@ -175,9 +176,11 @@ struct Response {
   std::vector<ShardInfo> shards;
   ShardRanges lost;    // The shards of the committed version that cannot be rebuilt.
   std::string folder;  // The one that this node uses.
-  // Only the agent gets these two, so they are never encoded.
+  // Only the agent gets these three, so they are never encoded.
   std::shared_ptr<Descriptor> keeper_socket;
   bool must_stay_parked = false;  // Until an Await of the version is answered.
+  // For a Reserve: the file is in the checkpoint folder, or would be if that had not just failed.
+  bool is_for_folder = false;
 
   static auto fields(auto& self) {
     return std::tie(self.request_id, self.status, self.failure_text, self.ticket, self.size,

@@ -19,16 +19,20 @@ constexpr std::array tier_names{"memory", "own_disk", "folder", "folder", "one_c
 
 }  // namespace
 
-TierChoice::Choice TierChoice::choose(std::uint64_t node_image_bytes) {
+TierChoice::Choice TierChoice::choose(std::uint64_t node_image_bytes, bool prefers_folder) {
   const Watermarks& known = context_.watermarks();
-  const std::tuple question(node_image_bytes, known.newest_safe());
+  prefers_folder |=
+      std::get<bool>(question_) && std::get<Version>(question_) == known.newest_safe();
+  const std::tuple question(node_image_bytes, known.newest_safe(), prefers_folder);
   if (std::exchange(question_, question) == question) return answer_;
 
   const BufferPool& buffers = context_.buffers;
   const std::size_t node_count = context_.view.live().size();
   room_needed_ = room_needed(load(), node_count, known.committed.machines);
-  if (buffers.suits_memory(room_needed_)) return answer_ = {Tier::memory, Tier::memory};
-  if (buffers.suits_disk(room_needed_)) return answer_ = {Tier::own_disk, Tier::own_disk};
+  if (!prefers_folder && buffers.suits_memory(room_needed_))
+    return answer_ = {Tier::memory, Tier::memory};
+  if (!prefers_folder && buffers.suits_disk(room_needed_))
+    return answer_ = {Tier::own_disk, Tier::own_disk};
   const std::uint64_t two_copies =
       room_for_two_copies(load(), node_count, known.committed.machines);
   const auto [memory, disk] = buffers.capacity(Margin::wide);
@@ -39,7 +43,9 @@ TierChoice::Choice TierChoice::choose(std::uint64_t node_image_bytes) {
                     last_resort};
 }
 
-void TierChoice::announce(Tier used, const std::string& folder) {
+void TierChoice::announce(const std::string& folder) {
+  if (!used_) return;
+  const Tier used = *used_;
   const bool is_trifle =
       !announced_ && used <= Tier::own_disk && room_needed_ < announced_memory_min;
   if (std::exchange(announced_, used) == used) return;

@@ -27,19 +27,23 @@ class TierChoice {
 
   explicit TierChoice(const ServerContext& context) : context_(context) {}
 
-  [[nodiscard]] Choice choose(std::uint64_t node_image_bytes);
+  [[nodiscard]] Choice choose(std::uint64_t node_image_bytes, bool prefers_folder);
   // Call it with the tier that was used in the end.
-  void announce(Tier used, const std::string& folder);
+  void on_reserved(Tier used) { used_ = used; }
+  // Call it when an image is published, since a reservation may yet be moved to the folder.
+  void announce(const std::string& folder);
 
  private:
   [[nodiscard]] Load load() const;
   [[nodiscard]] std::string describe(Tier tier, const std::string& folder) const;
 
   const ServerContext& context_;
-  // All images of one checkpoint get the same answer: their size, and the version before.
-  std::tuple<std::uint64_t, Version> question_;
+  // All images of one checkpoint get the same answer: their size, the version before, and
+  // whether the folder is preferred.
+  std::tuple<std::uint64_t, Version, bool> question_;
   Choice answer_;
   std::uint64_t room_needed_ = 0;
+  std::optional<Tier> used_;
   std::optional<Tier> announced_;
 };
 

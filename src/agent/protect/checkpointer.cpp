@@ -37,6 +37,7 @@ constexpr std::uint64_t all_have_advanced = 16;
 constexpr std::uint64_t none_has_advanced = 32;
 constexpr std::uint64_t is_standing_still = 64;
 constexpr std::uint64_t has_copied = 128;
+constexpr std::uint64_t avoids_folder = 256;
 
 // A host's note when it is ready. No image may hold a link to a process that has departed, whose
 // announcement may still be on its way.
@@ -48,11 +49,13 @@ struct Population {
   NodeId host{};
   CheckpointInterval::FaultRate fault_rate;
   std::optional<std::uint8_t> busy_percent;
+  std::string refusal;  // Set if it has no room for its images.
 
   // Every host gets every note, so a host sends one only for a generation's first checkpoint, and
   // when something has changed. `told` has the sizes from the earlier notes.
   [[nodiscard]] bool is_news(const std::map<NodeId, std::uint64_t>& told) const {
-    if (!spawned.empty() || !departed.empty() || !last_spawned.empty() || !told.contains(host))
+    if (!spawned.empty() || !departed.empty() || !last_spawned.empty() || !refusal.empty() ||
+        !told.contains(host))
       return true;
     const auto [less, more] = std::minmax(image_bytes, told.at(host));
     return more - less > less / 64;
@@ -60,7 +63,7 @@ struct Population {
 
   static auto fields(auto& self) {
     return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes, self.host,
-                    self.fault_rate, self.busy_percent);
+                    self.fault_rate, self.busy_percent, self.refusal);
   }
 };
 
@@ -240,8 +243,15 @@ bool Checkpointer::is_past_finalize() const {
   return services_.attempt.local_processes().is_released();
 }
 
+// A job that has never had room for a checkpoint has been set up wrongly, and is told so at once.
+bool Checkpointer::can_wait_for_room(const Obstacle& obstacle) const {
+  if (obstacle.lack == Obstacle::Lack::folder)
+    return !shortage_.has_lasted(context_.settings.outage_timeout);
+  return obstacle.lack == Obstacle::Lack::memory && confirmed_stamp_ != 0;
+}
+
 void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
-  if (obstacle) return note(*obstacle);
+  if (obstacle && !can_wait_for_room(*obstacle)) return note(*obstacle);
   Attempt& attempt = services_.attempt;
   const Population population{snapshot_->spawned(),
                               attempt.early_exits().take_recent(),
@@ -249,7 +259,8 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
                               snapshot_->predicted_bytes(),
                               context_.settings.self,
                               interval_.fault_rate(Clock::now()),
-                              attempt.busy_gauge().percent()};
+                              attempt.busy_gauge().percent(),
+                              obstacle ? obstacle->text : ""};
   const bool is_news =
       population.is_news(bytes_of_host_) || context_.settings.protect->replaces_slow_hosts;
   const auto finding = outlived_.examine(count_operations(attempt.local_processes()));
@@ -304,9 +315,11 @@ void Checkpointer::on_all_ready(const Decision& decision) {
     roster_.nodes.push_back(block.node);
   note_count_ = std::ssize(decision.notes);
   busy_percents_.clear();
+  std::string refusal;
   for (const Bytes& note : decision.notes) {
     const auto host = wire::decode<Population>(note);
     if (!host) continue;
+    if (refusal.empty()) refusal = host->refusal;
     if (host->busy_percent) busy_percents_[host->host] = *host->busy_percent;
     interval_.on_heard(Clock::now(), host->fault_rate);
     bytes_of_host_[host->host] = host->image_bytes;
@@ -316,6 +329,7 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   }
   std::ranges::sort(roster_.spawned);
   services_.sizes.record_hosts(bytes_of_host_);
+  shortage_.on_try(refusal);
 
   outlived_.on_agreed({.all_have_advanced = (decision.flags & all_have_advanced) != 0,
                        .none_has_advanced = (decision.flags & none_has_advanced) != 0});
@@ -325,7 +339,7 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   deadlock_check_.reset();
   blocked_since_.reset();
   deadlock_wait_.reset();
-  if ((decision.flags & is_standing_still) != 0) {
+  if ((decision.flags & is_standing_still) != 0 || !refusal.empty()) {
     resume();
     return postpone();
   }
@@ -369,7 +383,8 @@ void Checkpointer::on_parked(const std::optional<Obstacle>& obstacle) {
                            {{"microseconds", (Clock::now() - parked_at_) / 1us}}});
     }
   }
-  vote({.flags = obstacle || is_past_finalize() ? 0 : has_parked});
+  vote({.flags = (obstacle || is_past_finalize() ? 0 : has_parked) |
+                 (snapshot_->uses_folder() || has_parity_failed_ ? 0 : avoids_folder)});
 }
 
 void Checkpointer::on_parking_decided(const Decision& decision) {
@@ -379,8 +394,14 @@ void Checkpointer::on_parking_decided(const Decision& decision) {
   }
   question_ = Question::saved;
   precedes_departure_ = must_halt() && !services_.demands.is_stopping();
-  snapshot_->save({stamp_, precedes_departure_, is_leaving()},
-                  std::bind_front(&Checkpointer::on_saved, this));
+  const auto save = [this](const std::optional<Obstacle>& obstacle) {
+    if (obstacle) return on_saved(obstacle);
+    snapshot_->save({stamp_, precedes_departure_, is_leaving()},
+                    std::bind_front(&Checkpointer::on_saved, this));
+  };
+  // A host that has turned to the folder has no room for the parity of other hosts' images either.
+  const bool follows_others = (decision.flags & avoids_folder) == 0 && !snapshot_->uses_folder();
+  follows_others ? snapshot_->move_to_folder(save) : save(std::nullopt);
 }
 
 void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
@@ -544,7 +565,11 @@ void Checkpointer::check_leavers_files(std::size_t first) {
 }
 
 void Checkpointer::on_confirmed(const store::Version& version, const std::string& error) {
-  if (!error.empty()) return note({false, error});
+  if (!error.empty()) {
+    const bool may_use_folder = has_checkpoint_folder(context_.settings) && !awaits_copies_ &&
+                                !std::exchange(has_parity_failed_, true);
+    return may_use_folder ? on_lost_shard(error) : note({false, error});
+  }
   confirmed_stamp_ = version.stamp;
   latency_ = Clock::now() - *std::exchange(first_try_, std::nullopt);
   const bool is_within_hold = hold_.running();
@@ -621,6 +646,7 @@ void Checkpointer::postpone() {
 }
 
 void Checkpointer::note(const Obstacle& obstacle) {
+  if (can_wait_for_room(obstacle)) return;  // The next try tells all hosts.
   if (!obstacles_.add(obstacle, Clock::now()) || std::exchange(has_given_up_, true)) return;
   services_.attempt.attribution().stop({1, "--protect cannot save this job: " + obstacle.text});
 }

@@ -10,6 +10,7 @@
 #include "agent/protect/host_snapshot.hpp"
 #include "agent/protect/obstacle_history.hpp"
 #include "agent/protect/outlived_checkpoints.hpp"
+#include "agent/protect/room_shortage.hpp"
 #include "agent/protect/spawn_hold.hpp"
 #include "agent/waits/operation_counts.hpp"
 #include "agent/waits/slow_host.hpp"
@@ -32,9 +33,11 @@ inline constexpr const char* no_room_excuse =
 //   wait     until the interval has passed and every process here is between MPI_Init and its end
 //   reserve  buffers for the images
 //   agree    so that all hosts park at once, and all know which processes have been spawned. If
-//            every process sleeps in MPI, try again later (deadlock_check.hpp)
+//            every process sleeps in MPI, or a host has no room, try again later
 //   park     the processes
-//   agree    on whether every host has parked. Until then, a process elsewhere may change the files
+//   agree    on whether every host has parked. Until then, a process elsewhere may change the
+//   files.
+//            If any host has its buffers in the checkpoint folder, all put theirs there
 //   save     write the images, cut the files
 //   agree    on whether every host has saved. No process runs until then, so the cut is consistent
 //   resume   and publish the images. The store confirms the version while the program runs
@@ -79,6 +82,7 @@ class Checkpointer {
   [[nodiscard]] bool is_obstructed() const;
   // Whether the tries have long been put off by the DeadlockCheck.
   [[nodiscard]] bool is_deadlocked() const;
+  [[nodiscard]] const RoomShortage& shortage() const { return shortage_; }
   // If a checkpoint is under way and may well succeed: when it entered its present step.
   [[nodiscard]] std::optional<Instant> step_began() const;
   // From the first try at the newest checkpoint until its confirmation.
@@ -98,6 +102,7 @@ class Checkpointer {
   [[nodiscard]] bool must_halt() const;
   [[nodiscard]] bool is_wanted() const;
   [[nodiscard]] bool awaits_progress();
+  [[nodiscard]] bool can_wait_for_room(const Obstacle& obstacle) const;
   void on_reserved(const std::optional<Obstacle>& obstacle);
   void on_all_ready(const Decision& decision);
   void on_all_blocked();
@@ -141,6 +146,7 @@ class Checkpointer {
   bool has_given_up_ = false;
   bool precedes_departure_ = false;  // As was known at the cut.
   bool halts_ = false;
+  bool has_parity_failed_ = false;  // For lack of room. All images then go to the folder.
   bool keeps_one_copy_ = false;
   bool awaits_copies_ = false;   // Some host's processes hold the only copy of their images.
   std::vector<NodeId> leavers_;  // Their ranks are to move once this checkpoint is confirmed.
@@ -179,6 +185,7 @@ class Checkpointer {
   WaitRegistry::Registration deadlock_wait_;
   SpawnHold spawn_hold_{context_.loop, services_.attempt.spawner()};
   ObstacleHistory obstacles_{context_.waits};
+  RoomShortage shortage_{context_};
   Lifetime lifetime_;
 };
 

@@ -28,10 +28,12 @@ CommandResult Commands::obey(const Command& command, const Checkpointer* checkpo
   silence_.start(silence_max);
   if (command.ticket) {
     CommandResult result = outcome_of(command, end);
-    const bool is_in_vain = result.failure.empty() && result.outcome.empty() &&
-                            command.kind != Command::Kind::drain && checkpointer != nullptr &&
-                            checkpointer->is_deadlocked();
-    if (!is_in_vain) return result;
+    if (!result.failure.empty() || !result.outcome.empty() ||
+        command.kind == Command::Kind::drain || checkpointer == nullptr)
+      return result;
+    if (checkpointer->shortage().has_lasted(WaitRegistry::long_wait))
+      return {"the job is not saved until it has room: " + checkpointer->shortage().refusal()};
+    if (!checkpointer->is_deadlocked()) return result;
     return {fmt::format("the job is not saved until it gets on: {}", deadlock_excuse)};
   }
   return end != nullptr ? CommandResult{"the job has ended"} : accept(command, checkpointer);

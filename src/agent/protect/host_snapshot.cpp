@@ -33,20 +33,39 @@ HostSnapshot::HostSnapshot(const ProtectServices& services)
 }
 
 void HostSnapshot::reserve(Handler done) {
-  begin_step(parts_.size() + 1, std::move(done));
+  // The step awaits every answer, even after a refusal, or a late one would count in the next step.
+  const auto refusal = std::make_shared<std::optional<Obstacle>>();
+  begin_step(parts_.size() + 1, [refusal, done = std::move(done)](const auto& obstacle) {
+    done(obstacle ? obstacle : *refusal);
+  });
   fullest_host_bytes_ = std::max(predicted_bytes(), services_.sizes.of_fullest_host());
   for (auto& [id, part] : parts_) {
-    services_.store.reserve(
-        {.size = services_.sizes.predict(placement().logical(id), part.memory),
-         .node_image_bytes = fullest_host_bytes_,
-         .may_lend = true},
-        lifetime_,
-        [this, &buffer = part.buffer](ImageStore::Buffer reserved, const std::string& error) {
-          buffer = std::move(reserved);
-          count_down_or_fail(error);
-        });
+    services_.store.reserve({.size = services_.sizes.predict(placement().logical(id), part.memory),
+                             .node_image_bytes = fullest_host_bytes_,
+                             .may_lend = true,
+                             .prefers_folder = prefers_folder_},
+                            lifetime_,
+                            [this, refusal, &buffer = part.buffer](ImageStore::Buffer reserved,
+                                                                   const std::string& error) {
+                              buffer = std::move(reserved);
+                              const auto lack = buffer.is_for_folder ? Obstacle::Lack::folder
+                                                                     : Obstacle::Lack::memory;
+                              if (!error.empty()) *refusal = {.text = error, .lack = lack};
+                              count_down();
+                            });
   }
   count_down();
+}
+
+void HostSnapshot::move_to_folder(Handler done) {
+  prefers_folder_ = true;
+  for (Part& part : parts_ | std::views::values) part.buffer = {};
+  reserve(std::move(done));
+}
+
+bool HostSnapshot::uses_folder() const {
+  return std::ranges::any_of(parts_ | std::views::values,
+                             [](const Part& part) { return part.buffer.is_for_folder; });
 }
 
 // The processes have run since their buffers were reserved. An image may extend its buffer, but

@@ -23,6 +23,8 @@ class HostSnapshot {
 
   // Fresh memory is slow, so the buffers are made ready while the program still runs.
   void reserve(Handler done);
+  // Gives the buffers back, and reserves them in the checkpoint folder if that can be used.
+  void move_to_folder(Handler done);
   // A process waits up to `patience` for an obstacle to pass.
   void park(Duration patience, Handler done);
   // Once every host has parked: has the processes write their images, and cuts the files.
@@ -38,6 +40,7 @@ class HostSnapshot {
   std::optional<Obstacle> on_report(ProcessId process, const board::CheckpointMessage& report);
   [[nodiscard]] board::RegionsPlaced place(ProcessId process, const board::PlaceRegions& request);
 
+  [[nodiscard]] bool uses_folder() const;
   // Whether a process has yet to answer an order, which it may do long after the others resumed.
   [[nodiscard]] bool awaits_reports() const;
   // The logical ids of the spawned processes that it covers.
@@ -91,6 +94,7 @@ class HostSnapshot {
   NodeNotes notes_;                         // What all logical nodes of this host have in common.
   std::optional<snapshot::files::SharedNamelessFile> shared_nameless_file_;
   std::uint64_t fullest_host_bytes_ = 0;  // As was known when the buffers were reserved.
+  bool prefers_folder_ = false;
   bool has_resumed_ = false;
   bool must_stay_parked_ = false;
   WaitRegistry::Registration output_wait_;  // Held until the flush is answered.

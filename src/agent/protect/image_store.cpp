@@ -7,10 +7,13 @@ using store::Reply;
 void ImageStore::reserve(const store::Reserve& request, const Lifetime& caller,
                          std::function<void(Buffer, const std::string&)> done) {
   submit(request, [this, done = caller.guard(std::move(done))](Reply& reply) {
-    if (!reply.file) return done(Buffer(), reply.response.failure_text);
+    if (!reply.file)
+      return done(Buffer{.is_for_folder = reply.response.is_for_folder},
+                  reply.response.failure_text);
     done(Buffer{std::move(reply.file),
                 {this, Releaser{reply.response.ticket}},
-                std::move(reply.response.keeper_socket)},
+                std::move(reply.response.keeper_socket),
+                reply.response.is_for_folder},
          "");
   });
 }

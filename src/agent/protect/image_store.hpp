@@ -22,6 +22,7 @@ class ImageStore {
     Descriptor file;
     std::unique_ptr<ImageStore, Releaser> reservation;
     std::shared_ptr<Descriptor> keeper_socket;  // If set, the process is to lend its memory.
+    bool is_for_folder = false;                 // As in store::Response.
   };
   struct TrialEnder {
     void operator()(ImageStore* store) const { store->host_.server().end_room_trial(); }

@@ -76,16 +76,22 @@ std::optional<std::uint32_t> RoomForRanks::ranks_max(
   return own.ranks + std::max<std::int64_t>(room, 0) * lost.ranks / lost.bytes;
 }
 
+void RoomForRanks::set_keeps_one_copy_in_memory(bool keeps) {
+  std::size_t live = 0;
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index)
+    live += context_.node.is_evicted(node_at(index)) ? 0 : 1;
+  one_copy_node_count_ = keeps ? std::optional(live) : std::nullopt;
+}
+
+// Fewer nodes need more room for the parity of the next checkpoint. That must not stop a restore.
 std::int64_t RoomForRanks::memory_for_ranks() const {
   const std::int64_t limit = store::memory_limit();
-  if (!keeps_one_copy_in_memory_) return limit;
+  if (!one_copy_node_count_) return limit;
   const AgentSettings& settings = context_.settings;
-  std::size_t live = 0;
-  for (std::size_t index = 0; index < settings.nodes.size(); ++index)
-    live += context_.node.is_evicted(node_at(index)) ? 0 : 1;
   constexpr std::uint64_t sample = 1 << 30;
-  const double states =
-      static_cast<double>(checkpoints::room_for_one_copy({sample, 0, sample}, live, {})) / sample;
+  const double states = static_cast<double>(checkpoints::room_for_one_copy(
+                            {sample, 0, sample}, *one_copy_node_count_, {})) /
+                        sample;
   const double allowed =
       static_cast<double>(settings.checkpoint_room.memory_max) * settings.nodes_per_mpiexec;
   return static_cast<std::int64_t>(

@@ -25,7 +25,7 @@ class RoomForRanks {
   void on_measured(const protocol::Placement& placement,
                    const std::map<NodeId, std::uint64_t>& bytes_of_host);
   // If so, the store cannot give way to more ranks, and needs more room for them itself.
-  void set_keeps_one_copy_in_memory(bool keeps) { keeps_one_copy_in_memory_ = keeps; }
+  void set_keeps_one_copy_in_memory(bool keeps);
   // For this host's vote on a plan. Empty if it has nothing to say.
   [[nodiscard]] std::optional<protocol::Recovery::Room> statement() const;
 
@@ -45,7 +45,8 @@ class RoomForRanks {
   const Demands& demands_;
   protocol::Placement placement_;
   std::map<NodeId, std::uint64_t> bytes_per_rank_;  // By logical node.
-  bool keeps_one_copy_in_memory_ = false;
+  // How many nodes shared the parity of the newest checkpoint, if that is one copy in memory.
+  std::optional<std::size_t> one_copy_node_count_;
 
   Attempt* waiting_attempt_ = nullptr;
   Instant waiting_until_;

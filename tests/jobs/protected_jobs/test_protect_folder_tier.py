@@ -192,6 +192,32 @@ def test_a_node_with_small_ranks_asks_no_parity_of_full_ones(job):
     finish(job, 3)
 
 
+@pytest.mark.parametrize("spares", [0, 2], ids=["the others have ranks", "the others are spares"])
+def test_a_node_with_room_follows_full_ones_to_the_folder(job, spares):
+    job.plan(FILLS, job.folder, 24, ranks=3 - spares, nodes=3, flags=[*ON_DEMAND, "--spare-nodes", spares])
+    for node in range(3):
+        job.start_node(node, flags=cramped(memory="20M" if node else "1G"))
+    go_to_stage(job, 0)
+    checkpoint(job)
+    checkpoint(job)
+    assert tiers(job)[-1] == "folder" and job.stderr.count("checkpoints go") == 1
+    assert kill_rank(job, 0)["version"] == newest_on_disk(job)
+    finish(job, 3 - spares)
+
+
+def test_a_folder_that_is_full_for_a_while_puts_the_checkpoint_off(job):
+    with PoweredDisk(job.folder / "disk", "-m 0") as disk:
+        job.start(FILLS, job.folder, 8, ranks=2, nodes=2, under=disk.enter(job.folder), flags=[*ON_DEMAND, *cramped(disk.folder / "saved")])
+        go_to_stage(job, 0)
+        with open(disk.view / "ballast", "w") as ballast:
+            os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk.view).free - 2 * MEBIBYTE)
+        assert "is not saved until it has room" in tocsin(job, "checkpoint").stderr
+        job.wait_for_output("for room for a checkpoint: .* has only 2 MiB free")
+        (disk.view / "ballast").unlink()
+        job.wait_until(lambda: newest_on_disk(job), "the checkpoint")
+        finish(job, 2)
+
+
 @pytest.mark.parametrize("earlier_checkpoints", [0, 2])  # After those, every node has surely reported its room.
 def test_a_drained_nodes_ranks_move_through_the_folder(job, earlier_checkpoints):
     job.start(FILLS, job.folder, 8, ranks=2, nodes=3, flags=[*ON_DEMAND, *cramped(), "--spare-nodes", 1])

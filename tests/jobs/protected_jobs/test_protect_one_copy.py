@@ -180,11 +180,28 @@ def test_lost_ranks_whose_copy_would_fit_nowhere_wait_for_a_host(job):
     job.wait_for_output("no host has the memory for the lost ranks, so the job waits")
 
 
-def test_ranks_that_outgrow_even_one_copy_are_told_what_it_needs(job):
-    job.start(FILLS, job.folder, 20, 40, ranks=4, nodes=4,
+def test_ranks_that_outgrow_even_one_copy_are_told_what_it_needs_and_run_on(job):
+    job.start(FILLS, job.folder, 20, 40, 20, ranks=4, nodes=4,
               flags=[*ON_DEMAND, "--checkpoint-memory", "80M", "--checkpoint-spill", "none"])
     go_to_stage(job, 0)
     checkpoint(job)
     go_to_stage(job, 1)
-    assert tocsin(job, "checkpoint").returncode != 0
-    assert job.wait() == 1 and "which one copy and its parity need" in job.stderr
+    refused = tocsin(job, "checkpoint")
+    assert refused.returncode != 0 and "which one copy and its parity need" in refused.stderr
+    job.wait_for_output("for room for a checkpoint: .* which one copy and its parity need")
+    go_to_stage(job, 2)
+    job.wait_until(lambda: await_checkpoint(job) > 1, "a checkpoint, now that the ranks have shrunk")
+    finish(job, 4)
+
+
+def test_spares_take_over_even_if_fewer_nodes_have_no_room_for_the_next_checkpoint(job):
+    job.start_nodes(FILLS, job.folder, 20, ranks=4, nodes=6,
+                    flags=[*PROTECT, "--spare-nodes", 2, "--checkpoint-memory", "58M", "--checkpoint-spill", "none"])
+    go_to_stage(job, 0)
+    checkpoint(job)
+    checkpoint(job)  # By now every node has heard of the first.
+    assert tiers(job)[-1] == "one_copy"
+    kill_nodes(job, 1, 2)
+    job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
+    del job.launchers[1:3]
+    finish(job, 4)
