@@ -23,3 +23,9 @@ The undo records reach back to the oldest fallback, so such a job keeps every by
 
 **Not covered.** A loop in which every rank keeps exchanging messages, such as a solver that never converges, is progress as far as any runtime can tell.
 Memory holds one version, so a job without `--checkpoint-dir` has no fallback.
+
+| Considered for those, and not built | Why |
+|---|---|
+| Keep one more version by its age, such as an hour | The undo records must reach back as far. A job that rewrites a file of 1 GiB between checkpoints 10 s apart would need 360 GiB for them, where it needs 3. And a longer hang would still pass |
+| Have a crash loop go back to the start of the run | The same, for the whole run |
+| Keep the version before in memory | Its buffers are those that the next checkpoint fills, so every job would need room for three versions in place of two |

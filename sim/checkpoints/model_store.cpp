@@ -42,7 +42,7 @@ void ModelStore::on_eviction(NodeId node) {
 }
 
 void ModelStore::publish(const ShardKey& key) {
-  if (watermarks().is_abandoned(key.version)) return step();
+  if (watermarks().comes_too_late(key.version)) return step();
   shards_.insert(key);
   if (keeps_one_copy_) {
     commit_.merge({.is_short_of_memory = true});

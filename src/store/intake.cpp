@@ -50,7 +50,7 @@ void Intake::finish(Shard shard) {
   if (!shard.buffer && !shard.loan)
     return context_.report_lost(shard.info.key, "its keeper was killed");
   // A process that was killed for a rollback may have its last request read after the rollback.
-  if (!context_.watermarks().is_abandoned(shard.info.key.version))
+  if (!context_.watermarks().comes_too_late(shard.info.key.version))
     context_.holdings.add(std::move(shard));
   context_.note_change();
 }

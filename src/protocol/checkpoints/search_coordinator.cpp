@@ -57,6 +57,11 @@ struct Listing {
   const DiskReport* stalled = nullptr;
   std::string failure;
   bool is_complete = true;
+
+  void add(const DiskReport& disk) {
+    for (const FoundFlush& found : disk.flushes)
+      flushes.try_emplace(found.flush, found).first->second.add(found);
+  }
 };
 
 // Empty while a node that is worth waiting for has not listed its folder.
@@ -73,21 +78,38 @@ std::optional<Listing> gather_listings(const RootStep& step, bool needs_all) {
       all.failure = disk.failure;
       all.is_complete = false;
     }
-    for (const FoundFlush& found : disk.flushes) {
-      all.flushes.try_emplace(found.flush, found).first->second.add(found);
-    }
+    all.add(disk);
   }
   return all;
 }
 
-// The newest committed flush of `version`, if so many of its parts are there that the missing disks
-// can hold no confirmed successor. Otherwise null.
-const FoundFlush* find_with_majority(const Listing& listing, const Version& version) {
+// Null if none is committed but void ones.
+const FoundFlush* find_newest_committed(const Listing& listing, const History& history) {
   for (const auto& [flush, found] : listing.flushes) {
-    if (flush.version == version && found.is_committed)
-      return found.suffices_to_resume() ? &found : nullptr;
+    if (found.is_committed && !history.voids(flush.version)) return &found;
   }
   return nullptr;
+}
+
+// The power may fail when only a few disks have a flush's commit record. A job without those disks
+// removes the flush as unfinished, and may resume from another of the same version. If a branch
+// shows that, this gives what the disks without the record hold. They are then judged as if the
+// others were still away.
+std::optional<Listing> list_without_abandoned(const RootStep& step, const Flush& flush) {
+  const auto is_its_record = [&](const FoundFlush& found) {
+    return found.flush == flush && (found.is_committed || found.parts_written > 0);
+  };
+  const auto went_on_without_it = [&](const Branch& branch) {
+    return branch.restored == flush.version.stamp && branch.next > flush.begun;
+  };
+  Listing rest;
+  bool is_abandoned = false;
+  for (const DiskReport& disk : step.job.disks) {
+    if (std::ranges::any_of(disk.flushes, is_its_record)) continue;
+    is_abandoned |= std::ranges::any_of(disk.branches, went_on_without_it);
+    rest.add(disk);
+  }
+  return is_abandoned ? std::optional(std::move(rest)) : std::nullopt;
 }
 
 // The newest of the records that `start_of_run` names, or null.
@@ -96,13 +118,12 @@ const FoundFlush* find_start(const Listing& listing) {
   return start != listing.flushes.end() ? &start->second : nullptr;
 }
 
-// A flush that may have its commit record on the missing disks, which hold most of it. Or null.
-const FoundFlush* find_absent_flush(const Listing& listing, const History& history) {
+// A flush that may have its commit record on the missing disks, which hold most of it.
+std::optional<FoundFlush> find_absent_flush(const Listing& listing, const History& history) {
   for (const auto& [flush, found] : listing.flushes) {
-    if (flush.version && !history.voids(flush.version) && !found.suffices_to_resume())
-      return &found;
+    if (flush.version && !history.voids(flush.version) && !found.suffices_to_resume()) return found;
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 // Only the job's first branch continues what earlier jobs have left on the disks.
@@ -253,19 +274,30 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     result.version = newest;
     return true;
   }
+  std::optional<FoundFlush> doubted;
+  const FoundFlush* committed = find_newest_committed(*listing, history);
+  if (!knows_newest && committed != nullptr && !committed->suffices_to_resume()) {
+    if (std::optional<Listing> rest = list_without_abandoned(step, committed->flush)) {
+      doubted = *committed;
+      listing->flushes = std::move(rest->flushes);
+      committed = find_newest_committed(*listing, history);
+    }
+  }
   // A salvaged flush has too few parts to rule out a newer one, so it relies on the committed one
   // before it for that. The job's next flush must then supersede the committed one.
-  const FoundFlush* basis = knows_newest ? nullptr : find_with_majority(*listing, newest);
+  const FoundFlush* basis = !knows_newest && committed != nullptr && committed->suffices_to_resume()
+                                ? committed
+                                : nullptr;
   // With none before it, it needs all the disks that the run began on.
-  const FoundFlush* start = knows_newest || newest ? nullptr : find_start(*listing);
-  const FoundFlush* doubted = nullptr;
+  const FoundFlush* start = knows_newest || committed != nullptr ? nullptr : find_start(*listing);
   for (const auto& [flush, found] : listing->flushes) {
     if (!flush.version || history.voids(flush.version)) continue;
-    const bool relies_on_basis = found.is_salvaged && basis != nullptr && flush.version > newest;
+    const bool relies_on_basis =
+        found.is_salvaged && basis != nullptr && flush.version > basis->flush.version;
     const bool relies_on_start = found.is_salvaged && start != nullptr;
     if (relies_on_start && start->counted_parts() < start->parts_written) {
       newest = flush.version;
-      doubted = start;
+      doubted = *start;
       break;
     }
     // A lost root may have flushed a version that the survivors never heard of, and abandoned.
@@ -275,7 +307,7 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     // The disks that are missing may have gone on to a newer version without these. A majority of
     // an older flush does not rule that out, even if it is of the same version.
     if (!knows_newest && !found.suffices_to_resume()) {
-      doubted = &found;
+      doubted = found;
       break;
     }
     const Outcome outcome = load(step, flush);
@@ -297,14 +329,14 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
   }
   if (!newest) {
     doubted = find_absent_flush(*listing, history);
-    if (doubted != nullptr) newest = doubted->flush.version;
+    if (doubted) newest = doubted->flush.version;
   }
   // If all versions are void, only the user knows whether the job was meant to begin afresh.
   result.lost = newest ? newest : newest_void;
-  if (doubted != nullptr) {
+  if (doubted) {
     result.parts_written = doubted->parts_written;
     result.parts_found = subtract(doubted->seats, doubted->uncounted);
-    result.counts_start = doubted == start;
+    result.counts_start = !doubted->flush.version;
   }
   if (history.voids(result.lost))
     result.given_up = result.lost;

@@ -258,6 +258,10 @@ struct Watermarks {
 
   // Such a version is not to be committed.
   [[nodiscard]] bool is_abandoned(const Version& version) const;
+  // Whether a shard of that version, if a rank publishes it only now, is of no use.
+  [[nodiscard]] bool comes_too_late(const Version& version) const {
+    return is_abandoned(version) || version < in_memory.version;
+  }
   [[nodiscard]] bool is_rollback_settled() const { return rollback_settled == rollback.next; }
   // Whether a node may overwrite its shards of older versions with those of this one.
   [[nodiscard]] bool has_replaced_older(const Version& version) const;

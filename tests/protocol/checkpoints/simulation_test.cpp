@@ -26,5 +26,14 @@ TEST(SimulatedCheckpoints, AVersionThatWasFlushedTwiceNeedsMostOfTheSecondFlush)
   EXPECT_NO_THROW(run_checkpoints(24709));
 }
 
+TEST(SimulatedCheckpoints, TheLoneCommitRecordOfAReturningDiskDoesNotBlockAResume) {
+  EXPECT_NO_THROW(run_checkpoints(3027));
+  EXPECT_NO_THROW(run_checkpoints(3617));
+}
+
+TEST(SimulatedCheckpoints, AShardThatComesAfterANewerVersionIsConfirmedIsNotKept) {
+  EXPECT_NO_THROW(run_checkpoints(3723));
+}
+
 }  // namespace
 }  // namespace tocsin::sim
