@@ -102,6 +102,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
 | [image-copies](image-copies.md) | Copying an image at the speed of memory |
 | [known-ids](known-ids.md) | One pid, start time and processor time for each process, and one clock for each family |
+| [pool-memory](pool-memory.md) | Letting forked workers share their pages again after a rollback |
 | [wrappers](wrappers.md) | Saving a wrapper script, and all that it has started, with its rank |
 | [process-pools](process-pools.md) | Saving locks, shared memory and the workers that a rank has forked |
 | [rollback-speed](rollback-speed.md) | Checking and loading an image in one pass, and sparing the tracer |

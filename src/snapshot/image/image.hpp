@@ -83,7 +83,7 @@ enum class NewChildren : std::uint8_t { are_obstacles, are_relatives };
 
 void resume();
 
-class StagedMemory;
+class LoadedRegions;
 
 // Makes the calling process, whatever it was running, into the one that was saved at `offset` in
 // `file`. Only its main thread may call this. Descriptors other than `passed` are closed.
@@ -91,7 +91,7 @@ class StagedMemory;
 // can only print an error and exit, with status 126. `staged` is what has been loaded of the image
 // already.
 [[noreturn]] void restore(int file, std::uint64_t offset, std::span<const int> passed,
-                          const Relatives& relatives = {}, const StagedMemory* staged = nullptr);
+                          const Relatives& relatives = {}, const LoadedRegions* staged = nullptr);
 
 // The process's id as the kernel knows it. After a restore, getpid() still gives the first one.
 [[nodiscard]] pid_t real_pid();

@@ -48,7 +48,7 @@ void add_clearing_steps(Script& script, std::array<Range, 2> areas, Vdso& vdso,
 }  // namespace
 
 void restore(int file, std::uint64_t offset, std::span<const int> passed,
-             const Relatives& relatives, const StagedMemory* staged) {
+             const Relatives& relatives, const LoadedRegions* staged) {
   TOCSIN_ASSERT(system_call(SYS_gettid) == real_pid());
   if (start.pid == 0) note_start();
   raise_soft_limits();
@@ -79,7 +79,7 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
   const std::uint64_t script_size = round_up_to_page(
       Script::fixed_size + 4 * page_size + sizeof arrival + size_of_memory_steps(image) +
       size_of_lock_steps(image) + sources.size() * sizeof(Script::Step));
-  const Range area = reserve_common_gap(image, script_size + vdso.size());
+  const Range area = reserve_common_gap({&image, 1}, script_size + vdso.size());
   checked(raw::call<SYS_mmap, long>(area.start, area.size(), PROT_READ | PROT_WRITE,
                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0),
           "map memory for restoring a process");

@@ -56,6 +56,7 @@ class MemorySteps {
       script_.call(SYS_mremap,
                    {*place, range.size(), range.size(), MREMAP_MAYMOVE | MREMAP_FIXED, range.start},
                    range.start);
+      set_policies(region);
     } else {
       map_for_reading(region, runs);
       read_runs(runs, offsets, borrows || (region.flags & Region::huge_pages) != 0);
@@ -72,12 +73,16 @@ class MemorySteps {
 
   void map_for_reading(const Region& region, std::span<const Range> runs) {
     map(region, runs.empty() ? region.protection : PROT_READ | PROT_WRITE);
-    advise_as_saved(region);
-    if (region.memory_policy != 0) bind_as_saved(region);
+    set_policies(region);
     if (borrows_huge_pages(region, runs)) advise(region.range, MADV_HUGEPAGE);
   }
 
  private:
+  void set_policies(const Region& region) {
+    advise_as_saved(region);
+    if (region.memory_policy != 0) bind_as_saved(region);
+  }
+
   // This host may lack those nodes, as it may have a lower limit on locked memory. Either costs
   // only speed.
   void bind_as_saved(const Region& region) {
@@ -183,13 +188,16 @@ std::uint64_t total_size(std::span<const Range> runs) {
   return size;
 }
 
-Range reserve_common_gap(const Description& image, std::uint64_t size) {
+Range reserve_common_gap(std::span<const Description> images, std::uint64_t size) {
   constexpr std::uint64_t stride = std::uint64_t{1} << 36;
   for (std::uint64_t start = Mailbox::address + stride; start + size < address_space_end;
        start += stride) {
     const Range range{start, start + size};
     const auto overlaps = [&](const Region& region) { return region.range.overlaps(range); };
-    if (std::ranges::any_of(image.regions, overlaps)) continue;
+    const auto uses_range = [&](const Description& image) {
+      return std::ranges::any_of(image.regions, overlaps);
+    };
+    if (std::ranges::any_of(images, uses_range)) continue;
     void* mapped = ::mmap(range.pointer(), size, PROT_NONE,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapped == MAP_FAILED) throw_system_error("map memory for restoring a process");

@@ -4,8 +4,8 @@
 #include <span>
 
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/loaded_regions.hpp"
 #include "snapshot/image/script.hpp"
-#include "snapshot/image/staged_memory.hpp"
 
 namespace tocsin::image {
 
@@ -16,15 +16,15 @@ struct MemorySources {
   std::span<const int> mapped_files;
   int free_number = -1;
   bool keeps_vdso = false;  // The kernel's own pages go where the saved ones were.
-  const StagedMemory* staged = nullptr;
+  const LoadedRegions* staged = nullptr;
 };
 
 inline constexpr int populate_write = 23;  // MADV_POPULATE_WRITE, which Linux 5.14 added.
 
 [[nodiscard]] std::uint64_t total_size(std::span<const Range> runs);
 
-// Maps, with no access, a range that is free both in this process and in the image. Throws Error.
-[[nodiscard]] Range reserve_common_gap(const Description& image, std::uint64_t size);
+// Maps, with no access, a range that is free both in this process and in the images. Throws Error.
+[[nodiscard]] Range reserve_common_gap(std::span<const Description> images, std::uint64_t size);
 
 // The steps that map one anonymous region, ready for `runs` to be read into it.
 void add_mapping_steps(Script& script, const Description& image, const Region& region,

@@ -24,6 +24,7 @@ constexpr std::uint64_t page_present = 1ULL << 63;
 constexpr std::uint64_t page_swapped = 1ULL << 62;
 constexpr std::uint64_t page_of_file = 1ULL << 61;
 constexpr std::uint64_t page_of_guard = 1ULL << 58;
+constexpr std::uint64_t page_exclusive = 1ULL << 56;
 
 constexpr int populate_read = 22;  // MADV_POPULATE_READ.
 
@@ -281,12 +282,25 @@ class MemoryLister {
         const bool is_written =
             (entry & (page_present | page_swapped)) != 0 && (entry & page_of_file) == 0;
         add_page(region, is_guard(page, entry),
-                 pages == Pages::all || (pages == Pages::written && is_written));
+                 pages == Pages::all || (pages == Pages::written && is_written &&
+                                         !was_only_read(region, page, entry)));
         page += page_size;
       }
     }
     draft_.add(draft_.regions, region);
     return std::nullopt;
+  }
+
+  // The first read of anonymous memory maps the kernel's one page of zeros, which pagemap shows
+  // only as a page that others have too.
+  [[nodiscard]] bool was_only_read(const Region& region, std::uint64_t page,
+                                   std::uint64_t entry) const {
+    if (region.kind != Region::Kind::anonymous || (region.protection & PROT_READ) == 0 ||
+        has_protection_key_ || (entry & (page_present | page_exclusive)) != page_present)
+      return false;
+    const std::span words(reinterpret_cast<const std::uint64_t*>(page),
+                          page_size / sizeof(std::uint64_t));
+    return std::ranges::all_of(words, [](std::uint64_t word) { return word == 0; });
   }
 
   // Extends `region` by a page, or adds it to the draft and begins the next with that page.

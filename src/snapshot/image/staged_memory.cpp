@@ -119,18 +119,16 @@ StagedMemory::StagedMemory(const Description& image) {
   for (const Candidate& each : candidates) size += each.region.range.size() + huge_page_size;
   const Mapping script_area = Mapping::anonymous(Script::fixed_size + size_of_memory_steps(image));
   if (!script_area) return;
-  area_ = reserve_common_gap(image, size);
+  area_ = reserve_common_gap({&image, 1}, size);
 
   Script script(Range::of(script_area.bytes().data(), script_area.bytes().size()));
   const NumaHomes homes(image);
   std::uint64_t end = area_.start;
   for (auto [region, runs] : candidates) {
-    // A huge page moves whole only between addresses that are equally far from a boundary. The gap
-    // of a page keeps the kernel from merging two regions.
     const Range wanted = region.range;
-    const std::uint64_t place = end + page_size + (wanted.start - end - page_size) % huge_page_size;
-    end = place + wanted.size();
-    region.range = {place, end};
+    region.range = place_after(end, wanted);
+    const std::uint64_t place = region.range.start;
+    end = region.range.end;
     add_mapping_steps(script, image, region, runs);
     if (!script.try_here()) return;
     places_[wanted.start] = place;
@@ -144,10 +142,6 @@ StagedMemory::StagedMemory(const Description& image) {
   }
 }
 
-StagedMemory::~StagedMemory() {
-  if (area_.size() > 0) ::munmap(area_.pointer(), area_.size());
-}
-
 std::optional<std::uint64_t> StagedMemory::load(int file, std::uint64_t size) const {
   HashingReader reader(file);
   for (const auto& [offset, target] : targets_) {
@@ -158,11 +152,6 @@ std::optional<std::uint64_t> StagedMemory::load(int file, std::uint64_t size) co
     if (!is_read) return std::nullopt;
   }
   return reader.skip_to(size) ? std::optional(reader.checksum()) : std::nullopt;
-}
-
-std::optional<std::uint64_t> StagedMemory::place_of(const Region& region) const {
-  const auto found = places_.find(region.range.start);
-  return found != places_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 }  // namespace tocsin::image

@@ -160,3 +160,58 @@ gate()
     open_gate(job, 1)
     roll_back_at(job, 2)
     assert job.wait() == 0
+
+
+MEMORY = """
+MIB = 2**20
+def mebibytes_of(*pids):
+    lines = [line.split() for pid in pids for line in open(f"/proc/{pid}/smaps_rollup")]
+    return sum(int(line[1]) for line in lines if line[0] == "Pss:") / 1024
+"""
+
+
+@pytest.mark.parametrize("source, afterwards", [("-1", "pass"), ("-1", "table[:] = b'r' * len(table)"), ("-1", "table.close()"),
+                                                ("file.fileno()", "pass")], ids=["kept", "rewritten", "freed", "of_a_file"])
+def test_a_pool_shares_again_what_it_shared_and_no_more(job, source, afterwards):
+    """The first worker has a worker and a command of its own."""
+    start(job, MEMORY + f"""
+file = open("zeros", "w+b")
+file.truncate(64 * MIB)
+table = mmap.mmap({source}, 64 * MIB, mmap.MAP_PRIVATE)
+table.write(b"t" * len(table))
+def work(index):
+    if index == 1:
+        inner, command = Worker(lambda: work(9)), subprocess.Popen("cat", stdin=subprocess.PIPE)
+    table[index * MIB] = index
+    table.madvise(mmap.MADV_DONTNEED, (10 + index) * MIB, 4096)
+    yield
+    expected = [index if piece == index else 0 if piece == 10 + index else ord("t") for piece in range(64)]
+    assert list(table[::MIB]) == expected and set(table[8191::8192]) == {{ord("t")}}
+    if index == 1:
+        assert os.readlink(f"/proc/{{command.pid}}/exe").endswith("/cat")
+        inner.finish(), command.communicate()
+workers = [Worker(lambda: work(index)) for index in range(1, 5)]
+{afterwards}
+pids, own = [os.getpid(), *(worker.pid for worker in workers)], table.closed or table[::4096]
+before = mebibytes_of(*pids)
+for _ in range(2):
+    gate()
+    assert mebibytes_of(*pids) < before + 48 and own == (table.closed or table[::4096]), (before, mebibytes_of(*pids))
+for worker in workers:
+    worker.finish()
+""", wrapper=["sh", "-c", '"$@" || exit', "sh"] if afterwards != "pass" else [])
+    roll_back_at(job, 1, 2)
+    assert job.wait() == 0
+
+
+def test_memory_that_was_only_read_takes_no_room_after_a_rollback(job):
+    start(job, MEMORY + """
+table = mmap.mmap(-1, 128 * MIB, mmap.MAP_PRIVATE)
+table.madvise(mmap.MADV_NOHUGEPAGE)
+table[MIB] = 1
+assert sum(table[::4096]) == 1
+gate()
+assert mebibytes_of(os.getpid()) < 64 and sum(table[::4096]) == 1
+""")
+    roll_back_at(job, 1)
+    assert job.wait() == 0

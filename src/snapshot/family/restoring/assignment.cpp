@@ -29,11 +29,7 @@ namespace {
 constexpr const char* assignment_variable = "TOCSIN_ASSIGNMENT";
 
 void set_descriptor_flags(const Assignment& assignment, int flags) {
-  std::vector<int> all = assignment.passed;
-  all.insert(all.end(), {assignment.shard, assignment.orders, assignment.reports});
-  for (const Assignment::Opened& opened : assignment.opened) all.push_back(opened.descriptor);
-  for (const Assignment::Opened& memory : assignment.memories) all.push_back(memory.descriptor);
-  for (const int descriptor : all) ::fcntl(descriptor, F_SETFD, flags);
+  for (const int descriptor : assignment.descriptors()) ::fcntl(descriptor, F_SETFD, flags);
 }
 
 // Empty if it has none, as when it is linked statically.
@@ -68,14 +64,14 @@ bool is_still_installed(int own) {
 
 void execute_under_audit(int executable, const std::string& name) {
   const std::array<const char*, 2> arguments{name.c_str(), nullptr};
+  const Descriptor own(::open("/proc/self/exe", O_RDONLY | O_CLOEXEC));
+  if (dynamic_linker_of(executable) != dynamic_linker_of(own.get())) return;
   if (std::getenv("LD_TRACE_LOADED_OBJECTS") != nullptr)  // This code is the auditor already.
     checked(::fexecve(executable, const_cast<char* const*>(arguments.data()), environ),
             "execute " + name);
-  const Descriptor own(::open("/proc/self/exe", O_RDONLY | O_CLOEXEC));
   const std::string path = library_path();
   const Descriptor library(::open(path.c_str(), O_RDONLY));
-  if (!library || dynamic_linker_of(executable) != dynamic_linker_of(own.get())) return;
-  if (!is_still_installed(own.get())) return;
+  if (!library || !is_still_installed(own.get())) return;
 
   // The first of two settings counts. If the library fails to load, the second variable keeps the
   // linker from running the program.
@@ -107,7 +103,7 @@ void await_relatives(const Assignment& assignment) {
   }
 }
 
-[[noreturn]] void restore_member(const Assignment& assignment, const image::StagedMemory* staged) {
+[[noreturn]] void restore_member(const Assignment& assignment, const image::LoadedRegions* staged) {
   const std::vector<Member>& members = assignment.manifest.members;
   std::vector<image::NewPid> pids;
   for (std::size_t index = 0; index < members.size(); ++index) {
@@ -128,6 +124,26 @@ void await_relatives(const Assignment& assignment) {
 }
 
 }  // namespace
+
+std::vector<int> Estate::descriptors() const {
+  std::vector<int> all = passed_to_rank;
+  all.insert(all.end(), passed_to_relatives.begin(), passed_to_relatives.end());
+  all.push_back(reports);
+  for (const OpenedFile& opened : files.descriptors) all.push_back(opened.descriptor);
+  for (const OpenedFile& memory : files.memories) all.push_back(memory.descriptor);
+  return all;
+}
+
+std::vector<int> Assignment::descriptors() const {
+  std::vector<int> all = estate ? estate->descriptors() : passed;
+  all.insert(all.end(), {shard, orders, reports});
+  if (estate)
+    all.insert(all.end(), {estate->tree.pid_table, estate->tree.barrier_reading,
+                           estate->tree.barrier_writing});
+  for (const Opened& file : opened) all.push_back(file.descriptor);
+  for (const Opened& memory : memories) all.push_back(memory.descriptor);
+  return all;
+}
 
 Descriptor open_executable(const Member& member, const image::Description& image) {
   for (const image::MappedFile& file : image.mapped_files) {
@@ -181,7 +197,7 @@ std::optional<Assignment> inherited_assignment() {
   return assignment;
 }
 
-void become_image(const Assignment& assignment, const image::StagedMemory* staged) {
+void become_image(const Assignment& assignment, const image::LoadedRegions* staged) {
   const Manifest& manifest = assignment.manifest;
   try {
     image::note_start();

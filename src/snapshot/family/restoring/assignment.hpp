@@ -7,10 +7,29 @@
 
 #include "base/descriptor.hpp"
 #include "snapshot/family/manifest.hpp"
+#include "snapshot/family/restoring/process_tree.hpp"
+#include "snapshot/family/restoring/shared_files.hpp"
 #include "snapshot/image/description.hpp"
-#include "snapshot/image/staged_memory.hpp"
+#include "snapshot/image/loaded_regions.hpp"
 
 namespace tocsin::snapshot::family {
+
+// What a member holds for its descendants, until it has forked its children.
+struct Estate {
+  [[nodiscard]] std::vector<int> descriptors() const;  // But for the tree's.
+
+  ProcessTree tree;
+  FamilyFiles files;
+  int reports = -1;  // See Assignment for this, and for what is passed.
+  std::vector<int> passed_to_rank;
+  std::vector<int> passed_to_relatives;
+  std::vector<std::uint32_t> workers;  // The members that inherit the memory of their forker.
+
+  static auto fields(auto& self) {
+    return std::tie(self.tree, self.files, self.reports, self.passed_to_rank,
+                    self.passed_to_relatives, self.workers);
+  }
+};
 
 // All numbers are of descriptors, unless they say otherwise.
 struct Assignment {
@@ -39,11 +58,15 @@ struct Assignment {
   // Set for a restorer that executes early (restorer.hpp): the shard's size and checksum, which it
   // has yet to verify. `passed` then holds only the channel to the agent.
   std::optional<Unverified> unverified;
+  std::optional<Estate>
+      estate;  // While it is set, the member has nothing of its own. See growth.hpp.
+
+  [[nodiscard]] std::vector<int> descriptors() const;
 
   static auto fields(auto& self) {
     return std::tie(self.manifest, self.member, self.pids, self.clock_shifts, self.shard,
                     self.orders, self.reports, self.passed, self.opened, self.memories,
-                    self.unverified);
+                    self.unverified, self.estate);
   }
 };
 
@@ -62,7 +85,7 @@ struct Assignment {
 
 // Tells the agent if it fails. `staged` is what has been loaded of the image already.
 [[noreturn]] void become_image(const Assignment& assignment,
-                               const image::StagedMemory* staged = nullptr);
+                               const image::LoadedRegions* staged = nullptr);
 
 // Tells the agent of the exception that is being handled, and waits to be killed. An exit would
 // count as one more fault.

@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <csignal>
 #include <span>
-#include <utility>
 
 #include "base/pipe.hpp"
+#include "base/unwatched.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -75,6 +75,16 @@ bool founds_group(const std::vector<Member>& members, const Member& member) {
          &*std::ranges::find_if(members, is_in_group) == &member;
 }
 
+// A mapping of the pid of each member. It lasts until the process becomes its image.
+std::span<int> map_pids(int table, std::size_t count) {
+  void* memory = ::mmap(nullptr, count * sizeof(int), PROT_READ | PROT_WRITE,
+                        MAP_SHARED | unwatched_mapping_flags, table, 0);
+  if (memory == MAP_FAILED) throw_system_error(action);
+  return {static_cast<int*>(memory), count};
+}
+
+}  // namespace
+
 // A process can be in a session only if a member of it has forked it.
 std::uint32_t forker_of(const std::vector<Member>& members, const Member& member) {
   if (member.parent) return *member.parent;
@@ -84,24 +94,25 @@ std::uint32_t forker_of(const std::vector<Member>& members, const Member& member
   return has_leader ? leader - members.begin() : 0;
 }
 
-}  // namespace
-
-Place grow_process_tree(const std::vector<Member>& members) {
-  void* memory = ::mmap(nullptr, members.size() * sizeof(int), PROT_READ | PROT_WRITE,
-                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) throw_system_error(action);
-  const std::span pids(static_cast<int*>(memory), members.size());
+ProcessTree ProcessTree::plant(const std::vector<Member>& members) {
+  const int table = checked(::memfd_create("tocsin-pids", MFD_CLOEXEC), action);
+  checked(::ftruncate(table, static_cast<off_t>(members.size() * sizeof(int))), action);
   Pipe barrier = make_pipe();
+  return {table, barrier.reading.release(), barrier.writing.release()};
+}
 
-  // A new process begins the same loop again, for its own children.
-  std::uint32_t own = 0;
+std::optional<std::uint32_t> ProcessTree::fork_children(
+    const std::vector<Member>& members, std::uint32_t own,
+    const std::function<void(std::uint32_t child)>& before_fork) const {
+  const std::span<int> pids = map_pids(pid_table, members.size());
   pids[own] = ::getpid();
   for (std::uint32_t index = 1; index < members.size(); ++index) {
     const Member& member = members[index];
     if (member.is_former_leader() && !founds_session(members, member)) continue;
-    if (forker_of(members, member) != own || !fork_as(member)) continue;
-    own = std::exchange(index, 0);
-    pids[own] = ::getpid();
+    if (forker_of(members, member) != own) continue;
+    before_fork(index);
+    if (!fork_as(member)) continue;
+    pids[index] = ::getpid();
     if (founds_session(members, member)) ::setsid();
     if (member.group == member.pid) ::setpgid(0, 0);
     // A former leader keeps its group in being only until the barrier.
@@ -109,11 +120,18 @@ Place grow_process_tree(const std::vector<Member>& members) {
     if (leader < members.size() && members[leader].is_former_leader() && pids[leader] != 0)
       ::setpgid(0, pids[leader]);
     if (founds_group(members, member)) pids[leader_of(members, member)] = found_leaderless_group();
+    return index;
   }
+  return std::nullopt;
+}
+
+std::vector<int> ProcessTree::finish(const std::vector<Member>& members, std::uint32_t own) const {
   if (const std::optional<int> status = members[own].wait_status) end_with(*status);
-  barrier.writing.reset();
+  const std::span<int> pids = map_pids(Descriptor(pid_table).get(), members.size());
+  ::close(barrier_writing);
+  const Descriptor barrier(barrier_reading);
   char byte = 0;
-  TEMP_FAILURE_RETRY(::read(barrier.reading.get(), &byte, 1));
+  TEMP_FAILURE_RETRY(::read(barrier.get(), &byte, 1));
   if (std::ranges::count(pids, 0) > 0) ::raise(SIGKILL);  // Its parent was killed, or has failed.
 
   for (std::size_t index = 0; own == 0 && index < members.size(); ++index) {
@@ -122,7 +140,7 @@ Place grow_process_tree(const std::vector<Member>& members) {
   }
   const std::size_t leader = leader_of(members, members[own]);
   if (leader < members.size()) ::setpgid(0, pids[leader]);
-  return {own, {pids.begin(), pids.end()}};
+  return {pids.begin(), pids.end()};
 }
 
 }  // namespace tocsin::snapshot::family

@@ -10,15 +10,16 @@
 #include "board/channel_broker.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/messages.hpp"
-#include "snapshot/family/named_pids.hpp"
 #include "snapshot/family/rank.hpp"
 #include "snapshot/family/restoring/assignment.hpp"
 #include "snapshot/family/restoring/deferred_filter.hpp"
+#include "snapshot/family/restoring/growth.hpp"
 #include "snapshot/family/restoring/inherited_files.hpp"
 #include "snapshot/family/restoring/process_tree.hpp"
 #include "snapshot/family/restoring/shared_files.hpp"
 #include "snapshot/image/inspection.hpp"
 #include "snapshot/image/open_shard.hpp"
+#include "snapshot/image/staged_memory.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -65,34 +66,19 @@ void inspect_family(const board::CheckpointChannel& orders,
   assignment.clock_shifts = image::shifts_from(images[manifest.rank].header.clocks);
   image::note_start();
   const InheritedFiles inherited(images, order);
-  auto [opened, memories] = open_shared_files(manifest, images, shard);
-  inherited.share(shard, orders, opened);
+  FamilyFiles files = open_shared_files(manifest, images, shard);
+  inherited.share(shard, orders, files.descriptors);
   inherited.trap_copies();
-  const Pipe reports = make_pipe();
-  const auto [gate, gate_keeper] = board::Channel::make_pair();
-
-  const Place place = grow_process_tree(manifest.members);
-  assignment.member = place.member;
-  assignment.pids = place.pids;
-  for (const auto& [member, number, descriptor] : opened) {
-    if (member == place.member) assignment.opened.push_back({number, descriptor});
-  }
-  for (const auto& [member, index, descriptor] : memories) {
-    if (member == place.member) assignment.memories.push_back({index, descriptor});
-  }
-  if (place.member == manifest.rank) {
-    orders.send({CheckpointMessage::Kind::started, static_cast<std::uint64_t>(::getpid())});
-    assignment.reports = reports.reading.get();
-    assignment.passed = {channel, orders.descriptor(), regions, gate_keeper.get()};
-  } else {
-    assignment.passed = {reports.writing.get(), gate.get(), regions};
-  }
-  trap_named_pids();
-  const Descriptor executable =
-      open_executable(manifest.members[place.member], images[place.member]);
-  // The undo may have put another file in the program's place since an early execve.
-  if (staged != nullptr && has_executed(executable)) become_image(assignment, staged);
-  execute(assignment, executable);
+  Pipe reports = make_pipe();
+  auto [gate, gate_keeper] = board::Channel::make_pair();
+  assignment.estate = {
+      .tree = ProcessTree::plant(manifest.members),
+      .files = std::move(files),
+      .reports = reports.reading.release(),
+      .passed_to_rank = {channel, orders.descriptor(), regions, gate_keeper.release()},
+      .passed_to_relatives = {reports.writing.release(), gate.release(), regions},
+      .workers = find_workers(manifest.members, images)};
+  grow_family(std::move(assignment), staged);
 }
 
 class Restorer {
@@ -177,6 +163,7 @@ class Restorer {
 void take_assignment_if_any() {
   const std::optional<Assignment> assignment = inherited_assignment();
   if (!assignment) return;
+  if (assignment->estate) grow_pool(*assignment);
   if (!assignment->unverified) become_image(*assignment);
   Restorer restorer(assignment->passed[0], Descriptor(assignment->orders));
   restorer.load(*assignment);

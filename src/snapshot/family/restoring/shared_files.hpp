@@ -12,6 +12,8 @@ struct OpenedFile {
   std::uint32_t member = 0;
   int number = 0;  // In that member's image.
   int descriptor = 0;
+
+  static auto fields(auto& self) { return std::tie(self.member, self.number, self.descriptor); }
 };
 
 // All of these descriptors close on exec.
@@ -19,6 +21,8 @@ struct FamilyFiles {
   std::vector<OpenedFile> descriptors;
   // See image/shared_memory.hpp. Here `number` is an index among the image's mapped files.
   std::vector<OpenedFile> memories;
+
+  static auto fields(auto& self) { return std::tie(self.descriptors, self.memories); }
 };
 
 // Opens once what several members had open or mapped, for them to inherit. `images` has one for
