@@ -1,0 +1,1 @@
+../../support/constant_table.c

@@ -1,0 +1,1 @@
+../../support/appended_steps.c

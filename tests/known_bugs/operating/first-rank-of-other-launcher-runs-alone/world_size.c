@@ -1,0 +1,1 @@
+../../support/world_size.c

@@ -1,0 +1,1 @@
+../../support/until_go.c

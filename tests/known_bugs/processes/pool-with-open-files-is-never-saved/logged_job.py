@@ -1,0 +1,1 @@
+../../support/logged_job.py
