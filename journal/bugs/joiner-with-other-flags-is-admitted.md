@@ -6,7 +6,7 @@
 
 **Cause.** Only the flags that shape the protocol were compared.
 
-**Fix.** A joiner is also compared in the flags that reach the ranks or their files (`parameters_of_ranks`). The first nodes are not, since each may have been given values of its own, and keeps its own ranks. The path of `--checkpoint-dir` is each host's own too.
+**Fix.** A joiner is also compared in the flags that reach the ranks or their files (`parameters_of_ranks`). The first nodes are not, since each may be given values of its own on purpose. The path of `--checkpoint-dir` is each host's own too.
 
 **Test.** `test_a_machine_with_another_key_or_command_is_not_let_in`.
 

@@ -29,7 +29,8 @@ def checkpoint(job, *flags):
 
 
 def begin_checkpoint(job):
-    job.launch(tool("tocsin"), "checkpoint", "--job", job.events("agent_start")[0]["job"], "--timeout", "5m")
+    identity = job.wait_until(lambda: job.events("agent_start"), "the job to form")[0]["job"]
+    job.launch(tool("tocsin"), "checkpoint", "--job", identity, "--timeout", "5m")
     return job.launchers.pop()
 
 
