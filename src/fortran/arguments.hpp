@@ -13,9 +13,10 @@
 #define TOCSIN_FORTRAN_ALIAS(name, defined) \
   __attribute__((weak, alias(#defined))) decltype(defined) name
 // Given `pmpi_<call>_`, defines the call's other names as aliases.
-#define TOCSIN_FORTRAN_NAMES(call)                         \
-  TOCSIN_FORTRAN_ALIAS(mpi_##call##_, pmpi_##call##_);     \
-  TOCSIN_FORTRAN_ALIAS(mpi_##call##_f08_, pmpi_##call##_); \
+#define TOCSIN_FORTRAN_NAMES(call)                           \
+  TOCSIN_FORTRAN_ALIAS(mpi_##call##_, pmpi_##call##_);       \
+  TOCSIN_FORTRAN_ALIAS(mpi_##call##_f08_, pmpi_##call##_);   \
+  TOCSIN_FORTRAN_ALIAS(pmpir_##call##_f08_, pmpi_##call##_); \
   TOCSIN_FORTRAN_ALIAS(pmpi_##call##_f08_, pmpi_##call##_)
 
 // The common blocks of mpif.h. Fortran passes sentinels such as MPI_IN_PLACE as the addresses of

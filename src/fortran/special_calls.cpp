@@ -108,6 +108,15 @@ void pmpi_session_get_nth_pset_(const MPI_Session* session, const MPI_Info* info
 }
 TOCSIN_FORTRAN_NAMES(session_get_nth_pset);
 
+// A status has the same layout in both interfaces. These are MPICH's names for its conversions.
+void mpi_status_f2f08_(const MPI_Status* from, MPI_Status* to, int* ierror) {
+  *to = *from;
+  report(MPI_SUCCESS, ierror);
+}
+TOCSIN_FORTRAN_ALIAS(mpi_status_f082f_, mpi_status_f2f08_);
+TOCSIN_FORTRAN_ALIAS(__mpi_f08_types_MOD_mpi_status_f2f08, mpi_status_f2f08_);
+TOCSIN_FORTRAN_ALIAS(__mpi_f08_types_MOD_mpi_status_f082f, mpi_status_f2f08_);
+
 // An opaque call is enough to make the compiler assume that the buffer has changed.
 void mpi_f_sync_reg_(void* /*buffer*/) {}
 TOCSIN_FORTRAN_ALIAS(mpi_f_sync_reg_f08ts_, mpi_f_sync_reg_);

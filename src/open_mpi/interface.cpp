@@ -52,6 +52,16 @@ void mpi_buffer_detach_(void* /*buffer*/, int* size, int* ierror) {
   *ierror = conclude(core::Buffer_detach(&address, size));
 }
 
+void mpi_status_f2f08_(const TheirStatus* from, TheirStatus* to, int* ierror) {
+  *to = *from;
+  if (ierror != nullptr) *ierror = MPI_SUCCESS;
+}
+[[gnu::alias("mpi_status_f2f08_")]] decltype(mpi_status_f2f08_) mpi_status_f2f08_f08_,
+    mpi_status_f082f_, mpi_status_f082f_f08_;
+
+int MPIX_Query_cuda_support() { return 0; }
+int MPIX_Query_rocm_support() { return 0; }
+
 // An opaque call is enough to make the compiler assume that the buffer has changed.
 void mpi_f_sync_reg_(void* /*buffer*/) {}
 void mpi_f_sync_reg_f08_(void* /*buffer*/) {}

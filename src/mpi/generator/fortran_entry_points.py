@@ -110,6 +110,22 @@ def aliases(call):
     return [f"TOCSIN_FORTRAN_ALIAS({name}, {defined});" for name in names if name != defined]
 
 
+def mpichs_f08_name(call: Call, form: str) -> str:
+    """Without its prefix. Version 4 marks a large-count form so, and version 5 as C does."""
+    return f"{call.name.lower().removesuffix('_c')}_{form}{'_large' * call.is_large}_"
+
+
+def mpichs_aliases(call: Call) -> list[str]:
+    name = call.name.lower()
+    defined = f"pmpi_{name}{'_f08' * detaches_buffer(call)}_"
+    names = [f"pmpir_{name}_f08_"]
+    if call.is_large:
+        names += [f"{prefix}_{mpichs_f08_name(call, 'f08')}" for prefix in ("mpi", "pmpir")]
+    elif any(parameter.kind_name == "base_pointer" for parameter in call.parameters):
+        names += [f"{prefix}_{name}_cptr_" for prefix in ("mpi", "pmpi")]
+    return [f"TOCSIN_FORTRAN_ALIAS({each}, {defined});" for each in names]
+
+
 def detaches_buffer(call: Call) -> bool:
     return any(parameter.kind_name == "attached_buffer" for parameter in call.parameters)
 
@@ -150,7 +166,8 @@ def definition(call):
 
 
 def entry_point(call):
-    return "\n".join([(detaching_entry_points if detaches_buffer(call) else definition)(call), *aliases(call)]) + "\n"
+    return "\n".join([(detaching_entry_points if detaches_buffer(call) else definition)(call), *aliases(call),
+                      *mpichs_aliases(call)]) + "\n"
 
 
 def source(chapters):

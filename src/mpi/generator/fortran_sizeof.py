@@ -8,7 +8,8 @@ SIZES = {"character": 1, "logical": 4, **{f"int{bits}": bits // 8 for bits in (8
          **{f"real{bits}": bits // 8 for bits in (32, 64, 128)},
          **{f"complex{bits}": bits // 4 for bits in (32, 64, 128)}}
 # In MPICH's module `mpi`.
-ABBREVIATED_SIZES = {"ch": 1, "l": 4, "i": 4, "i1": 1, "i2": 2, "i8": 8, "r": 4, "d": 8, "cx": 8}
+ABBREVIATED_SIZES = {"ch": 1, "l": 4, "i": 4, "i1": 1, "i2": 2, "i8": 8, "r": 4, "d": 8, "cx": 8,
+                     "ch1": 1, "l4": 4, "i4": 4, "r4": 4, "r8": 8, "cx8": 8, "cx16": 16}
 
 
 def definitions(sizes_by_symbol):

@@ -19,6 +19,8 @@ HAND_WRITTEN = {"Comm_create_keyval", "Type_create_keyval", "Win_create_keyval",
 NOT_GENERATED_IN_FORTRAN = HAND_WRITTEN | fortran_entry_points.HAND_WRITTEN | {"Comm_spawn"}
 REMOVED_BY_MPI_3 = {"Address", "Errhandler_create", "Errhandler_get", "Errhandler_set", "Type_extent", "Type_hindexed",
                     "Type_hvector", "Type_lb", "Type_struct", "Type_ub"}
+# They take a handle by address, but never change it. Another thread may, so they must not store it again.
+KEEP_THEIR_HANDLES = {"Cancel", "Start", "Startall", "Type_commit"}
 HANDLER_OWNERS = {f"{owner}_errhandler_function": owner for owner in ("comm", "win", "file", "session")}
 
 
@@ -60,7 +62,7 @@ def length_of(call, parameter, is_c):
 def argument(call, parameter, families, is_c):
     """Returns the parameter's declaration, and what our own function is given."""
     name, kind, is_input = parameter.name, parameter.kind_name, parameter.direction == "in"
-    const = "const " * is_input
+    const = "const " * (is_input or call.name in KEEP_THEIR_HANDLES)
     if converter := converter_of(call, parameter, is_c):
         theirs = f"{converter}::Theirs"
         pointer = f"unless_ignored({name})" if kind == "status" else name
@@ -122,6 +124,12 @@ def definition(names, returns, formals, body):
     return "\n".join(lines) + "\n"
 
 
+def front_end_symbols(call: Call) -> list[str]:
+    """Open MPI 4 has the persistent collectives as extensions."""
+    is_persistent_collective = "scheduled" in call.flags and call.name.endswith("_init")
+    return symbols(replace(call, flags=call.flags | {"extension"}) if is_persistent_collective else call)
+
+
 def c_call(call, families):
     if call.fixed_error:  # The arguments do not matter.
         zeros = ", ".join("{}" for _ in call.parameters)
@@ -135,7 +143,7 @@ def c_call(call, families):
                           [f"return {target}::from_core({source}::to_core(handle));"])
     arguments = [argument(call, parameter, families, is_c=True) for parameter in call.parameters]
     result = invocation(call, [actual for _, actual in arguments], is_c=True)
-    return definition(symbols(call), call.returns.c if call.returns else "int", ", ".join(each for each, _ in arguments),
+    return definition(front_end_symbols(call), call.returns.c if call.returns else "int", ", ".join(each for each, _ in arguments),
                       [f"return {result};"] if call.returns else conclusion(call, result, "return"))
 
 
@@ -151,7 +159,7 @@ def fortran_call(call, families):
     body += ["if (ierror != nullptr) *ierror = code;"] * has_ierror(call)  # It is optional in mpi_f08.
     body = sentinel_checks(call) + body + after_commit(call, "core::Type_get_true_extent", "Datatype::to_core(*datatype)")
     forms = ["", "_f08"] + ["_cptr"] * any(p.kind_name == "base_pointer" for p in call.parameters)
-    names = [f"{symbol}{form}_".lower() for symbol in symbols(call) for form in forms]
+    names = [f"{symbol}{form}_".lower() for symbol in front_end_symbols(call) for form in forms]
     return definition(names, "void" if has_ierror(call) else call.returns.c if call.returns else "int", ", ".join(formals), body)
 
 
@@ -181,11 +189,16 @@ def c_source(chapters, families):
 
 def open_mpi_f08_objects(families: Families) -> list[str]:
     """The operators that compare handles, and each predefined handle as a variable of the module."""
-    handles = [family for family in OBJECT_SIZES if family != "session"]
-    operators = [f'extern "C" int __mpi_f08_types_MOD_ompi_{handle}_op_{word}(const int* left, const int* right) '
-                 f"{{ return *left {operator} *right; }}" for handle in handles for word, operator in (("eq", "=="), ("ne", "!="))]
-    values = {value.ours: value.theirs for handle in handles for value in reversed(families[handle])}
-    return operators + [f'extern "C" const int __mpi_f08_types_MOD_{name.lower()} = {value};' for name, value in values.items()]
+    operators = [f'extern "C" int __{module}_MOD_ompi_{handle}_op_{word}(const int* left, const int* right) '
+                 f"{{ return *left {operator} *right; }}" for module in ("mpi_f08_types", "mpi_types")  # Of versions 4 and 5.
+                 for handle in OBJECT_SIZES for word, operator in (("eq", "=="), ("ne", "!="))]
+    handles = [value for handle in OBJECT_SIZES for value in reversed(families[handle])]
+    # A datatype that we have under another name is known by its object's.
+    values = {str(value.symbol).removeprefix("ompi_"): value.theirs for value in families["datatype"]}
+    values |= {value.ours.lower(): value.theirs for value in handles}
+    values |= {name: values[other] for name, other in (("mpi_long_long", "mpi_long_long_int"), ("mpi_cxx_complex", "mpi_cxx_cplex"),
+                                                       ("mpi_2complex", "mpi_2cplex"), ("mpi_2double_complex", "mpi_2dblcplex"))}
+    return operators + [f'extern "C" const int __mpi_f08_types_MOD_{name} = {value};' for name, value in values.items()]
 
 
 def fortran_source(chapters, families):

@@ -6,7 +6,7 @@ operators that compare handles are not inlined by the compiler, so the library m
 
 import fortran_sizeof
 from entry_points import NOTICE
-from fortran_entry_points import HAND_WRITTEN, formal_parameters, fortran_calls, fortran_parameters
+from fortran_entry_points import HAND_WRITTEN, formal_parameters, fortran_calls, fortran_parameters, mpichs_f08_name
 from fortran_interfaces import handle_types, value_of
 from kinds import KINDS
 
@@ -38,9 +38,10 @@ def entry_point(call):
     names = [actuals.get(name, name) for name in (formal.split()[-1] for formal in formals)]
     name, listed = call.name.lower(), ", ".join(formals)
     body.append(f"pmpi_{name}_({', '.join(names)});")
+    aliases = [f"mpi_{name}_f08ts_", *(f"{prefix}_{mpichs_f08_name(call, 'f08ts')}" for prefix in ("mpi", "pmpir") if call.is_large)]
     return "\n".join([f"void pmpi_{name}_({listed});", f"void pmpir_{name}_f08ts_({listed}) {{",
                       *(f"  {line}" for line in body), "}",
-                      f"TOCSIN_FORTRAN_ALIAS(mpi_{name}_f08ts_, pmpir_{name}_f08ts_);\n"])
+                      *(f"TOCSIN_FORTRAN_ALIAS({alias}, pmpir_{name}_f08ts_);" for alias in aliases), ""])
 
 
 def comparisons():
