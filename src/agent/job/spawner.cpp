@@ -10,6 +10,9 @@ namespace {
 // Without a limit, a program that starts but cannot reach MPI_Init (because a library is missing,
 // for example) would be replaced forever.
 constexpr int startup_failures_max = 16;
+// MPI_Comm_spawn may try again after this long. A repair may not, since it tries until it is
+// refused.
+constexpr Duration pause_after_failures = 10s;
 
 }  // namespace
 
@@ -47,9 +50,11 @@ void Spawner::on_spawn_request(const SpawnRequest& wanted) {
       (!wanted.request.is_last_resort && host_health_.refuses_spawn(wanted.request.repairs))) {
     return finish(std::nullopt, "");
   }
-  if (startup_failures_ >= startup_failures_max) {
+  if (startup_failures_ >= startup_failures_max &&
+      (wanted.request.repairs || Clock::now() < last_failure_ + pause_after_failures)) {
     return finish(std::nullopt, "the processes started here keep ending before MPI_Init");
   }
+  has_spawned_since_failure_ = true;
   try {
     local_processes_.spawn(wanted.parent, wanted.request, finish);
   } catch (const Error& error) {
@@ -77,8 +82,9 @@ void Spawner::on_done(const SpawnReply& done) {
 
 void Spawner::on_exit_record(const ExitRecord& record) {
   // SIGKILL comes from outside, and says nothing of the program.
-  if (record.stage == ExitRecord::Stage::started && record.job_status() != 128 + SIGKILL)
-    ++startup_failures_;
+  if (record.stage != ExitRecord::Stage::started || record.job_status() == 128 + SIGKILL) return;
+  last_failure_ = Clock::now();
+  if (std::exchange(has_spawned_since_failure_, false)) ++startup_failures_;
 }
 
 void Spawner::on_eviction(NodeId node) {

@@ -56,7 +56,11 @@ class Spawner {
   std::vector<std::pair<ProcessId, board::Spawn>> held_;
   std::uint64_t request_count_ = 0;
   bool spawn_requested_ = false;
-  int startup_failures_ = 0;  // Since a spawned process last completed MPI_Init.
+  // Since a spawned process last completed MPI_Init. Processes that were started together count
+  // once.
+  int startup_failures_ = 0;
+  bool has_spawned_since_failure_ = false;
+  Instant last_failure_;
 };
 
 }  // namespace tocsin::agent
