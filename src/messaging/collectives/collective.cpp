@@ -111,7 +111,7 @@ const Status& Collective::start_and_wait() {
 }
 
 void Collective::advance() {
-  if (owner_ && *owner_ != std::this_thread::get_id()) return;
+  if (has_turn_ || (owner_ && *owner_ != std::this_thread::get_id())) return;
   if (const auto outcome = take_steps()) return finish(*outcome);
   if (const auto blocking_failure = state_.blocking_failure(number_)) finish(*blocking_failure);
 }
@@ -153,6 +153,10 @@ bool Collective::take(const Step& step) {
       break;
     case Step::Kind::combine:
       if (!outcome_.ok()) break;
+      if (!may_combine()) {
+        await_turn();
+        return false;
+      }
       float_modes_.run(
           [&] { schedule().reduction().combine(step.from.base, step.right, step.to); });
       break;
@@ -172,9 +176,25 @@ bool Collective::exchange_within_node(const NodeExchange& exchange) {
   NodeMemory& memory = state_.node_sharing().memory();
   if (!outcome_.ok()) memory.spoil_exchange();
   NodeMemory::Progress progress{};
-  float_modes_.run([&] { progress = memory.advance(exchange, schedule().reduction(), number_); });
+  float_modes_.run(
+      [&] { progress = memory.advance(exchange, schedule().reduction(), number_, may_combine()); });
   if (progress == NodeMemory::Progress::truncated) outcome_.failure = FailureKind::truncated;
-  return progress != NodeMemory::Progress::waiting;
+  if (progress == NodeMemory::Progress::must_combine) await_turn();
+  return progress == NodeMemory::Progress::done || progress == NodeMemory::Progress::truncated;
+}
+
+bool Collective::may_combine() {
+  return state_.context().engine().may_call_program() || !schedule().reduction().is_user_defined();
+}
+
+void Collective::await_turn() {
+  has_turn_ = true;
+  const auto turn = [this] {
+    const std::optional<Status> outcome = take_steps();
+    has_turn_ = false;
+    if (outcome) finish(*outcome);
+  };
+  state_.context().engine().ask_for_turn(turn, owner_);
 }
 
 bool Collective::transfers_settled() {

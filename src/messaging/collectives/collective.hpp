@@ -49,6 +49,9 @@ class Collective : public Request, private Observer {
   [[nodiscard]] bool exchange_within_node(const NodeExchange& exchange);
   // Whether all started transfers have completed, or one has failed; `outcome_` holds the failure.
   [[nodiscard]] bool transfers_settled();
+  // Whether the reduction may be applied now. If not, a step that needs it must `await_turn`.
+  [[nodiscard]] bool may_combine();
+  void await_turn();
   void finish(const Status& status);
 
   CollectiveState& state_;
@@ -57,6 +60,7 @@ class Collective : public Request, private Observer {
   std::size_t next_step_ = 0;
   Status outcome_;
   bool is_persistent_;
+  bool has_turn_ = false;   // From `await_turn` until its steps are taken. Progress passes it over.
   FloatModes float_modes_;  // Of the thread that started it.
   // If set, no other thread takes its steps: a user-defined operation may use thread-local data.
   std::optional<std::thread::id> owner_;

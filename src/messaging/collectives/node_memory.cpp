@@ -93,9 +93,9 @@ std::size_t NodeMemory::stride_for(const NodeExchange& exchange, std::size_t lef
 }
 
 NodeMemory::Progress NodeMemory::advance(const NodeExchange& exchange, const Reduction& reduction,
-                                         std::uint32_t collective) {
+                                         std::uint32_t collective, bool may_combine) {
   if (exchange.reading == NodeExchange::Reading::combine_once)
-    return combine_once(exchange, reduction, collective);
+    return combine_once(exchange, reduction, collective, may_combine);
   do {
     if (!has_posted_ && !exchange.posted.empty()) {
       if (!post(exchange, collective)) return Progress::waiting;
@@ -103,6 +103,8 @@ NodeMemory::Progress NodeMemory::advance(const NodeExchange& exchange, const Red
       if (exchange.source_count > 0) wake_sleepers_of(self_, post_of(round_));
     }
     if (!await_sources(exchange, collective)) return Progress::waiting;
+    if (!may_combine && exchange.reading != NodeExchange::Reading::copy)
+      return Progress::must_combine;
     if (!is_truncated_) {
       exchange.reading == NodeExchange::Reading::copy
           ? copy_parts(exchange)
@@ -118,13 +120,17 @@ NodeMemory::Progress NodeMemory::advance(const NodeExchange& exchange, const Red
 // In a second round, the combining rank posts the result in the slot of rank 0, which does not post
 // then. That slot is free: every rank has arrived, and so has finished all earlier rounds.
 NodeMemory::Progress NodeMemory::combine_once(const NodeExchange& exchange,
-                                              const Reduction& reduction,
-                                              std::uint32_t collective) {
+                                              const Reduction& reduction, std::uint32_t collective,
+                                              bool may_combine) {
   if (!has_arrived_) {
-    if (!post(exchange, collective)) return Progress::waiting;
+    if (!has_posted_) {
+      if (!post(exchange, collective)) return Progress::waiting;
+      // The additions form a release sequence, so the last rank sees every post.
+      is_last_to_arrive_ = ++member(0).arrivals % size_ == 0;
+    }
+    if (is_last_to_arrive_ && !may_combine) return Progress::must_combine;
     has_arrived_ = true;
-    // The additions form a release sequence, so the last rank sees every post.
-    if (++member(0).arrivals % size_ == 0) {
+    if (is_last_to_arrive_) {
       if (!await_sources(exchange, collective)) is_truncated_ = true;  // The ranks are out of step.
       Slot& result = slot(0, round_ + 1);
       if (!is_truncated_)

@@ -52,6 +52,7 @@ class NodeMemory {
 
   enum class Progress : std::uint8_t {
     waiting,
+    must_combine,  // It was not allowed to. Call again, as after `waiting`.
     done,
     truncated,  // Done, but the ranks' sizes did not match, and so the data is wrong.
   };
@@ -77,7 +78,7 @@ class NodeMemory {
   // Does as much of the exchange as it can. While the result is `waiting`, call it again with the
   // same arguments. `collective` is the sequence number of the collective that it belongs to.
   [[nodiscard]] Progress advance(const NodeExchange& exchange, const Reduction& reduction,
-                                 std::uint32_t collective);
+                                 std::uint32_t collective, bool may_combine = true);
 
  private:
   struct Member;
@@ -91,7 +92,7 @@ class NodeMemory {
   [[nodiscard]] std::size_t stride_for(const NodeExchange& exchange, std::size_t left) const;
 
   [[nodiscard]] Progress combine_once(const NodeExchange& exchange, const Reduction& reduction,
-                                      std::uint32_t collective);
+                                      std::uint32_t collective, bool may_combine);
   // These return false if they have to wait.
   [[nodiscard]] bool post(const NodeExchange& exchange, std::uint32_t collective);
   [[nodiscard]] bool await_room(std::uint64_t end);
@@ -122,6 +123,7 @@ class NodeMemory {
   std::size_t offset_ = 0;  // The bytes of each part that earlier rounds have moved.
   bool has_posted_ = false;
   bool has_arrived_ = false;  // In `combine_once`.
+  bool is_last_to_arrive_ = false;
   int sources_ready_ = 0;
   std::vector<ByteView> parts_;  // What this rank reads from each source in this round.
   bool is_truncated_ = false;

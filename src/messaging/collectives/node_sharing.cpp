@@ -23,6 +23,12 @@ struct alignas(128) Header {
   std::atomic<int> ranks_mapped;
 };
 
+// After a restore the handle names an old process, which may be only stopped.
+struct Offer {
+  SharedSegment::SegmentHandle handle;
+  std::uint64_t generation = 0;
+};
+
 Header& header_of(const SharedSegment& segment) {
   return *reinterpret_cast<Header*>(segment.memory());
 }
@@ -100,17 +106,19 @@ bool NodeSharing::map_new_segment() {
     ++segment_count;
   }
 
-  SharedSegment::SegmentHandle handle;
+  const Generation& generation = state_.context().engine().agent_client().startup_info().generation;
+  Offer offer{.generation = generation};
   if (maps && node.self == 0) segment_ = SharedSegment::make(segment_size());
-  if (maps && segment_) handle = segment_->segment_handle();
+  if (maps && segment_) offer.handle = segment_->segment_handle();
   BlockingCollective announcement(state_);
   if (takes_part) {
-    tree_broadcast(announcement.schedule(), state_.by_home().node_tree(0, radix_for(sizeof handle)),
-                   writable_buffer_of(std::as_writable_bytes(std::span(&handle, 1))));
+    tree_broadcast(announcement.schedule(), state_.by_home().node_tree(0, radix_for(sizeof offer)),
+                   writable_buffer_of(std::as_writable_bytes(std::span(&offer, 1))));
   }
   if (!announcement.run().ok()) return false;
 
-  if (maps && node.self != 0) segment_ = SharedSegment::join(handle, segment_size());
+  if (maps && node.self != 0 && offer.generation == generation)
+    segment_ = SharedSegment::join(offer.handle, segment_size());
   if (maps) segment_ ? void(++header_of(*segment_).ranks_mapped) : release();
   return true;
 }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <thread>
 #include <unordered_map>
 #include <vector>
 
@@ -114,6 +115,8 @@ class Engine {
   void yield_if_single_core();
 
   [[nodiscard]] bool is_dead(ProcessId process) const { return failed_set_.contains(process); }
+  void note_spawn() { has_spawned_ = true; }
+  [[nodiscard]] bool has_spawned() const { return has_spawned_; }
   // See spawn/disconnection.hpp. That is no failure.
   [[nodiscard]] bool has_departed(ProcessId process) const { return departed_.contains(process); }
   // Grows with each death or eviction, but not when completed-collective counts are invalidated.
@@ -157,6 +160,21 @@ class Engine {
   void lock() { thread_gate_.lock(); }
   void unlock() { thread_gate_.unlock(); }
 
+  // Calls the program's code without the lock. That code may wait for a lock of the program's, such
+  // as Python's, whose holder is calling MPI.
+  template <typename Callback>
+  auto call_program(Callback callback) {
+    std::optional<ThreadGate::Excursion> excursion;
+    if (allows_threads_ && !in_callback_) excursion.emplace(thread_gate_);
+    return callback();
+  }
+  // The lock cannot be released within a round of progress. An observer must then ask for a turn:
+  // the next wait or poll, by `thread` if that is given, calls `turn` outside any round.
+  [[nodiscard]] bool may_call_program() const { return !allows_threads_ || !in_callback_; }
+  void ask_for_turn(std::function<void()> turn, std::optional<std::thread::id> thread) {
+    turns_.push_back({std::move(turn), thread});
+  }
+
  private:
   friend class Context;
   friend class ProgressThread;
@@ -166,6 +184,11 @@ class Engine {
   friend class Receive;
   friend bool send_at_once(Context& context, int rank, int tag, ByteView data);
   friend std::unique_ptr<UnexpectedMessage> claim(Context& context, const MatchKey& from);
+
+  struct Turn {
+    std::function<void()> run;
+    std::optional<std::thread::id> thread;
+  };
 
   [[nodiscard]] Matcher& matcher() { return matcher_; }
   // Null if the process is dead.
@@ -220,6 +243,8 @@ class Engine {
   void fail_transfers(Context& context);
 
   // waiting.cpp
+  [[nodiscard]] std::vector<Turn>::iterator find_own_turn();
+  bool take_turn();  // Returns whether there was one.
   void block(const std::function<bool()>& condition);
   void yield_core(Instant now, bool oversubscribed);
   bool spin_on_memory(const std::function<bool()>& condition);
@@ -252,6 +277,7 @@ class Engine {
   std::array<Peer*, 64> recent_peers_{};  // A cache that spares the hash table's division.
   std::vector<ProcessId> owed_wakeups_;
   IntrusiveList<Observer> observers_;
+  std::vector<Turn> turns_;
   bool in_callback_ = false;    // Set during progress and fault handling, to prevent re-entry.
   bool in_background_ = false;  // Set while the ProgressThread has the lock.
 
@@ -271,6 +297,7 @@ class Engine {
   std::size_t failures_seen_ = 0;
   std::uint64_t last_request_id_ = 0;
   std::uint64_t restore_count_ = 0;
+  bool has_spawned_ = false;
   bool is_finalizing_ = false;
   bool departs_ = false;
   std::atomic<bool> finalized_ = false;

@@ -18,6 +18,7 @@ enum class FailureKind : std::uint8_t {
   out_of_context_ids,  // No context id was left for a new communicator.
   no_such_port,        // MPI_Comm_accept or MPI_Comm_connect named a port that is not open.
   too_short,           // A message of a collective was shorter than this rank needed.
+  member_has_left,     // A process that a call needs is finalizing, or exiting.
 };
 
 // How an operation ended.

@@ -19,7 +19,7 @@ enum class SendMode : std::uint8_t {
   one_of_many,  // A get is preferred: eager copies for many receivers would overflow the cache.
   pipelined,    // Too long for eager, and `Send::produce` has yet to write the data.
   synchronous,  // Not done until a receive has matched it.
-  notice,       // Empty, and eager even to a throttled peer. The caller bounds their number.
+  notice,       // A few bytes, eager even to a throttled peer. The caller bounds their number.
 };
 
 // Sends contiguous bytes. Once it is done, delivery needs no further MPI call by this process. If

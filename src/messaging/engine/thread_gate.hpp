@@ -57,6 +57,9 @@ class ThreadGate {
   void sleep_as_leader(const std::function<void()>& sleep);
   void wait_as_follower();
 
+  // While it lives, this thread is outside the library as if its call had returned.
+  class Excursion;
+
   // Takes the lock, unless another thread sleeps as the leader or is waiting for the lock.
   [[nodiscard]] bool lock_if_unattended();
   // The same, but it does not wait for a thread that holds the lock either.
@@ -113,6 +116,24 @@ class ThreadGate {
   BiasedMutex mutex_;
   std::condition_variable_any seized_;
   std::condition_variable_any sleeper_woke_;
+};
+
+class ThreadGate::Excursion {
+ public:
+  explicit Excursion(ThreadGate& gate) : gate_(gate), before_(caller_) {
+    if (before_.holds) gate_.leave(caller_);
+    caller_.depth = 0;
+  }
+  Excursion(const Excursion&) = delete;
+  Excursion& operator=(const Excursion&) = delete;
+  ~Excursion() {
+    caller_.depth = before_.depth;
+    if (before_.holds) gate_.enter(caller_);
+  }
+
+ private:
+  ThreadGate& gate_;
+  Caller before_;
 };
 
 }  // namespace tocsin::messaging

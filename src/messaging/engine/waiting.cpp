@@ -26,7 +26,8 @@ void Engine::poll() {
   if (in_callback_) return;
   thread_gate_
       .give_way();  // The caller may be polling for a process that a checkpoint has stopped.
-  if (progress()) return;
+  const bool moved = progress();
+  if (take_turn() || moved) return;
   board::wakeups::acknowledge(agent_client_->board(), agent_client_->slot());
   board::wakeups::drop_boost(agent_client_->slot());
   if (allows_threads_ || agent_client_->board().oversubscribed())
@@ -45,6 +46,21 @@ void Engine::yield_if_single_core() {
   if (sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) == 1) sched_yield();
 }
 
+std::vector<Engine::Turn>::iterator Engine::find_own_turn() {
+  return std::ranges::find_if(turns_, [](const Turn& turn) {
+    return !turn.thread || *turn.thread == std::this_thread::get_id();
+  });
+}
+
+bool Engine::take_turn() {
+  const auto turn = find_own_turn();
+  if (turn == turns_.end()) return false;
+  const std::function<void()> run = std::move(turn->run);
+  turns_.erase(turn);
+  run();
+  return true;
+}
+
 void Engine::block(const std::function<bool()>& condition) {
   TOCSIN_ASSERT(!in_callback_);
   thread_gate_.wake_sleeper();  // This thread may have satisfied the sleeper's condition.
@@ -58,6 +74,7 @@ void Engine::block(const std::function<bool()>& condition) {
   Instant others_ended;
   for (bool moved = progress(); !condition();) {
     if (thread_gate_.give_way()) moved = was_nudged_ = true;
+    moved |= take_turn();
     if (moved) {
       thread_gate_.wake_sleeper();
       idle_since.reset();
@@ -151,7 +168,7 @@ bool Engine::sleep_unless(const std::function<bool()>& condition, bool urgent) {
   constexpr Duration nap_time = 1ms;
   bool has_work = false;
   for (bool is_nap = !agent_client_->board().oversubscribed();; is_nap = false) {
-    has_work = progress() || condition() || !links_->may_sleep();
+    has_work = progress() || condition() || find_own_turn() != turns_.end() || !links_->may_sleep();
     if (has_work) break;
     sleep(is_nap ? nap_time : urgent ? Duration::max() : WaitPolicy::urgent_after, urgent);
     if (!is_nap || !agent_client_->slot().doorbell.is_unrung()) break;

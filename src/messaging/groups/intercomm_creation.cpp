@@ -72,6 +72,22 @@ LeaderMessage negotiate(Communicator& local, const LeaderChannel& channel, const
   return theirs;
 }
 
+// Passes a revoke on to the leaders' private channel, so that it ends the waits there too.
+class RevokeRelay final : private Observer {
+ public:
+  RevokeRelay(const Communicator& from, Communicator& to) : from_(from), to_(to) {
+    from.engine().add(*this);
+  }
+
+ private:
+  void advance() override {
+    if (from_.revoked() && !to_.revoked()) to_.revoke();
+  }
+
+  const Communicator& from_;
+  Communicator& to_;
+};
+
 }  // namespace
 
 Status create_intercomm(Communicator& local, int leader, const LeaderChannel& channel,
@@ -80,6 +96,8 @@ Status create_intercomm(Communicator& local, int leader, const LeaderChannel& ch
   const std::uint64_t request_id = engine.begin_creation();
   const Status entered = synchronize(local);
 
+  std::optional<RevokeRelay> relay;
+  if (channel.is_private) relay.emplace(local, *channel.comm);
   LeaderMessage message;
   if (local.rank() == leader) message = negotiate(local, channel, entered);
   Status status = entered;

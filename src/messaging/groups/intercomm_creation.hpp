@@ -12,9 +12,10 @@ namespace tocsin::messaging {
 // How a leader reaches the other leader. Ignored at other members.
 struct LeaderChannel {
   Communicator* comm = nullptr;
-  int other_leader = 0;  // A rank in `comm`.
-  int tag = 0;           // The program's.
-  Status failure;        // If `comm` is null: why the other leader cannot be reached.
+  int other_leader = 0;     // A rank in `comm`.
+  int tag = 0;              // The program's.
+  Status failure;           // If `comm` is null: why the other leader cannot be reached.
+  bool is_private = false;  // The program has no handle by which it could revoke `comm`.
 };
 
 // Collective over both groups. Each member passes its own group's communicator as `local`.

@@ -25,6 +25,12 @@ collectives::Tree tree_of(const Context& context, std::span<const int> indices) 
 
 MatchKey match_key(int index, int tag) { return {index, tag, MatchClass::creation}; }
 
+// After a fault the receiver may have given up, and would then never match a rendezvous. The
+// messages that can follow a fault have at most one byte.
+SendMode mode_for(ByteView bytes) {
+  return bytes.size() <= 1 ? SendMode::notice : SendMode::standard;
+}
+
 }  // namespace
 
 TreeExchange::TreeExchange(Context& context, std::vector<int> indices)
@@ -38,7 +44,7 @@ void TreeExchange::receive_from_children(int tag, std::span<std::byte> chunks) {
 
 void TreeExchange::send_to_parent(int tag, ByteView chunks) {
   sends_.emplace_back().start(context_, match_key(*tree_.parent, tag),
-                              chunks_of(tree_.mine, chunks));
+                              chunks_of(tree_.mine, chunks), mode_for(chunks));
 }
 
 void TreeExchange::receive_from_parent(int tag, std::span<std::byte> bytes) {
@@ -48,7 +54,7 @@ void TreeExchange::receive_from_parent(int tag, std::span<std::byte> bytes) {
 // The largest subtree first, since it takes longest.
 void TreeExchange::send_to_children(int tag, ByteView bytes) {
   for (auto child = tree_.children.rbegin(); child != tree_.children.rend(); ++child) {
-    sends_.emplace_back().start(context_, match_key(child->peer, tag), bytes);
+    sends_.emplace_back().start(context_, match_key(child->peer, tag), bytes, mode_for(bytes));
   }
 }
 

@@ -38,14 +38,22 @@ Status agree_on_context_id(Mailbox& mailbox, const Group& group, const std::stri
   const int end = std::min(first_child + fanout, group.size());
 
   Mailbox::Words words;  // The id and its epoch, or nothing if no id is left.
+  const auto receive_from = [&](ProcessId member) {
+    mailbox.watch(member);
+    return mailbox.receive(member, topic, words, [&]() -> std::optional<Status> {
+      if (const std::optional<Status> death = death_of_member()) return death;
+      if (mailbox.has_closed(member)) return Status{.failure = FailureKind::member_has_left};
+      return std::nullopt;
+    });
+  };
   for (int child = first_child; child < end; ++child) {
-    const Status status = mailbox.receive(group[child], topic, words, death_of_member);
+    const Status status = receive_from(group[child]);
     if (!status.ok()) return status;
   }
   if (rank > 0) {
     const ProcessId parent = group[(rank - 1) / fanout];
     mailbox.send(parent, topic);
-    const Status status = mailbox.receive(parent, topic, words, death_of_member);
+    const Status status = receive_from(parent);
     if (!status.ok()) return status;
   } else if (const auto allocated = allocate_context_id(engine, group)) {
     words = {std::to_string(allocated->id), std::to_string(allocated->epoch)};
@@ -65,7 +73,7 @@ LeaderChannel open_channel(Mailbox& mailbox, const OtherLeader& other, Communica
   const Status status = create_from_group(mailbox, pair, "leaders " + other.name, leaders);
   if (!status.ok()) return {.failure = status};
   leaders->mark_disconnected();
-  return {.comm = leaders.get(), .other_leader = 1 - leaders->rank()};
+  return {.comm = leaders.get(), .other_leader = 1 - leaders->rank(), .is_private = true};
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "messaging/rendezvous/mailbox.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/wire.hpp"
 
@@ -14,7 +15,22 @@ constexpr MatchKey envelope{};
 
 Mailbox::Mailbox(Engine& engine)
     : Context(engine, mailbox_group, std::make_shared<std::vector<ProcessId>>(1, engine.self()),
-              0) {}
+              0) {
+  serve("watch", [this](ProcessId sender, const Words&) {
+    watchers_.insert(sender);
+    if (has_closed(this->engine().self())) close();
+  });
+  serve("closed", [this](ProcessId sender, const Words&) { closed_.insert(sender); });
+}
+
+void Mailbox::close() {
+  closed_.insert(engine().self());
+  for (const ProcessId watcher : std::exchange(watchers_, {})) send(watcher, "closed");
+}
+
+void Mailbox::watch(ProcessId process) {
+  if (watched_.insert(process).second) send(process, "watch");
+}
 
 void Mailbox::send(ProcessId receiver, const std::string& topic, const Words& words) {
   if (engine().has_departed(receiver)) return;

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,11 @@ class Mailbox final : private Context, private Observer {
   // Waits for a message from `sender` on `topic`. Fails if the sender has died or departed.
   [[nodiscard]] Status receive(ProcessId sender, const std::string& topic, Words& words,
                                const Interruption& interruption = nullptr);
+  // A process that is leaving the job still answers, but takes part in no call. It tells that to
+  // the processes that watch it.
+  void close();
+  void watch(ProcessId process);
+  [[nodiscard]] bool has_closed(ProcessId watched) const { return closed_.contains(watched); }
   // From now on, every message on `topic` goes to `handler` instead.
   void serve(const std::string& topic, Handler handler) { handlers_[topic] = std::move(handler); }
 
@@ -62,6 +68,9 @@ class Mailbox final : private Context, private Observer {
   std::list<InFlight<Receive>> incoming_;
   std::deque<Message> inbox_;
   std::map<std::string, Handler> handlers_;
+  std::set<ProcessId> watched_;
+  std::set<ProcessId> watchers_;
+  std::set<ProcessId> closed_;
   std::uint64_t topics_used_ = 0;
 };
 

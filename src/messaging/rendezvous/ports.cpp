@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cinttypes>
 #include <cstdio>
+#include <utility>
 
 namespace tocsin::messaging {
 namespace {
@@ -17,6 +19,25 @@ std::string confirmation_of(const std::string& topic) { return topic + " confirm
 std::optional<Status> failure_of(const Communicator& comm) {
   if (comm.revoked()) return Status::revocation();
   if (!comm.failed().empty()) return Status::death_of(comm.failed().front());
+  return std::nullopt;
+}
+
+// A death, if every process outside `local` that this one knows of has died. After a spawn it may
+// have forgotten some, so each death is then reported only once.
+std::optional<Status> death_of_last_outsider(const Communicator& local) {
+  Engine& engine = local.engine();
+  std::vector<ProcessId> outsiders = engine.agent_client().first_processes();
+  for (const auto& [id, context] : engine.contexts())
+    outsiders.insert(outsiders.end(), context->members().begin(), context->members().end());
+  std::erase_if(outsiders, [&](ProcessId each) {
+    return local.group()->contains(each) || engine.has_departed(each);
+  });
+  if (!std::ranges::all_of(outsiders, [&](ProcessId each) { return engine.is_dead(each); }))
+    return std::nullopt;
+  const bool knows_all = !engine.has_spawned() && !engine.agent_client().startup_info().parent;
+  for (const ProcessId dead : outsiders) {
+    if (knows_all || !engine.has_told_of(dead)) return Status::death_of(dead);
+  }
   return std::nullopt;
 }
 
@@ -67,15 +88,25 @@ bool Ports::close(const std::string& port) {
   return true;
 }
 
+void Ports::close_all() {
+  while (!waiting_by_port_.empty()) std::ignore = close(waiting_by_port_.begin()->first);
+}
+
 OtherLeader Ports::accept(const std::string& port, const Communicator& local) {
+  std::size_t deaths_seen = 0;
+  std::optional<Status> alone;
   for (;;) {
     // Another thread may close the port during the wait.
     mailbox_.engine().wait_until([&] {
-      return !waiting_by_port_.contains(port) || !waiting_by_port_[port].empty() ||
+      if (std::exchange(deaths_seen, local.engine().failure_count()) !=
+          local.engine().failure_count())
+        alone = death_of_last_outsider(local);
+      return alone || !waiting_by_port_.contains(port) || !waiting_by_port_[port].empty() ||
              failure_of(local);
     });
     if (!waiting_by_port_.contains(port)) return {no_such_port};
     if (const auto failure = failure_of(local)) return {*failure};
+    if (waiting_by_port_[port].empty()) return {*alone};
     const Client client = std::move(waiting_by_port_[port].front());
     waiting_by_port_[port].pop_front();
     mailbox_.send(client.process, client.topic, yes());

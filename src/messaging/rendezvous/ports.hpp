@@ -28,8 +28,10 @@ class Ports {
   [[nodiscard]] std::string open();
   // Returns false unless this process has that port open.
   [[nodiscard]] bool close(const std::string& port);
+  void close_all();
 
-  // For the leader of `local`. They wait for the other side, or until `local` has failed.
+  // For the leader of `local`. They wait for the other side, or until `local` has failed. `accept`
+  // also fails once deaths have left nobody who could connect.
   [[nodiscard]] OtherLeader accept(const std::string& port, const Communicator& local);
   [[nodiscard]] OtherLeader connect(const std::string& port, const Communicator& local);
 

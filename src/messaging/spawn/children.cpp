@@ -129,6 +129,7 @@ Status spawn_children(Communicator& parents, int root, const std::vector<SpawnCo
                       CommunicatorRef& result) {
   Engine& engine = parents.engine();
   const std::uint64_t request_id = engine.begin_creation();
+  engine.note_spawn();
   Status status = synchronize(parents);
 
   ChildLauncher launcher(engine);

@@ -7,6 +7,7 @@
 
 #include "mpi/attributes/fortran_keys.hpp"
 #include "mpi/entry/handle_table.hpp"
+#include "mpi/environment/process.hpp"
 
 int MPIR_Dup_fn(MPI_Comm /*comm*/, int /*keyval*/, void* /*extra_state*/, void* value_in,
                 void* value_out, int* flag) {
@@ -97,8 +98,8 @@ Result Attributes::copy_to(int handle, Attributes& duplicate) const {
     if (keyval->on_copy == nullptr) continue;
     void* copy = nullptr;
     int wanted = 0;
-    const int code =
-        keyval->on_copy(handle, keyval->handle, keyval->extra_state, value, &copy, &wanted);
+    const int code = call_program(keyval->on_copy, handle, keyval->handle, keyval->extra_state,
+                                  value, &copy, &wanted);
     if (code != MPI_SUCCESS) return callback_failure(code, "copy");
     if (wanted != 0) duplicate.entries_.push_back({keyval, copy, set_in_fortran});
   }
@@ -110,7 +111,8 @@ Result Attributes::remove(int handle, const std::shared_ptr<Keyval>& keyval) {
   const auto found = std::ranges::find(entries_, keyval, &Entry::keyval);
   if (found == entries_.end()) return {};
   if (keyval->on_delete != nullptr) {
-    const int code = keyval->on_delete(handle, keyval->handle, found->value, keyval->extra_state);
+    const int code =
+        call_program(keyval->on_delete, handle, keyval->handle, found->value, keyval->extra_state);
     if (code != MPI_SUCCESS) return callback_failure(code, "delete");
   }
   std::erase_if(entries_, [&](const Entry& entry) { return entry.keyval == keyval; });

@@ -9,6 +9,7 @@
 #include "mpi/datatypes/handles.hpp"
 #include "mpi/entry/arguments.hpp"
 #include "mpi/entry/handle_table.hpp"
+#include "mpi/environment/process.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -74,7 +75,10 @@ Reduction bind(const UserOperation& operation, MPI_Datatype datatype) {
       count -= items;
     }
   };
-  return {call, operation.commutative};
+  const auto unlocked = [call](const void* left, void* right, std::size_t count) {
+    engine().call_program([&] { call(left, right, count); });
+  };
+  return {unlocked, operation.commutative};
 }
 
 }  // namespace

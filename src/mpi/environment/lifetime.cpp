@@ -32,6 +32,7 @@ std::thread::id main_thread;
 // As MPI_Initialized and MPI_Finalized report it. With a session, the library runs for longer.
 constinit std::atomic<Phase> world_phase = Phase::before_init;
 int open_sessions = 0;
+bool is_exiting = false;
 
 [[gnu::constructor]] void on_library_loaded() { keep_main_thread(); }
 
@@ -116,19 +117,31 @@ void start_library(int level, void (*on_running)()) {
 }
 
 void end_library() {
+  rendezvous->ports.close_all();
+  rendezvous->mailbox.close();
   engine().finalize(agree_to_depart(to_comm(MPI_COMM_WORLD, "comm")));
   phase = Phase::finalized;
+}
+
+// The program's older exit handlers run after the library's, and may end its last session.
+void end_library_if_exiting() {
+  if (is_exiting && open_sessions == 0 && world_phase != Phase::running) end_library();
 }
 
 // A program may begin a new session after its last has ended, so the library runs until it exits.
 void end_library_at_exit() {
   static bool is_forked_child = false;
   ::pthread_atfork(nullptr, nullptr, [] { is_forked_child = true; });
-  std::atexit([] {
+  const auto handler = [](int status, void* /*argument*/) {
     if (is_forked_child || phase != Phase::running) return;
     const std::unique_lock lock(engine());
-    if (open_sessions == 0 && world_phase != Phase::running) end_library();
-  });
+    is_exiting = true;
+    // The other ranks may go on to MPI_Init, and then wait for this one.
+    if (status != 0 && world_phase == Phase::before_init && open_sessions == 0)
+      to_comm(MPI_COMM_WORLD, "comm").revoke();
+    end_library_if_exiting();
+  };
+  ::on_exit(handler, nullptr);
 }
 
 }  // namespace
@@ -151,7 +164,10 @@ std::unique_lock<messaging::Engine> begin_session() {
   return lock;
 }
 
-void end_session() { --open_sessions; }
+void end_session() {
+  --open_sessions;
+  end_library_if_exiting();
+}
 
 void init(int* argc, char*** argv) {
   int provided = 0;

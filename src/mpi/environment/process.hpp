@@ -24,4 +24,9 @@ inline constinit std::atomic<bool> is_expendable = false;
   return *started_engine.load(std::memory_order_relaxed);
 }
 
+// The arguments are copied first, since other threads may use the library meanwhile.
+int call_program(auto* callback, auto... arguments) {
+  return engine().call_program([&] { return callback(arguments...); });
+}
+
 }  // namespace tocsin::mpi

@@ -37,6 +37,10 @@ Failure failure_of(messaging::Communicator& comm, const messaging::Status& statu
       failure.code = MPI_ERR_COUNT;
       failure.detail = "the ranks gave counts and datatypes that do not match";
       break;
+    case messaging::FailureKind::member_has_left:
+      failure.code = MPI_ERR_OTHER;
+      failure.detail = "a member of the group has called exit or MPI_Finalize";
+      break;
     case messaging::FailureKind::out_of_context_ids:
       failure.code = MPI_ERR_OTHER;
       failure.detail = "too many communicators are in use; free some";

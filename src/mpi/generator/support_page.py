@@ -15,7 +15,8 @@ lists the binary interfaces.
 | Area | Limit |
 |---|---|
 | Spawning | Starts only the job's own program |
-| Ports, `MPI_Comm_join` | Connect processes of one job. Another job's port gives `MPI_ERR_PORT`, and a join to it `MPI_COMM_NULL`. The root of `MPI_Comm_accept` is the process that opened the port |
+| Ports, `MPI_Comm_join` | Connect processes of one job. Another job's port gives `MPI_ERR_PORT`, and a join to it `MPI_COMM_NULL`. The root of `MPI_Comm_accept` is the process that opened the port. It fails once deaths have left nobody to connect. A process closes its ports when it leaves the job |
+| Callbacks | With threads, they run without the library's lock, but for those of `MPI_Register_datarep` |
 | Published names | Are known within one job. Its rank 0 keeps them, and answers while it is in an MPI call. Once that rank is dead, these calls report its death |
 | Sessions | Have the process sets `mpi://WORLD` and `mpi://SELF`. None can begin after an `MPI_Finalize` at which none was open. A process with sessions leaves the job in `exit`, so `_exit` counts as a death |
 | Persistent collectives | Each takes one communicator's id, and its `_init` call waits for the other ranks |

@@ -1,6 +1,7 @@
 // Generalized requests, for operations that the application performs itself.
 #include "mpi/calls/requests.hpp"
 #include "mpi/communicators/handles.hpp"
+#include "mpi/environment/process.hpp"
 #include "mpi/requests/handles.hpp"
 #include "mpi/requests/status.hpp"
 
@@ -27,10 +28,12 @@ class GeneralizedRequest final : public RequestObject {
     MPI_Status unwanted{};
     if (status == nullptr) status = &unwanted;
     describe(status, {});
-    return result_of(callbacks_.query(callbacks_.state, status));
+    return result_of(call_program(callbacks_.query, callbacks_.state, status));
   }
-  Result retire() override { return result_of(callbacks_.free(callbacks_.state)); }
-  Result cancel() override { return result_of(callbacks_.cancel(callbacks_.state, work_.done())); }
+  Result retire() override { return result_of(call_program(callbacks_.free, callbacks_.state)); }
+  Result cancel() override {
+    return result_of(call_program(callbacks_.cancel, callbacks_.state, work_.done()));
+  }
 
   // The handle stays valid after MPI_Request_free, because MPI_Grequest_complete still needs it.
   Result free(MPI_Request& handle) override {
