@@ -18,10 +18,10 @@ Dimensions dimensions_of(const ArrayDescriptor& array) {
 bool has_gaps(const ArrayDescriptor& array) {
   if (array.base == nullptr) return false;  // It is not allocated, so its bounds mean nothing.
   bool found = false;
-  auto dense_stride = static_cast<std::ptrdiff_t>(array.element_size);
+  std::ptrdiff_t dense_stride = 1;
   for (const auto& [stride, lower, upper] : dimensions_of(array)) {
     if (upper < lower) return false;
-    found = found || (upper > lower && stride * array.span != dense_stride);
+    found = found || (upper > lower && stride != dense_stride);
     dense_stride *= upper - lower + 1;
   }
   return found;
@@ -33,7 +33,8 @@ void each_element(const ArrayDescriptor& array, Dimensions dimensions, std::ptrd
                   const Visit& visit) {
   if (dimensions.empty()) return visit(at);
   const auto& [stride, lower, upper] = dimensions.back();
-  for (std::ptrdiff_t index = lower; index <= upper; ++index, at += stride * array.span) {
+  for (std::ptrdiff_t index = lower; index <= upper;
+       ++index, at += stride * static_cast<std::ptrdiff_t>(array.element_size)) {
     each_element(array, dimensions.first(dimensions.size() - 1), at, visit);
   }
 }

@@ -19,7 +19,8 @@ struct ArrayDescriptor {
   std::int8_t rank;
   std::int8_t type;
   std::int16_t attribute;
-  std::ptrdiff_t span;  // The bytes that a stride of one stands for.
+  std::ptrdiff_t
+      span;  // Not always set. Strides count elements, in any array that is passed to MPI.
   struct Dimension {
     std::ptrdiff_t stride;
     std::ptrdiff_t lower;

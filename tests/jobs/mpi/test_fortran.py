@@ -58,6 +58,13 @@ def test_a_blocking_call_leaves_the_rest_of_its_section_alone(run, tmp_path):
 
 
 @pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
+def test_an_array_that_an_intrinsic_has_allocated_is_sent_whole(run, tmp_path):
+    if not shutil.which("gfortran-11"):
+        pytest.skip("needs gfortran 11")
+    assert run(compiled("mpifort.mpich", "reshaped.f90", tmp_path, "-fc=gfortran-11")).stdout == " 1 2 3 4\n"
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
 def test_a_nonblocking_send_that_would_reorder_a_section_is_refused(run, tmp_path):
     job = run(compiled("mpifort.mpich", "odd_sections.f90", tmp_path), "reversed")
     assert job.status != 0 and "reorders its items" in job.stderr and job.stdout == ""
