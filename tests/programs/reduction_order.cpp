@@ -117,14 +117,17 @@ std::uint64_t digest_of_family(MPI_Comm comm) {
 
   MPI_Comm inter = MPI_COMM_NULL;
   MPI_Comm merged = MPI_COMM_NULL;
+  MPI_Comm tied = MPI_COMM_NULL;
   MPI_Comm copy = MPI_COMM_NULL;
   ok(MPI_Intercomm_create(half, 0, comm, upper ? 0 : size / 2, 0, &inter));
   ok(MPI_Intercomm_merge(inter, !upper, &merged));
+  ok(MPI_Intercomm_merge(inter, 0, &tied));
+  CHECK_EQ(rank_in(tied), rank);
   ok(MPIX_Comm_shrink(comm, &copy));  // It uses shared-memory reduction from the start.
-  for (const MPI_Comm each : {inter, merged, copy}) {
+  for (const MPI_Comm each : {inter, merged, tied, copy}) {
     for (const int count : {8, 9000}) digest.add_allreduce(each, count, MPI_SUM);
   }
-  for (MPI_Comm each : {half, third, inter, merged, copy}) MPI_Comm_free(&each);
+  for (MPI_Comm each : {half, third, inter, merged, tied, copy}) MPI_Comm_free(&each);
   return digest.value();
 }
 

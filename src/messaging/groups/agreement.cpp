@@ -100,6 +100,7 @@ std::unique_ptr<Request> shrink(Communicator& comm, CommunicatorCallback deliver
     losses.note_seen(decision.dead);
     if (!decision.dead.empty()) losses.add_group(comm.local());
     CommunicatorRef shrunk = communicator_of_survivors(comm, decision);
+    if (shrunk) shrunk->merges_first = comm.merges_first;
     if (shrunk && memory) shrunk->collectives().node_sharing().open_at_once(memory);
     if (!shrunk && decision.new_group) {
       comm.engine().agent_client().send(board::ReleaseContextId{*decision.new_group});

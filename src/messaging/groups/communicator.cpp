@@ -46,6 +46,7 @@ CommunicatorRef Communicator::root_for_derived() {
 
 void Communicator::adopt(Communicator& child, CommunicatorRef root) {
   child.parent_ = this;
+  if (is_inter()) child.merges_first = merges_first;
   child.root_ = std::move(root);
   children_.push_back(child);
   if (child.root_ && child.root_->revoked()) child.revoke_locally();

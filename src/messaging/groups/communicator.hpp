@@ -108,6 +108,9 @@ class Communicator final : public Context,
   [[nodiscard]] collectives::CollectiveState& collectives() { return collectives_; }
 
   std::shared_ptr<const Topology> topology;  // A duplicate shares it.
+  // Of an intercommunicator: whether this side comes first in a merge that leaves the order open.
+  // It must not follow from the processes' ids, which a repair changes.
+  bool merges_first = local_offset() == 0;
   std::unique_ptr<BindingState> binding_state;
 
  private:

@@ -51,7 +51,7 @@ CreationSpec CreationSpec::split(Communicator& parent, SplitChoice choice) {
 
 CreationSpec CreationSpec::merge(Communicator& parent, bool high) {
   CreationSpec spec = among_all(parent);
-  spec.choice = SplitChoice{.order = high ? 1 : 0};
+  spec.choice = SplitChoice{.order = (high ? 2 : 0) + (parent.merges_first ? 0 : 1)};
   return spec;
 }
 

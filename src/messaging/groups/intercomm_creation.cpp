@@ -21,13 +21,15 @@ struct LeaderMessage {
   std::vector<ProcessId> members;
   std::vector<NodeId> homes;  // Of the members.
   std::optional<ContextId> context_id;
+  bool merges_first = false;  // Of the remote group.
 
   [[nodiscard]] Status status() const { return {.failure = failure, .failed = failed}; }
   [[nodiscard]] static LeaderMessage from(const Status& status) {
     return {status.failure, status.failed};
   }
   static auto fields(auto& self) {
-    return std::tie(self.failure, self.failed, self.members, self.homes, self.context_id);
+    return std::tie(self.failure, self.failed, self.members, self.homes, self.context_id,
+                    self.merges_first);
   }
 };
 
@@ -46,6 +48,15 @@ LeaderMessage exchange(const LeaderChannel& channel, const LeaderMessage& ours) 
   return status.ok() ? wire::decode<LeaderMessage>(incoming).value() : LeaderMessage::from(status);
 }
 
+// The leaders' ranks and the members' homes outlast a repair. The ids only break a tie.
+bool merges_first(const LeaderChannel& channel, const LeaderMessage& ours,
+                  const LeaderMessage& theirs) {
+  if (channel.is_private)
+    return std::tie(ours.homes, ours.members) < std::tie(theirs.homes, theirs.members);
+  return channel.comm->is_inter() ? channel.comm->merges_first
+                                  : channel.comm->rank() < channel.other_leader;
+}
+
 // Run by the two leaders. Returns the remote group and the context id, or a failure.
 LeaderMessage negotiate(Communicator& local, const LeaderChannel& channel, const Status& entered) {
   if (channel.comm == nullptr) return LeaderMessage::from(channel.failure);
@@ -56,6 +67,7 @@ LeaderMessage negotiate(Communicator& local, const LeaderChannel& channel, const
   if (!entered.ok()) return LeaderMessage::from(entered);
   if (!theirs.status().ok()) return theirs;
 
+  theirs.merges_first = !merges_first(channel, ours, theirs);
   const bool allocates = ours.members.front() < theirs.members.front();
   std::optional<ContextId> context_id;
   if (allocates) {
@@ -109,6 +121,7 @@ Status create_intercomm(Communicator& local, int leader, const LeaderChannel& ch
     engine.homes().record(message.members, message.homes);
     joined = std::make_shared<Communicator>(engine, *message.context_id, local.group(),
                                             make_group(std::move(message.members)));
+    joined->merges_first = !message.merges_first;
   }
   engine.end_creation(request_id, message.context_id);
   if (status.ok()) status = synchronize(local);

@@ -134,6 +134,7 @@ JoinResult await_join(Engine& engine) {
   join_result.joined = std::make_shared<Communicator>(
       engine, join_message->context_id, members,
       join_message->parents.empty() ? nullptr : make_group(std::move(join_message->parents)));
+  join_result.joined->merges_first = false;
   engine.end_creation(0, join_message->context_id);
   return join_result;
 }

@@ -153,6 +153,7 @@ Status spawn_children(Communicator& parents, int root, const std::vector<SpawnCo
   if (intercomm && status.ok()) {
     launcher.send_join(*join_message);
     parents.adopt(*intercomm);
+    intercomm->merges_first = true;
     result = std::move(intercomm);
   } else {
     if (intercomm) intercomm->revoke();
