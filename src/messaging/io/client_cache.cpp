@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
@@ -59,6 +60,33 @@ bool may_cache_old_bytes(const std::string& path) {
   const bool is_known = ::statfs(path.c_str(), &found) == 0 ||
                         ::statfs(std::filesystem::path(path).parent_path().c_str(), &found) == 0;
   return !is_known || std::ranges::count(coherent, found.f_type) == 0;
+}
+
+// A client drops a folder's cached entries when it sees that the folder has changed.
+void revalidate_names(const std::string& path) {
+  std::filesystem::path walked;
+  std::filesystem::path rest = path;
+  for (int links_left = 40; !rest.empty() && links_left > 0; --links_left) {
+    const std::filesystem::path names = std::exchange(rest, {});
+    for (const std::filesystem::path& name : names) {
+      if (!rest.empty()) {  // The names after a symbolic link follow its target.
+        rest /= name;
+        continue;
+      }
+      struct statx ignored {};
+      std::error_code is_no_link;
+      ::statx(AT_FDCWD, walked.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &ignored);
+      rest = std::filesystem::read_symlink(walked / name, is_no_link);
+      if (is_no_link) walked /= name;
+    }
+  }
+}
+
+std::uint64_t inode_on_server(int file) {
+  struct statfs system {};
+  struct stat status {};
+  const bool is_on_nfs = ::fstatfs(file, &system) == 0 && system.f_type == NFS_SUPER_MAGIC;
+  return is_on_nfs && ::fstat(file, &status) == 0 ? status.st_ino : 0;
 }
 
 // fcntl cannot add O_DSYNC.

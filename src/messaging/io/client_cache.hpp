@@ -3,6 +3,7 @@
 // consistency allow neither, so such a file is written through, and its cache dropped before reads.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace tocsin::io {
@@ -10,6 +11,11 @@ namespace tocsin::io {
 // False only for the file systems that are known to show every write to every reader at once. The
 // file need not exist yet.
 [[nodiscard]] bool may_cache_old_bytes(const std::string& path);
+
+// Makes this node forget the names on the way to `path` that another has changed.
+void revalidate_names(const std::string& path);
+// The file's inode number, if it is on NFS, whose clients all see the same. Otherwise zero.
+[[nodiscard]] std::uint64_t inode_on_server(int file);
 
 // For an open file that this process may now see through another mount. Returns whether that may
 // cache old bytes, and if so opens it again, under the same number, to write through. Throws Error.

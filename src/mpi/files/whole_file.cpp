@@ -55,6 +55,7 @@ int open_here(File& file, bool may_create) {
     file.has_unsynced_name = true;
   }
   file.is_cached_here = io::may_cache_old_bytes(file.path);
+  if (file.is_cached_here) io::revalidate_names(file.path);
   if (file.is_cached_here && !has(MPI_MODE_RDONLY)) flags |= O_DSYNC;
   // This node may remember that the name was missing, which only a creation looks past.
   if (file.is_cached_here && has(MPI_MODE_CREATE)) flags |= O_CREAT;
@@ -122,7 +123,23 @@ struct Opening {
   std::int64_t size = 0;
   std::uint64_t nonce = 0;  // Names the file of the shared pointer.
   std::uint64_t deaths = 0;
+  std::uint64_t inode = 0;  // See `inode_on_server`.
 };
+
+// For the other ranks. A folder's time is too coarse to show every rename, so this node may still
+// have found an older file. Returns an errno value.
+int open_as_rank_0_has(File& file, const Opening& opening) {
+  if (const int error = open_here(file, false); error != 0 || opening.inode == 0) return error;
+  const std::uint64_t inode = io::inode_on_server(file.descriptor.get());
+  return inode == 0 || inode == opening.inode ? 0 : ESTALE;
+}
+
+bool still_has_its_name(const File& file) {
+  if (file.is_cached_here) io::revalidate_names(file.path);
+  std::error_code is_gone;
+  return fs::equivalent(file.path, fmt::format("/proc/thread-self/fd/{}", file.descriptor.get()),
+                        is_gone);
+}
 
 // The ranks then wait for each other, so that a slow one's earlier write cannot undo a truncation.
 io::Outcome begin_resizing(File& file, MPI_Offset size) {
@@ -178,13 +195,14 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   if (comm.rank() == 0) {
     opening.error = open_here(*file, true);
     opening.size = io::size_of(file->descriptor.get()).size;
+    opening.inode = io::inode_on_server(file->descriptor.get());
     opening.deaths = comm.engine().agent_client().board().failures().size();
     std::random_device random;
     opening.nonce = std::uniform_int_distribution<std::uint64_t>()(random);
   }
   status = broadcast_bytes(*file->comm, 0, std::as_writable_bytes(std::span(&opening, 1)));
   if (!status.ok()) return outcome(*file->comm, status);
-  if (opening.error == 0 && comm.rank() != 0) opening.error = open_here(*file, false);
+  if (opening.error == 0 && comm.rank() != 0) opening.error = open_as_rank_0_has(*file, opening);
   constexpr int other_mode = INT32_MAX;  // Outranks every errno value.
   const io::Outcome opened =
       io::share_error(*file->comm, opening.amode == amode ? opening.error : other_mode);
@@ -210,12 +228,14 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
 }
 
 // The file is synced and closed even if a member has died. Then every survivor removes it, if it
-// is to go, since rank 0 may be the dead one.
+// is to go, since rank 0 may be the dead one. A faster survivor may have made a new file of that
+// name by then.
 Result file_close(MPI_File& fh) {
   const std::unique_ptr<File> file = remove_file(fh);
   const bool is_deleted = (file->amode & MPI_MODE_DELETE_ON_CLOSE) != 0;
   const int sync_error = is_deleted ? 0 : sync_here(*file);
   file->shared_pointer.follow_folder();
+  const bool may_unlink = is_deleted && still_has_its_name(*file);
   const int close_error = error_of(::close(file->descriptor.release()));
   io::Outcome result = io::share_error(*file->comm, std::max(sync_error, close_error));
   note_closed_by_all(*file);
@@ -226,7 +246,7 @@ Result file_close(MPI_File& fh) {
   } else {
     file->shared_pointer.abandon();
   }
-  if (removes && is_deleted) ::unlink(file->path.c_str());
+  if (removes && may_unlink) ::unlink(file->path.c_str());
   if (is_deleted && result.status.ok()) result.status = synchronize(*file->comm);
   return outcome(*file, result);
 }

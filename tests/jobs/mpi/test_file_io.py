@@ -187,3 +187,8 @@ def test_fortran_writes_external32(job):
     job.start("./writer", ranks=4, nodes=2)
     assert job.wait() == 0
     assert (job.folder / "data").read_bytes() == struct.pack(">4i", 0, 1, 2, 3)
+
+
+def test_a_late_close_after_a_death_does_not_delete_a_new_file_of_that_name(run_scenario):
+    job = run_scenario("reused_file_names", "closes_late", ranks=3, nodes=2, deaths=1)
+    assert (job.folder / "state").read_text() == "b"
