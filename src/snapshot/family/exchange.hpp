@@ -14,6 +14,7 @@
 #include "base/ids.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/start.hpp"
 
 namespace tocsin::snapshot::family {
 
@@ -43,7 +44,7 @@ struct Endowment {
     int number = 0;
     image::Inode inode;
   };
-  FixedList<Given, 64> descriptors;
+  FixedList<Given, image::inherited_count_limit> descriptors;
   int channel = -1;
   cpu_set_t cores{};
 };

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 #include "base/library_descriptor.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
@@ -34,7 +36,8 @@ image::MaybeObstacle ForkedLibrary::find_mappings() {
     if (!is_library_memory(mapping.name)) continue;
     if (ranges_.size() == ranges_.capacity()) return image::passing("has too many MPI windows");
     ranges_.push_back(mapping.region.range);
-    sources_.push_back({mapping.inode.number, mapping.region.file_offset});
+    sources_.push_back(
+        {mapping.inode.number, mapping.region.file_offset, mapping.region.protection});
   }
   if (lines.failed()) return image::cannot("read /proc/self/maps");
   return std::nullopt;
@@ -43,15 +46,18 @@ image::MaybeObstacle ForkedLibrary::find_mappings() {
 void ForkedLibrary::map_again(std::span<const MovedRegion> regions, int file) const {
   for (const auto& [range, inode, offset, restored_offset] : regions) {
     for (std::size_t index = 0; index < ranges_.size(); ++index) {
-      // The kernel merges regions that are neighbours both in memory and in their file.
-      if (!ranges_[index].contains(range.start) || range.end > ranges_[index].end ||
-          sources_[index].inode != inode ||
-          sources_[index].offset + (range.start - ranges_[index].start) != offset)
+      // The kernel merges regions that are neighbours both in memory and in their file, and splits
+      // one of which a part has been advised or protected.
+      const image::Range own = ranges_[index];
+      const Source& source = sources_[index];
+      if (!own.overlaps(range) || source.inode != inode ||
+          source.offset - own.start != offset - range.start)
         continue;
-      image::require_success(
-          image::system_call(SYS_mmap, range.start, range.size(), PROT_READ | PROT_WRITE,
-                             MAP_SHARED | MAP_FIXED, file, restored_offset),
-          "share its rank's memory again");
+      const image::Range piece{std::max(own.start, range.start), std::min(own.end, range.end)};
+      image::require_success(image::system_call(SYS_mmap, piece.start, piece.size(),
+                                                source.protection, MAP_SHARED | MAP_FIXED, file,
+                                                restored_offset + (piece.start - range.start)),
+                             "share its rank's memory again");
     }
   }
 }

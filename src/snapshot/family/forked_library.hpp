@@ -42,6 +42,7 @@ class ForkedLibrary {
   struct Source {
     std::uint64_t inode = 0;
     std::uint64_t offset = 0;
+    std::uint32_t protection = 0;
   };
 
   boost::container::static_vector<image::Range, moved_regions_max> ranges_;

@@ -21,7 +21,8 @@ struct IdView {
   std::function<pid_t(pid_t)> known_pid;
   std::function<Identity(const Identity&)> known_identity;  // From the kernel's.
   std::function<bool(pid_t)> is_of_job;
-  std::function<std::string()> old_host_name;  // Empty if it is to see the kernel's.
+  std::function<std::string(pid_t)> old_executable;  // Empty if /proc/PID/exe is right.
+  std::function<std::string()> old_host_name;        // Empty if it is to see the kernel's.
 };
 
 }  // namespace tocsin::snapshot::family

@@ -68,6 +68,16 @@ pid_t take_id(std::string_view& text) {
   return id;
 }
 
+void answer_readlink(pid_t thread, user_regs_struct& call, std::string_view target) {
+  const bool is_at = call.orig_rax == SYS_readlinkat;
+  target = target.substr(0, static_cast<unsigned>(is_at ? call.r10 : call.rdx));
+  const bool is_written =
+      write_remote(thread, is_at ? call.rdx : call.rsi, target.data(), target.size());
+  call.orig_rax = -1;  // The kernel skips the call, and leaves its result as it finds it.
+  call.rax = is_written ? std::ssize(target) : -EFAULT;
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &call);
+}
+
 }  // namespace
 
 void trap_named_pids() {
@@ -108,8 +118,8 @@ void NamedPids::translate(pid_t thread, user_regs_struct& registers,
   const std::string path =
       read_proc_path(thread, is_at ? static_cast<int>(registers.rdi) : AT_FDCWD, address);
   const bool names_own_thread = path.starts_with("/proc/self/task/");
-  if (path.empty() ||
-      (path.starts_with("/proc/self") && !names_own_thread && path != "/proc/self/stat"))
+  if (path.empty() || (path.starts_with("/proc/self") && !names_own_thread &&
+                       path != "/proc/self/stat" && path != "/proc/self/exe"))
     return;
   const std::optional<IdView> view = get_view();
   if (!view) return;
@@ -118,6 +128,8 @@ void NamedPids::translate(pid_t thread, user_regs_struct& registers,
       image::read_mailbox(thread).value_or(image::Mailbox{}).real_pid == view->process)
     return;
   const std::string real = real_path(thread, path, use_of(registers), *view);
+  if ((number == SYS_readlink || number == SYS_readlinkat) && !real.starts_with("/proc/"))
+    return answer_readlink(thread, registers, real);
   if (real != path && point_to_copy(thread, registers, address, real.c_str(), real.size() + 1))
     ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
 }
@@ -153,6 +165,9 @@ std::string NamedPids::real_path(pid_t thread, std::string_view path, Use use, c
   };
   const pid_t process = take_prefix(rest, "self") ? view.process : take_real_id(view.real_id);
   if (process == 0) return std::string(path);
+  if (rest == "/exe" && !view.old_executable(process).empty()) return view.old_executable(process);
+  if (path == "/proc/self/exe")
+    return std::string(path);  // execve shows its path to the new program.
   std::string real = fmt::format("/proc/./{}", process);
   if (take_prefix(rest, "/task/")) {
     const pid_t task = take_real_id(process == view.process ? view.real_thread_id : view.real_id);

@@ -74,7 +74,7 @@ Member describe(pid_t process, std::optional<std::uint32_t> parent, bool has_end
           .session = status[ProcessStatus::session],
           .wait_status = has_ended ? std::optional(status[ProcessStatus::exit_code]) : std::nullopt,
           .name = name_of(process),
-          .executable = link_of(process, "exe"),
+          .executable = executable_of(process),
           .stack_limit = stack.rlim_cur,
           .identity = status.identity()};
 }
@@ -163,6 +163,8 @@ std::string name_of(pid_t process) {
   image::LineReader name(ShortText("/proc/{}/comm", process).c_str());
   return std::string(name.next().value_or("name unknown"));
 }
+
+std::string executable_of(pid_t process) { return link_of(process, "exe"); }
 
 pid_t parent_of(pid_t process) { return ProcessStatus::of(process)[ProcessStatus::parent]; }
 

@@ -14,6 +14,7 @@ namespace tocsin::snapshot::family {
 [[nodiscard]] Endowment survey_endowment(pid_t first);
 
 [[nodiscard]] std::string name_of(pid_t process);
+[[nodiscard]] std::string executable_of(pid_t process);
 // Zero if it is gone.
 [[nodiscard]] pid_t parent_of(pid_t process);
 // The status flags of one of its descriptors.

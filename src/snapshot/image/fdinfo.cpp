@@ -1,6 +1,7 @@
 #include "snapshot/image/fdinfo.hpp"
 
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
@@ -110,6 +111,32 @@ MaybeObstacle describe_watches(Draft& draft, OpenFile& file, std::string_view na
   return passing("has events of inotify that it has yet to read");
 }
 
+// A descriptor of the open file that is in an epoll set's `slot`, or -1. Where kcmp is forbidden,
+// the number of its inode has to do.
+int find_member(const Draft& draft, const kcmp_epoll_slot& slot, ino_t inode) {
+  const auto is_member = [&](const OpenFile& file) {
+    const Inode own = draft.open_inodes[&file - draft.open_files.data()];
+    const long order =
+        system_call(SYS_kcmp, start.pid, start.pid, KCMP_EPOLL_TFD, file.number, &slot);
+    return own != Inode{} && (order < 0 ? own.number == inode : order == 0);
+  };
+  const auto& files = draft.open_files;
+  auto found = std::ranges::lower_bound(files, static_cast<int>(slot.tfd), {}, &OpenFile::number);
+  if (found == files.end() || !is_member(*found)) found = std::ranges::find_if(files, is_member);
+  return found != files.end() ? found->number : -1;
+}
+
+// Of the interests that the blob has from `offset` on.
+std::uint32_t count_with_number(const Draft& draft, std::size_t offset, int number) {
+  std::uint32_t count = 0;
+  for (OpenFile::Interest each; offset + sizeof each <= draft.blob.size(); offset += sizeof each) {
+    std::memcpy(&each, &draft.blob[offset], sizeof each);
+    if (each.number == number) ++count;
+  }
+  return count;
+}
+
+// Its lines are such as "tfd: 5 events: 19 data: 5 pos:0 ino:61af sdev:7".
 MaybeObstacle describe_epoll(Draft& draft, OpenFile& file) {
   const std::size_t offset = draft.blob.size();
   LineReader lines(fdinfo_path(file).c_str());
@@ -120,6 +147,13 @@ MaybeObstacle describe_epoll(Draft& draft, OpenFile& file) {
     interest.events = take_number(*line, 16);
     take_word(*line);
     interest.data = take_number(*line, 16);
+    take_word(*line);
+    std::string_view inode = take_word(*line);
+    take_prefix(inode, "ino:");
+    const kcmp_epoll_slot slot{static_cast<std::uint32_t>(file.number),
+                               static_cast<std::uint32_t>(interest.number),
+                               count_with_number(draft, offset, interest.number)};
+    interest.holder = find_member(draft, slot, take_number(inode, 16));
     draft.add_object(interest);
   }
   if (lines.failed()) return cannot("read /proc/self/fdinfo");

@@ -99,7 +99,7 @@ struct MappedFile {
   // (files/recording/input_checks.hpp).
   FileEdition code;
   std::uint64_t owner = 0;
-  // These are set only for shared memory that has no name (shared_memory.hpp): the inode that
+  // These are set only for a file that has no name (shared_memory.hpp): the inode that
   // /proc/self/maps shows, and the end of what the process can read of the file.
   Inode nameless;
   std::uint64_t nameless_size = 0;
@@ -135,9 +135,10 @@ struct OpenFile {
   };
   // An entry of an epoll set.
   struct Interest {
-    std::int32_t number = 0;
+    std::int32_t number = 0;  // Under which it was added.
     std::uint32_t events = 0;
     std::uint64_t data = 0;
+    std::int64_t holder = 0;  // The number under which the process has that open file now, or -1.
   };
   struct SocketState {
     timeval receive_timeout{};

@@ -33,8 +33,10 @@ struct Span {
   FileEdition code;
 };
 
-bool is_private(const Region& region) {
-  return (region.kind == Region::Kind::anonymous || region.kind == Region::Kind::file) &&
+bool can_be_kept(const Description& image, const Region& region) {
+  const bool is_of_named_file =
+      region.kind == Region::Kind::file && !image.mapped_files[region.file].is_nameless();
+  return (region.kind == Region::Kind::anonymous || is_of_named_file) &&
          (region.flags & (Region::shared | Region::guard)) == 0;
 }
 
@@ -50,7 +52,7 @@ void for_each_large_region(const Description& image, const auto& visit) {
   for (const Region& region : image.regions) {
     const std::span<const Range> runs = rest.first(region.run_count);
     rest = rest.subspan(runs.size());
-    if (is_private(region) && total_size(runs) >= region_size_min) visit(region, runs);
+    if (can_be_kept(image, region) && total_size(runs) >= region_size_min) visit(region, runs);
   }
 }
 

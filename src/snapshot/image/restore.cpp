@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "base/trusted_links.hpp"
 #include "snapshot/image/arrival.hpp"
@@ -56,7 +57,8 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
   check_processor(image, start.processor);
 
   DescriptorTable descriptors(image, file, relatives.pids);
-  Arrival arrival{};
+  const auto on_heap = std::make_unique<Arrival>();  // The program's stack may be small.
+  Arrival& arrival = *on_heap;
   for (const int descriptor : passed) arrival.passed.push_back(descriptors.keep(descriptor));
   // Each mapped file, and then the image's.
   std::vector<int> sources = open_mapped_files(image, descriptors, relatives.memories);

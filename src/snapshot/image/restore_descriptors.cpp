@@ -62,6 +62,12 @@ bool must_go_back(int inherited, const OpenFile& file) {
   return offset != saved && !has_grown;
 }
 
+void renumber(int descriptor, int number, int flags) {
+  require_success(system_call(SYS_dup2, descriptor, number, 0, 0, descriptor, unwatched_mark),
+                  "renumber a descriptor");
+  system_call(SYS_fcntl, number, F_SETFD, flags & FD_CLOEXEC);
+}
+
 }  // namespace
 
 // A program may itself open a file that it has inherited, and then has two offsets in it. Only one
@@ -297,12 +303,8 @@ void DescriptorTable::open_watches(const OpenFile& file) {
 }
 
 void DescriptorTable::install() {
-  for (const OpenFile& file : image_.open_files) {
-    require_success(system_call(SYS_dup2, held_[file.number], file.number, 0, 0, held_[file.number],
-                                unwatched_mark),
-                    "renumber a descriptor");
-    system_call(SYS_fcntl, file.number, F_SETFD, file.descriptor_flags & FD_CLOEXEC);
-  }
+  for (const OpenFile& file : image_.open_files)
+    renumber(held_[file.number], file.number, file.descriptor_flags);
   NumberReader numbers("/proc/self/fd");
   while (const auto number = numbers.next()) {
     if (*number != numbers.descriptor() && image_.find_open_file(*number) == nullptr &&
@@ -321,8 +323,16 @@ void DescriptorTable::register_interests(const OpenFile& file) const {
        rest = rest.subspan(sizeof interest)) {
     std::memcpy(&interest, rest.data(), sizeof interest);
     epoll_event event{.events = interest.events, .data = {.u64 = interest.data}};
-    // This fails for what has become /dev/null, or has been closed under that number.
-    ::epoll_ctl(file.number, EPOLL_CTL_ADD, interest.number, &event);
+    // A relative that shares the set adds what only it has, and may have added this already.
+    if (interest.holder < 0) continue;
+    const bool has_moved = interest.holder != interest.number;
+    const int flags = ::fcntl(interest.number, F_GETFD);
+    const Descriptor displaced(has_moved ? unwatched_dup(interest.number) : -1);
+    if (has_moved) renumber(static_cast<int>(interest.holder), interest.number, 0);
+    ::epoll_ctl(file.number == interest.number ? displaced.get() : file.number, EPOLL_CTL_ADD,
+                interest.number, &event);
+    if (displaced) renumber(displaced.get(), interest.number, flags);
+    if (has_moved && !displaced) ::close(interest.number);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <utility>
@@ -85,6 +86,7 @@ class MemoryLister {
       } else if (key == "VmFlags:") {  // The last line about a mapping.
         mapping_.region.flags |= parse_flags(rest);
         note_memory_policy(mapping_.region);
+        is_of_hugetlbfs_ = rest.find(" ht") != std::string_view::npos;
         is_marked_guarded_ = rest.find(" gu") != std::string_view::npos;
         if (auto obstacle = add_mapping()) return obstacle;
       }
@@ -139,7 +141,7 @@ class MemoryLister {
     std::string_view name = mapping_.name;
     const bool is_shared = (region.flags & Region::shared) != 0;
     if (is_anonymous_shared(name) || name == "/dev/zero") {
-      if (is_shared && name != "/dev/zero") return add_shared_memory(region);
+      if (is_shared && name != "/dev/zero") return add_nameless(region);
       region.kind = Region::Kind::anonymous;
       return add_region(region, name == "/dev/zero" ? Pages::written : Pages::all);
     }
@@ -160,9 +162,11 @@ class MemoryLister {
           !name.starts_with("/SYSV") && !is_open() && find_name_of_mapped(inode, name, query_)) {
         raw::stat(name.data(), &status);
       }
-      // A file that has been unlinked or replaced cannot be mapped again.
-      if (status.st_ino != inode || inode == 0)
-        return is_shared ? add_unlinked_file(region) : add_copy_of_file(region.range);
+      // A file that has been unlinked or replaced cannot be found by its name.
+      if (status.st_ino != inode || inode == 0) {
+        if (is_shared) return add_unlinked_file(region);
+        return is_open() ? add_nameless(region) : add_copy_of_file(region.range);
+      }
       draft_.add(draft_.mapped_files,
                  {draft_.add_text(name), identify_code(status), status.st_uid});
       last_inode_ = inode;
@@ -175,7 +179,7 @@ class MemoryLister {
   MaybeObstacle add_unlinked_file(const Region& region) {
     const std::string_view name = mapping_.name;
     if (!region.writes_to_file()) {
-      return name.starts_with("/SYSV") ? add_copy_of_file(region.range) : add_shared_memory(region);
+      return name.starts_with("/SYSV") ? add_copy_of_file(region.range) : add_nameless(region);
     }
     // Only a descriptor shows that a file on a disk has no other link, by which it is an output.
     if (!name.starts_with("/memfd:") && !name.starts_with("/dev/shm/") && !is_open()) {
@@ -185,11 +189,11 @@ class MemoryLister {
           name);
     }
     if (auto obstacle = check_for_strangers_sharing(mapping_.inode, name)) return obstacle;
-    return add_shared_memory(region);
+    return add_nameless(region);
   }
 
   // See shared_memory.hpp.
-  MaybeObstacle add_shared_memory(Region region) {
+  MaybeObstacle add_nameless(Region region) {
     auto& files = draft_.mapped_files;
     region.file = std::ranges::find(files, mapping_.inode, &MappedFile::nameless) - files.begin();
     if (region.file == files.size())
@@ -200,8 +204,9 @@ class MemoryLister {
     const Range readable = readable_part(region.range);
     std::uint64_t& size = files[region.file].nameless_size;
     if (readable.size() > 0) size = std::max(size, region.file_offset + readable.size());
+    if (!is_open()) return add_with_pages_until(region, readable.end);
     // The image has the contents of an open file already.
-    return is_open() ? add_region(region, Pages::none) : add_with_pages_until(region, readable.end);
+    return add_region(region, (region.flags & Region::shared) != 0 ? Pages::none : Pages::written);
   }
 
   std::string_view last_path() { return draft_.text(draft_.mapped_files.back().path); }
@@ -273,22 +278,35 @@ class MemoryLister {
     }
     const Range whole = region.range;
     region.range.end = whole.start;
+    const bool skips_holes = pages == Pages::all && can_find_holes(region);
     for (std::uint64_t page = whole.start; page < whole.end;) {
       const std::size_t count = std::min(entries_.size(), (whole.end - page) / page_size);
       const ssize_t size =
           raw::pread(pagemap_.get(), entries_.data(), count * 8, page / page_size * 8);
       if (size <= 0) return cannot("read /proc/self/pagemap");
-      for (const std::uint64_t entry : std::span(entries_).first(size / 8)) {
+      const bool knows_holes =
+          skips_holes && system_call(SYS_mincore, page, count * page_size, residency_.data()) == 0;
+      for (std::size_t index = 0; const std::uint64_t entry : std::span(entries_).first(size / 8)) {
+        const bool is_hole = knows_holes && (residency_[index++] & 1) == 0;
         const bool is_written =
             (entry & (page_present | page_swapped)) != 0 && (entry & page_of_file) == 0;
         add_page(region, is_guard(page, entry),
-                 pages == Pages::all || (pages == Pages::written && is_written &&
-                                         !was_only_read(region, page, entry)));
+                 (pages == Pages::all && !is_hole) || (pages == Pages::written && is_written &&
+                                                       !was_only_read(region, page, entry)));
         page += page_size;
       }
     }
     draft_.add(draft_.regions, region);
     return std::nullopt;
+  }
+
+  // Reading a hole of shared memory would allocate it. mincore(2) takes for a hole also a page that
+  // is in swap or on a disk, and a huge page that only a relative has touched.
+  [[nodiscard]] bool can_find_holes(const Region& region) const {
+    struct sysinfo host {};
+    return (region.flags & Region::shared) != 0 && !is_of_hugetlbfs_ &&
+           (is_anonymous_shared(mapping_.name) || mapping_.name.starts_with("/memfd:")) &&
+           system_call(SYS_sysinfo, &host) == 0 && host.totalswap == 0;
   }
 
   // The first read of anonymous memory maps the kernel's one page of zeros, which pagemap shows
@@ -329,11 +347,13 @@ class MemoryLister {
   MapsLine mapping_;
   bool has_written_pages_ = false;
   bool has_protection_key_ = false;
+  bool is_of_hugetlbfs_ = false;
   bool is_marked_guarded_ = false;  // Only newer kernels say so of a mapping.
   std::uint64_t last_inode_ = 0;    // Of the newest mapped file in the draft.
   std::array<char, PATH_MAX> name_;
   NameQuery query_;
   std::array<std::uint64_t, 2048> entries_;
+  std::array<unsigned char, 2048> residency_;
 };
 
 }  // namespace

@@ -15,22 +15,21 @@ namespace tocsin::image {
 // note_start() may run in a constructor, so this is initialized before any that has no priority.
 [[gnu::init_priority(101)]] Start start;
 
-Start Start::of_this_process() {
-  // In a virtual machine each CPUID instruction traps, and a restorer comes here twice.
-  Start result{.processor = start.pid == real_pid() ? start.processor : this_processor(),
-               .vdso = Vdso().code(),
-               .pid = real_pid()};
-  ::sched_getaffinity(0, sizeof result.cores, &result.cores);
+namespace {
+
+void note_inherited_descriptors() {
+  start.descriptors.clear();
   NumberReader numbers("/proc/self/fd");
   while (const auto number = numbers.next()) {
     struct stat status {};
     // A descriptor that closes on exec was opened since the last one.
     if (::fcntl(*number, F_GETFD) != 0 || ::fstat(*number, &status) < 0) continue;
-    if (result.descriptors.size() == result.descriptors.capacity()) break;
-    result.descriptors.push_back({*number, {status.st_dev, status.st_ino}});
+    if (start.descriptors.size() == inherited_count_limit) break;
+    start.descriptors.push_back({*number, {status.st_dev, status.st_ino}});
   }
-  return result;
 }
+
+}  // namespace
 
 int Start::inherited_as(Inode inode, int preferred) const {
   int found = -1;
@@ -42,7 +41,13 @@ int Start::inherited_as(Inode inode, int preferred) const {
 }
 
 void note_start() {
-  start = Start::of_this_process();
+  // In a virtual machine each CPUID instruction traps, and a restorer comes here twice.
+  if (start.pid != real_pid()) start.processor = this_processor();
+  start.vdso = Vdso().code();
+  start.pid = real_pid();
+  start.relatives.clear();
+  ::sched_getaffinity(0, sizeof start.cores, &start.cores);
+  note_inherited_descriptors();
   note_lasting_children();
   locate_rseq();
 }

@@ -12,6 +12,9 @@
 
 namespace tocsin::image {
 
+// The tracer refuses to save a family that has inherited this many descriptors.
+inline constexpr std::size_t inherited_count_limit = 1024;
+
 struct Start {
   struct Inherited {
     int number = 0;
@@ -19,13 +22,11 @@ struct Start {
     bool has_heir = false;  // In a restore, a descriptor of some image has taken over its offset.
   };
 
-  [[nodiscard]] static Start of_this_process();
-
   // The number under which the process was started with this file, or -1. A terminal is inherited
   // under several, and then `preferred` wins.
   [[nodiscard]] int inherited_as(Inode inode, int preferred) const;
 
-  boost::container::static_vector<Inherited, 64> descriptors;
+  boost::container::static_vector<Inherited, inherited_count_limit> descriptors;
   boost::container::static_vector<pid_t, relatives_max> relatives;  // As of the newest save.
   cpu_set_t cores{};
   Processor processor;

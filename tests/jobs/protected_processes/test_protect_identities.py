@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from gating import ON_DEMAND, checkpoint_at, model, open_gate, roll_back_at, start
+from harness import tool
 from protected_processes.test_protect_ids import host, needs_root
 from protecting import needs_images
 
@@ -185,3 +186,33 @@ command.finish()
     roll_back_at(job, 2)
     open_gate(job, 3)
     assert job.wait() == 0
+
+
+FINDS_ITSELF = r"""#include <mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  if (count > 1) return puts("a copy runs") < 0;
+  MPI_Init(NULL, NULL);
+  for (int gate = 1; gate <= 2; ++gate) {
+    char name[16], before[4096] = "", after[4096] = "";
+    sprintf(name, "gates/%d", gate);
+    if (readlink("/proc/self/exe", before, sizeof before - 1) < 0) return 2;
+    printf("at gate %d\n", gate), fflush(stdout);
+    while (access(name, F_OK) != 0) usleep(5000);
+    if (readlink("/proc/self/exe", after, sizeof after - 1) < 0 || strcmp(before, after) != 0) return 3;
+  }
+  MPI_Finalize();
+  return execl("/proc/self/exe", "model", "again", NULL);
+}"""
+
+
+def test_a_program_with_another_dynamic_linker_still_finds_itself(job):
+    (job.folder / "gates").mkdir()
+    (job.folder / "linker").symlink_to("/lib64/ld-linux-x86-64.so.2")
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", job.folder / "model", f"-Wl,--dynamic-linker={job.folder}/linker"],
+                   input=FINDS_ITSELF, text=True, check=True)
+    job.start("./model", flags=ON_DEMAND)
+    roll_back_at(job, 1, 2)
+    assert job.wait() == 0 and "a copy runs" in job.stdout

@@ -1,9 +1,10 @@
 """A checkpoint changes nothing that a rank shares with its workers, and a rollback brings all of it back."""
 
 import os
+from pathlib import Path
 
 import pytest
-from gating import checkpoint_at, open_gate, roll_back_at, start
+from gating import ON_DEMAND, checkpoint_at, model, open_gate, roll_back_at, start
 from protecting import needs_images, tocsin
 
 pytestmark = needs_images
@@ -215,3 +216,78 @@ assert mebibytes_of(os.getpid()) < 64 and sum(table[::4096]) == 1
 """)
     roll_back_at(job, 1)
     assert job.wait() == 0
+
+
+@pytest.mark.skipif(len(Path("/proc/swaps").read_text().splitlines()) > 1, reason="holes cannot be told from pages in swap")
+def test_shared_memory_that_is_only_reserved_takes_no_room(job):
+    run_through_checkpoint_and_rollbacks(job, MEMORY + """
+table = mmap.mmap(-1, 256 * MIB)
+def touch():
+    table[MIB] = 1
+    yield
+Worker(touch).finish()
+for _ in range(3):
+    gate()
+    assert mebibytes_of(os.getpid()) < 64
+assert table[MIB] == 1
+""")
+
+
+def test_a_private_view_of_an_open_file_without_a_name_still_shows_that_file(job):
+    run_through_checkpoint_and_rollbacks(job, """
+file = os.open(".", os.O_TMPFILE | os.O_RDWR)
+os.write(file, b"f" * 8192)
+view = mmap.mmap(file, 8192, mmap.MAP_PRIVATE)
+for _ in range(3):
+    view[0] = ord("v")
+    gate()
+    assert view[::4096] == b"vf"
+    view.madvise(mmap.MADV_DONTNEED)
+    assert view[::4096] == b"ff"
+""")
+
+
+def test_an_epoll_set_keeps_its_members_whatever_has_their_numbers_now(job):
+    run_through_checkpoint_and_rollbacks(job, """
+members, pipes = select.epoll(), [os.pipe(), os.pipe()]
+for reader, _ in pipes:
+    members.register(reader, select.EPOLLIN)
+def put_ready_file_at(number):
+    os.dup2(os.eventfd(1), number)
+worker = Worker(lambda: [put_ready_file_at(pipes[0][0])])
+readers = [pipes[0][0], os.dup(pipes[1][0])]
+put_ready_file_at(pipes[1][0])
+for _ in range(3):
+    gate()
+    for reader, (number, writer) in zip(readers, pipes):
+        os.write(writer, b".")
+        assert members.poll(0) == [(number, select.EPOLLIN)]
+        os.read(reader, 1)
+assert os.eventfd_read(pipes[1][0]) == 1
+worker.finish()
+""")
+
+
+def test_a_worker_keeps_a_window_of_which_a_part_is_advised(job):
+    run_through_checkpoint_and_rollbacks(job, """
+base, window = ctypes.c_void_p(), ctypes.c_int()
+mpi.MPI_Win_allocate_shared(ctypes.c_long(65536), 1, 0x1c000000, WORLD, ctypes.byref(base), ctypes.byref(window))
+assert libc.madvise(ctypes.c_long(base.value + 16384 & -4096), 4096, mmap.MADV_DONTDUMP) == 0
+field = (ctypes.c_ubyte * 65536).from_address(base.value)
+def fill():
+    for step in range(4):
+        yield ctypes.memset(field, step, len(field))
+worker = Worker(fill)
+for step in range(1, 4):
+    gate()
+    worker.step()
+    assert set(field) == {step}
+worker.finish()
+""")
+
+
+def test_ranks_go_on_sharing_the_offset_of_their_hundredth_inherited_file(job):
+    command = model(job.folder, "os.write(110, b'a'), gate(), os.write(110, b'b')")
+    opening = 'for count in {0..100}; do exec {number}>"file$count"; done; exec "$@"'
+    roll_back_at(job.start(*command, ranks=2, flags=ON_DEMAND, under=["bash", "-c", opening, "bash"]), 1)
+    assert job.wait() == 0 and (job.folder / "file100").read_text() == "aabb"

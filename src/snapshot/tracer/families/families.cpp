@@ -75,6 +75,7 @@ void Families::add(pid_t process, pid_t parent) {
                          .shifting_code = found->second.shifting_code};
   found->second.family->add(process, parent);
   choose_known_pid(process, *found->second.family);
+  if (auto& ids = found->second.family->known_ids()) ids->on_forked(parent, process);
 }
 
 void Families::on_executed(pid_t process) {
@@ -82,7 +83,8 @@ void Families::on_executed(pid_t process) {
   if (family == nullptr) return;
   family->on_executed(process);
   edited_calls_.erase(process);
-  if (const std::optional<KnownIds>& ids = family->known_ids()) {
+  if (std::optional<KnownIds>& ids = family->known_ids()) {
+    ids->on_executed(process);
     const image::ClockValues shifts = ids->leads_of(process).shifts;
     processes_.at(process).shifting_code =
         shifts != image::ClockValues{} ? shift_vdso(process, shifts) : image::Range{};

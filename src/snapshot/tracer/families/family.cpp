@@ -164,6 +164,12 @@ std::optional<Family::Hindrance> Family::park() {
   if (auto hindrance = await_requested_ends()) return hindrance;
   if (sandboxed_.contains(rank_)) return Hindrance{Kind::refused, std::string(sandbox_text)};
   if (!sandboxed_.empty()) return hindrance_in(*sandboxed_.begin(), Kind::refused, sandbox_text);
+  if (endowment_ && endowment_->descriptors.count == image::inherited_count_limit) {
+    return Hindrance{
+        Kind::refused,
+        fmt::format("has inherited {} descriptors or more; close some before mpiexec starts",
+                    image::inherited_count_limit)};
+  }
   if (!has_checked_rank_) {
     if (is_in_container(rank_)) return Hindrance{Kind::refused, std::string(container_text)};
     if (has_changed_user(rank_)) return Hindrance{Kind::refused, std::string(user_text)};

@@ -1,8 +1,11 @@
 #include "snapshot/tracer/families/known_ids.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "snapshot/family/stopped_call.hpp"
+#include "snapshot/family/survey.hpp"
 #include "snapshot/image/id_query.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 
@@ -28,6 +31,8 @@ KnownIds::KnownIds(NodeId logical_node, const Succession& succession)
   for (std::size_t index = 0; index < std::min(members.size(), succession.pids.size()); ++index) {
     rename(succession.pids[index], members[index].identity.pid);
     restored_[succession.pids[index]] = members[index].identity;
+    if (executable_of(succession.pids[index]) == executable_of(::getpid()))
+      executables_[succession.pids[index]] = members[index].executable;
   }
 }
 
@@ -38,6 +43,7 @@ void KnownIds::rename(pid_t real, pid_t known) {
 
 void KnownIds::on_reused(pid_t real) {
   restored_.erase(real);
+  executables_.erase(real);
   const auto entry = known_pids_.extract(real);
   if (!entry || real_id(entry.mapped()) != real) return;
   // An id that was made from the real one is free again with that.
@@ -46,6 +52,15 @@ void KnownIds::on_reused(pid_t real) {
   } else {
     real_ids_[entry.mapped()] = image::unused_pid;
   }
+}
+
+void KnownIds::on_forked(pid_t parent, pid_t child) {
+  if (executables_.contains(parent)) executables_[child] = executables_[parent];
+}
+
+std::string KnownIds::old_executable(pid_t process) const {
+  const auto found = executables_.find(process);
+  return found != executables_.end() ? found->second : "";
 }
 
 image::Ticks KnownIds::on_reaped(pid_t parent, pid_t child) {
@@ -79,7 +94,10 @@ ClockLeads KnownIds::leads_of(pid_t process) const {
 }
 
 void KnownIds::hand_down(Manifest& manifest) const {
-  for (Member& member : manifest.members) member.identity = known_identity(member.identity);
+  for (Member& member : manifest.members) {
+    member.identity = known_identity(member.identity);
+    if (executables_.contains(member.pid)) member.executable = old_executable(member.pid);
+  }
   // The next restore gives its own entries to those that are still in use.
   for (const auto& [known, real] : real_ids_) {
     if (manifest.retired_ids.size() == 2 * image::relatives_max) break;

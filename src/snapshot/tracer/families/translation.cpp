@@ -132,6 +132,10 @@ std::optional<IdView> Families::view_of(pid_t thread) const {
     Family* owner = find(process_of(real.pid));
     return owner != nullptr && owner->known_ids() ? owner->known_ids()->known_identity(real) : real;
   };
+  const auto old_executable = [this](pid_t real) {
+    Family* owner = find(real);
+    return owner != nullptr && owner->known_ids() ? owner->known_ids()->old_executable(real) : "";
+  };
   return IdView{.process = process,
                 .clock_shifts = family->known_ids() ? family->known_ids()->leads_of(process).shifts
                                                     : image::ClockValues{},
@@ -140,6 +144,7 @@ std::optional<IdView> Families::view_of(pid_t thread) const {
                 .known_pid = [this](pid_t real) { return known_pid(real); },
                 .known_identity = known_identity,
                 .is_of_job = [this](pid_t real) { return processes_.contains(real); },
+                .old_executable = old_executable,
                 .old_host_name = [family, thread] { return family->old_host_name_for(thread); }};
 }
 
