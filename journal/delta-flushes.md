@@ -39,4 +39,7 @@ Four bugs followed, none of which 0.2.0 had: [a bad block](bugs/bad-block-spoils
 | At a resume, read the parity too, and check which machines hold the parts | Not built. It needs a second definition of a safe layout, for files of any release on any disks |
 | Write every flush whole | Chosen. "On disk" then means one thing: this job has written and synced all of it |
 
+Writing at every resume went too far. A job on one node that only read a version of five [replaced it with one that had no parity](bugs/reader-on-one-node-strips-checkpoints-parity.md).
+So a version in a shared folder, where it does not matter which machine wrote which part, is read back in full and kept.
+
 The same rule has a version [written again when the job's disks change](bugs/disk-checkpoint-is-not-mended-after-losses.md).

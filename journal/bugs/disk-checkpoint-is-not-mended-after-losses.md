@@ -11,5 +11,6 @@
 **Test.** `test_a_version_is_written_again_whenever_a_disk_of_it_is_lost` in `tests/jobs/checkpoints/test_flushing_again.py`, and `AWaitAfterTheLossOfADiskEndsOnlyWithAFlushToTheOthers` in `tests/store/server_test.cpp`.
 
 **Cost.** One flush for each join. With a folder on each host, one for each loss or drain too.
+The lost host's disk then no longer counts towards a majority, as after any later flush. Once three hosts have become two, a resume needs both, or the user's word. That cannot be avoided if one of the two is to go on saving alone.
 
 Reproducers: disk-checkpoint-is-not-mended-after-losses

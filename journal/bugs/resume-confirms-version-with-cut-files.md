@@ -6,7 +6,7 @@
 
 **Cause.** A resume took a part's name for a whole part. It reads parity only if a shard is damaged.
 
-**Fix.** A resumed job writes its version again before it confirms it.
+**Fix.** A resumed job writes its version again before it confirms it, unless it has [read all of it back](reader-on-one-node-strips-checkpoints-parity.md) from a shared folder.
 
 **Test.** `test_a_resume_replaces_parts_whose_copies_are_cut_off` in `tests/jobs/checkpoints/test_flushing_again.py`.
 

@@ -3,6 +3,17 @@
 #include "store/part_format.hpp"
 
 namespace tocsin::store {
+namespace {
+
+DeltaReader open_part(Disk::Access& access, const Flush& flush, NodeId seat) {
+  return DeltaReader(
+      [&access, flush, seat](PartFile which, std::uint64_t offset, std::span<std::byte> bytes) {
+        if (access.thread.stop_requested()) throw Error("the job is over");
+        access.folder.read_at(flush, seat, offset, bytes, which);
+      });
+}
+
+}  // namespace
 
 void Loader::advance() {
   const Watermarks& watermarks = context_.watermarks();
@@ -18,9 +29,11 @@ void Loader::advance() {
 
 void Loader::report(Progress& progress) const {
   const Watermarks& watermarks = context_.watermarks();
+  const bool is_stalled = disk_.slowness() && disk_.slowness()->is_stalled;
+  progress.source_check = is_stalled ? SourceCheck::failed : source_check_;
   if (!watermarks.is_searching() && !watermarks.is_recording()) return;
   DiskReport& report = progress.disks.emplace_back(report_);
-  report.is_stalled = disk_.slowness() && disk_.slowness()->is_stalled;
+  report.is_stalled = is_stalled;
   if (report.is_stalled) report.failure = disk_.outage();
   if (!watermarks.history.needs_consent) report.history_accepted = watermarks.history.revision;
   progress.loaded_layout = {order_, layout_};
@@ -69,10 +82,7 @@ void Loader::load(const LoadOrder& order) {
                held = context_.holdings.shards_of(order.flush.version)](Disk::Access& access) {
     const DiskThread::Context& thread = access.thread;
     for (const NodeId node : seats) {
-      DeltaReader part([&](PartFile which, std::uint64_t offset, std::span<std::byte> bytes) {
-        if (thread.stop_requested()) throw Error("the job is over");
-        access.folder.read_at(flush, node, offset, bytes, which);
-      });
+      DeltaReader part = open_part(access, flush, node);
       const PartReader reader{
           .read_at = std::bind_front(&DeltaReader::read_at, &part),
           .buffers = buffers,
@@ -114,10 +124,14 @@ void Loader::record(const History& history) {
     report_.history_recorded = revision;
     report_.record_failure = failure;
   };
-  if (!disk_.has_folder()) return done("");
+  if (!disk_.has_folder()) {
+    source_check_ = SourceCheck::failed;
+    return done("");
+  }
   disk_.run(
       "note which checkpoint the job goes on from in",
       [history](Disk::Access& access) { access.folder.record_history(history); }, done);
+  if (history.source_check_view) check_source();
   if (history.newest().restored != 0 || context_.watermarks().written) return;
   // The job does not wait for this record, which only a salvage needs.
   disk_.run("note the start of the run in",
@@ -125,6 +139,24 @@ void Loader::record(const History& history) {
              view = context_.view](Disk::Access& access) {
               access.folder.record_start(start, self, view);
             });
+}
+
+void Loader::check_source() {
+  const auto task = [known = context_.watermarks(), self = context_.self](Disk::Access& access) {
+    const Flush& source = known.history.source;
+    access.folder.remove_left_overs(known);  // As a flush would.
+    if (known.loading.flush != source ||
+        access.folder.examine(source).counted_parts() < known.history.source_parts.count)
+      throw Error("it is not all in this folder");
+    for (const auto& [seat, host] : known.loading.seats) {
+      if (host != self) continue;
+      DeltaReader part = open_part(access, source, seat);
+      verify_part(std::bind_front(&DeltaReader::read_at, &part), source, seat);
+    }
+  };
+  disk_.run("read a checkpoint from", task, [this](const std::string& failure) {
+    source_check_ = failure.empty() ? SourceCheck::passed : SourceCheck::failed;
+  });
 }
 
 void Loader::on_seat(const DecisionId& order, Seat seat) {

@@ -21,11 +21,13 @@ class Loader {
   void list(Stamp search);
   void load(const LoadOrder& order);
   void record(const History& history);
+  void check_source();
   void on_seat(const DecisionId& order, Seat seat);
 
   const ServerContext& context_;
   Disk& disk_;
   DiskReport report_;
+  SourceCheck source_check_ = SourceCheck::pending;
   Layout layout_;
   Stamp search_ = 0;
   DecisionId order_;

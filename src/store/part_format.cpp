@@ -54,13 +54,12 @@ bool describes(const PartIndex& index, const Flush& flush, NodeId node) {
 }
 
 // Returns the seat, and the offset of its first shard.
-std::pair<Seat, std::uint64_t> read_head(const PartReader& reader, const Flush& flush,
-                                         NodeId node) {
+std::pair<Seat, std::uint64_t> read_head(const ReadAt& read_at, const Flush& flush, NodeId node) {
   FormatName name{};
-  reader.read_at(0, std::as_writable_bytes(std::span(name)));
+  read_at(0, std::as_writable_bytes(std::span(name)));
   if (name != format && name != format_3)
     throw Error("it is damaged, or from another version of Tocsin");
-  const Bytes encoded = read_index(reader.read_at);
+  const Bytes encoded = read_index(read_at);
   std::optional<PartIndex> index = decode_index(name, encoded);
   if (!index) throw Error("its index is damaged");
   if (!describes(*index, flush, node)) throw Error("it belongs to another checkpoint");
@@ -92,11 +91,30 @@ Bytes encode_part_head(const Flush& flush, const Seat& seat) {
   return head;
 }
 
+void verify_part(const ReadAt& read_at, const Flush& flush, NodeId node) {
+  constexpr std::uint64_t step_size = 4 << 20;
+  const auto [seat, head_size] = read_head(read_at, flush, node);
+  std::uint64_t offset = head_size;
+  Bytes step;
+  const auto verify_piece = [&](std::uint64_t size, std::uint64_t expected) {
+    RunningChecksum sum;
+    for (; size > 0; size -= step.size(), offset += step.size()) {
+      step.resize(std::min(size, step_size));
+      read_at(offset, step);
+      sum.add(step);
+    }
+    if (sum.finish() != expected) throw Error("it is damaged");
+  };
+  for (const ShardInfo& info : seat.manifest_of(node)->shards)
+    verify_piece(info.size, info.checksum);
+  for (const Parity& parity : seat.parity) verify_piece(parity.size, parity.checksum);
+}
+
 std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
   Seat seat;
   std::uint64_t offset = 0;
   try {
-    std::tie(seat, offset) = read_head(*this, flush, node);
+    std::tie(seat, offset) = read_head(read_at, flush, node);
   } catch (const Error& error) {
     on_damage(error.what());
     return std::nullopt;

@@ -27,6 +27,9 @@ inline constexpr std::uint64_t index_offset = 24;
 // Returns all that precedes the shards.
 [[nodiscard]] Bytes encode_part_head(const Flush& flush, const Seat& seat);
 
+// Reads all of a part, in little memory. Throws Error if any of it is missing or damaged.
+void verify_part(const ReadAt& read_at, const Flush& flush, NodeId node);
+
 struct PartReader {
   ReadAt read_at;
   const BufferPool& buffers;

@@ -49,6 +49,24 @@ PartCount count_parts(const FlushProgress& job) {
           unite(std::move(uncounted), {})};
 }
 
+// Returns false if the version needs a flush. One that is whole in a shared folder does not, and a
+// smaller job's flush would replace it with one that has less parity.
+bool keep_source(RootStep& step) {
+  Watermarks& watermarks = step.watermarks;
+  const Flush& source = watermarks.history.source;
+  if (watermarks.history.source_check_view != step.view.number() || watermarks.flushing.flush ||
+      source.version != watermarks.committed.version() ||
+      step.job.source_check == SourceCheck::failed) {
+    return false;
+  }
+  if (step.job.source_check == SourceCheck::pending || watermarks.is_recording()) return true;
+  watermarks.on_disk = source;
+  watermarks.writers = {source, step.view.number(),
+                        static_cast<std::uint32_t>(step.view.node_count()), true};
+  step.log(source.version, "on_disk", "every byte of it has been read back from the shared folder");
+  return true;
+}
+
 // What was lost with a node may be impossible to make again, and the flush can then not begin. Fail
 // it, if a rank is waiting.
 void fail_if_beyond_repair(RootStep& step) {
@@ -186,6 +204,7 @@ void FlushCoordinator::begin_flush(RootStep& step) {
   if (version == watermarks.on_disk.version && !watermarks.writers.are_outdated(step.view)) return;
   if (watermarks.folder.empty() || watermarks.history.voids(version)) return;
   if (watermarks.history_settled < watermarks.history.revision) return;
+  if (keep_source(step)) return;
   if (const Instant due = next_flush_time(step); step.now < due) return step.wake_at(due);
   if (!is_fully_redundant(step)) return fail_if_beyond_repair(step);
 

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -35,6 +36,9 @@ struct History {
   std::vector<Branch> branches;  // Oldest first.
   Flush source;                  // What the newest branch was read from, if that was committed.
   PartCount source_parts;
+  // Set if the source may be as safe as a flush by this job would make it. The nodes of that view
+  // then read it back (SourceCheck).
+  std::optional<std::uint32_t> source_check_view;
   // It is not recorded until every agent has found that its files can go back. A job that is
   // refused then leaves the newer versions as they were.
   bool needs_consent = false;
@@ -49,7 +53,7 @@ struct History {
   friend auto operator<=>(const History&, const History&) = default;
   static auto fields(auto& self) {
     return std::tie(self.revision, self.branches, self.source, self.source_parts,
-                    self.needs_consent);
+                    self.source_check_view, self.needs_consent);
   }
 };
 

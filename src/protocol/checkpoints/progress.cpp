@@ -74,6 +74,7 @@ void Progress::add(const Progress& other) {
   written = std::min(written, other.written);
   failed_adoption = std::max(failed_adoption, other.failed_adoption);
   flush.add(other.flush);
+  source_check = std::min(source_check, other.source_check);
   concatenate(disks, other.disks);
   loaded_layout = std::max(loaded_layout, other.loaded_layout);
   work += other.work;

@@ -26,6 +26,10 @@ struct Holding {
 
 enum class FlushStage : std::uint8_t { begun, written, recorded };
 
+// A node passes the flush that the job has resumed from if it sees all the parts, and every byte of
+// those that it loaded is right. If all nodes do, that flush is confirmed in place of a new one.
+enum class SourceCheck : std::uint8_t { failed, pending, passed };
+
 struct SlowDisk {
   NodeId node{};
   bool is_stalled = false;
@@ -158,6 +162,7 @@ struct Progress {
   Flush written;               // The minimum over the nodes.
   DecisionId failed_adoption;  // One whose heir could not rebuild a shard; the maximum.
   FlushProgress flush;
+  SourceCheck source_check = SourceCheck::failed;  // The minimum over the nodes.
   std::vector<DiskReport> disks;  // Only during a search, or until its branch is recorded.
   FoundLayout loaded_layout;      // The maximum.
   Work work;
@@ -170,8 +175,8 @@ struct Progress {
   friend bool operator==(const Progress&, const Progress&) = default;
   static auto fields(auto& self) {
     return std::tie(self.node_count, self.held, self.encoded, self.committed, self.rollback,
-                    self.written, self.failed_adoption, self.flush, self.disks, self.loaded_layout,
-                    self.work, self.rooms, self.locations);
+                    self.written, self.failed_adoption, self.flush, self.source_check, self.disks,
+                    self.loaded_layout, self.work, self.rooms, self.locations);
   }
 };
 

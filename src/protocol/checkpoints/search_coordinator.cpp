@@ -150,6 +150,15 @@ std::vector<Flush> find_fallbacks(const RootStep& step, const History& history,
   return {older.begin(), older.end()};
 }
 
+// Whether all the parts of `source` have been loaded with no damage, and are enough for as much
+// parity as this job could give it.
+bool seems_whole(const RootStep& step, const FoundFlush& source) {
+  const LoadOrder& order = step.watermarks.loading;
+  return order.flush == source.flush && order.id.view == step.view.number() && !order.with_parity &&
+         source.uncounted.empty() && order.seats.size() == source.parts_written &&
+         source.parts_written >= std::min(parity_count_max + 1, step.view.live().size());
+}
+
 // Starts a branch, unless `result` is the version at which the job already stands.
 void branch(RootStep& step, History history, const SearchResult& result, const FoundFlush& source) {
   Watermarks& watermarks = step.watermarks;
@@ -164,6 +173,8 @@ void branch(RootStep& step, History history, const SearchResult& result, const F
   history.add({next, result.version.stamp});
   history.source = source.flush;
   history.source_parts = {source.flush, source.parts_written, source.uncounted};
+  history.source_check_view =
+      is_first && seems_whole(step, source) ? std::optional(step.view.number()) : std::nullopt;
   history.needs_consent = watermarks.search.undoes_files;
   ++history.revision;
   if (watermarks.search.undoes_files)

@@ -59,6 +59,13 @@ def test_a_resume_replaces_parts_whose_copies_are_cut_off(run, resume, tmp_path)
     assert restored_by(resume()) == {10}
 
 
+@pytest.mark.parametrize("writers, readers", [(5, 1), (1, 5)])
+def test_a_job_that_only_reads_a_version_adds_to_its_copies_and_takes_none_away(run, tmp_path, writers, readers):
+    assert run(*checkpoints(folder=tmp_path / "shared", steps=10), ranks=5, nodes=writers).status == 0
+    assert confirmed(run(*checkpoints(folder=tmp_path / "shared", steps=0), ranks=5, nodes=readers), "on_disk") == [10]
+    assert len(list(max(tmp_path.glob("shared/version-*")).glob("part-*"))) == 5
+
+
 def test_no_job_begins_afresh_on_disks_that_show_a_version_and_lack_it(run, resume, tmp_path):
     def remove(pattern):
         for file in tmp_path.glob(f"disk*/{pattern}"):

@@ -17,8 +17,8 @@ pytestmark = needs_images
 ON_DISK = [*ON_DEMAND, "--checkpoint-dir", "saved"]
 
 
-@pytest.mark.parametrize("loses_a_part", [False, True])
-def test_a_resume_writes_every_part_before_it_confirms_its_checkpoint(job, loses_a_part):
+@pytest.mark.parametrize("fault", [None, os.unlink, lambda part: damage(part, part.stat().st_size - 100)], ids=["none", "missing part", "bad parity"])
+def test_a_resume_writes_its_checkpoint_again_unless_every_byte_is_right(job, fault):
     def start():
         job.start(ORDINARY, "counts_aloud", ranks=3, nodes=3, flags=ON_DISK)
 
@@ -29,14 +29,14 @@ def test_a_resume_writes_every_part_before_it_confirms_its_checkpoint(job, loses
     job.wait_for_output("^step")
     assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
     before = parts()
-    if loses_a_part:
-        before[1].unlink()
+    if fault:
+        fault(before[1])
 
     job.launchers.clear()
     (job.folder / "events.jsonl").unlink()
     start()
     job.wait_until(lambda: confirmed(job, "on_disk"), "a confirmation")
-    assert len(set(parts()) - set(before)) == 3
+    assert len(set(parts()) - set(before)) == (3 if fault else 0)
     finish(job, 3)
 
 
