@@ -118,12 +118,16 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
       before.state_of(history_.latest, StorageLevel::memory) == VersionState::failed;
   replication_failures_ = failed ? replication_failures_ + 1 : 0;
 
+  // A rank that has yet to make this call may still write to these blocks, through a window.
+  std::array<std::uint64_t, 1> barrier{};
+  allreduce(comm, messaging::Operator::maximum, barrier);
+
   const ShardWriter writer(blocks_);
   const std::vector<BlockRange> ids = writer.summary();
   auto [reservation, file] = server_.call(store::Reserve{writer.size()});
   try {
-    const auto [rollback, has_spilled] = check_with_all_ranks(
-        comm, label, ids, before, reservation.failure_text, file && !is_in_memory(file.get()));
+    const store::Stamp rollback =
+        check_with_all_ranks(comm, label, ids, before, reservation.failure_text);
     // An earlier rollback may have been stamped by a clock that was ahead, and would abandon this
     // version.
     if (rollback > history_.next_stamp) history_.next_stamp = rollback + 1;
@@ -133,8 +137,8 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
     } catch (const Error& error) {
       problem = error.what();
     }
-    // In memory no rank waits for the slowest one's copy.
-    if (has_spilled) check_most_have_written(comm, label, problem);
+    // Also a barrier, so that no rank's next step writes to a block that another has yet to copy.
+    check_most_have_written(comm, label, problem);
     if (!problem.empty()) throw ShardNotWritten(problem);
   } catch (...) {
     server_.send(store::Release{reservation.ticket});
@@ -157,19 +161,18 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
 }
 
 // Throws at all ranks, or at none.
-Checkpoints::Findings Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t label,
-                                                        const std::vector<BlockRange>& ids,
-                                                        const store::Watermarks& watermarks,
-                                                        const std::string& no_room, bool spills) {
+store::Stamp Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t label,
+                                               const std::vector<BlockRange>& ids,
+                                               const store::Watermarks& watermarks,
+                                               const std::string& no_room) {
   const auto number = static_cast<std::uint64_t>(label);
-  std::array<std::uint64_t, 8> maxima{number,
+  std::array<std::uint64_t, 7> maxima{number,
                                       ~number,
                                       replication_failures_,
                                       blocks_.size(),
                                       watermarks.rollback.next,
                                       no_room.size(),
-                                      shared_.needs_survey(ids),
-                                      spills};
+                                      shared_.needs_survey(ids)};
   allreduce(comm, messaging::Operator::maximum, maxima);
   if (label < 0 || maxima[0] != ~maxima[1]) {
     throw RecoveryError(TOCSIN_ERR_USAGE,
@@ -187,7 +190,7 @@ Checkpoints::Findings Checkpoints::check_with_all_ranks(Communicator& comm, std:
   }
   if (maxima[6] != 0) shared_.survey(comm, blocks_, ids);
   shared_.compare(comm, blocks_);
-  return {maxima[4], maxima[7] != 0};
+  return maxima[4];
 }
 
 void Checkpoints::wait(Communicator& comm, StorageLevel level) {

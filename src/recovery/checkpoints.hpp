@@ -45,19 +45,15 @@ class Checkpoints {
   void finish(Communicator& comm);
 
  private:
-  struct Findings {
-    store::Stamp rollback = 0;  // The newest that any rank has heard of.
-    bool has_spilled = false;   // Some rank's shard is to be on disk.
-  };
-
   // Returns whether `repeats` is true at every rank.
   [[nodiscard]] bool prepare_restore(Communicator& comm, bool repeats);
   // Returns what is wrong, or nothing.
   [[nodiscard]] std::string check_folder(Communicator& comm, const std::string& of_node) const;
-  [[nodiscard]] Findings check_with_all_ranks(Communicator& comm, std::int64_t label,
-                                              const std::vector<BlockRange>& ids,
-                                              const store::Watermarks& watermarks,
-                                              const std::string& no_room, bool spills);
+  // Returns the newest rollback that any rank has heard of.
+  [[nodiscard]] store::Stamp check_with_all_ranks(Communicator& comm, std::int64_t label,
+                                                  const std::vector<BlockRange>& ids,
+                                                  const store::Watermarks& watermarks,
+                                                  const std::string& no_room);
   store::Watermarks await_last(const store::Version& version, Communicator& comm);
   void warn_of_disk(const store::Watermarks& watermarks, bool is_last);
 

@@ -36,6 +36,9 @@ std::vector<Extent> find_extents(ByteView block) {
   return extents;
 }
 
+// Whether a buffer of the store is in memory, and not in the spill folder.
+bool is_in_memory(int file) { return ::fcntl(file, F_GET_SEALS) >= 0; }
+
 // A page fault that waits for a stalled disk would hold the rank's address space, and with it every
 // reader of its entries in /proc. But only a mapping can write beyond `ulimit -f`.
 bool is_best_mapped(int file, std::uint64_t size) {
@@ -82,8 +85,6 @@ class FileWriter {
 };
 
 }  // namespace
-
-bool is_in_memory(int file) { return ::fcntl(file, F_GET_SEALS) >= 0; }
 
 ShardWriter::ShardWriter(const BlockMap& blocks) : blocks_(blocks) {
   for (const auto& [id, bytes] : blocks) {

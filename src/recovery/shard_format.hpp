@@ -70,7 +70,4 @@ using SavedBlocks = std::map<BlockId, SavedBlock>;
 
 [[nodiscard]] std::optional<SavedBlocks> decode_shard(ByteView bytes);
 
-// Whether a buffer of the store is in memory, and not in the spill folder.
-[[nodiscard]] bool is_in_memory(int file);
-
 }  // namespace tocsin::recovery
