@@ -80,6 +80,7 @@ NodeAgent::NodeAgent(AgentSettings settings, Resources resources)
       sentinels_(context_, connections_, prober_),
       checkpoint_server_(context_, connections_, std::bind_front(&NodeAgent::give_up, this),
                          [this](const std::string& text) {
+                           last_flush_.skip();  // The folder is what has stopped the job.
                            job_.attempt().attribution().stop({1, text});
                          }),
       host_health_(context_, checkpoint_server_),
@@ -229,7 +230,7 @@ void NodeAgent::run_once() {
     job_.advance();
     if (const auto notice = job_.attempt().termination().take_notice()) print_message(*notice);
     const std::optional<JobResult>& result = job_.attempt().termination().job_result();
-    if (result && (!protection_ || protection_->last_flush().may_end(*result))) conclude(*result);
+    if (result && last_flush_.may_end(*result)) conclude(*result);
   }
   if (is_over()) job_.attempt().local_processes().remove_exited();
   if (shutdown_) {
@@ -524,7 +525,7 @@ void NodeAgent::on_signal(int signal) {
   const auto status = static_cast<std::uint8_t>(128 + signal);
   was_signalled_ |= signal != SIGCHLD;
   if (was_signalled_ && resources_.input_spool) resources_.input_spool->end().on_stop_signal();
-  if (signal == SIGINT && protection_) protection_->last_flush().skip();
+  if (signal == SIGINT) last_flush_.skip();
   if (signal == SIGCHLD) {
     while (const auto change = next_child_change())
       job_.attempt().local_processes().on_child_change(*change);

@@ -6,6 +6,7 @@
 #include "agent/bootstrap/joining.hpp"
 #include "agent/code/spare_check.hpp"
 #include "agent/job/job.hpp"
+#include "agent/job/last_flush.hpp"
 #include "agent/job/shutdown_handshake.hpp"
 #include "agent/network/datagram_socket.hpp"
 #include "agent/network/port_meter.hpp"
@@ -94,6 +95,7 @@ class NodeAgent {
   TcpTester tcp_tester_;
   SentinelConnections sentinels_;
   CheckpointServerHost checkpoint_server_;
+  LastFlush last_flush_{context_, checkpoint_server_};
   HostHealth host_health_;
   SpareCheck spare_check_{context_, program_, [this](const std::string& cause) {
                             std::ignore = host_health_.exclude_for(cause, {});

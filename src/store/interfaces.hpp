@@ -73,6 +73,8 @@ struct Confirmed {
   std::uint64_t count = 0;
   std::uint64_t label_changes = 0;
   Pace pace;
+  bool has_folder = false;
+  Version last;  // As in Watermarks.
 
   [[nodiscard]] const Version& newest_flushed_or_failed() const {
     return std::max(on_disk.version, flush_failure.flush.version);

@@ -404,6 +404,8 @@ void CheckpointServer::publish() {
   renew(confirmed_.on_disk, watermarks.on_disk.version);
   confirmed_.pace.observe(Clock::now(), watermarks);
   confirmed_.fallbacks = watermarks.fallbacks.flushes;
+  confirmed_.has_folder = !watermarks.folder.empty();
+  confirmed_.last = watermarks.last;
   confirmed_.flush_failure = watermarks.flush_failure;
   const Version& safe = watermarks.newest_safe();
   is_safe_version_committed_ = !watermarks.is_searching() && !watermarks.history.voids(safe) &&

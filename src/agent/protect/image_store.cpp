@@ -49,10 +49,14 @@ void ImageStore::await(const store::Version& version, store::StorageLevel level,
          });
 }
 
-void ImageStore::flush(const store::Version& version, const Lifetime& caller,
-                       std::function<void()> done) {
+void ImageStore::flush(const store::Version& version, const Lifetime& caller, Handler done) {
   submit(store::Await{.version = version, .level = store::StorageLevel::disk, .retries = true},
-         [done = caller.guard(std::move(done))](Reply&) { done(); });
+         [version, done = caller.guard(std::move(done))](Reply& reply) {
+           const store::Watermarks& status = reply.response.status;
+           const bool has_failed =
+               status.state_of(version, store::StorageLevel::disk) == store::VersionState::failed;
+           done(has_failed ? status.failure_of(version) : reply.response.failure_text);
+         });
 }
 
 void ImageStore::settle(store::Stamp next, const Lifetime& caller, VersionHandler done) {

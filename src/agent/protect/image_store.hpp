@@ -52,7 +52,7 @@ class ImageStore {
       const store::Version& version, store::StorageLevel level, const Lifetime& caller,
       Handler done, Handler on_lost_shard = [](const std::string&) {});
   // Brings the version to disk, even if a flush of it has failed. `done` is called in any case.
-  void flush(const store::Version& version, const Lifetime& caller, std::function<void()> done);
+  void flush(const store::Version& version, const Lifetime& caller, Handler done);
   // Abandons what is not committed, on every host, and gives the newest version that is.
   void settle(store::Stamp next, const Lifetime& caller, VersionHandler done);
   void use_folder(const std::string& folder) { host_.server().use_folder(folder); }

@@ -9,7 +9,6 @@
 #include "agent/protect/disk_resumption.hpp"
 #include "agent/protect/full_disks.hpp"
 #include "agent/protect/host_restore.hpp"
-#include "agent/protect/last_flush.hpp"
 #include "agent/protect/planned_exits.hpp"
 #include "agent/protect/rebalancer.hpp"
 #include "agent/protect/room_for_ranks.hpp"
@@ -45,7 +44,6 @@ class Protection final : public Rollback {
 
   [[nodiscard]] FileRollback& files() { return files_; }
   [[nodiscard]] ArrivalChecks& arrivals() { return arrivals_; }
-  [[nodiscard]] LastFlush& last_flush() { return last_flush_; }
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
   [[nodiscard]] status::CommandResult obey(const status::Command& command, const JobResult* end);
   [[nodiscard]] bool has_waiting_command() const { return commands_.is_any_waiting(); }
@@ -100,7 +98,6 @@ class Protection final : public Rollback {
   Rebalancer rebalancer_{context_, exits_.demands()};
   SlowHostReplacer slow_hosts_{context_, exits_.demands()};
   RoomForRanks room_{context_, exits_.demands()};
-  LastFlush last_flush_{context_, store_};
   std::optional<DiskResumption> resumption_;
   store::Stamp last_confirmed_ = 0;
   std::optional<std::uint64_t> run_;     // Set at the first freeze.

@@ -2,13 +2,15 @@
 
 import os
 import shutil
+import signal
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
 from harness import program
-from recovering import checkpoints, confirmed, finish, wait_until_running_without
-from storing import damage
+from recovering import checkpoints, confirmed, finish, latest_restore, wait_until_running_without
+from storing import damage, thread_held
 
 TABLE = program("saves_table")
 
@@ -95,3 +97,16 @@ def test_a_version_is_written_again_whenever_a_disk_of_it_is_lost(job, run, tmp_
     finish(job, 5)
     assert confirmed(job, "on_disk") == [10] * (1 + 3 * flushes_for_each_loss)
     assert restored_by(run(*checkpoints(folder=tmp_path / folder, steps=0), ranks=5, nodes=5)) == {10}
+
+
+def test_a_job_that_is_stopped_first_writes_its_newest_version(job, tmp_path):
+    """A held disk makes the first flush slow, and twenty times its length passes before the next."""
+    job.start(*checkpoints(folder=tmp_path / "saved", hold=5, last=20), ranks=2, nodes=2)
+    latest_restore(job)
+    with thread_held(job.agent_pid(1), "checkpoint-disk"):
+        (job.folder / "go").touch()
+        job.wait_until(lambda: 20 in confirmed(job), "the second version")
+        time.sleep(1)
+    job.wait_until(lambda: confirmed(job, "on_disk"), "the first flush")
+    job.launchers[0].terminate()
+    assert job.wait() == 128 + signal.SIGTERM and list(tmp_path.glob("saved/version-20.*/committed"))

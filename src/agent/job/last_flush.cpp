@@ -1,4 +1,4 @@
-#include "agent/protect/last_flush.hpp"
+#include "agent/job/last_flush.hpp"
 
 #include <fmt/format.h>
 
@@ -15,12 +15,14 @@ constexpr Duration stall_patience = 30s;
 }  // namespace
 
 bool LastFlush::may_end(const JobResult& result) {
-  if (is_skipped_ || !has_checkpoint_folder(context_.settings) || result.is_success() ||
-      result.status == 128 + SIGINT) {
+  if (is_skipped_ || (context_.settings.protect && result.is_success()) ||
+      result.status == 128 + SIGINT)
     return true;
-  }
   const store::Confirmed confirmed = store_.confirmed();
   const store::Version& newest = confirmed.in_memory.version;
+  if (!confirmed.has_folder) return true;
+  // The ranks of recovery.h have waited for it themselves, if their work has succeeded.
+  if (std::min(confirmed.last, confirmed.newest_flushed_or_failed()) >= newest) return true;
   // An earlier job's version has come from the disk. A resume that is refused must not flush it.
   const bool is_only_loaded =
       newest.job != context_.settings.job && newest > confirmed.newest_flushed_or_failed();
@@ -31,15 +33,21 @@ bool LastFlush::may_end(const JobResult& result) {
         WaitKind::disk,
         fmt::format("checkpoint {} to reach the disk, before the job ends", newest.label));
     store_.expect_ranks(std::nullopt);
-    store_.flush(newest, lifetime_, [this, newest] { answered_ = newest; });
+    store_.flush(newest, lifetime_, [this, newest](const std::string& failure) {
+      answered_ = newest;
+      // Under --protect the store itself says so.
+      if (!failure.empty() && !context_.settings.protect) warn(newest, failure);
+    });
   }
   if (Clock::now() - std::max(requested_at_, confirmed.pace.last_progress()) < stall_patience)
     return false;
-  if (context_.first_live_node() == context_.settings.self) {
-    context_.print(fmt::format("checkpoint {} did not reach the disk: nothing was written for {} s",
-                               newest.label, stall_patience / 1s));
-  }
+  warn(newest, fmt::format("nothing was written for {} s", stall_patience / 1s));
   return is_skipped_ = true;
+}
+
+void LastFlush::warn(const store::Version& version, const std::string& failure) const {
+  if (context_.first_live_node() == context_.settings.self)
+    context_.print(fmt::format("checkpoint {} did not reach the disk: {}", version.label, failure));
 }
 
 }  // namespace tocsin::agent
