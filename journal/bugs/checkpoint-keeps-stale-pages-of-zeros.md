@@ -6,10 +6,10 @@
 
 **Cause.** A rank listed its pages of zeros before it had met the others, and copied the rest afterwards. Nor did it wait for the others' copies, so its next step could change what they saved.
 
-**Fix.** The ranks meet before they look at their blocks, and again once they have copied them.
+**Fix.** A rank lists those pages again once it has met the others, and all meet again after their copies.
 
 **Test.** `tests/jobs/checkpoints/test_checkpointed_windows.py`.
 
-**Cost.** Two more allreduces of one word, and each rank waits for the slowest copy.
+**Cost.** A second read of the pages of zeros, and one more allreduce, in which each rank waits for the slowest copy.
 
 Reproducers: checkpoint-keeps-stale-pages-of-zeros

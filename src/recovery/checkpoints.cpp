@@ -118,22 +118,26 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
       before.state_of(history_.latest, StorageLevel::memory) == VersionState::failed;
   replication_failures_ = failed ? replication_failures_ + 1 : 0;
 
-  // A rank that has yet to make this call may still write to these blocks, through a window.
-  std::array<std::uint64_t, 1> barrier{};
-  allreduce(comm, messaging::Operator::maximum, barrier);
-
-  const ShardWriter writer(blocks_);
-  const std::vector<BlockRange> ids = writer.summary();
-  auto [reservation, file] = server_.call(store::Reserve{writer.size()});
+  std::optional<ShardWriter> writer(std::in_place, blocks_);
+  const std::vector<BlockRange> ids = writer->summary();
+  const std::uint64_t size_reserved = writer->size();
+  store::Reply reserved = server_.call(store::Reserve{size_reserved});
+  auto& [reservation, file] = reserved;
   try {
     const store::Stamp rollback =
         check_with_all_ranks(comm, label, ids, before, reservation.failure_text);
     // An earlier rollback may have been stamped by a clock that was ahead, and would abandon this
     // version.
     if (rollback > history_.next_stamp) history_.next_stamp = rollback + 1;
-    std::string problem;
+    // Until they made this call, other ranks could write to a page of zeros through a window.
+    if (writer.emplace(blocks_).size() > size_reserved) {
+      file.reset();
+      server_.send(store::Release{reservation.ticket});
+      reserved = server_.call(store::Reserve{writer->size()});
+    }
+    std::string problem = reservation.failure_text;
     try {
-      writer.write_to(file.get());
+      if (file) writer->write_to(file.get());
     } catch (const Error& error) {
       problem = error.what();
     }
@@ -152,7 +156,7 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   // The server reads the shard before it responds, which the program need not wait for.
   server_.send(store::Publish{reservation.ticket,
                               {version, static_cast<std::uint32_t>(comm.rank())},
-                              writer.size(),
+                              writer->size(),
                               wire::encode(ids)});
   history_.latest = version;
   has_recovered_since_ = false;
