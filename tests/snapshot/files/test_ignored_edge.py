@@ -82,3 +82,15 @@ def test_so_does_a_file_that_it_has_exchanged(cluster, folder, names):
     assert cluster[0].worker()(f"result = libc.renameat2(-100, {names}, 2); os.truncate('box/data', 0)") == 0
     cluster.roll_back(0)
     assert tree(folder / "run", times=True) == before and (folder / "box/data").read_text() == "draft"
+
+
+@pytest.mark.parametrize("by_job", [True, False], ids=["linked by the job", "linked before"])
+@pytest.mark.parametrize("change", ["echo two >>box/unit", "echo two >box/unit", "exec 3>>box/unit; rm box/unit; echo two >&3"])
+def test_a_result_goes_back_though_it_is_written_by_an_ignored_name(cluster, folder, change, by_job):
+    (folder / "run/result").write_text("one\n")
+    os.link(folder / "run/result", folder / "box/other")
+    cluster[0].shell("ln run/result box/unit") if by_job else os.link(folder / "run/result", folder / "box/unit")
+    cluster.cut(1)
+    cluster[0].shell(change)
+    cluster.roll_back(1)
+    assert (folder / "run/result").read_text() == "one\n"

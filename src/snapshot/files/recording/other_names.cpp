@@ -48,6 +48,20 @@ class Searcher {
     return std::nullopt;
   }
 
+  // Looks in the working folder, and then near `path`, but at no path that `is_left_out`.
+  std::optional<std::string> search_apart_from(
+      const std::string& path, std::function<bool(const std::string&)> is_left_out) {
+    is_left_out_ = std::move(is_left_out);
+    const std::string working = read_link("/proc/self/cwd").value_or("/");
+    budget_ = entries_nearby_max;
+    if (auto found = search_around(join(working, journal_prefix), working)) return found;
+    if (is_at_or_under(path, working)) return std::nullopt;
+    std::string edge = path;
+    while (edge != "/" && is_left_out_(parent_of(edge))) edge = parent_of(edge);
+    budget_ = entries_nearby_max;
+    return search_around(edge, parent_of(edge));
+  }
+
   std::optional<std::string> search_nearby(const std::string& path) {
     budget_ = entries_nearby_max;
     const std::string working = read_link("/proc/self/cwd").value_or(path);
@@ -65,6 +79,7 @@ class Searcher {
       const std::string_view name = entry->d_name;
       if (name == "." || name == ".." || name.starts_with(journal_prefix)) continue;
       std::string path = join(folder, name);
+      if (is_left_out_ && is_left_out_(path)) continue;
       const bool may_be_wanted = wanted_.contains(entry->d_ino) || entry->d_ino == unknown_inode;
       if (may_be_wanted && path != searched && !is_hidden_until_closed(path)) note(path);
       if (wanted_.empty()) return found_.at(id_.inode);
@@ -85,6 +100,7 @@ class Searcher {
   std::map<std::uint64_t, std::string> found_;
   std::size_t budget_ = entries_searched_max;
   std::deque<std::string> folders_;
+  std::function<bool(const std::string&)> is_left_out_;
 };
 
 bool is_numbered(std::string_view name, std::string_view prefix) {
@@ -145,6 +161,23 @@ std::optional<std::string> find_twin(FileId id, const std::string& path) {
     return noted->second;
   }
   return Searcher(id).search_nearby(path);
+}
+
+std::optional<std::string> find_watched_twin(const Status& status, const std::string& path,
+                                             const Journals& journals) {
+  static std::map<FileId, std::uint32_t> links_at_vain_search;
+  const auto is_ignored = std::bind_front(&Journals::is_ignored, &journals);
+  const auto noted = noted_names().find(status.id);
+  if (noted != noted_names().end() && !is_ignored(noted->second) &&
+      leads_to(noted->second, status.id))
+    return noted->second;
+  if (links_at_vain_search.size() == names_noted_max) links_at_vain_search.clear();
+  std::uint32_t& links = links_at_vain_search[status.id];
+  if (links == status.links) return std::nullopt;
+  std::optional<std::string> found = Searcher(status.id).search_apart_from(path, is_ignored);
+  links = found ? 0 : status.links;
+  if (found) note_other_name(status.id, *found);
+  return found;
 }
 
 void note_other_name(FileId id, const std::string& path) {

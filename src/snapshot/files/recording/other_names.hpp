@@ -26,6 +26,10 @@ enum class Search { unless_tried, again };
 // Another name of the file at `path`: one that this node has linked, or one nearby: in the same
 // folder, or elsewhere in the working folder. Any other may be somebody's backup.
 [[nodiscard]] std::optional<std::string> find_twin(FileId id, const std::string& path);
+// The same for an ignored `path`: a name that is not ignored.
+[[nodiscard]] std::optional<std::string> find_watched_twin(const Status& status,
+                                                           const std::string& path,
+                                                           const Journals& journals);
 // Spares the search, for a link that this node has made.
 void note_other_name(FileId id, const std::string& path);
 

@@ -216,6 +216,9 @@ void Recorder::record(const change::Open& open, Call& call) {
   if (is_unwatched(open.file)) {
     if ((open.flags & (O_CREAT | O_TRUNC)) != 0 && starts_empty(open))
       own_ignored_.insert(open.file);
+    if ((open.flags & (O_TRUNC | O_EXCL)) == O_TRUNC &&
+        cached_status_of(open.file).value_or(Status()).links > 1)
+      record(change::Truncate{open.file, 0}, call);
     return;
   }
   const std::optional<Status> cached = cached_status_of(open.file);
@@ -262,7 +265,8 @@ void Recorder::record(const change::Create& create, Call& call) {
     own_ignored_.insert(create.path);
   // A link moves its file's ctime, wherever it is made.
   if (is_unwatched(create.path) && !is_unwatched(create.source)) {
-    record_attributes(create.source, call);
+    if (const auto source = record_attributes(create.source, call))
+      note_other_name(cached_status_of(*source).value_or(Status()).id, *source);
     call.subject.reset();
   }
   if (is_unwatched(create.path) ||

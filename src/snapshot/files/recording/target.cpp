@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "base/image_folder.hpp"
 #include "snapshot/files/recording/lost_writes.hpp"
 #include "snapshot/files/recording/other_names.hpp"
+#include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -47,6 +49,17 @@ std::optional<Target> find_in_journal(Descriptor handle, FileId id, const std::s
   throw Error(fmt::format("it is changing {}, which is no longer found by that name", path));
 }
 
+// A file goes back if any of its names does, whichever the job has used.
+std::optional<Target> find_by_watched_name(const Status& status, const std::string& path,
+                                           Journals& journals) {
+  const bool has_other_name = status.links > (path.ends_with(image::deleted_suffix) ? 0 : 1);
+  if (!status.is_regular() || !has_other_name || is_kernel_interface(path) ||
+      is_in_image_folder(path))
+    return std::nullopt;
+  const std::optional<std::string> name = find_watched_twin(status, path, journals);
+  return name ? find_target(*name, journals) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Status> examine(const std::string& file) {
@@ -67,7 +80,8 @@ std::optional<Target> find_target(const std::string& file, Journals& journals) {
     std::optional<std::string> path = read_link(path_through(handle.get()));
     if (!path && errno == ENAMETOOLONG && !is_descriptor(file)) path = file;
     if (!path) throw_system_error("find the name of " + file);
-    if (journals.is_ignored(*path) || path->starts_with("/memfd:")) return std::nullopt;
+    if (path->starts_with("/memfd:")) return std::nullopt;
+    if (journals.is_ignored(*path)) return find_by_watched_name(*cached, *path, journals);
 
     const std::optional<Status> named = status_of(*path);
     if (named && named->id == cached->id && !is_hidden_until_closed(*path)) {
