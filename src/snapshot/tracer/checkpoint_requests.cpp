@@ -64,6 +64,11 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   if (cut.precedes_departure) journals_.open_listed();
   caller_ = 0;
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
+  if (contents().has_unwatched_mappings()) {
+    std::multimap<std::uint64_t, std::string> shared;
+    for (const pid_t process : tracer_.processes()) shared.merge(files_mapped_shared(process));
+    contents().review_unwatched_mappings(shared);
+  }
   record_hidden_files(tracer_.processes(), journals_);
   const std::vector<HeldFile> held = held_files();
   std::function<bool(const std::string&)> may_have_written;

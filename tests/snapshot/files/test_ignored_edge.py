@@ -94,3 +94,21 @@ def test_a_result_goes_back_though_it_is_written_by_an_ignored_name(cluster, fol
     cluster[0].shell(change)
     cluster.roll_back(1)
     assert (folder / "run/result").read_text() == "one\n"
+
+
+@pytest.mark.parametrize("opening, naming, namer", [
+    ("'run', os.O_TMPFILE", "libc.linkat(-100, b'/proc/self/fd/%d' % file, -100, b'run/sum', 0x400)", 0),
+    ("'box/in/sum', os.O_CREAT", "os.rename('box/in/sum', 'run/sum')", 0),
+    ("'box/in/sum', os.O_CREAT", "os.rename('box/in/sum', 'run/sum')", 1),
+    ("'box/in/sum', os.O_CREAT", "os.rename('box/in', 'run')", 0),
+], ids=["linked", "moved", "moved by another node", "moved with its folder"])
+def test_stores_are_undone_though_the_mapping_is_older_than_the_name(cluster, folder, opening, naming, namer):
+    (folder / "box/in").mkdir()
+    workers = [node.worker() for node in cluster.nodes]
+    workers[0](f"file = os.open({opening} | os.O_RDWR); os.write(file, b'0'); total = mmap.mmap(file, 0)")
+    assert workers[namer](naming) is None
+    for version in 1, 2:
+        cluster.cut(version)
+        workers[0]("total[0] += 1")
+    cluster.roll_back(2)
+    assert (folder / "run/sum").read_text() == "1"

@@ -150,20 +150,51 @@ void Contents::before_mapping(const change::Map& map) {
     if (target && target->status.is_regular()) {
       mapped_read_only_.try_emplace(target->status.id, std::move(target->handle));
     }
+    if (!target) note_unwatched_mapping(map);
     return;
   }
   FileId id;
   File* state = continue_burst(map.file, id, Cause::mapping);
-  if (state == nullptr) return;
+  if (state == nullptr) return note_unwatched_mapping(map);
   save(id, {0, state->first_size});
   state->is_mapped = true;
   state->has_written = true;
   state->hashes.before_unseen_changes(state->held());
 }
 
+void Contents::note_unwatched_mapping(const change::Map& map) {
+  const std::optional<Status> status = cached_status_of(map.file);
+  if (status && status->is_regular() && !last_name_of(map.file).starts_with("/memfd:"))
+    unwatched_mappings_[status->id] |= map.is_writable;
+}
+
+void Contents::on_arrived(const std::string& path) {
+  if (unwatched_mappings_.empty() || journals_.is_ignored(path)) return;
+  const Status status = status_of(path).value_or(Status());
+  if (status.is_folder() && ::access(path.c_str(), R_OK) == 0) {
+    for (const std::string& name : list_folder(path)) on_arrived(join(path, name));
+  } else if (const auto mapping = unwatched_mappings_.extract(status.id)) {
+    before_mapping({path, mapping.mapped()});
+  }
+}
+
+// Another node may have renamed one of them.
+void Contents::review_unwatched_mappings(const std::multimap<std::uint64_t, std::string>& mapped) {
+  std::erase_if(unwatched_mappings_,
+                [&](const auto& each) { return !mapped.contains(each.first.inode); });
+  for (const auto& [id, is_writable] : std::map(unwatched_mappings_)) {
+    const std::string& path = mapped.find(id.inode)->second;
+    if (journals_.find_on(id.device) != nullptr) on_arrived(path);
+  }
+}
+
 // /proc's inode numbers are not those of `stat` on every file system, so all such files count.
 void Contents::before_unprotecting(const change::Unprotect& unprotect) {
-  if (mapped_read_only_.empty() || !unprotect.is_shared()) return;
+  const bool are_writable =
+      mapped_read_only_.empty() &&
+      std::ranges::all_of(unwatched_mappings_ | std::views::values, std::identity());
+  if (are_writable || !unprotect.is_shared()) return;
+  std::ranges::fill(unwatched_mappings_ | std::views::values, true);
   for (const Descriptor& handle : mapped_read_only_ | std::views::values) {
     before_mapping({path_through(handle.get())});
   }

@@ -70,6 +70,12 @@ class Contents {
   void on_created(const std::string& file);
   // For a new name of a file that has contents already, as after `link`.
   void on_brought_in(const std::string& file);
+  // For a file or a folder that has come to `path` from where nothing is recorded. Whatever of it
+  // was mapped there can still be changed with no call.
+  void on_arrived(const std::string& path);
+  [[nodiscard]] bool has_unwatched_mappings() const { return !unwatched_mappings_.empty(); }
+  // At a cut, with all files that processes have mapped shared, by inode.
+  void review_unwatched_mappings(const std::multimap<std::uint64_t, std::string>& mapped);
 
   // A name of a file that `before_write` has given, for a message.
   [[nodiscard]] const std::string& path_of(FileId id) const { return files_.at(id).path; }
@@ -127,6 +133,7 @@ class Contents {
   File* start_burst(const std::string& file, FileId& id, Cause cause);
   // Takes the target's handle.
   void follow(File& file, Target& target);
+  void note_unwatched_mapping(const change::Map& map);
   void save(FileId id, Extent extent);
   static void flush(File& file);
   void after_grant(FileId id, bool is_exact, const std::optional<InodeState>& left);
@@ -143,6 +150,8 @@ class Contents {
   Grants grants_{{.on_written = std::bind_front(&Contents::on_covered_write, this),
                   .on_ended = std::bind_front(&Contents::after_grant, this)}};
   std::map<FileId, Descriptor> mapped_read_only_;
+  // Files that were ignored or had no name when they were mapped. True if for writing.
+  std::map<FileId, bool> unwatched_mappings_;
   // Such a file shares its cached size with whatever has its old name. See Target::is_moved.
   bool has_met_moved_file_ = false;
 };

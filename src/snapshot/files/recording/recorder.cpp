@@ -102,6 +102,7 @@ void Recorder::after(const Call& call, std::optional<long> result) {
   const bool failed = result ? *result < 0 : !has_happened(call);
   const std::optional<Sighting> made =
       call.may_create && !failed ? after_creation(call) : std::nullopt;
+  if (call.arrival && !failed) contents_.on_arrived(*call.arrival);
   const bool has_subject = call.subject && !failed && !call.journal->is_networked();
   const std::optional<Status> left = has_subject ? status_of(*call.subject) : std::nullopt;
   call.journal->append_outcome(
@@ -276,6 +277,7 @@ void Recorder::record(const change::Create& create, Call& call) {
   }
   call.may_create = create.path;
   call.link_source = create.source;
+  call.arrival = create.path;
   call.journal->append(Created{create.path, folder_of(create.path, *call.journal)}, call.number);
 }
 

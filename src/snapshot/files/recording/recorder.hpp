@@ -24,6 +24,7 @@ class Recorder {
     std::optional<std::pair<std::string, FileId>> takes;  // A name, from the file that has it.
     std::optional<std::string> subject;  // Where the file that it renames or changes is afterwards.
     std::optional<std::string> kept;     // A link in the journal that no other call's record needs.
+    std::optional<std::string> arrival;  // Where it may put a file that has had no watched name.
     std::vector<std::string> folders;    // Whose entries or time it changes.
 
     [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }

@@ -32,6 +32,7 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   if (is_own && destination == nullptr && (!replaced || rename.may_replace))
     own_ignored_.insert(rename.to);
   if (!start_call(rename.to, call) && !start_call(rename.path, call)) return;
+  if (source != destination) call.arrival = source == nullptr ? rename.to : rename.path;
   if (!moved->is_folder() && !rename.exchanges) {
     // Across the edge of --protect-ignore, a file just appears or disappears.
     if (journals_.is_ignored(rename.to)) return record_removal(rename.path, call, Keep::a_copy);
