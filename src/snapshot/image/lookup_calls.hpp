@@ -12,13 +12,20 @@ namespace tocsin::image {
 
 struct LookupCall {
   long number = 0;
-  std::size_t path_index = 0;   // If it is 1, a folder's descriptor comes before the path.
+  std::size_t path_index = 0;   // If it is 1, a descriptor comes before the path.
   std::size_t flags_index = 0;  // Zero if it has no flags.
   bool follows = true;          // A symbolic link at the path's end, unless its flags forbid that.
   bool opens = false;           // Its flags are those of `open`, and it always stops.
+
+  [[nodiscard]] bool has_folder() const {
+    return path_index > 0 && number != SYS_inotify_add_watch;
+  }
 };
 
+inline constexpr long openat2_number = 437;  // Its flags begin a structure.
 inline constexpr long faccessat2_number = 439;
+inline constexpr long getxattrat_number = 464;
+inline constexpr long listxattrat_number = 465;
 
 inline constexpr auto lookup_calls = std::to_array<LookupCall>({
     {SYS_stat},
@@ -38,8 +45,13 @@ inline constexpr auto lookup_calls = std::to_array<LookupCall>({
     {SYS_lgetxattr, 0, 0, false},
     {SYS_listxattr},
     {SYS_llistxattr, 0, 0, false},
+    {getxattrat_number, 1, 2},
+    {listxattrat_number, 1, 2},
+    {SYS_name_to_handle_at, 1, 0, false},
+    {SYS_inotify_add_watch, 1},
     {SYS_open, 0, 1, true, true},
     {SYS_openat, 1, 2, true, true},
+    {openat2_number, 1, 2, true, true},
 });
 
 }  // namespace tocsin::image

@@ -18,6 +18,7 @@
 
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/files/recording/sources.hpp"
+#include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/tracer/removal_rights.hpp"
 #include "snapshot/tracer/tool_wrappers.hpp"
 
@@ -33,7 +34,6 @@ using enum WatchedCall::When;
 // Calls that are newer than the oldest headers that we build with.
 constexpr long io_uring_setup = 425;
 constexpr long fsopen = 430;
-constexpr long openat2 = 437;
 constexpr long fchmodat2 = 452;
 constexpr long setxattrat = 463;
 constexpr long removexattrat = 466;
@@ -292,7 +292,7 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_openat, DECODE(open(t, t.integer(0), 1, t.integer(2)))},
     {SYS_open, DECODE(open(t, AT_FDCWD, 0, t.integer(1))), unless_marked},
     {SYS_creat, DECODE(open(t, AT_FDCWD, 0, O_WRONLY | O_CREAT | O_TRUNC))},
-    {openat2, open_with_options},
+    {image::openat2_number, open_with_options},
     {SYS_mkdir, DECODE(make<Create>(path(t, 0, keep), EEXIST, "", mode_t(t.integer(1))))},
     {SYS_mkdirat, DECODE(make<Create>(path_at(t, 0, keep), EEXIST, "", mode_t(t.integer(2))))},
     {SYS_mknod, DECODE(make<Create>(path(t, 0, keep)))},

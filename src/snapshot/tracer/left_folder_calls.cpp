@@ -11,6 +11,7 @@
 #include "snapshot/image/hidden_links.hpp"
 #include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/tracer/change_times.hpp"
+#include "snapshot/tracer/lookups.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -120,7 +121,7 @@ void stand_in_for(const LeftFolderCall& call, pid_t thread) {
 bool looks_up_hidden_path(long number, const Tracee& call) {
   const auto lookup = std::ranges::find(image::lookup_calls, number, &image::LookupCall::number);
   if (lookup == image::lookup_calls.end()) return false;
-  const int flags = lookup->flags_index > 0 ? call.integer(lookup->flags_index) : 0;
+  const int flags = flags_of(*lookup, call);
   // The tracer decodes any other open as a change.
   if (lookup->opens && (flags & (O_PATH | O_DIRECTORY)) == 0) return false;
   const bool follows =
@@ -129,7 +130,7 @@ bool looks_up_hidden_path(long number, const Tracee& call) {
     const std::optional<std::string> text = call.read_string(call.argument(lookup->path_index));
     if (!text || (left_folders().is_empty() && !call.may_be_stale(*text))) return false;
     const std::optional<std::string> path = call.resolve(
-        lookup->path_index > 0 ? call.integer(0) : AT_FDCWD, *text,
+        folder_of(*lookup, call), *text,
         follows || text->ends_with('/') ? Tracee::LastLink::follow : Tracee::LastLink::keep);
     if (path && !follows) std::ignore = read_link(*path) || call.is_worth_retrying(*path);
     return path && is_out_of_sight(*path);

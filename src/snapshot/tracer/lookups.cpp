@@ -20,6 +20,16 @@ std::optional<Lookup> decode_listing(const Tracee& call) {
 
 }  // namespace
 
+int folder_of(const image::LookupCall& kind, const Tracee& call) {
+  return kind.has_folder() ? call.integer(0) : AT_FDCWD;
+}
+
+int flags_of(const image::LookupCall& kind, const Tracee& call) {
+  if (kind.number == image::openat2_number)
+    return call.read<int>(call.argument(kind.flags_index)).value_or(0);
+  return kind.flags_index > 0 ? call.integer(kind.flags_index) : 0;
+}
+
 std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
   if (number == SYS_getdents64) return decode_listing(call);
   constexpr auto removals = std::to_array<image::LookupCall>({{SYS_unlink}, {SYS_unlinkat, 1}});
@@ -28,10 +38,10 @@ std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
   const Calls calls = removes ? Calls(removals) : Calls(image::lookup_calls);
   const auto known = std::ranges::find(calls, number, &image::LookupCall::number);
   if (known == calls.end()) return std::nullopt;
-  const int open_flags = known->opens ? call.integer(known->flags_index) : 0;
+  const int open_flags = known->opens ? flags_of(*known, call) : 0;
   if ((open_flags & O_CREAT) != 0 || (open_flags & O_ACCMODE) == O_WRONLY) return std::nullopt;
 
-  const int folder = known->path_index > 0 ? call.integer(0) : AT_FDCWD;
+  const int folder = folder_of(*known, call);
   std::string path = call.path_as_given(folder, known->path_index);
   if (!path.starts_with('/') || is_kernel_interface(path)) return std::nullopt;
 

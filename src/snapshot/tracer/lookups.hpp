@@ -3,10 +3,15 @@
 
 #include "snapshot/files/recording/lookup.hpp"
 #include "snapshot/files/tracee.hpp"
+#include "snapshot/image/lookup_calls.hpp"
 
 namespace tocsin::snapshot::files {
 
 // Empty if system call `number` is no look-up, or names no path, or may create its file.
 [[nodiscard]] std::optional<Lookup> decode_lookup(long number, const Tracee& call);
+
+// Two arguments of a call of that kind: where a relative path starts, and its flags.
+[[nodiscard]] int folder_of(const image::LookupCall& kind, const Tracee& call);
+[[nodiscard]] int flags_of(const image::LookupCall& kind, const Tracee& call);
 
 }  // namespace tocsin::snapshot::files

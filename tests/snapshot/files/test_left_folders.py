@@ -109,3 +109,17 @@ def test_the_folder_above_does_not_count_a_hidden_one(new_cluster, folder):
     for made, making in enumerate(["true", "mkdir parent/one", "mkdir parent/two"]):
         cluster[0].shell(f"{making}; test $(stat -c %h parent) = {before + made * step}")
         assert worker("result = os.stat('parent').st_nlink, os.fstat(os.open('parent', 0)).st_nlink") == [before + made * step] * 2
+
+
+@pytest.mark.parametrize("call", [
+    "syscall(437, -100, b'made', os.O_DIRECTORY.to_bytes(24, 'little'), ctypes.c_size_t(24))",
+    "inotify_add_watch(libc.inotify_init(), b'made', 2)",
+    "name_to_handle_at(-100, b'made', ctypes.create_string_buffer(bytes([128]), 136), ctypes.create_string_buffer(4), 0)",
+], ids=["openat2", "inotify", "handle"])
+def test_the_rarer_calls_find_nothing_there_either(new_cluster, folder, call):
+    look = f"result = libc.{call}, ctypes.get_errno()"
+    cluster = new_cluster()
+    missing = cluster[0].worker()(look)
+    cluster[0].shell("mkdir made")
+    cluster.roll_back(0)
+    assert missing[0] == -1 and cluster[0].worker()(look) == missing
