@@ -416,6 +416,17 @@ std::uint64_t next_data_in(int file, std::uint64_t offset) {
   return errno == ENXIO ? UINT64_MAX : offset;
 }
 
+bool is_hole(int file, std::uint64_t offset, std::uint64_t size) {
+  struct stat status {};
+  return ::fstat(file, &status) == 0 && status.st_blocks * S_BLKSIZE < status.st_size &&
+         std::cmp_less_equal(offset + size, status.st_size) &&
+         next_data_in(file, offset) >= offset + size;
+}
+
+bool punch_hole(int file, std::uint64_t offset, std::uint64_t size) {
+  return ::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) == 0;
+}
+
 void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path) {
   while (!bytes.empty()) {
     const ssize_t count = ::pwrite(file, bytes.data(), bytes.size(), offset);

@@ -193,6 +193,10 @@ void make_private_folder(const std::string& path);
                             std::string_view path);
 // The first offset from `offset` on that is not in a hole. UINT64_MAX if there is none.
 [[nodiscard]] std::uint64_t next_data_in(int file, std::uint64_t offset);
+// Whether that part of a file has no blocks, not even reserved ones.
+[[nodiscard]] bool is_hole(int file, std::uint64_t offset, std::uint64_t size);
+// Makes it so, and leaves the file's size alone. False if the file system cannot.
+[[nodiscard]] bool punch_hole(int file, std::uint64_t offset, std::uint64_t size);
 void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path);
 // The first passes over a file that is gone from its server. The second throws StaleHandle.
 void sync_file(int file, std::string_view path);

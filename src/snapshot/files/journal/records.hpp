@@ -171,6 +171,17 @@ struct OldBytes {
   }
 };
 
+// In place of OldBytes, for a part of a sparse file that has no blocks. A history shows it as
+// OldBytes.
+struct OldHole {
+  std::string path;
+  std::uint64_t inode = 0;
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;
+
+  static auto fields(auto& self) { return std::tie(self.path, self.inode, self.offset, self.size); }
+};
+
 struct OldAttributes {
   std::string path;
   Attributes attributes;
@@ -361,7 +372,7 @@ struct Share {
 using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
                            Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden,
-                           Transit, Resetting, Share>;
+                           Transit, Resetting, Share, OldHole>;
 
 // A node runs its calls by path in turns (tracer/turns.hpp). The calls of one turn have no name in
 // common and run at once, so a crash may leave any of them undone. Their numbers share a prefix.

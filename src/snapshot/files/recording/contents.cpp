@@ -385,6 +385,11 @@ void Contents::save(FileId id, Extent extent) {
   for (const Extent& part : parts) {
     for (std::uint64_t offset = part.begin; offset < part.end; offset += old_bytes_max) {
       const std::size_t size = std::min<std::uint64_t>(part.end - offset, old_bytes_max);
+      if (size == old_bytes_max && !file.journal->is_networked() &&
+          is_hole(source.get(), offset, size)) {
+        file.journal->append(OldHole{target->path, target->status.id.inode, offset, old_bytes_max});
+        continue;
+      }
       Bytes bytes = read_at(source.get(), offset, size, target->path);
       if (bytes.empty()) break;
       file.journal->append(

@@ -107,6 +107,10 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
       return history.may_be_hidden[Journal::writer_of(log)].push_back(*file);
     if (offset >= remainder) return;
 
+    const auto* hole = std::get_if<OldHole>(&record.entry);
+    const std::uint64_t hole_size =
+        hole != nullptr ? std::min<std::uint64_t>(hole->size, old_bytes_max) : 0;
+    if (hole != nullptr) record.entry = OldBytes{hole->path, hole->inode, hole->offset};
     History::Step step{std::move(record.entry), record.time, history.logs.size(), offset,
                        Outcome::unknown,        record.call};
     if (const auto* burst = std::get_if<BurstStart>(&step.entry)) {
@@ -114,7 +118,8 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
       step.is_cached = burst->is_cached;
       in_bursts.emplace(burst->inode, steps.size());
     } else if (auto* old = std::get_if<OldBytes>(&step.entry)) {
-      step.old_size = std::exchange(old->bytes, {}).size();
+      step.old_size = std::exchange(old->bytes, {}).size() + hole_size;
+      step.was_hole = hole_size > 0;
       const auto earlier = in_bursts.find(old->inode);
       if (earlier != in_bursts.end()) step.seen = steps[earlier->second].seen;
       in_bursts.emplace(old->inode, steps.size());
@@ -206,6 +211,8 @@ std::string key_of_log(const std::string& log) {
 
 OldBytes read_old_bytes(const History& history, const History::Step& step) {
   Record record = LogReader(history.logs[step.log]).record_at(step.offset);
+  if (const auto* hole = std::get_if<OldHole>(&record.entry))
+    return {hole->path, hole->inode, hole->offset, Bytes(step.old_size)};
   auto* old = std::get_if<OldBytes>(&record.entry);
   if (old == nullptr || old->bytes.size() != step.old_size)
     throw Error(shown(history.logs[step.log]) + " has changed");

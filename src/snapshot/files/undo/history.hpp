@@ -28,6 +28,7 @@ struct History {
     bool removes_written = false;  // The job has changed the contents of the file that it removes.
     bool removes_new = false;      // The job has made that file within this history.
     std::uint64_t old_size = 0;    // How many bytes its OldBytes record has.
+    bool was_hole = false;         // The log has an OldHole in place of that record.
     std::size_t share = 0;  // Numbers the interrupted share that it is in. Zero if there is none.
     // Of its burst.
     Sighting seen;

@@ -196,8 +196,9 @@ void Pass::undo_creation(const Step& step, const Created& created) {
 void Pass::undo_bytes(const Step& step) {
   const OldBytes old = read_old_bytes(history_, step);
   // The lineage may have corrected the step's path.
-  undo_contents(step, journal_.reach(path_of(step.entry)), UINT64_MAX,
-                [&](int file) { reverse(old, file); });
+  undo_contents(step, journal_.reach(path_of(step.entry)), UINT64_MAX, [&](int file) {
+    if (!step.was_hole || !punch_hole(file, old.offset, step.old_size)) reverse(old, file);
+  });
 }
 
 // As in `folder_without`. The job may have set any time, so an earlier one is somebody else's too.

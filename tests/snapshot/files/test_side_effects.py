@@ -1,0 +1,19 @@
+"""A rollback also takes back what the kernel has done to a file along with the job's writes."""
+
+import os
+
+import pytest
+from nodes import JOURNAL, tree
+
+
+@pytest.mark.parametrize("change", ["mmap.mmap(file, 0)[9 << 20] = 1", "os.ftruncate(file, 0); os.pwrite(file, b'new', 9 << 20)",
+                                    "os.unlink('grid')"], ids=["mapped", "truncated", "removed while open"])
+def test_a_sparse_file_keeps_its_holes(new_cluster, folder, change):
+    (folder / "grid").write_text("old")
+    os.truncate(folder / "grid", 32 << 20)
+    before = tree(folder, times=True)
+    cluster = new_cluster()
+    assert cluster[0].worker()(f"file = os.open('grid', os.O_RDWR); {change}") is None
+    assert sum(log.stat().st_size for log in folder.glob(f"{JOURNAL}/0/log.*")) < 2 << 20
+    cluster.roll_back(0)
+    assert (folder / "grid").stat().st_blocks * 512 < 2 << 20 and tree(folder, times=True) == before
