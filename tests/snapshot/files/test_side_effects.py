@@ -17,3 +17,15 @@ def test_a_sparse_file_keeps_its_holes(new_cluster, folder, change):
     assert sum(log.stat().st_size for log in folder.glob(f"{JOURNAL}/0/log.*")) < 2 << 20
     cluster.roll_back(0)
     assert (folder / "grid").stat().st_blocks * 512 < 2 << 20 and tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("mode, restored", [(0o6755, 0o6755), (0o6775, 0o775)], ids=["private", "writable by others"])
+def test_the_set_id_bits_that_a_write_has_cleared_come_back(new_cluster, folder, mode, restored):
+    tool = folder / "tool"
+    tool.write_text("old")
+    tool.chmod(mode)
+    cluster = new_cluster(enter=["setpriv", "--bounding-set", "-fsetid"] if os.geteuid() == 0 else [])
+    cluster[0].shell("echo more >>tool")
+    assert tool.stat().st_mode & 0o6000 == 0
+    cluster.roll_back(0)
+    assert tool.stat().st_mode & 0o7777 == restored

@@ -54,6 +54,15 @@ void set_attributes(int handle, const Attributes& wanted, const std::string& pat
   }
 }
 
+// A write clears them. They stay cleared if that write may have been another user's.
+void restore_set_id_bits(int file, const Attributes& old) {
+  constexpr mode_t set_id = S_ISUID | S_ISGID;
+  if ((old.mode & set_id) == 0 || (old.mode & (S_IWGRP | S_IWOTH)) != 0) return;
+  Attributes now = status_of(file).value_or(Status()).attributes;
+  now.mode |= old.mode & set_id;
+  if (now == old) ::fchmod(file, old.mode & permission_bits);
+}
+
 Descriptor create(const Place& place) {
   return Descriptor(
       checked(::open(place.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR),
@@ -162,6 +171,7 @@ Descriptor open_to_undo(int handle, const std::string& path, int access) {
 
 void reverse(const BurstStart& record, int file) {
   checked(::ftruncate(file, record.before.size), "restore the size of " + record.path);
+  restore_set_id_bits(file, record.found.attributes);
   set_modified(file, record.before.modified_ns);
 }
 
