@@ -112,3 +112,14 @@ def test_stores_are_undone_though_the_mapping_is_older_than_the_name(cluster, fo
         workers[0]("total[0] += 1")
     cluster.roll_back(2)
     assert (folder / "run/sum").read_text() == "1"
+
+
+@pytest.mark.parametrize("shares", [False, True], ids=["one undo", "shared undo"])
+@pytest.mark.parametrize("mover, taking", [(1, "mv box/in/part run"), (1, "ln box/in/part run; rm box/in/part"),
+                                           (0, "mv box/in box/done; mv box/done/part run")])
+def test_the_jobs_own_new_file_is_removed_whoever_has_moved_it(cluster, folder, mover, taking, shares):
+    cluster.shares = shares
+    cluster[0].shell("mkdir box/in; echo line >>box/in/part")
+    cluster[mover].shell(f"{taking}; rmdir box/*; echo more >>run/part")
+    cluster.roll_back(0)
+    assert os.listdir(folder / "run") == os.listdir(folder / "box") == []

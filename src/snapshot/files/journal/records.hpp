@@ -250,6 +250,14 @@ struct Created {
   static auto fields(auto& self) { return std::tie(self.path, self.folder); }
 };
 
+// The job has made or emptied an ignored file. There is nothing to undo, unless some node then
+// renames that file to a watched path (recording/renames.cpp).
+struct MadeIgnored {
+  FileKey file;
+
+  static auto fields(auto& self) { return std::tie(self.file); }
+};
+
 struct Removed {
   std::string path;
   Attributes attributes;
@@ -372,7 +380,7 @@ struct Share {
 using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
                            Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden,
-                           Transit, Resetting, Share, OldHole>;
+                           Transit, Resetting, Share, OldHole, MadeIgnored>;
 
 // A node runs its calls by path in turns (tracer/turns.hpp). The calls of one turn have no name in
 // common and run at once, so a crash may leave any of them undone. Their numbers share a prefix.

@@ -37,8 +37,9 @@ bool may_only_read(const change::Open& open) {
 }
 
 bool starts_empty(const change::Open& open) {
-  if ((open.flags & (O_TRUNC | O_EXCL)) == O_TRUNC) return true;
-  return !status_of(open.file) && errno == ENOENT;
+  const std::optional<Status> found = status_of(open.file);
+  return found ? found->is_regular() && (open.flags & (O_TRUNC | O_EXCL)) == O_TRUNC
+               : errno == ENOENT;
 }
 
 // Empty if any is not known.
@@ -95,6 +96,7 @@ void Recorder::commit(std::span<const Call* const> calls) try {
 
 void Recorder::after(const Call& call, std::optional<long> result) {
   if (call.written) contents_.after_write(*call.written, result);
+  if (call.makes_ignored && result.value_or(0) >= 0) after_ignored_creation(*call.makes_ignored);
   if (call.journal == nullptr) return;
   std::set<std::string> folders(call.folders.begin(), call.folders.end());
   if (call.may_create && !call.found) folders.insert(parent_of(*call.may_create));
@@ -190,6 +192,7 @@ void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock); }
 std::set<FileId> Recorder::end_version() {
   links_made_.clear();
   own_ignored_.clear();
+  journals_by_device_.clear();
   spares_.clear();
   ordered_.clear();
   hashed_.clear();
@@ -216,7 +219,7 @@ void Recorder::record_lock(const change::Lock& lock) {
 void Recorder::record(const change::Open& open, Call& call) {
   if (is_unwatched(open.file)) {
     if ((open.flags & (O_CREAT | O_TRUNC)) != 0 && starts_empty(open))
-      own_ignored_.insert(open.file);
+      before_ignored_creation(open.file, call);
     if ((open.flags & (O_TRUNC | O_EXCL)) == O_TRUNC &&
         cached_status_of(open.file).value_or(Status()).links > 1)
       record(change::Truncate{open.file, 0}, call);
@@ -263,7 +266,7 @@ void Recorder::record(const change::Open& open, Call& call) {
 void Recorder::record(const change::Create& create, Call& call) {
   if (is_unwatched(create.path) && (create.source.empty() || !is_unwatched(create.source)) &&
       !status_of(create.path))
-    own_ignored_.insert(create.path);
+    before_ignored_creation(create.path, call);
   // A link moves its file's ctime, wherever it is made.
   if (is_unwatched(create.path) && !is_unwatched(create.source)) {
     if (const auto source = record_attributes(create.source, call))

@@ -14,6 +14,7 @@ class Recorder {
   // What has to be completed once a call has returned.
   struct Call {
     std::optional<Contents::Writing> written;
+    std::optional<std::string> makes_ignored;
     // The rest is for calls by path.
     Journal* journal = nullptr;
     std::uint64_t number = 0;
@@ -27,7 +28,7 @@ class Recorder {
     std::optional<std::string> arrival;  // Where it may put a file that has had no watched name.
     std::vector<std::string> folders;    // Whose entries or time it changes.
 
-    [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }
+    [[nodiscard]] bool is_empty() const { return !written && !makes_ignored && journal == nullptr; }
   };
 
   // `on_change` gets each path at which the job changes something, though not for each change.
@@ -79,6 +80,8 @@ class Recorder {
   void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);
   void record_removal(const std::string& path, Call& call, Keep keep);
+  void before_ignored_creation(const std::string& path, Call& call);
+  void after_ignored_creation(const std::string& path);
   void record_ignored_removal(const std::string& path, Call& call);
   // For what is about to be renamed to an ignored path.
   void record_departure(const std::string& path, const Status& status, Call& call);
@@ -104,6 +107,7 @@ class Recorder {
   std::map<std::pair<FileId, std::uint64_t>, std::optional<std::string>> spares_;  // By generation.
   std::set<std::string>
       own_ignored_;  // Ignored paths whose files a restored job would put there again.
+  std::map<std::uint64_t, Journal*> journals_by_device_;  // Looked up once in each version.
   std::uint64_t call_count_ = 0;
 };
 

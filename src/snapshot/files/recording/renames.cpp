@@ -6,6 +6,7 @@
 //                cut, since the restored job makes that one again.
 #include <fmt/format.h>
 
+#include "base/image_folder.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 
 namespace tocsin::snapshot::files {
@@ -70,6 +71,22 @@ void Recorder::record(const change::Rename& rename, Call& call) {
     call.subject = rename.to;
   }
   call.takes = {rename.path, moved->id};
+}
+
+void Recorder::before_ignored_creation(const std::string& path, Call& call) {
+  if (is_kernel_interface(path) || is_in_image_folder(path)) return;
+  own_ignored_.insert(path);
+  call.makes_ignored = path;
+}
+
+// The record is not synced. Without it, an undo only moves the file back.
+void Recorder::after_ignored_creation(const std::string& path) {
+  const std::optional<Status> status = status_of(path);
+  if (!status || status->is_folder() || status->links > 1) return;
+  const auto [known, is_new] = journals_by_device_.try_emplace(status->id.device);
+  if (is_new) known->second = journals_.find_on(status->id.device);
+  if (Journal* journal = known->second)
+    journal->append_outcome(MadeIgnored{{status->id.inode, status->born_ns}});
 }
 
 // `link` and then `unlink` is a rename that never replaces anything.

@@ -12,6 +12,10 @@ namespace tocsin::snapshot::files {
 
 using Step = History::Step;
 
+// With an inode, the key that leaves a MadeIgnored record to the node that undoes its file's
+// rename.
+constexpr std::string_view made_ignored = "made ignored";
+
 Division::Division(const History& history, std::string_view scope,
                    const std::set<std::string>& may_wake)
     : scope_(scope), is_common_(history.steps.size()) {
@@ -31,6 +35,8 @@ Division::Division(const History& history, std::string_view scope,
           first_of_call.try_emplace({step.log, step.call}, index).first->second;
       std::swap(next_in_call_[index], next_in_call_[first]);
     }
+    if (const auto* made = std::get_if<MadeIgnored>(&step.entry))
+      add(hash_of(made->file.inode, made_ignored), KeyUse::passes);
     if (step.outcome == History::Outcome::failed) continue;
     add_keys(step, !may_wake.empty() && may_wake.contains(history.writer_of(step)));
   }
@@ -67,7 +73,9 @@ void Division::add_keys(const Step& step, bool is_lock_held) {
                  [&](const Renamed& renamed) {
                    change(renamed.path, renamed.seen);
                    add_name(renamed.to, KeyUse::changes);
-                   if (renamed.crosses_edge) always_common_.push_back(uses_by_step_.size() - 1);
+                   if (!renamed.crosses_edge) return;
+                   always_common_.push_back(uses_by_step_.size() - 1);
+                   add(hash_of(renamed.seen.inode, made_ignored), KeyUse::changes);
                  },
                  [&](const auto& record) {
                    if constexpr (requires { record.seen; }) change(record.path, record.seen);

@@ -233,7 +233,9 @@ std::string path_of(const Entry& entry) {
 
 void add_changed_paths(const History::Step& step, std::set<std::string>& paths) {
   const Entry& entry = step.entry;
-  if (std::holds_alternative<CallStart>(entry) || std::holds_alternative<OldOrder>(entry)) return;
+  if (std::holds_alternative<CallStart>(entry) || std::holds_alternative<OldOrder>(entry) ||
+      std::holds_alternative<MadeIgnored>(entry))
+    return;
   paths.insert(path_of(entry));
   if (const auto* renamed = std::get_if<Renamed>(&entry)) paths.insert(renamed->to);
 }

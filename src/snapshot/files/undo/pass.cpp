@@ -53,6 +53,9 @@ Pass::Pass(const Journal& journal, const History& history, Rescue& rescue, const
                 renewals_) {}
 
 void Pass::run() {
+  for (const Step& step : history_.steps) {
+    if (const auto* made = std::get_if<MadeIgnored>(&step.entry)) made_ignored_.insert(made->file);
+  }
   for (const History::Interruption& interruption : history_.interruptions) {
     const std::optional<Copying>& copy = interruption.copy;
     if (copy && may_be_left(copy->path) && ::unlink(Place(copy->path).c_str()) == 0)
@@ -272,7 +275,19 @@ bool Pass::prepare_return(const Step& step, const Renamed& renamed) {
   return true;
 }
 
+// The job has made that file at an ignored path, and will again. Its writes there have no hashes,
+// so its bytes are kept unless its birth and its time show it to be the very file that was renamed.
+void Pass::remove_own_arrival(const Step& step, const Renamed& renamed) {
+  const Created created{renamed.to, renamed.to_folder};
+  const std::optional<Status> status = Place(renamed.to).status();
+  if (renamed.seen.born_ns == 0 || !status || status->stamp != renamed.seen.stamp)
+    return undo_creation(step, created);
+  undo_by_path(step, created);
+  renewals_.on_removed(created.path);
+}
+
 void Pass::undo_rename(const Step& step, Renamed renamed) {
+  if (renamed.ends_exchange) exchange_ = {step.log, step.call};
   const bool is_unsure = renamed.ends_exchange && step.outcome == History::Outcome::unknown;
   if (is_unsure && !is_at_new_name(renamed)) return;
   const bool has_run =
@@ -280,6 +295,10 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
   if (step.leaves_ignored && (has_run || is_at_new_name(renamed)) &&
       Place(renamed.path).status().value_or(Status()).id !=
           Place(renamed.to).status().value_or(Status()).id) {
+    if (exchange_ != std::pair(step.log, step.call) &&
+        made_ignored_.contains({renamed.seen.inode, renamed.seen.born_ns}) &&
+        !S_ISDIR(renamed.seen.mode))
+      return remove_own_arrival(step, renamed);
     if (S_ISREG(renamed.seen.mode) && !Place(parent_of(renamed.path)).status())
       progress_.by_path(renamed.path, [&] { make_with_parents(parent_of(renamed.path)); });
     const std::string vacancy = vacancy_near(renamed.path);

@@ -37,6 +37,7 @@ class Pass {
   void undo_removal(const History::Step& step, Removed removed);
   void copy_back(const History::Step& step, Removed removed);
   [[nodiscard]] bool prepare_return(const History::Step& step, const Renamed& renamed);
+  void remove_own_arrival(const History::Step& step, const Renamed& renamed);
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const History::Step& step, const Kind& record);
@@ -60,7 +61,9 @@ class Pass {
   std::set<std::string> may_wake_;
   std::set<FileId> kept_by_others_;
   IsIgnored is_ignored_;
-  RemovalBin bin_{journal_};  // Before `progress_`, which checks the fence.
+  std::set<FileKey> made_ignored_;
+  std::pair<std::size_t, std::uint64_t> exchange_;  // The log and the call of the last one.
+  RemovalBin bin_{journal_};                        // Before `progress_`, which checks the fence.
   ProgressLog progress_;
   Renewals renewals_;
   Replacer replacer_;
