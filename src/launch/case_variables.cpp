@@ -33,9 +33,10 @@ constexpr auto site_patterns = std::to_array<const char*>({
     "HOST", "HOSTNAME", "HOSTTYPE", "TMPDIR", "HOME", "USER", "LOGNAME", "MAIL", "LANG", "LANGUAGE",
     "LC_*", "SUDO_*", "XDG_*", "DBUS_*", "KRB5CCNAME", "GPG_TTY", "MOTD_SHOWN", "DISPLAY",
     "WAYLAND_DISPLAY", "XAUTHORITY", "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID",
-    // OpenSSH. Its prefix would not do: to an ocean model, SSH is the sea surface height.
+    // ssh and its gateways. Not their prefix: to an ocean model, SSH is the sea surface height.
     "SSH_AGENT_LAUNCHER", "SSH_AGENT_PID", "SSH_ASKPASS*", "SSH_AUTH_*", "SSH_CLIENT",
-    "SSH_CONNECTION", "SSH_ORIGINAL_COMMAND", "SSH_TTY", "SSH_TUNNEL", "SSH_USER_AUTH",
+    "SSH_CONNECTION", "SSH_ORIGINAL_COMMAND", "SSH_SESSION_*", "SSH_TELEPORT_*", "SSH_TTY",
+    "SSH_TUNNEL", "SSH_USER_AUTH",
     // The shell and the terminal
     "_*", "BASH_*", "SHELL", "SHLVL", "PWD", "OLDPWD", "PS1", "PROMPT_COMMAND", "HISTCONTROL",
     "HISTFILE", "HISTSIZE", "EDITOR", "PAGER", "LESSOPEN", "LESSCLOSE", "LS_COLORS", "TERM",

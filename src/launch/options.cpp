@@ -8,6 +8,7 @@
 #include <numeric>
 #include <utility>
 
+#include "agent/code/pinned_files.hpp"
 #include "base/error.hpp"
 #include "launch/cores/allowance.hpp"
 #include "launch/cores/topology.hpp"
@@ -292,7 +293,8 @@ std::vector<Flag> all_flags_for(Given& given) {
 
 // Whether the `words` after a colon, up to the next, are another program with its flags. If not,
 // they are more arguments of the program before. `folder` is where the job's ranks start.
-bool is_another_program(Words words, const std::filesystem::path& folder) {
+// Only a job that `has_slots` can have a program without a count.
+bool is_another_program(Words words, const std::filesystem::path& folder, bool has_slots) {
   if (resemble_our_flags(words)) return true;
   Given scratch;
   const auto& [request, context] = scratch.program;
@@ -304,6 +306,7 @@ bool is_another_program(Words words, const std::filesystem::path& folder) {
     const bool is_placed = request.ranks || request.ranks_per_node || !context.folder.empty() ||
                            !context.environment.empty() || (request.read_hosts && !has_own_f);
     if (is_placed || words.front().starts_with("./")) return true;
+    if (!has_slots && !request.read_hosts && agent::search_path(command.front())) return false;
     if (request.read_hosts) std::ignore = request.read_hosts(Repeats::are_slots);
     return can_run(command.front(), folder);
   } catch (const Error&) {
@@ -316,7 +319,7 @@ bool may_take_value(const std::string& argument) {
 }
 
 // Returns `given` with a `program_separator` in place of each colon that is no option's value.
-std::vector<std::string> with_programs_separated(Words given) {
+std::vector<std::string> with_programs_separated(Words given, bool is_in_allocation) {
   std::vector<std::string> words(given.begin(), given.end());
   Given scratch;
   const std::vector<Flag> flags = all_flags_for(scratch);
@@ -328,7 +331,8 @@ std::vector<std::string> with_programs_separated(Words given) {
   while (words.end() - colon > 1) {
     auto next = std::find(colon + 1, words.end(), ":");
     if (!may_take_value(colon[-1]) ||
-        is_another_program({colon + 1, next}, scratch.options.working_folder)) {
+        is_another_program({colon + 1, next}, scratch.options.working_folder,
+                           is_in_allocation || scratch.program.request.read_hosts)) {
       *colon = program_separator;
       next = std::find(first_argument(colon + 1), words.end(), ":");
     }
@@ -458,7 +462,8 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
   const std::vector<Flag> flags = all_flags_for(given);
   // The launcher has separated them for its hosts, which may have other files.
   const std::vector<std::string> separated =
-      context.layout ? std::vector(words.begin(), words.end()) : with_programs_separated(words);
+      context.layout ? std::vector(words.begin(), words.end())
+                     : with_programs_separated(words, context.allocation.has_value());
   const std::vector<agent::AppContext> programs = read_programs(flags, separated, given);
   if (given.version) return {.answer = version_line()};
   if (given.help && !context.help.empty()) return {.answer = std::string(context.help)};

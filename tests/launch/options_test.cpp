@@ -97,10 +97,10 @@ TEST(Options, AColonBeginsAnotherProgram) {
 TEST(Options, AProgramMayFollowOneThatEndsWithASwitch) {
   for (const std::string next : {"-c 2 air", "--n 2 air", "--np=2 air", "--ntasks 2 air",
                                  "-env A 1 air", "-H h2 air", "-hostfile hosts air", "true"}) {
-    EXPECT_THAT(parse("--show-command ocean --restart : " + next).answer,
+    EXPECT_THAT(parse("--show-command --hosts a:2 ocean --restart : " + next).answer,
                 testing::MatchesRegex("'ocean' '--restart' ':' ('-env' 'A=1' )?'(air|true)'\n"));
   }
-  EXPECT_THAT([] { parse("-n 1 ocean --restart : true"); },
+  EXPECT_THAT([] { parse("--hosts a:2 -n 1 ocean --restart : true"); },
               ThrowsMessage<Error>(HasSubstr("program 2 needs -n")));
 }
 
@@ -111,6 +111,7 @@ TEST(Options, AVariableMayBeGivenInOneWordOrTwo) {
 
 TEST(Options, AColonMayBeAnArgument) {
   EXPECT_THAT(parse("-n 1 sort -t : -k 2 -n list").job.command, testing::SizeIs(7));
+  EXPECT_THAT(parse("-n 1 table --separator : date").job.command, testing::SizeIs(4));
   EXPECT_THAT(parse("-n 1 cut -d : -f 1 true").job.command, testing::SizeIs(6));
   EXPECT_THAT(parse("-n 1 model --separator : --verbose input").job.command, testing::SizeIs(5));
 }

@@ -66,8 +66,7 @@ JobParameter digest_parameter(std::string_view name, const std::vector<std::stri
 std::vector<JobParameter> parameters_for_joining(const AgentSettings& settings,
                                                  std::vector<JobParameter> flags) {
   BootstrapProtocol::Settings all = bootstrap_settings(settings, std::move(flags));
-  all.parameters.push_back(
-      {"the digest of the program and its arguments", fmt::format("{:x}", all.command_digest)});
+  all.parameters.push_back({command_parameter, fmt::format("{:x}", all.command_digest)});
   return all.parameters;
 }
 

@@ -9,6 +9,8 @@
 
 namespace tocsin::agent {
 
+inline constexpr const char* command_parameter = "the digest of the program and its arguments";
+
 // For a value that may be too long for a datagram, or be a secret.
 [[nodiscard]] JobParameter digest_parameter(std::string_view name,
                                             const std::vector<std::string>& words);

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -47,11 +48,12 @@ struct Application {
 struct Answer {
   protocol::JoinReply reply;  // Only the nonce is set, if the request was refused or stale.
   std::string refusal;
+  JobParameter differing;  // With a refusal: the member's own value of the first that differs.
   bool was_stale = false;
   Ticket ticket;
 
   static auto fields(auto& self) {
-    return std::tie(self.reply, self.refusal, self.was_stale, self.ticket);
+    return std::tie(self.reply, self.refusal, self.differing, self.was_stale, self.ticket);
   }
 };
 
@@ -127,10 +129,21 @@ class JoinClient {
             seal(authenticator_, Application{parameters_, applicant_.request(), ticket}));
   }
 
+  // The first hosts may each have been given a value of their own, as by `-x SCRATCH=/disk3`. The
+  // job then has none that this machine must match.
+  void waive_if_members_differ(const JobParameter& members) {
+    if (members.name == command_parameter ||
+        values_of_members_.try_emplace(members.name, members.value).first->second == members.value)
+      return;
+    const auto own = std::ranges::find(parameters_, members.name, &JobParameter::name);
+    if (own != parameters_.end()) *own = members;
+  }
+
   bool on_datagram(const SocketAddress& sender, ByteView datagram) {
     const std::optional<Answer> answer = open<Answer>(authenticator_, datagram);
     if (!answer || answer->reply.nonce != applicant_.request().claim.nonce) return true;
     if (!answer->refusal.empty()) {
+      waive_if_members_differ(answer->differing);
       refusal_ = answer->refusal;
       if (!refused_at_) refused_at_ = Clock::now();
       return true;
@@ -147,7 +160,8 @@ class JoinClient {
   }
 
   protocol::Authenticator authenticator_;
-  const std::vector<JobParameter>& parameters_;
+  std::vector<JobParameter> parameters_;
+  std::map<std::string, std::string> values_of_members_;
   int socket_;
   protocol::Applicant applicant_;
   std::optional<SocketAddress> member_;
@@ -199,6 +213,8 @@ bool JoinServer::answer(int socket, const SocketAddress& sender, ByteView datagr
                 .ticket = {identity_, static_cast<std::uint64_t>(context_.job_age(now) / 1ms)}};
   const Ticket& shown = application->ticket;
   if (application->parameters != parameters_) {
+    const auto own = std::ranges::mismatch(parameters_, application->parameters).in1;
+    if (own != parameters_.end()) answer.differing = *own;
     answer.refusal = explain_difference(request.claim.name, application->parameters,
                                         context_.describe(settings.self), parameters_);
   } else if (shown.issuer != identity_ ||

@@ -18,6 +18,7 @@ constexpr Duration foreground_check_interval = 200ms;
 void copy_input(int pipe) {
   std::array<std::byte, 65536> block;
   for (ssize_t size = 0; (size = ::read(STDIN_FILENO, block.data(), block.size())) != 0;) {
+    if (size < 0 && errno == EBADF) return;  // `nohup` gives an input that is open only to write.
     if (size < 0 &&
         (errno == EAGAIN || errno == EINTR || (errno == EIO && ::isatty(STDIN_FILENO) != 0))) {
       std::this_thread::sleep_for(foreground_check_interval);

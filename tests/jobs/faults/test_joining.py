@@ -6,7 +6,7 @@ import time
 import pytest
 from harness import HANG_LIMIT
 from harness.eavesdropper import PORT, Eavesdropper
-from joining import Hosts
+from joining import Hosts, await_newcomer
 from recovering import checkpoints, finish, wait_for_checkpoint, wait_until_running_without
 
 
@@ -83,4 +83,14 @@ def test_a_request_to_join_that_is_replayed_admits_nobody(job, new_network):
             time.sleep(0.05)
     assert not job.events("admission")
     assert hosts.bring_back(3) == 4
+    finish(job, 2)
+
+
+def test_a_host_comes_back_with_a_value_that_was_each_hosts_own(job):
+    job.plan(*checkpoints(), ranks=2, nodes=3, flags=["--spare-nodes", 1])
+    for node in range(3):
+        job.start_node(node, flags=["-x", f"DISK={node}"])
+    wait_for_checkpoint(job)
+    Hosts(job).lose(2)
+    await_newcomer(job, lambda: job.start_node(2, flags=["--join", "-x", "DISK=2"]))
     finish(job, 2)

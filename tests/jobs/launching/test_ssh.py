@@ -88,6 +88,12 @@ def test_a_pause_of_the_launcher_drops_no_input(site, job):
     assert finish(site, job) == 0 and job.stdout == f"waiting\n{size}\n"
 
 
+def test_the_input_that_nohup_gives_is_empty(site, job):
+    with open(os.devnull, "w") as unreadable:
+        site.launch(job, "mpiexec", *EVERY_HOST, "cat", stdin=unreadable)
+    assert finish(site, job) == 0 and job.stdout == ""
+
+
 def test_the_status_is_that_of_the_rank_that_failed(site, job):
     site.launch(job, "mpiexec", *EVERY_HOST, "sh", "-c", "exit $((TOCSIN_RANK == 2 ? 42 : 0))")
     assert finish(site, job) == 42

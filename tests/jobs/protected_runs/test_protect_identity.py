@@ -14,7 +14,7 @@ ON_DISK = ["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]
 NEW_MODULE = {"LOADEDMODULES": "new/1", "NEW_ROOT": "/opt/new", "MANPATH": "/opt/new/man"}
 # What a second login by ssh changes, if it is inside tmux and an allocation.
 NEW_LOGIN = {
-    "SSH_CLIENT": "192.0.2.7 50112 22", "SSH_CONNECTION": "192.0.2.7 50112 192.0.2.1 22", "SSH_TTY": "/dev/pts/9", "SHLVL": "7",
+    "SSH_CLIENT": "192.0.2.7 50112 22", "SSH_CONNECTION": "192.0.2.7 50112 192.0.2.1 22", "SSH_TTY": "/dev/pts/9", "SSH_SESSION_ID": "4", "SHLVL": "7",
     "SSH_AUTH_SOCK": "/tmp/ssh-x/agent.9", "XDG_SESSION_ID": "812", "DISPLAY": "localhost:11.0", "TERM": "screen", "OLDPWD": "/",
     "TMUX": "/tmp/tmux-1/default,9,0", "TMUX_PANE": "%3", "KRB5CCNAME": "FILE:/tmp/krb5cc_1_x", "HOSTNAME": "login2",
     "SLURM_JOB_ID": "31", "TMP": "/scratch/31", "CUDA_VISIBLE_DEVICES": "2"}
