@@ -91,3 +91,20 @@ b32fbab against 5f2b0037, in the same way. Latency and the allreduce were not me
 | … creating and renaming | 951 (880 to 977) | **1,409** (1,388 to 1,444) |
 | A whole short job, 16 ranks on 4 nodes, ms | 23 (22 to 25) | **29** (28 to 31) |
 | … under `--protect` | 41 (40 to 48) | **106** (102 to 107) |
+
+## The fixes of 0.3.1
+
+3982b716 against 9004c3ad, in the same way, by `bench/fault_free.c`, `bench/protect.py --mib 16` and `bench/file_calls.c`.
+
+| | Before | After |
+|---|--:|--:|
+| Latency of 8 B within a node, µs | 0.37 (0.15 to 0.37) | 0.37 (0.36 to 0.40) |
+| Allreduce of 8 B, 8 ranks on one node, µs | 1.03 (0.99 to 1.07) | 1.05 (0.88 to 1.10) |
+| … 16 ranks on 4 nodes | 22 (20 to 23) | 23 (19 to 24) |
+| A checkpoint's pause, 8 ranks of 16 MiB on 4 nodes, ms | 14 (14 to 14) | 14 (14 to 16) |
+| A rollback of that job, ms | 37 (36 to 37) | 38 (37 to 44) |
+| Under `--protect`: appending a line, µs | 8.2 (8.0 to 8.2) | **8.6** (8.3 to 9.5) |
+| … reopening and appending | 171 (166 to 195) | 171 (152 to 179) |
+| … creating and renaming | 2,109 (1,039 to 2,178) | 1,073 (1,053 to 2,365) |
+
+The last row has two modes in both builds, so it shows nothing. Flushes, which are whole again, were not timed.
