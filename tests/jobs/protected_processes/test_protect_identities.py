@@ -82,13 +82,20 @@ def note_pid():
     os.rmdir(f"scratch.{{os.getpid()}}")
 old = Worker(note_pid)
 gate()
-with open("/proc/sys/kernel/ns_last_pid", "w") as last:
-    last.write(str(old.pid - 1))
-new = Command() if {executes} else Worker(note_pid)
-assert new.pid != old.pid == new.pid % 2**22
-new.check_ids() if {executes} else os.stat(f"scratch.{{new.pid}}")
-new.finish(), old.finish()
+gate()
+has_old_pid = False
+while not has_old_pid:  # A passing thread of the agent may take the pid first.
+    with open("/proc/sys/kernel/ns_last_pid", "w") as last:
+        last.write(str(old.pid - 1))
+    new = Command() if {executes} else Worker(note_pid)
+    assert new.pid != old.pid
+    new.check_ids() if {executes} else os.stat(f"scratch.{{new.pid}}")
+    new.finish()
+    has_old_pid = new.pid % 2**22 == old.pid
+old.finish()
 """, hosts=(host(5000), host(100)))
+    checkpoint_at(job, 2)  # The agent has then started its lasting threads.
+    open_gate(job, 2)
     assert job.wait() == 0
 
 
