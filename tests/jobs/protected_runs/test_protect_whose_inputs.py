@@ -1,7 +1,7 @@
 """Only writing makes a file the job's own. All else that it has read, missed or listed must hold at a resume."""
 
 import pytest
-from protecting import needs_images
+from protecting import kill_rank, needs_images
 from test_protect_refusals import shell
 from test_protect_resuming import ON_DISK, STEPS, go_on, kill_all, save_at, stop_at
 from test_protect_resuming import next_run  # noqa: F401
@@ -27,6 +27,8 @@ def resume_after(next_run, steps, change):
 REFUSED = {
     "hard link": (["0:ln input fort.10; cat fort.10"], "echo new >input", "fort.10"),
     "hard link, removed": (["0:ln input fort.10; cat fort.10; rm fort.10"], "sed -i s/old/new/ input", "input"),
+    "hard link, renamed": (["0:cp -al v1 new; mv new run; cat run/a.txt"], "sed -i s/old/new/ v1/a.txt", "v1/a.txt"),
+    "link of a link": (["0:ln input staged; ln staged fort.10; cat fort.10"], "sed -i s/old/new/ input", "input"),
     "another host's link": (["1:ln input fort.10", "0:cat fort.10"], "echo new >input", "fort.10"),
     "renamed folder": (["1:mv v1 run", "0:cat run/a.txt"], "echo new >run/a.txt", "run/a.txt"),
     "renamed afterwards": (["0:cat v1/a.txt; mv v1 run"], "echo new >run/a.txt", "run/a.txt"),
@@ -36,6 +38,8 @@ REFUSED = {
     "behind a link": (["0:ln -s current/a.txt fort.10; cat fort.10"], "ln -sfn v2 current", "current/a.txt"),
     "missed behind a link": (["1:ln -s v1 data", "0:! cat data/b"], "echo 1 >v1/b", "v1/b"),
     "listed": (["0:cat v1/*.txt"], "echo 1 >v1/b.txt", "v1/b.txt"),
+    "listed, yet to be read": (["0:echo v1/*.txt"], "echo 1 >v1/b.txt", "v1/b.txt"),
+    "listed and cleared": (["0:cat v1/*.txt; rm -f v1/*.bak"], "echo 1 >v1/b.txt", "v1/b.txt"),
     "listed here": (["0:cat *.nc"], "echo 1 >part2.nc", "part2.nc"),
     "listed by Python": ([f"0:{PYTHON} \"import physics, glob; list(map(open, glob.glob('*.nc')))\""], "echo 1 >part2.nc", "part2.nc"),
     "switch": (["0:test ! -e TIDES"], "touch TIDES", "TIDES"),
@@ -46,6 +50,8 @@ ACCEPTED = {
     "logs": (["0:ls -lR; cat *.nc input"], "mkdir plots; echo 1 | tee slurm-2.out job.o2 notes.txt mean.nc v1/b.txt >v1/plot.png"),
     "other kinds": (["0:cat v1/*.txt"], "echo 1 | tee v1/run.log v1/.a.txt >v1/plot.png"),
     "imports": ([f"0:{PYTHON} 'import physics'; cat part1.nc"], "echo 1 | tee plot.py >part2.nc"),
+    "cleared folder": (["0:rm -f v1/case2_*.txt"], "echo 1 >v1/case1_final.txt"),
+    "emptied folder": (["0:rm v1/*.txt"], "echo 1 >v1/case1_final.txt"),
     "polled folder": (["0:ls v1; ls v1; ls v1"], "echo 1 >v1/b.txt"),
     "made by another host": (["0:ls v1; test ! -d out; test ! -e mark", "1:mkdir out v1/b; touch mark v1/c.txt"], "true"),
     "output": (["1:echo 1 >result", "0:cat result", "1:cat result"], "echo 2 >result"),
@@ -83,6 +89,26 @@ def test_what_the_job_has_done_since_the_checkpoint_is_nobody_elses_doing(next_r
     steps = ["0:ln input fort.10; mv v2 run; cat fort.10 v1/* run/*; test ! -d out; test ! -e mark", "@a",
              "1:echo more >>fort.10; mv run v2; mkdir out; touch mark out/1 v1/b.txt", "@b"]
     shell(next_run(), CASE)
+    save_at(job := start(next_run, steps), "a")
+    go_on(job, "a", "b")
+    kill_all(job)
+    (job.folder / "b").touch()
+    assert start(next_run, steps).wait() == 0
+
+
+def test_a_folder_that_the_job_makes_again_after_a_rollback_is_its_own(next_run):
+    steps = ["0:ls v1; test ! -d out", "@a", "0:mkdir out v1/step1.txt", "@b", "@c"]
+    shell(next_run(), CASE)
+    save_at(job := start(next_run, steps), "a")
+    go_on(job, "a", "b")
+    kill_rank(job, 0)
+    go_on(job, "b", "c")
+    stop_at(job, "c")
+    assert start(next_run, steps).wait() == 0
+
+
+def test_an_output_stays_the_jobs_own_when_a_link_takes_its_name_after_the_checkpoint(next_run):
+    steps = ["1:test ! -e restart", "0:echo 1 >restart", "@a", "0:mv restart restart.1; ln -s restart.1 restart", "@b"]
     save_at(job := start(next_run, steps), "a")
     go_on(job, "a", "b")
     kill_all(job)

@@ -164,7 +164,7 @@ std::optional<InputChecks::Objection> InputChecks::find_added(
   for (const NodeRecord& record : records_) {
     const auto is_explained = [&](const std::string& path) {
       const std::vector<std::string> passed = walk_path(path);
-      return record.first_disks.differ_at(passed.back(), disks_) ||
+      return own_.contains(passed.back()) || record.first_disks.differ_at(passed.back(), disks_) ||
              exemptions_.covers_any(passed) || exemptions_.covers_folder(passed.back()) ||
              std::ranges::any_of(passed, may_be_undone);
     };

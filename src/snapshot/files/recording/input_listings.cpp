@@ -88,22 +88,37 @@ void InputListings::on_listing(const Lookup& lookup, NodeId node, pid_t rank) {
   entry.listing = {.folder = folder,
                    .is_polled = ++entry.counts[rank] == listings_of_poll || spans_versions,
                    .may_be_of_import = may_be_of_import};
+  entry.is_cleared = false;
   if (entry.listing.is_polled) return;
   for (const std::string& name : *names) entry.listing.names.push_back(checksum_of_name(name));
   std::ranges::sort(entry.listing.names);
 }
 
+void InputListings::on_discard(const Lookup& lookup, NodeId node, pid_t rank) {
+  if (entries_.empty()) return;
+  const auto known = entries_.find({walk_path(parent_of(lookup.path)).back(), node});
+  if (known != entries_.end() && known->second.counts.contains(rank))
+    known->second.is_cleared = true;
+}
+
 void InputListings::cut() {
   at_cut_.clear();
   for (auto& [key, entry] : entries_) {
-    at_cut_[key.second].push_back(entry.listing);
     entry.counts.clear();
+    at_cut_[key.second].push_back(entry);
   }
 }
 
 void InputListings::save(NodeRecord& record) const {
-  if (const auto found = at_cut_.find(record.node); found != at_cut_.end())
-    record.listings = found->second;
+  const auto found = at_cut_.find(record.node);
+  if (found == at_cut_.end()) return;
+  for (const Entry& entry : found->second) {
+    const auto is_inside = [&](const Input& input) {
+      return is_at_or_under(input.path, entry.listing.folder);
+    };
+    if (!entry.is_cleared || std::ranges::any_of(record.inputs, is_inside))
+      record.listings.push_back(entry.listing);
+  }
 }
 
 void InputListings::restore(std::span<const NodeRecord> records) {

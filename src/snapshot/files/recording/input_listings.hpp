@@ -9,7 +9,8 @@
 //   passed in a walk, as by du
 //   is any other                              an old name has its extension, or there was none
 //
-// Hidden names, logs, modules and libraries never count. Neither does a folder that the job polls.
+// Hidden names, logs, modules and libraries never count. Neither does a folder that the job polls,
+// or one that it has listed to clear it, as by `rm -f results/case2_*`, and has read nothing in.
 #pragma once
 
 #include <sys/types.h>
@@ -30,21 +31,23 @@ class InputListings {
   void on_test(const Lookup& lookup);
   // `rank` is the first process of the rank that the caller belongs to.
   void on_listing(const Lookup& lookup, NodeId node, pid_t rank);
+  void on_discard(const Lookup& lookup, NodeId node, pid_t rank);
 
   // Fixes what `save` will give, while the processes are parked for a checkpoint.
   void cut();
-  void save(NodeRecord& record) const;
+  void save(NodeRecord& record) const;  // `record` has its inputs already.
   void restore(std::span<const NodeRecord> records);
 
  private:
   struct Entry {
     InputListing listing;
     std::map<pid_t, int> counts;  // By rank, since the last checkpoint.
+    bool is_cleared = false;  // A rank has gone on from the last listing to remove a name there.
   };
 
   std::map<std::pair<std::string, NodeId>, Entry> entries_;
   std::map<pid_t, std::string> last_tested_;  // By thread.
-  std::map<NodeId, std::vector<InputListing>> at_cut_;
+  std::map<NodeId, std::vector<Entry>> at_cut_;
 };
 
 // The paths of the new names that count. The job has `read` those files, and `listed` those

@@ -9,6 +9,7 @@
 
 #include "base/build_id.hpp"
 #include "base/overloaded.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/recording/path_walk.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/image/host_services.hpp"
@@ -78,6 +79,18 @@ std::string taken_over_by(const change::Change& change) {
   return std::visit(find, change);
 }
 
+// Gives the hard links that the call moves their new names.
+void follow_rename(std::map<std::string, std::string>& link_sources, const change::Rename& rename) {
+  std::map<std::string, std::string> moved;
+  for (auto link = link_sources.lower_bound(rename.path);
+       link != link_sources.end() && link->first.starts_with(rename.path); ++link) {
+    if (is_at_or_under(link->first, rename.path))
+      moved[rename.to + link->first.substr(rename.path.size())] = link->second;
+  }
+  link_sources.erase(rename.path);
+  for (const auto& [link, source] : moved) link_sources[link] = source;
+}
+
 }  // namespace
 
 void Inputs::before(const change::Change& change, NodeId node) {
@@ -97,6 +110,7 @@ void Inputs::note_outcome(const Lookup& lookup, NodeId node, pid_t rank) {
     return;
   }
   if (lookup.kind == Lookup::Kind::tests) listings_.on_test(lookup);
+  if (lookup.kind == Lookup::Kind::discards) listings_.on_discard(lookup, node, rank);
   absences_.note_name(lookup.path);
   if (lookup.kind == Lookup::Kind::discards || cached_status_of(lookup.path)) {
     absences_.forget(lookup.path);
@@ -153,8 +167,11 @@ void Inputs::note_one_alias(Alias alias, NodeId node) {
 void Inputs::note_made_name(const change::Change& change) {
   if (const auto* create = std::get_if<change::Create>(&change)) {
     if (!create->source.empty()) {
-      link_sources_[create->path] = create->source;
-    } else if (!create->folder_mode || !cached_status_of(create->path)) {
+      const auto earlier = link_sources_.find(create->source);
+      link_sources_[create->path] =
+          earlier != link_sources_.end() ? earlier->second : create->source;
+    } else if (!create->folder_mode || !cached_status_of(create->path) ||
+               left_folders().is_hidden(create->path)) {
       new_names_[create->path] |= !create->folder_mode;
     }
   } else if (const auto* remove = std::get_if<change::Remove>(&change)) {
@@ -169,7 +186,7 @@ void Inputs::note_made_name(const change::Change& change) {
 void Inputs::before_rename(const change::Rename& rename) {
   const std::optional<Status> status = status_of(rename.path);
   if (!status) return;
-  link_sources_.erase(rename.path);
+  follow_rename(link_sources_, rename);
   std::vector<std::pair<NodeId, Entry>> moved;
   for (const std::string& name : {rename.path, rename.to}) {
     if (!status->is_regular()) new_names_[name] = true;
