@@ -74,7 +74,7 @@ constexpr auto undiverted = std::to_array<IdCall>({
     {{SYS_getpgid}, {process}, true},
     {{SYS_getsid}, {process}, true},
     {{SYS_getpgrp}, {}, true},
-    {{SYS_setsid}, {}, true},
+    {{.number = SYS_setsid, .passes_if_marked = true}, {}, true},  // A keeper has no tracer.
     {{SYS_setpgid}, {process, process}},
     {{image::pidfd_open_number}, {process}},
     {unless_zero(SYS_migrate_pages), {process}},

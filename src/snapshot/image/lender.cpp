@@ -11,6 +11,7 @@
 #include <algorithm>
 
 #include "base/raw_system_call.hpp"
+#include "base/unwatched.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -188,7 +189,8 @@ pid_t Lender::start_keeper() {
 // memory twice.
 int Lender::set_up_keeper(void* lender) {
   const Lender& self = *static_cast<Lender*>(lender);
-  system_call(SYS_setsid);  // A rollback kills the rank's process group.
+  // A rollback kills the rank's process group. The mark gets this past a restored rank's filter.
+  system_call(SYS_setsid, 0, 0, 0, 0, 0, unwatched_mark);
   system_call(SYS_prctl, PR_SET_NAME, keeper_name);
   // Others learn of the rank's death when its descriptors close.
   for (const OpenFile& file : self.draft_.open_files) {

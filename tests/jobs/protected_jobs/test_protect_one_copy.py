@@ -111,6 +111,19 @@ def test_a_version_that_is_only_in_the_ranks_outlives_them(job, lost_nodes):
     assert {event["version"] for event in job.events("rollback")} == {2}
 
 
+@needs_root
+def test_the_keepers_of_restored_ranks_outlive_a_rollback_too(job):
+    show_spare(job, 500)
+    start(job, WITH_SHOWN_MEMORY)
+    kill_rank(job, 0)
+    job.wait_for_output("^holding stage=1", count=2)
+    with before_the_copy(job):
+        assert not set(map(os.getpgid, keepers(job))) & {os.getpgid(pid_of(job, rank)) for rank in range(RANKS)}
+        assert await_rollback(job, lambda: kill_all_ranks(job))["version"] == 2
+    job.wait_until(lambda: any((event["state"], event["version"]) == ("restored", 2) for event in job.events("checkpoint")), "the restore")
+    go_on_to_the_end(job)
+
+
 @pytest.mark.parametrize("memory", ["mapping", "window"])
 @needs_root
 def test_no_worker_changes_a_version_that_is_only_in_its_dead_rank(job, memory):
