@@ -68,8 +68,8 @@ def model(folder, scenario):
     return [sys.executable, "-B", "model.py"]
 
 
-def start(job, scenario, ranks=1, wrapper=(), flags=()):
-    job.start(*wrapper, *model(job.folder, scenario), ranks=ranks, flags=[*ON_DEMAND, *flags])
+def start(job, scenario, ranks=1, wrapper=(), flags=(), under=()):
+    job.start(*wrapper, *model(job.folder, scenario), ranks=ranks, flags=[*ON_DEMAND, *flags], under=under)
 
 
 def checkpoint_at(job, gate, *flags):

@@ -216,19 +216,26 @@ void add_mapping_steps(Script& script, const Description& image, const Region& r
 void add_memory_steps(Script& script, const Description& image, const MemorySources& sources) {
   script.begin("map and fill its memory");
   MemorySteps steps(script, image, sources);
-  std::span<const Range> rest = image.runs;
-  const std::uint64_t* offsets = image.run_offsets.data();
-  for (const Region& region : image.regions) {
-    const std::span<const Range> runs = rest.first(region.run_count);
-    const bool is_of_vdso =
-        region.kind == Region::Kind::vdso || region.kind == Region::Kind::vdso_data;
-    if (!is_of_vdso || !sources.keeps_vdso) steps.add_region(region, runs, offsets);
-    rest = rest.subspan(runs.size());
-    offsets += runs.size();
-  }
+  const auto add_regions = [&](bool loaded) {
+    std::span<const Range> rest = image.runs;
+    const std::uint64_t* offsets = image.run_offsets.data();
+    for (const Region& region : image.regions) {
+      const std::span<const Range> runs = rest.first(region.run_count);
+      const bool is_of_vdso =
+          region.kind == Region::Kind::vdso || region.kind == Region::Kind::vdso_data;
+      const bool is_loaded = sources.staged != nullptr && sources.staged->place_of(region);
+      if (is_loaded == loaded && (!is_of_vdso || !sources.keeps_vdso))
+        steps.add_region(region, runs, offsets);
+      rest = rest.subspan(runs.size());
+      offsets += runs.size();
+    }
+  };
+  // The area may hold regions of relatives too, which would count against `ulimit -v`.
+  add_regions(/*loaded=*/true);
   if (const Range area = sources.staged != nullptr ? sources.staged->area() : Range{};
       area.size() > 0)
     script.call(SYS_munmap, {area.start, area.size()});
+  add_regions(/*loaded=*/false);
 }
 
 std::uint64_t size_of_memory_steps(const Description& image) {

@@ -205,6 +205,25 @@ for worker in workers:
     assert job.wait() == 0
 
 
+def test_a_pool_is_restored_within_the_address_space_that_each_process_had(job):
+    start(job, """
+def allocate(filled):
+    array = mmap.mmap(-1, 3 << 30, mmap.MAP_PRIVATE)
+    array.write(b"x" * filled)
+    return array
+def work():
+    array = allocate(1 << 20)
+    yield
+    assert array[0] == ord("x")
+worker = Worker(work)
+array = allocate(0)
+gate()
+worker.finish()
+""", under=["prlimit", f"--as={5 << 30}"])
+    roll_back_at(job, 1)
+    assert job.wait() == 0
+
+
 def test_memory_that_was_only_read_takes_no_room_after_a_rollback(job):
     start(job, MEMORY + """
 table = mmap.mmap(-1, 128 * MIB, mmap.MAP_PRIVATE)
