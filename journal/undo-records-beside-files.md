@@ -54,6 +54,9 @@ The user's own file from that time refuses too, since nothing tells it apart. So
 The first attempt refused a backup that lay in a subfolder, an archive that was put back beside a new note, and `cp -r` into an empty folder. So a folder that holds the same journal is skipped,
 and the extended attribute came back, but only to acquit: where the folder can have one and shows no later start, nothing is refused.
 
+Times alone proved too little. They missed a file outside the working folder, one with an old time, and one that was only renamed. So a clean stop now lists the folders in which the job has changed a file, and no others.
+Walking those folders' subfolders was rejected, since one may be the user's home. A sticky folder such as `/tmp` is left out. A backup that merges with a later journal shows by a mark that is younger than the last start, or by a `clock` that has shrunk.
+
 ## What went wrong on the way
 
 - A renamed folder first failed the next checkpoint. That ended a job which could have finished, and renaming the folder back would have broken the records that had been made meanwhile.
@@ -65,7 +68,7 @@ and the extended attribute came back, but only to acquit: where the folder can h
 
 ## What is left
 
-A later run's file goes unnoticed beside a backup if that run gave it an old time, as `cp -p` does, or only renamed it, and left nothing else.
+A later run's file can go unnoticed beside a backup in a folder that no job had written to before a clean stop: always outside the working folder, and inside it if the file has an old time or was only renamed.
 A job that removes empty files from its checkpoint folder removes the marks that confirm its checkpoints, and cannot resume until the next is on disk.
 
 ## Cost

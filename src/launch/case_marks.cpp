@@ -10,10 +10,13 @@
 
 #include "agent/children/async_exec.hpp"
 #include "agent/children/input_spool.hpp"
+#include "agent/code/opaque_wrapper.hpp"
 #include "agent/code/pinned_files.hpp"
+#include "base/build_id.hpp"
 #include "base/checksum.hpp"
 #include "base/pipe.hpp"
 #include "launch/options.hpp"
+#include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
 
 namespace tocsin::launch {
@@ -125,6 +128,50 @@ CaseMark mark_folder_of_program(const RunOptions& options, std::size_t appnum) {
   return mark;
 }
 
+// A bare name means another program after `module load`, and a path once a symbolic link on it has
+// been pointed elsewhere. A path may lead to a copy, as it does if its folder has been moved.
+std::optional<CaseMark> mark_program(const std::string& kind, const std::string& program,
+                                     const std::filesystem::path& folder, Words variables) {
+  std::error_code error;
+  if (const auto found = agent::search_path(program, variables)) {
+    return make_mark(kind, checksum_of(std::filesystem::canonical(*found, error)),
+                     "found another " + program + " in its PATH");
+  }
+  const std::string real = std::filesystem::canonical(folder / program, error);
+  if (error) return std::nullopt;
+  CaseMark mark =
+      make_mark(kind, checksum_of(real),
+                fmt::format("ran another program than {} leads to now, {}", program, real));
+  const Descriptor file(::open(real.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (const std::uint64_t code = checksum_of_code(file.get()))
+    mark.alias = make_mark(kind, code, "").name;
+  return mark;
+}
+
+std::vector<CaseMark> mark_programs(const RunOptions& options) {
+  std::vector<agent::AppContext> programs = options.job.app_contexts;
+  if (programs.empty()) programs.push_back({.command = options.job.command});
+  std::vector<CaseMark> marks;
+  for (std::size_t appnum = 0; appnum < programs.size(); ++appnum) {
+    const agent::AppContext& program = programs[appnum];
+    const std::vector<std::string> variables = variables_for(program, options.job);
+    const std::filesystem::path folder = real_working_folder(options) / program.folder;
+    const auto add = [&](std::string kind, const std::string& name) {
+      if (appnum > 0) kind += std::to_string(appnum);
+      if (auto mark = mark_program(kind, name, folder, variables))
+        marks.push_back(std::move(*mark));
+    };
+    add("program", program.command.front());
+    // As in `numactl model`. The tracer notes the links that a wrapper follows, but not its search.
+    const std::string wrapped =
+        agent::ExecutedCommand{folder, agent::searched_folders(variables), program.command}
+            .find_mpi_program();
+    if (agent::search_path(wrapped, variables)) add("wrapped", wrapped);
+    if (!program.folder.empty()) marks.push_back(mark_folder_of_program(options, appnum));
+  }
+  return marks;
+}
+
 }  // namespace
 
 std::string show_command(const RunOptions& options, Words program) {
@@ -146,23 +193,7 @@ std::filesystem::path real_working_folder(const RunOptions& options) {
 }
 
 std::vector<CaseMark> case_marks(const RunOptions& options) {
-  std::error_code ignored;
-  std::vector<CaseMark> marks;
-  // A bare name means another program after `module load`.
-  const auto mark_program = [&](const std::string& name, const std::string& program) {
-    if (const auto found = agent::search_path(program)) {
-      marks.push_back(make_mark(name, checksum_of(std::filesystem::canonical(*found, ignored)),
-                                "found another " + program + " in its PATH"));
-    }
-  };
-  mark_program("program", options.job.command.front());
-  for (std::size_t appnum = 1; appnum < options.job.app_contexts.size(); ++appnum)
-    mark_program(fmt::format("program{}", appnum),
-                 options.job.app_contexts[appnum].command.front());
-  for (std::size_t appnum = 0; appnum < options.job.app_contexts.size(); ++appnum) {
-    if (!options.job.app_contexts[appnum].folder.empty())
-      marks.push_back(mark_folder_of_program(options, appnum));
-  }
+  std::vector<CaseMark> marks = mark_programs(options);
   marks.push_back(make_mark("id", checksum_of(options.run_id),
                             options.run_id.empty() ? "was begun with a --run-id"
                                                    : "was begun with another --run-id, or none"));

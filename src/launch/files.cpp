@@ -110,8 +110,8 @@ std::string working_folder() {
   return is_current ? named : std::filesystem::current_path().string();
 }
 
-std::string find_program(const std::string& program) {
-  if (agent::search_path(program)) return program;
+std::string find_program(const std::string& program, std::span<const std::string> variables) {
+  if (agent::search_path(program, variables)) return program;
   const bool bare = program.find('/') == std::string::npos;
   std::error_code ignored;
   if (std::filesystem::is_regular_file(program, ignored)) {

@@ -26,8 +26,9 @@ void prepare_event_log(const std::string& path, bool shared);
 [[nodiscard]] std::string working_folder();
 
 // Checks that `program` can be run, searching PATH and then the working folder, and returns the
-// name to run it by.
-[[nodiscard]] std::string find_program(const std::string& program);
+// name to run it by. `variables` are those that the command line sets for it.
+[[nodiscard]] std::string find_program(const std::string& program,
+                                       std::span<const std::string> variables = {});
 
 // The folder that holds this build's bin, lib and include.
 [[nodiscard]] std::filesystem::path installation_folder();

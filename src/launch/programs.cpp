@@ -16,7 +16,7 @@
 namespace tocsin::launch {
 namespace {
 
-void find_program_in_own_folder(agent::AppContext& context) {
+void find_program_in_own_folder(agent::AppContext& context, Words variables) {
   namespace fs = std::filesystem;
   if (!fs::is_directory(context.folder)) {
     throw Error(fmt::format("cannot run {} in {}, which is not a folder", context.command.front(),
@@ -25,7 +25,8 @@ void find_program_in_own_folder(agent::AppContext& context) {
   context.folder = fs::canonical(context.folder);  // A link may be repointed before a restart.
   context.environment.push_back("PWD=" + context.folder);
   std::string& program = context.command.front();
-  if (!agent::search_path(program)) program = find_program(fs::path(context.folder) / program);
+  if (!agent::search_path(program, variables))
+    program = find_program(fs::path(context.folder) / program);
 }
 
 }  // namespace
@@ -78,16 +79,25 @@ std::vector<std::string> words_of_programs(const agent::AgentSettings& job) {
   return words;
 }
 
+std::vector<std::string> variables_for(const agent::AppContext& program,
+                                       const agent::AgentSettings& job) {
+  std::vector<std::string> variables = job.environment;
+  variables.insert(variables.end(), program.environment.begin(), program.environment.end());
+  return variables;
+}
+
 void find_programs(agent::AgentSettings& job) {
   for (agent::AppContext& context : job.app_contexts) {
+    const std::vector<std::string> variables = variables_for(context, job);
     if (context.folder.empty()) {
-      context.command.front() = find_program(context.command.front());
+      context.command.front() = find_program(context.command.front(), variables);
     } else {
-      find_program_in_own_folder(context);
+      find_program_in_own_folder(context, variables);
     }
   }
-  job.command.front() = job.app_contexts.empty() ? find_program(job.command.front())
-                                                 : job.app_contexts.front().command.front();
+  job.command.front() = job.app_contexts.empty()
+                            ? find_program(job.command.front(), job.environment)
+                            : job.app_contexts.front().command.front();
 }
 
 }  // namespace tocsin::launch

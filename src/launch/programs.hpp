@@ -26,6 +26,10 @@ inline constexpr std::string_view program_separator{"\0", 1};
 // The commands of all programs, between colons, each after its own -wdir and -env.
 [[nodiscard]] std::vector<std::string> words_of_programs(const agent::AgentSettings& job);
 
+// What the command line sets for one of the job's programs. A later setting prevails.
+[[nodiscard]] std::vector<std::string> variables_for(const agent::AppContext& program,
+                                                     const agent::AgentSettings& job);
+
 // Checks that every program can be run, and puts in the names to run them by. Throws Error.
 void find_programs(agent::AgentSettings& job);
 

@@ -210,8 +210,7 @@ void prepare_to_run(RunOptions& options, std::size_t first) {
   }
   for (agent::AppContext& context : job.app_contexts) {
     // A program's own LD_LIBRARY_PATH takes the place of the job's, so it needs our folder too.
-    context.environment.insert(context.environment.begin(), job.environment.begin(),
-                               job.environment.end());
+    context.environment = variables_for(context, job);
     put_our_library_first(context.environment);
   }
   find_programs(job);

@@ -25,7 +25,13 @@ std::vector<std::string> component_suffixes() {
     if (std::getenv(("SLURM_JOB_NODELIST" + suffix).c_str()) == nullptr) break;
     suffixes.push_back(std::move(suffix));
   }
-  if (suffixes.empty()) suffixes.emplace_back();
+  // A job inherits those variables from a heterogeneous job that has submitted it.
+  const auto is_other_job = [](const std::string& suffix) {
+    const char* id = std::getenv(("SLURM_JOB_ID" + suffix).c_str());
+    const char* own = std::getenv("SLURM_JOB_ID");
+    return id != nullptr && own != nullptr && std::string_view(id) != own;
+  };
+  if (std::ranges::all_of(suffixes, is_other_job)) return {""};
   return suffixes;
 }
 

@@ -32,7 +32,7 @@ constexpr std::string_view drain_help = R"(Usage: tocsin drain NODE [FLAGS]
 
 Moves the ranks of a job that runs with --protect off one node, and waits until that node has left.
 No work is lost, unless the job can take no checkpoint for 30 s. NODE is its index or its name, as
-`tocsin status` shows them. If several nodes have that name, all of them leave.
+`tocsin status` shows them. Given a host's name, all nodes of that host leave.
 
 {}
 Examples:
@@ -76,16 +76,14 @@ std::string carry_out(StatusClient& client, Command command) {
   }
 }
 
-// A host that was named several times has as many nodes, all of that name.
 std::vector<NodeId> find_nodes(const agent::status::StatusReply& job, const std::string& word) {
   const std::vector<agent::status::NodeEndpoint>& nodes = job.job_info->nodes;
-  std::vector<NodeId> named;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if (nodes[index].name == word) named.push_back(node_at(index));
-  }
-  if (named.size() > 1 && named.size() == nodes.size())
+  std::vector<NodeId> live = status::live_nodes_of(word, job);
+  if (live.size() > 1 && live.size() == nodes.size())
     throw Error("that host has all of the job's nodes, so their ranks have nowhere to go");
-  if (!named.empty()) return named;
+  if (!live.empty()) return live;
+  const auto gone = std::ranges::find(nodes, word, &agent::status::NodeEndpoint::name);
+  if (gone != nodes.end()) return {node_at(gone - nodes.begin())};
   return {node_at(launch::parse_number(word, 0, static_cast<std::uint32_t>(nodes.size() - 1)))};
 }
 

@@ -24,21 +24,17 @@ Examples:
       After h17 has been rebooted.
 )";
 
-// With several nodes on each host, the first one is named HOST-0.
-std::optional<std::size_t> find_live_node(const agent::status::StatusReply& job,
-                                          const std::string& host) {
-  const std::vector<agent::status::NodeEndpoint>& nodes = job.job_info.value().nodes;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const bool is_there = nodes[index].name == host || nodes[index].name == host + "-0";
-    if (is_there && !job.snapshot.lists_as_evicted(index)) return index;
-  }
-  return std::nullopt;
-}
-
-// Returns the host's new node.
+// Returns the host's first new node.
 std::size_t bring_in(status::StatusClient& client, const std::string& host) {
-  if (const auto node = find_live_node(client.latest(), host))
-    throw Error(fmt::format("{} is in the job already, as node {}", host, *node));
+  // All nodes of a host hang on one login, which the launcher would end.
+  if (const auto nodes = status::live_nodes_of(host, client.latest()); !nodes.empty()) {
+    const std::size_t node = index_of(nodes.front());
+    const bool has_several = client.latest().job_info.value().nodes[node].name != host;
+    throw Error(fmt::format(
+        "{} is in the job already, as node {}{}", host, node,
+        has_several ? "\n  If it has lost other nodes, first run `tocsin drain " + host + "`."
+                    : ""));
+  }
   const Descriptor launcher = launch::connect_to_launcher(client.latest().snapshot.job);
   if (!launcher) {
     throw Error(
@@ -51,7 +47,8 @@ std::size_t bring_in(status::StatusClient& client, const std::string& host) {
   for (pollfd answer{.fd = launcher.get(), .events = POLLIN};
        ::poll(&answer, 1, poll_milliseconds) <= 0;) {
     std::ignore = client.renew();
-    if (const auto node = find_live_node(client.latest(), host)) return *node;
+    if (const auto nodes = status::live_nodes_of(host, client.latest()); !nodes.empty())
+      return index_of(nodes.front());
   }
   const std::string reason = launch::receive_text(launcher.get());
   throw Error(reason.empty() ? "the job's mpiexec has ended" : reason);

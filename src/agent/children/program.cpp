@@ -93,11 +93,13 @@ Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFil
   for (const AppContext& each : contexts_)
     wrappers_.add({each.folder, value_of("PATH=", environment_), each.command});
   thread_.submit("find the program",
-                 [files = files_, contexts = contexts_,
+                 [files = files_, contexts = contexts_, given = context.settings.environment,
                   audit_library = context.settings.audit_library](const TaskContext&) {
                    board::raise_priority();  // Starting a replacement waits for this thread.
                    for (const AppContext& each : contexts)
-                     files->add_command(seen_from_agent(each), audit_library);
+                     files->add_command(seen_from_agent(each),
+                                        each.environment.empty() ? given : each.environment,
+                                        audit_library);
                  });
 }
 

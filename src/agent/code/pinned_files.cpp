@@ -66,10 +66,20 @@ board::CodeFile describe_file(const std::string& path) {
 
 }  // namespace
 
-std::optional<std::string> search_path(const std::string& program) {
+std::string searched_folders(std::span<const std::string> given) {
+  constexpr std::string_view prefix = "PATH=";
+  std::string first;
+  for (const std::string& variable : given) {
+    if (variable.starts_with(prefix)) first = variable.substr(prefix.size()) + ':';
+  }
+  const char* own = std::getenv("PATH");
+  return first + (own != nullptr ? own : "/bin:/usr/bin");
+}
+
+std::optional<std::string> search_path(const std::string& program,
+                                       std::span<const std::string> given) {
   if (program.find('/') != std::string::npos) return std::nullopt;
-  const char* path = std::getenv("PATH");
-  std::istringstream folders(path != nullptr ? path : "/bin:/usr/bin");
+  std::istringstream folders(searched_folders(given));
   for (std::string folder; std::getline(folders, folder, ':');) {
     const fs::path candidate = fs::path(folder) / program;
     if (is_regular(candidate) && ::access(candidate.c_str(), X_OK) == 0) return candidate;
@@ -78,10 +88,11 @@ std::optional<std::string> search_path(const std::string& program) {
 }
 
 void PinnedFiles::add_command(std::span<const std::string> command,
+                              std::span<const std::string> variables,
                               const std::string& audit_library) {
   audit_library_ = open_to_read(audit_library);
   // If there is no such program, execve will report it.
-  programs_.push_back(search_path(command.front()).value_or(command.front()));
+  programs_.push_back(search_path(command.front(), variables).value_or(command.front()));
   const board::CodeFile program = describe_file(programs_.back());
   absolute_programs_.push_back(program.path);
   track(program);

@@ -15,8 +15,12 @@
 
 namespace tocsin::agent {
 
-// Finds an executable in PATH, as execvp does. Empty if there is none, or `program` has a slash.
-[[nodiscard]] std::optional<std::string> search_path(const std::string& program);
+// Finds an executable as execvp does: in the PATH that `given` sets last, if any, and then in this
+// process's own. Empty if there is none, or `program` has a slash.
+[[nodiscard]] std::optional<std::string> search_path(const std::string& program,
+                                                     std::span<const std::string> given = {});
+// The folders of that search, between colons.
+[[nodiscard]] std::string searched_folders(std::span<const std::string> given);
 
 // How to start the program so that it runs the job's code.
 struct StartPlan {
@@ -41,7 +45,8 @@ class PinnedFiles {
       : other_auditors_(std::move(other_auditors)), other_tunables_(std::move(other_tunables)) {}
 
   // Finds the program in PATH, and adds it and any scripts among its arguments.
-  void add_command(std::span<const std::string> command, const std::string& audit_library);
+  void add_command(std::span<const std::string> command, std::span<const std::string> variables,
+                   const std::string& audit_library);
   void add(const board::CodeFile& file);
 
   [[nodiscard]] StartPlan plan_start();

@@ -52,10 +52,10 @@ JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t ver
   }
   if (all_hosts.has_later_file) {
     const std::string& file = settings.journal_state.later_file;
-    return refuse(
-        "are a backup that was put among newer files" +
-            (file.empty() ? " on another host" : ", such as " + file),
-        "A later run may have left those, so empty the working folder and unpack it again.");
+    return refuse("are a backup that was put among newer files" +
+                      (file.empty() ? " on another host" : ", such as " + file),
+                  "A later run may have left those, so unpack the backup again, into empty "
+                  "folders. `rm *` leaves hidden files.");
   }
   if (version != 0 && !all_hosts.has_journal) {
     return refuse(

@@ -83,6 +83,7 @@ void NodeFiles::on_change(const Journal& journal, const std::string& path) {
     owned_.on_change(path, *node);
   inputs_.on_changed_by_job(path);
   outputs_.on_change(journal, path);
+  if (outputs_.is_durable() && !exemptions_.covers(path)) marks_.on_change(path);
 }
 
 std::optional<NodeId> NodeFiles::node_of(pid_t thread) {

@@ -9,6 +9,7 @@
 
 #include "agent/job/wording.hpp"
 #include "agent/status/discovery.hpp"
+#include "launch/addresses.hpp"
 
 namespace tocsin::tools::status {
 namespace {
@@ -195,6 +196,28 @@ StatusClient find_job_here(const JobFilter& wanted, Duration timeout) {
   if (any_unresponsive) list += "\n  and at least one that does not answer now";
   throw Error(
       fmt::format("you have several jobs on this machine; choose one with --job ID{}", list));
+}
+
+// With --local-nodes they are HOST-0, HOST-1 and so on. Hosts may have such names too, but those
+// are not on one machine.
+std::vector<NodeId> live_nodes_of(const std::string& host, const StatusReply& job) {
+  const std::vector<NodeEndpoint>& nodes = job.job_info.value().nodes;
+  const auto is_numbered = [&](const NodeEndpoint& node) {
+    return node.name.starts_with(host + '-') &&
+           node.name.find_first_not_of("0123456789", host.size() + 1) == node.name.npos;
+  };
+  std::vector<NodeId> found;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeEndpoint& node = nodes[index];
+    const auto is_sibling = [&](const NodeEndpoint& other) {
+      return is_numbered(other) && other.name != node.name &&
+             launch::same_machine({node.name, node.address()}, {other.name, other.address()});
+    };
+    const bool is_there =
+        node.name == host || (is_numbered(node) && std::ranges::any_of(nodes, is_sibling));
+    if (is_there && !job.snapshot.lists_as_evicted(index)) found.push_back(node_at(index));
+  }
+  return found;
 }
 
 std::string in_hex(JobId job) { return fmt::format("{:016x}", static_cast<std::uint64_t>(job)); }

@@ -65,6 +65,9 @@ struct NoJobHere : Error {
 // Throws Error if there are several.
 [[nodiscard]] StatusClient find_job_here(const JobFilter& wanted, Duration timeout);
 
+// The nodes of that host that have not been evicted. `job` has its `job_info`.
+[[nodiscard]] std::vector<NodeId> live_nodes_of(const std::string& host, const StatusReply& job);
+
 [[nodiscard]] std::string in_hex(JobId job);
 
 }  // namespace tocsin::tools::status

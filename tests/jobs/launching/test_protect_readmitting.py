@@ -66,3 +66,17 @@ def test_a_lost_host_is_readmitted_under_slurm(new_site, job):
     site = new_site(3).start_slurm()
     site.launch(job, "salloc", "--nodes=3", "mpiexec", "--readmit", *FLAGS, ORDINARY, "files")
     replace_in_turn(site, job, [1])
+
+
+def test_a_host_that_still_has_a_node_is_not_joined_until_it_is_drained(new_site, job):
+    site = new_site(2).start_sshd()
+    site.launch(job, "mpiexec", "--hosts", "h0,h1", "--local-nodes", 2, *FLAGS, ORDINARY, "files")
+    await_checkpoint(job)
+    assert run_tool(site, job, "drain", "h1-0")[0] == 0
+    job.wait_until(lambda: len(job.events("eviction")) >= 3, "the eviction")
+    status, text = run_tool(site, job, "join", "h1")
+    assert status == 1 and "in the job already, as node 3" in text
+    assert run_tool(site, job, "drain", "h1")[0] == 0
+    job.wait_until(lambda: len(job.events("eviction")) >= 5, "the eviction")
+    assert run_tool(site, job, "join", "h1")[0] == 0
+    finish_on(site, job)

@@ -23,7 +23,7 @@ bool belongs_to_journal(std::string_view entry) {
       {"absent", "active",  "claim",  "clock",  "ctimes",   "disks",  "draft",   "home",
        "left",   "locks",   "mapped", "name",   "nameless", "oldest", "orders",  "origin",
        "other",  "paths",   "place",  "probe",  "progress", "reads",  "removed", "renamed",
-       "saved",  "stopped", "used",   "waived", "writer"});
+       "saved",  "stopped", "used",   "waived", "writer",   "listed"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
          entry.find_first_not_of("0123456789") == entry.npos;
 }

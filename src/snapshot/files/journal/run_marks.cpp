@@ -6,10 +6,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "base/mark_file.hpp"
 
 #include "snapshot/files/journal/later_files.hpp"
+#include "snapshot/files/journal/listed_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -81,6 +83,26 @@ bool is_unclean_copy(const std::string& folder) {
   return active_since_ns && has_entry_from_backup(folder, *active_since_ns);
 }
 
+std::uint64_t length_of_clock(const std::string& folder) {
+  return status_of(join(folder, "clock")).value_or(Status{}).stamp.size;
+}
+
+struct Stop {
+  std::int64_t time_ns = 0;
+  std::uint64_t clock_length = 0;
+  std::string mark;
+
+  static Stop last_in(const std::string& folder) {
+    Stop last;
+    for (const std::string& mark : Journal::files_in(folder, stopped_prefix)) {
+      Stop stop{.mark = mark};
+      std::istringstream(read_link(mark).value_or("")) >> stop.time_ns >> stop.clock_length;
+      if (stop.time_ns > last.time_ns) last = std::move(stop);
+    }
+    return last;
+  }
+};
+
 }  // namespace
 
 JournalState inspect_journal(const std::string& folder) {
@@ -96,20 +118,32 @@ JournalState inspect_journal(const std::string& folder) {
   return state;
 }
 
-std::optional<TimeRange> time_away(const std::string& folder) {
-  std::pair<std::int64_t, std::string> last_stop;
-  for (const std::string& mark : Journal::files_in(folder, stopped_prefix))
-    last_stop = std::max(last_stop, {std::atoll(read_link(mark).value_or("").c_str()), mark});
-  const auto& [stopped_ns, mark] = last_stop;
-  const auto is_original = [&](const std::string& each) {
-    return Origin::noted_in(each).matches(Origin::of(folder, Journal::writer_of(each)));
-  };
-  // A job that has run with this very copy has accepted it.
-  if (stopped_ns == 0 || is_original(mark) ||
-      std::ranges::any_of(Journal::files_in(folder, active_prefix), is_original)) {
-    return std::nullopt;
+Restoration find_restoration(const std::string& folder) {
+  const Stop stop = Stop::last_in(folder);
+  if (stop.time_ns == 0) return {};
+  // A job that has started with these very marks has accepted all that was put back before.
+  std::pair<std::int64_t, std::string> last_start;
+  std::int64_t copied_ns = 0;
+  bool is_stop_original = false;
+  for (const std::string_view prefix : {active_prefix, stopped_prefix}) {
+    for (const std::string& mark : Journal::files_in(folder, prefix)) {
+      const Origin noted = Origin::noted_in(mark);
+      if (noted.matches(Origin::of(folder, Journal::writer_of(mark)))) {
+        last_start = std::max(last_start, {static_cast<std::int64_t>(noted.changed_ns), mark});
+        is_stop_original |= mark == stop.mark;
+      } else {
+        copied_ns = std::max(copied_ns, status_of(mark).value_or(Status{}).born_ns);
+      }
+    }
   }
-  return TimeRange{stopped_ns, made_ns(status_of(mark).value_or(Status()))};
+  const auto& [started_ns, start_mark] = last_start;
+  if (started_ns != 0 && copied_ns > started_ns) return {.later_mark = start_mark};
+  if (started_ns > stop.time_ns) return {};
+  if (length_of_clock(folder) < stop.clock_length) return {.later_mark = stop.mark};
+  if (!is_stop_original)
+    return {.away = TimeRange{stop.time_ns, made_ns(status_of(stop.mark).value_or(Status{}))}};
+  if (!has_entry_from_backup(folder, stop.time_ns)) return {};
+  return {.away = TimeRange{stop.time_ns, status_of(folder).value_or(Status{}).changed_ns}};
 }
 
 // Of the nodes that share the journal, the one that makes the mark also syncs it.
@@ -164,14 +198,18 @@ void RunMarks::on_end() const {
   if (active_mark_.empty()) return;
   const std::string active = home_.path(active_mark_);
   ::utimensat(AT_FDCWD, active.c_str(), nullptr, 0);
-  const std::string now = std::to_string(status_of(active).value_or(Status()).stamp.modified_ns);
+  const std::int64_t now = status_of(active).value_or(Status()).stamp.modified_ns;
+  // The mark has gone if the journal is being removed, and nothing may be added to it then.
+  if (now == 0) return;
+  const std::string text = fmt::format("{} {}", now, length_of_clock(home_.path()));
   const std::string stopped =
       home_.path(std::string(stopped_prefix) + active_mark_.substr(active_prefix.size()));
-  // The mark has gone if the journal is being removed, and nothing may be added to it then.
-  if (now != "0" && ::symlink(now.c_str(), stopped.c_str()) == 0 && ::unlink(active.c_str()) != 0) {
-    ::unlink(stopped.c_str());
-    ::rmdir(shown(home_.path()).c_str());
-  }
+  if (::symlink(text.c_str(), stopped.c_str()) != 0) return;
+  note_names_in(changed_folders_, home_.path(), home_.writer(), now);
+  if (::unlink(active.c_str()) == 0) return;
+  remove_lists_of(changed_folders_, home_.path());
+  ::unlink(stopped.c_str());
+  ::rmdir(shown(home_.path()).c_str());
 }
 
 }  // namespace tocsin::snapshot::files

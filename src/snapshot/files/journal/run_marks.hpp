@@ -8,7 +8,8 @@
 //   active.WRITER.CTIME-ID  That node has started a process, and its tracer has yet to end. The
 //                           last part is the ctime and the identity of its `origin` link.
 //   stopped.WRITER.CTIME-ID Takes the place of that mark at a clean stop. It is a symbolic link
-//                           whose text is the time of the stop, by this file system's clock.
+//                           whose text is the time of the stop, by this file system's clock,
+//                           and the length of the journal's `clock`.
 //   renamed                 The checkpoint folder has been renamed while the latest job ran.
 //
 // A copy that was made while a node was active may lack the records of changes that it has, or the
@@ -26,8 +27,15 @@ namespace tocsin::snapshot::files {
 
 // Changes nothing. Throws Error.
 [[nodiscard]] JournalState inspect_journal(const std::string& folder);
-// If that journal is a copy from a clean stop: the time from the stop until the copy was made.
-[[nodiscard]] std::optional<TimeRange> time_away(const std::string& folder);
+
+// What the marks show of a backup that has been put back since the last job began.
+struct Restoration {
+  // If it was unpacked over the journal of a later job: a mark which that job has left.
+  std::string later_mark;
+  // If the journal is a copy from a clean stop: the time from the stop until the copy was made.
+  std::optional<TimeRange> away;
+};
+[[nodiscard]] Restoration find_restoration(const std::string& folder);
 
 // One node's part in keeping the marks. Members throw Error.
 class RunMarks {
@@ -45,6 +53,7 @@ class RunMarks {
   void forget_all() const;
 
   void before_first_process();
+  void on_change(const std::string& path) { changed_folders_.insert(parent_of(path)); }
   // The tracer is about to exit, and takes all processes with it. It does not throw.
   void on_end() const;
 
@@ -53,6 +62,7 @@ class RunMarks {
 
   const Journal& home_;
   std::string active_mark_;  // Empty until it has been left.
+  std::set<std::string> changed_folders_;
 };
 
 }  // namespace tocsin::snapshot::files

@@ -71,6 +71,11 @@ bool is_filled(const Absence& absence, const std::string& path) {
 // input that was read there has to be copied or gone. A process that had only entered a folder may
 // yet read anything in it, so it needs that very folder.
 bool leads_to_copy(const Alias& alias, const std::string& found, std::span<const Input> inputs) {
+  // Programs and libraries are not among the inputs. A site may update its own.
+  if (const Descriptor old = open_to_read(alias.input); is_elf_file(old.get())) {
+    return is_installed(alias.input) || !edition_at(found) ||
+           checksum_of_code(old.get()) == checksum_of_code(open_to_read(found).get());
+  }
   bool has_copy = false;
   for (const Input& input : inputs) {
     if (!is_at_or_under(input.path, alias.input)) continue;

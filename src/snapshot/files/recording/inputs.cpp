@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -131,11 +132,13 @@ void Inputs::note_links(const Lookup& lookup, NodeId node) {
       for (const std::string& path : resolved.mapped()) note_alias({path, place}, node);
     }
   }
-  if (lookup.kind != Lookup::Kind::enters && lookup.kind != Lookup::Kind::resolves) return;
+  const bool executes = lookup.call == SYS_execve || lookup.call == SYS_execveat;
+  if (!executes && lookup.kind != Lookup::Kind::enters && lookup.kind != Lookup::Kind::resolves)
+    return;
   const std::string real = resolve_path(lookup.path);
   if (real == lookup.path || !cached_status_of(real)) return;
-  if (lookup.kind == Lookup::Kind::enters) {
-    note_alias({.path = lookup.path, .input = real, .is_entered = true}, node);
+  if (executes || lookup.kind == Lookup::Kind::enters) {
+    note_alias({.path = lookup.path, .input = real, .is_entered = !executes}, node);
   } else if (!is_at_or_under(working_folder_, real)) {
     resolved_[{real, node}].insert(lookup.path);
   }
