@@ -10,4 +10,4 @@
 
 **Test.** `tests/jobs/protected_runs/test_protect_program_links.py`.
 
-**Cost.** With `--checkpoint-dir`, the tracer resolves one path for each `execve`.
+**Cost.** With `--checkpoint-dir`, each `execve` stops for the tracer, which resolves its path.

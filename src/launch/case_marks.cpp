@@ -91,8 +91,8 @@ void identify_input(Inherited& inherited) {
 // caller's, so the same contents under another name will do too.
 std::optional<CaseMark> mark_inherited_input(int number) {
   struct stat status {};
-  if ((::fcntl(number, F_GETFL) & (O_ACCMODE | O_PATH)) != O_RDONLY ||
-      ::fstat(number, &status) < 0 || !S_ISREG(status.st_mode)) {
+  if ((::fcntl(number, F_GETFL) & (O_WRONLY | O_PATH)) != 0 || ::fstat(number, &status) < 0 ||
+      !S_ISREG(status.st_mode)) {
     return std::nullopt;
   }
   std::error_code ignored;

@@ -306,10 +306,14 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
   const std::string& name = options.job.protect->folder;
   const Descriptor folder = store::open_folder(name, store::FolderUse::read).handle;
   const fs::path route = route_to(folder);
-  if (!folder || !is_present(route / job_record) || is_present(route / agent::finished_mark))
-    return;
+  if (!folder || !is_present(route / job_record)) return;
   check_owner(folder.get(), name);
-  hand_over(route, JobRecord::read(route).label, options, words);
+  const RuntimeLabel label = JobRecord::read(route).label;
+  // Tocsin's own module sets this. It has to name the installation that the run belongs to.
+  const char* home = std::getenv("MPI_HOME");
+  if (home != nullptr && home == installation_folder() && !label.installation.empty())
+    ::setenv("MPI_HOME", label.installation.c_str(), 1);
+  if (!is_present(route / agent::finished_mark)) hand_over(route, label, options, words);
 }
 
 agent::InputDigest recorded_input(const RunOptions& options) {

@@ -89,16 +89,20 @@ void prepare_event_log(const std::string& path, bool shared) {
 }
 
 std::string prepare_output_folder(const std::string& path) {
-  std::error_code ignored;  // Other hosts may be making it too.
-  std::filesystem::create_directories(path, ignored);
-  checked(::access(path.c_str(), W_OK | X_OK), "write output to " + path);
   std::string absolute = std::filesystem::absolute(path);
+  std::filesystem::path above;
+  for (const std::filesystem::path& name : std::filesystem::path(absolute)) {
+    if (const Descriptor folder = open_folder_by_trusted_links(above.string()))
+      ::mkdirat(folder.get(), name.c_str(), 0777);  // Other hosts may be making it too.
+    above /= name;
+  }
   if (!open_folder_by_trusted_links(absolute) && errno == ELOOP) {
     throw Error(
         fmt::format("the way to the --output-dir {} has another user's link in it\n"
                     "  If you trust that link, name the folder by its real path.",
                     path));
   }
+  checked(::access(path.c_str(), W_OK | X_OK), "write output to " + path);
   return absolute;
 }
 

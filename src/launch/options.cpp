@@ -59,6 +59,7 @@ struct Given {
   agent::ProtectSettings protection;
   std::string needs_protect;  // A flag that was given, and means nothing without --protect.
   std::string needs_folder;   // Likewise, without --checkpoint-dir.
+  bool has_compared_variables = false;
   bool shows_command = false;
   bool help = false;
   bool version = false;
@@ -198,12 +199,13 @@ std::vector<Flag> flags_for(Given& given) {
      [&](Words values) {
        given.needs_folder = "--run-id";
        options.run_id = values[0];
-       options.compared_variables = ComparedVariables::none;
+       if (!given.has_compared_variables) options.compared_variables = ComparedVariables::none;
      }},
-    {{"--compare-variables"}, {"WHICH"}, "A resume must have `all` variables as at the start, the `old` ones, or `none` (all; none after --run-id)",
+    {{"--compare-variables"}, {"WHICH"}, "A resume must have `all` variables as at the start, the `old` ones, or `none` (all; none with --run-id)",
      [&](Words values) {
        given.needs_folder = "--compare-variables";
-       options.compared_variables = parse_compared_variables(values[0]);
+       given.has_compared_variables = true;
+      options.compared_variables = parse_compared_variables(values[0]);
      }},
     {{"--adopt-files"}, {}, "With --checkpoint-dir: the files belong to its checkpoint, though their undo records cannot show that",
      [&](Words) {

@@ -8,6 +8,7 @@
 
 #include "agent/status/discovery.hpp"
 #include "base/error.hpp"
+#include "base/mark_file.hpp"
 #include "base/pipe.hpp"
 #include "base/wait_registry.hpp"
 #include "launch/addresses.hpp"
@@ -220,6 +221,17 @@ agent::InputDigest longest_recorded_input(const ProxySet& proxies) {
   return longest;
 }
 
+// Lost output belongs to the run, so a job that is saved passes it on to the one that finishes.
+int pass_on_loss_of_output(int status, bool is_lost, ProxySet& proxies, const RunOptions& options) {
+  constexpr const char* mark = ".tocsin-lost-output";
+  const std::string& folder = options.job.protect->folder;
+  if (status == agent::saved_status && is_lost && !leave_mark(folder, mark)) return EXIT_FAILURE;
+  if (status != EXIT_SUCCESS || ::access((folder + '/' + mark).c_str(), F_OK) != 0) return status;
+  proxies.print_message(
+      "the run has finished, but output from before one of its stops may be missing");
+  return EXIT_FAILURE;
+}
+
 // Every host is ready.
 int run_to_end(ProxySet& proxies, const RunOptions& options, Words words, const JobSpec& job_spec,
                std::optional<Instant> time_limit) {
@@ -235,6 +247,7 @@ int run_to_end(ProxySet& proxies, const RunOptions& options, Words words, const 
   proxies.send(make_go());
   wait_for_job(proxies, late_hosts, options);
   agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
+  bool is_output_lost = false;
   if (!outcome.job_is_over) {
     proxies.print_message(
         "no host that can be reached saw the job end\n  If others are running it still, SIGINT to "
@@ -246,8 +259,11 @@ int run_to_end(ProxySet& proxies, const RunOptions& options, Words words, const 
         "contact with {} was lost, so output from there may be missing\n  {}",
         list_briefly(names_of(proxies, silent)),
         is_kept ? "All of it is in the --output-dir." : "--output-dir would have kept it."));
-    if (outcome.status == EXIT_SUCCESS && !is_kept) outcome.status = EXIT_FAILURE;
+    is_output_lost = !is_kept;
   }
+  if (outcome.status == EXIT_SUCCESS && is_output_lost) outcome.status = EXIT_FAILURE;
+  if (has_checkpoint_folder(options.job))
+    outcome.status = pass_on_loss_of_output(outcome.status, is_output_lost, proxies, options);
   const int error = proxies.finish_printing().error;
   if (error != 0 && outcome.status == EXIT_SUCCESS && options.output_folder.empty())
     outcome.status = error == EPIPE ? 128 + SIGPIPE : EXIT_FAILURE;

@@ -22,9 +22,16 @@ namespace fs = std::filesystem;
 bool is_trusted(const fs::path& runtime, bool is_installation) {
   struct stat own {};
   if (::stat("/proc/self/exe", &own) != 0) return false;
-  return std::ranges::all_of(std::array{".", "bin", "bin/mpiexec", "lib"}, [&](const char* part) {
+  std::vector<fs::path> parts{runtime, runtime / "bin", runtime / "bin/mpiexec", runtime / "lib"};
+  std::error_code error;
+  if (!is_installation) {
+    for (fs::recursive_directory_iterator entry(runtime, error), end; !error && entry != end;
+         entry.increment(error))
+      parts.push_back(entry->path());
+  }
+  return !error && std::ranges::all_of(parts, [&](const fs::path& part) {
     struct stat status {};
-    if (::stat((runtime / part).c_str(), &status) != 0) return false;
+    if (::stat(part.c_str(), &status) != 0) return false;
     if (!is_installation)
       return status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
     return (status.st_uid == ::geteuid() || status.st_uid == 0 || status.st_uid == own.st_uid) &&
@@ -67,6 +74,11 @@ void hand_over(const fs::path& folder, RuntimeLabel label, const RunOptions& opt
   const std::string& name = options.job.protect->folder;
   std::vector<std::string> command(words.begin(), words.end());
   if (label.build.empty()) {
+    if (!options.run_id.empty())
+      throw Error(
+          fmt::format("the --checkpoint-dir {} belongs to another job, which Tocsin 0.2.0 began "
+                      "with no --run-id\n  To go on with that run, leave out --run-id.",
+                      name));
     label.installation = installation_named_by_images(folder);
     command = without_newer_flags(words, options.job.command.size());
   }

@@ -4,6 +4,8 @@
 #include <array>
 #include <fstream>
 
+#include "base/error.hpp"
+
 namespace tocsin::launch {
 namespace {
 
@@ -81,8 +83,13 @@ std::vector<std::string> without_newer_flags(Words words, std::size_t program_si
     const bool is_flag = index + program_size < words.size() && dashes > 0;
     if (!is_flag || std::ranges::count(newer, name.substr(dashes)) == 0) {
       kept.push_back(word);
-    } else if (name == word) {
-      ++index;  // Its value is the next word.
+      continue;
+    }
+    const std::string value = name == word ? words[++index] : word.substr(name.size() + 1);
+    if (name.ends_with("compare-variables") && value == "all") {
+      throw Error(
+          "this run was begun by Tocsin 0.2.0, which did not note all variables\n  To go on with "
+          "it, leave out `--compare-variables all`.");
     }
   }
   return kept;

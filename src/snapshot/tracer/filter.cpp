@@ -135,9 +135,9 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   trap_unless_marked({SYS_chdir, SYS_readlink, SYS_readlinkat});
   // On NFS, no look-up may be answered from a listing by the tracer (files/listed_folders.hpp).
   const bool may_use_nfs = has_nfs_client();
-  if (may_use_nfs) trap_unless_marked({SYS_execve, SYS_execveat});
   // These also show which files are missing, which only a resume compares.
   if (settings.durable || may_use_nfs) {
+    trap_unless_marked({SYS_execve, SYS_execveat});
     trap_unless_marked({SYS_stat, SYS_lstat, SYS_access, SYS_faccessat, image::faccessat2_number});
     // The C library makes its `fstat` from these two, with AT_EMPTY_PATH.
     for (const auto& [number, flags] : {std::pair{SYS_newfstatat, 3}, std::pair{SYS_statx, 2}}) {

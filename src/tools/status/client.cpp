@@ -158,6 +158,8 @@ StatusClient find_job_here(const JobFilter& wanted, Duration timeout) {
   };
   std::vector<std::pair<std::future<DiscoveredJob>, bool>> searches;
   for (const auto& [job, sockets] : agent::status::find_discovery_sockets(wanted.id)) {
+    // The name of a socket ends with the id of its allocation.
+    if (wanted.is_id_slurms && !sockets.begin()->ends_with("_slurm" + wanted.id)) continue;
     searches.emplace_back(std::async(std::launch::async, reach_job, sockets, timeout),
                           std::ranges::any_of(sockets, may_be_from_here));
   }

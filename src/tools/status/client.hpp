@@ -55,6 +55,7 @@ struct JobFilter {
   std::string id;  // A prefix of the job's id.
   std::optional<std::uint16_t> port;
   std::optional<Bytes> key;
+  bool is_id_slurms = false;  // Then it is the id of the job's allocation, and no prefix.
 };
 
 struct NoJobHere : Error {

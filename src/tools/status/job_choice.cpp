@@ -4,7 +4,11 @@
 #include <sodium.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstdio>
 #include <filesystem>
+#include <map>
+#include <sstream>
 
 #include "agent/limits.hpp"
 #include "agent/status/authenticator.hpp"
@@ -45,28 +49,80 @@ void repeat_in_allocation(const std::string& slurm_job, const std::string& name,
       "--gres=none", "--mpi=none",           std::filesystem::read_symlink("/proc/self/exe"),
       name};
   command.insert(command.end(), words.begin(), words.end());
+  command.insert(command.end(), {"--job", slurm_job});
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   ::execvp(arguments[0], arguments.data());
 }
 
-}  // namespace
+bool is_number(const std::string& id) {
+  return !id.empty() && id.find_first_not_of("0123456789") == id.npos;
+}
 
-StatusClient find_job(const JobChoice& choice) {
+// The number of this user's Slurm job that `id` names, as 12, 12_3 or 12+1 do. Empty if there is
+// none.
+std::string find_slurm_job(const std::string& id) {
+  constexpr std::size_t own_id_size = 16;
+  if (id.empty() || id.find_first_not_of("0123456789_+") != id.npos ||
+      (is_number(id) && id.size() == own_id_size))
+    return {};
+  if (const char* own = std::getenv("SLURM_JOB_ID"); own != nullptr && id == own) return id;
+  const std::string command = fmt::format(
+      "squeue --all --noheader --format='%A %i' --user={} --jobs={} 2>/dev/null", ::geteuid(), id);
+  // NOLINTNEXTLINE(cert-env33-c): the id has no character that a shell would act on.
+  std::FILE* output = ::popen(command.c_str(), "re");
+  if (output == nullptr) return {};
+  std::map<std::string, std::string> numbers;  // By the ids that squeue shows.
+  for (std::array<char, 256> line{}; std::fgets(line.data(), line.size(), output) != nullptr;) {
+    std::string number;
+    std::string shown;
+    if (std::istringstream(line.data()) >> number >> shown) numbers[shown] = number;
+  }
+  ::pclose(output);
+  if (numbers.size() > 1 && numbers.begin()->first.find('_') != id.npos)
+    throw Error(fmt::format("Slurm's job {} is an array\n  Name one of its tasks, as in --job {}.",
+                            id, numbers.begin()->first));
+  return numbers.empty() ? "" : numbers.begin()->second;
+}
+
+// Jobs may share a key and a host. This leaves the hosts on which the wanted one has that port.
+std::vector<agent::SocketAddress> choose_job(const std::vector<agent::SocketAddress>& hosts,
+                                             const Bytes& key, const JobChoice& choice) {
+  if (hosts.size() == 1) return hosts;
+  const std::vector<Response> responses = poll_nodes(hosts, key, {}, choice.timeout);
+  std::map<std::string, std::vector<agent::SocketAddress>> jobs;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    if (const std::optional<StatusReply>& reply = responses[index].reply;
+        reply && in_hex(reply->snapshot.job).starts_with(choice.job))
+      jobs[in_hex(reply->snapshot.job)].push_back(hosts[index]);
+  }
+  if (jobs.size() <= 1) return jobs.empty() ? hosts : jobs.begin()->second;
+  std::string list;
+  for (const auto& [id, nodes] : jobs)
+    list += "\n  " + StatusClient(key, nodes, choice.timeout).summary();
+  throw Error("several jobs with that key answer there; choose one with --job ID" + list);
+}
+
+// `slurm_job` is what Slurm has made of the id, if anything.
+StatusClient reach(const JobChoice& choice, const std::string& slurm_job) {
+  JobFilter wanted{.id = slurm_job.empty() ? choice.job : slurm_job,
+                   .port = choice.port,
+                   .is_id_slurms = !slurm_job.empty()};
   if (sodium_init() < 0) throw Error("cannot start libsodium");
   agent::raise_descriptor_limit();
   if (choice.key_path.empty()) {
     if (!choice.hosts.empty()) {
       throw Error("--hosts needs the job's --key-file\n  On one of its nodes, neither is needed.");
     }
-    return find_job_here({choice.job, choice.port}, choice.timeout);
+    return find_job_here(wanted, choice.timeout);
   }
   const Bytes key = agent::status::status_key(launch::read_key_file(choice.key_path));
   std::vector<agent::SocketAddress> contact_nodes;
   std::vector<std::string> hosts = choice.hosts;
   if (hosts.empty()) {
     try {
-      return find_job_here({choice.job, choice.port, key}, choice.timeout);
+      wanted.key = key;
+      return find_job_here(wanted, choice.timeout);
     } catch (const NoJobHere&) {
       hosts = {"127.0.0.1"};  // The job may belong to another user, who has shared the key.
     }
@@ -75,21 +131,25 @@ StatusClient find_job(const JobChoice& choice) {
        launch::locate_nodes(hosts, 1, choice.port.value_or(launch::default_first_port))) {
     contact_nodes.push_back(node.address);
   }
-  StatusClient client(key, contact_nodes, choice.timeout);
+  StatusClient client(key, choose_job(contact_nodes, key, choice), choice.timeout);
   if (client.job_id().starts_with(choice.job)) return client;
   throw Error(fmt::format(
       "the job that answers there is not {}, but\n  {}\n  Name the other's --hosts and --port.",
       choice.job, client.summary()));
 }
 
+}  // namespace
+
+StatusClient find_job(const JobChoice& choice) { return reach(choice, find_slurm_job(choice.job)); }
+
 StatusClient find_job(const JobChoice& choice, const std::string& command, launch::Words words) {
+  const std::string slurm_job = find_slurm_job(choice.job);
   try {
-    return find_job(choice);
+    return reach(choice, slurm_job);
   } catch (const NoJobHere&) {
-    const bool is_number =
-        !choice.job.empty() && choice.job.find_first_not_of("0123456789") == std::string::npos;
-    if (is_number && std::getenv("SLURM_STEP_ID") == nullptr)
-      repeat_in_allocation(choice.job, command, words);
+    const std::string& id = slurm_job.empty() ? choice.job : slurm_job;
+    if (is_number(id) && std::getenv("SLURM_STEP_ID") == nullptr)
+      repeat_in_allocation(id, command, words);
     throw;
   }
 }

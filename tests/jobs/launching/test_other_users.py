@@ -164,3 +164,12 @@ def test_events_go_through_the_users_own_links_to_another_processs_pipe(job):
         direct_status = job.start("true", flags=["--events", f"/proc/{os.getpid()}/fd/{writing}"]).launchers[1].wait()
         os.close(writing)
         assert (status, direct_status) == (0, 0) and events.read().count('"agent_start"') == 2
+
+
+@needs_root
+def test_no_output_folder_is_made_through_another_users_link(job):
+    (job.folder / "private").mkdir()
+    (job.folder / "planted").symlink_to("private")
+    os.lchown(job.folder / "planted", NOBODY, NOBODY)
+    assert job.start("true", flags=["--output-dir", "planted/logs"]).wait() == 1
+    assert "another user's link" in job.stderr and not os.listdir(job.folder / "private")

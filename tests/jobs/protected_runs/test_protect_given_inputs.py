@@ -71,3 +71,11 @@ def test_a_pipe_whose_writer_is_signalled_with_the_job_has_not_ended(job, number
     (job.folder / "go").touch()
     assert job.wait_for_exit(job.launch("sh", "-c", 'seq 0 199 | "$@"', "sh", *command)) == 0
     assert job.records("finished") == [{"steps": 200}] and job.stdout.count("read 0\n") == 1
+
+
+@pytest.mark.parametrize("script, named", [('CASE=$0 exec "$@"', "CASE"), ('echo $0 >$0; exec "$@" 3<>$0', "descriptor 3")])
+def test_a_named_run_is_still_held_to_what_it_asks_for(job, script, named):
+    command = [*MPIEXEC, "--compare-variables", "all", "--run-id", "storm", STEPS, "@a"]
+    stop_at_gate(job, "bash", "-c", script, "calm", *command)
+    (job.folder / "a").touch()
+    assert job.wait_for_exit(job.launch("bash", "-c", script, "gale", *command)) == 1 and named in job.stderr

@@ -1,4 +1,4 @@
-"""The batch script and the tools act on the Slurm job that is meant, and on no other."""
+"""The batch script and the tools act on the job that is meant, and on no other."""
 
 from harness import processes, program
 from harness.job import ROOT
@@ -30,7 +30,44 @@ def test_a_job_is_not_taken_for_the_one_that_submitted_it(new_site, job):
         await_field(site, number, f"JobState={state}")
     submit(site, job, SCRIPT, STEPS, "@a", inherited=inherited)
     await_gate(site, job, 3)
-    job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--stop", node=0))
+    job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--stop", "--timeout", "60s", node=0))
     await_field(site, 3, "Restarts=1")
     site.on_login("scancel", "3")
     site.wait_until_clean()
+
+
+def test_a_task_of_an_array_is_named_as_squeue_shows_it(new_site, job):
+    site = new_site(2).start_slurm()
+    submit(site, job, "--array=0-1", "--output=slurm-%a.out", "--wrap", f"mpiexec --protect --checkpoint-dir saved$SLURM_ARRAY_TASK_ID {STEPS} @a")
+    for task in 0, 1:
+        await_gate(site, job, task)
+    statuses = [job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--timeout", "60s", "--job", name)) for name in ("1", "1_0", "1_1")]
+    assert statuses == [1, 0, 0] and "is an array" in job.stderr
+    (job.folder / "a").touch()
+    site.wait_until_clean()
+
+
+def test_of_two_jobs_with_one_key_and_a_host_in_common_neither_is_guessed(new_site, job):
+    site = new_site(3).start_sshd()
+    (job.folder / "shared.key").touch(0o600)
+    (job.folder / "shared.key").write_text("k" * 32)
+    for count, hosts in enumerate(["h0,h1", "h1,h2"], 1):
+        site.launch(job, "mpiexec", "--hosts", hosts, "--key-file", "shared.key", STEPS, "@a")
+        job.wait_for_output("^at a", count=count)
+    assert job.wait_for_exit(site.launch(job, "tocsin", "status", "--timeout", "60s", "--hosts", "h1,h2", "--key-file", "shared.key")) == 1
+    assert "choose one with --job" in job.stderr
+    (job.folder / "a").touch()
+    assert [job.wait_for_exit(launcher) for launcher in job.launchers[:2]] == [0, 0]
+
+
+def test_output_that_was_lost_before_a_stop_fails_the_runs_end(new_site, job):
+    site = new_site(2).start_sshd()
+    command = "mpiexec", "--hosts", "h0,h1", "--protect", "--checkpoint-dir", "saved", STEPS, "@a"
+    launcher = site.launch(job, *command)
+    job.wait_for_output("^at a")
+    processes.send([max(pid for pid in processes.family(launcher.pid) if processes.read(pid, "comm").strip() == "ssh")], 9)
+    job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--stop", "--timeout", "60s"))
+    assert job.wait_for_exit(launcher) == 85
+    site.wait_until_clean()
+    (job.folder / "a").touch()
+    assert job.wait_for_exit(site.launch(job, *command)) == 1 and "before one of its stops" in job.stderr

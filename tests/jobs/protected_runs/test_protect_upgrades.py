@@ -116,7 +116,7 @@ def test_a_run_without_a_copy_goes_on_under_its_own_installation(job, model, pre
     assert f"goes on under that one, in {BUILD.resolve()}\n" in job.stderr
 
 
-@pytest.mark.parametrize("opened", ["saved", "saved/.tocsin-runtime/lib"])
+@pytest.mark.parametrize("opened", ["saved", "saved/.tocsin-runtime/lib", "saved/.tocsin-runtime/lib/libmpi.so.12"])
 def test_a_copy_that_others_can_write_is_not_run(job, model, prefix, opened):
     model.stop_at("a", tool("mpiexec"))
     install_another_build(prefix)
@@ -229,3 +229,18 @@ def test_the_batch_script_finds_the_run_that_a_releases_script_began(job, model,
         (job.folder / gate).touch()
     assert job.wait_for_exit(submit(ROOT, BUILD, "--oversubscribe")) == 0
     assert processes.text_of(job.folder / "log") == "one\ntwo\nthree\n" and len(list(job.folder.glob("checkpoints-*"))) == 1
+
+
+@needs_release
+def test_the_last_release_is_not_given_a_case_that_it_cannot_tell_apart(job, model):
+    model.stop_at("a", RELEASE / "bin/mpiexec")
+    (job.folder / "b").touch()
+    for flags in ["--run-id", "gale"], ["--compare-variables=all"]:
+        assert job.wait_for_exit(model.start(tool("mpiexec"), *flags)) == 1
+    model.finish(tool("mpiexec"))
+
+
+def test_tocsins_own_module_does_not_make_a_run_another(job, model, prefix):
+    model.stop_at("a", tool("mpiexec"), env={"MPI_HOME": str(BUILD.resolve())})
+    install_another_build(prefix)
+    model.finish(prefix / "bin/mpiexec", env={"MPI_HOME": str(prefix.resolve())})

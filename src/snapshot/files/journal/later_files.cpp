@@ -8,8 +8,8 @@
 #include <map>
 #include <set>
 
-#include "snapshot/files/journal/listed_folders.hpp"
 #include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/journal/noted_folders.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
 
 namespace tocsin::snapshot::files {
@@ -41,7 +41,7 @@ class Search {
   Search(const std::string& journal, TimeRange away, const std::string& checkpoint_folder,
          const std::vector<std::string>& ignored)
       : journal_(journal), away_(away), checkpoint_folder_(resolve_path(checkpoint_folder)) {
-    for (const ListedFolder& listed : read_listed_folders(journal)) lists_[listed.path] = listed;
+    for (const NotedFolder& listed : read_noted_folders(journal)) lists_[listed.path] = listed;
     skip(checkpoint_folder);
     skip(parent_of(journal));
     for (const std::string& path : ignored) skip(path);
@@ -58,7 +58,7 @@ class Search {
   }
 
   // Not in their subfolders, since such a folder may be the user's home.
-  [[nodiscard]] std::string in_listed_folders(bool skips_working_folder) const {
+  [[nodiscard]] std::string in_noted_folders(bool skips_working_folder) const {
     std::vector<std::string> subfolders;
     for (const auto& [folder, listed] : lists_) {
       if (skips_working_folder && is_at_or_under(folder, parent_of(journal_))) continue;
@@ -102,7 +102,7 @@ class Search {
   // For a name that its folder did not have at the stop, an old time proves nothing: the file may
   // have been renamed, or staged by `cp -p`. But the backup may bring a file that the user made
   // after the stop.
-  [[nodiscard]] bool is_added(const Status& status, const ListedFolder& listed) const {
+  [[nodiscard]] bool is_added(const Status& status, const NotedFolder& listed) const {
     constexpr std::int64_t archive_precision_ns = 2'000'000'000;
     if (made_ns(status) <= away_.first_ns) return away_.contains(status.changed_ns);
     return made_ns(status) < away_.last_ns &&
@@ -113,7 +113,7 @@ class Search {
   std::string journal_;
   TimeRange away_;
   std::string checkpoint_folder_;
-  std::map<std::string, ListedFolder> lists_;
+  std::map<std::string, NotedFolder> lists_;
   std::set<FileId> skipped_;
 };
 
@@ -150,7 +150,7 @@ std::string find_later_file(const std::string& journal, const std::string& check
   if (!may_have_run_here) away.last_ns = std::max(away.last_ns, folder.changed_ns);
   const Search search(journal, away, checkpoint_folder, ignored);
   const std::string found = may_have_run_here ? search.in_working_folder() : "";
-  return found.empty() ? search.in_listed_folders(!may_have_run_here) : found;
+  return found.empty() ? search.in_noted_folders(!may_have_run_here) : found;
 }
 
 }  // namespace tocsin::snapshot::files

@@ -28,7 +28,7 @@ void note_start(const std::string& folder, std::int64_t time_ns);
 
 // If `journal` is a copy from a clean stop, returns something that was made between that stop and
 // the copy's arrival: beside it at any depth, or in another folder that the job wrote to
-// (listed_folders.hpp). If a backup has been unpacked over it, returns a mark of the later job.
+// (noted_folders.hpp). If a backup has been unpacked over it, returns a mark of the later job.
 // Otherwise the result is empty. It skips the checkpoints, the `ignored` paths and this process's
 // own output. Throws Error.
 [[nodiscard]] std::string find_later_file(const std::string& journal,

@@ -11,7 +11,7 @@
 #include "base/mark_file.hpp"
 
 #include "snapshot/files/journal/later_files.hpp"
-#include "snapshot/files/journal/listed_folders.hpp"
+#include "snapshot/files/journal/noted_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {

@@ -31,6 +31,10 @@ bool may_read(const change::Open& open) {
   return (open.flags & O_ACCMODE) != O_WRONLY && (open.flags & (O_TRUNC | O_EXCL)) == 0;
 }
 
+bool is_execution(const Lookup& lookup) {
+  return lookup.call == SYS_execve || lookup.call == SYS_execveat;
+}
+
 bool is_code(const std::string& path) { return is_elf_file(open_to_read(path).get()); }
 
 std::uint64_t folder_inode_of(const std::string& path) {
@@ -106,6 +110,7 @@ void Inputs::before(const change::Change& change, NodeId node) {
 }
 
 void Inputs::note_outcome(const Lookup& lookup, NodeId node, pid_t rank) {
+  if (is_execution(lookup)) return;  // A miss is only a step of a search of PATH.
   if (lookup.kind == Lookup::Kind::lists) {
     if (!exemptions_.covers_folder(lookup.path)) listings_.on_listing(lookup, node, rank);
     return;
@@ -132,7 +137,7 @@ void Inputs::note_links(const Lookup& lookup, NodeId node) {
       for (const std::string& path : resolved.mapped()) note_alias({path, place}, node);
     }
   }
-  const bool executes = lookup.call == SYS_execve || lookup.call == SYS_execveat;
+  const bool executes = is_execution(lookup);
   if (!executes && lookup.kind != Lookup::Kind::enters && lookup.kind != Lookup::Kind::resolves)
     return;
   const std::string real = resolve_path(lookup.path);

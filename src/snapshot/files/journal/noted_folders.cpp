@@ -1,4 +1,4 @@
-#include "snapshot/files/journal/listed_folders.hpp"
+#include "snapshot/files/journal/noted_folders.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -21,7 +21,7 @@ std::string path_of_list(const std::string& folder, const std::string& journal) 
   return fmt::format("{}/{}{:016x}", journal, listed_prefix, hash_of(folder));
 }
 
-void write_list(ListedFolder listed, const std::string& draft, const std::string& path) {
+void write_list(NotedFolder listed, const std::string& draft, const std::string& path) {
   for (const std::string& name : list_folder(listed.path))
     listed.name_hashes.push_back(hash_of(name));
   std::ranges::sort(listed.name_hashes);
@@ -31,7 +31,7 @@ void write_list(ListedFolder listed, const std::string& draft, const std::string
 
 }  // namespace
 
-bool ListedFolder::has(const std::string& name) const {
+bool NotedFolder::has(const std::string& name) const {
   return std::ranges::binary_search(name_hashes, hash_of(name));
 }
 
@@ -55,12 +55,12 @@ void note_names_in(const std::set<std::string>& folders, const std::string& jour
   }
 }
 
-std::vector<ListedFolder> read_listed_folders(const std::string& journal) {
-  std::vector<ListedFolder> all;
+std::vector<NotedFolder> read_noted_folders(const std::string& journal) {
+  std::vector<NotedFolder> all;
   for (const std::string& path : Journal::files_in(journal, listed_prefix)) {
     const Descriptor file = open_file(path, O_RDONLY);
     const std::uint64_t size = status_of(file.get()).value_or(Status{}).stamp.size;
-    if (auto listed = wire::decode<ListedFolder>(read_at(file.get(), 0, size, path)))
+    if (auto listed = wire::decode<NotedFolder>(read_at(file.get(), 0, size, path)))
       all.push_back(std::move(*listed));
   }
   return all;

@@ -9,7 +9,7 @@
 
 namespace tocsin::snapshot::files {
 
-struct ListedFolder {
+struct NotedFolder {
   std::string path;
   std::vector<std::uint64_t> name_hashes;  // Sorted.
   std::int64_t time_ns = 0;                // Of the stop, by the journal's file system.
@@ -24,6 +24,6 @@ void note_names_in(const std::set<std::string>& folders, const std::string& jour
                    const std::string& writer, std::int64_t time_ns);
 void remove_lists_of(const std::set<std::string>& folders, const std::string& journal);
 // Throws Error.
-[[nodiscard]] std::vector<ListedFolder> read_listed_folders(const std::string& journal);
+[[nodiscard]] std::vector<NotedFolder> read_noted_folders(const std::string& journal);
 
 }  // namespace tocsin::snapshot::files
