@@ -26,3 +26,25 @@ def test_a_symbolic_link_loses_one_of_its_two_names(new_cluster, folder):
     cluster[0].shell("rm one; test $(stat -c %h two) = 1; rm two")
     cluster.roll_back(1)
     assert (folder / "one").lstat().st_ino == (folder / "two").lstat().st_ino
+
+
+@pytest.mark.parametrize("change", ["true", "echo more >>one"], ids=["unchanged", "written"])
+def test_an_open_file_that_loses_all_its_names_comes_back_as_one_file(new_cluster, folder, change):
+    cluster = new_cluster(2)
+    cluster[0].shell("seq 9 >one; ln one two; ln one three")
+    cluster.cut(1)
+    before = tree(folder, times=True)
+    with open(folder / "three"):
+        cluster[0].shell(f"{change}; rm one two")
+        cluster[1].shell("rm three")
+        cluster.roll_back(1)
+    assert tree(folder, times=True) == before and cluster.end_run() == {}
+
+
+def test_a_symbolic_link_comes_back_as_a_twin_of_its_ignored_name(new_cluster, folder):
+    cluster = new_cluster(ignored=[folder / "box"])
+    cluster[0].shell("mkdir box; ln -s nowhere one; ln -P one box/two")
+    cluster.cut(1)
+    cluster[0].shell("rm one")
+    cluster.roll_back(1)
+    assert (folder / "one").lstat().st_ino == (folder / "box/two").lstat().st_ino

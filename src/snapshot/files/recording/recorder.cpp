@@ -370,7 +370,7 @@ void Recorder::keep_file(const Target& target, Removed& removed, Call& call) {
   if (!status.is_regular() && status.links > 1) {
     const std::optional<std::string> twin = find_twin(status.id, removed.path);
     if (twin && !journals_.is_ignored(*twin)) removed.kept = twin;
-    return;
+    if (removed.kept) return;
   }
   if (status.is_regular() && status.links == 1 &&
       should_copy_removed(target, locked_.contains(status.id)))

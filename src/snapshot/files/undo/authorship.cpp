@@ -152,14 +152,14 @@ bool Authorship::is_between_writes(const Step& step) const {
   });
 }
 
-bool Authorship::is_being_restored(const Status& status) const {
-  return std::ranges::any_of(history_.interruptions, [&](const History::Interruption& undo) {
+bool is_being_restored(const History& history, const Status& status) {
+  return std::ranges::any_of(history.interruptions, [&](const History::Interruption& undo) {
     return undo.restoring.contains(status.id.inode);
   });
 }
 
 bool Authorship::is_fully_recorded(const File& file, const Status& status) const {
-  if (file.is_untracked || file.bursts.empty() || is_being_restored(status)) return false;
+  if (file.is_untracked || file.bursts.empty() || is_being_restored(history_, status)) return false;
   std::map<std::size_t, bool> is_final_by_log;
   for (const Logged* logged : logged_for(file)) {
     if (!logged->writes.is_exact) return false;
@@ -207,7 +207,7 @@ bool Authorship::was_resized_by_others(const File& file,
   // The job saves old bytes before it cuts them off.
   const std::uint64_t least =
       file.is_old ? std::min(burst_of(file.bursts.front()).before.size, file.first_saved) : 0;
-  if (status) return status->stamp.size < least && !is_being_restored(*status);
+  if (status) return status->stamp.size < least && !is_being_restored(history_, *status);
 
   const bool is_private =
       has_one_writer(history_, file) && std::ranges::none_of(file.bursts, [](const Step* step) {

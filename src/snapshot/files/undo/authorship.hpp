@@ -16,6 +16,9 @@
 
 namespace tocsin::snapshot::files {
 
+// Whether an interrupted undo of `history` has changed the contents of that file.
+[[nodiscard]] bool is_being_restored(const History& history, const Status& status);
+
 // Members throw Error.
 class Authorship {
  public:
@@ -59,7 +62,6 @@ class Authorship {
 
   [[nodiscard]] std::vector<const Logged*> logged_for(const File& file) const;
   [[nodiscard]] bool is_fully_recorded(const File& file, const Status& status) const;
-  [[nodiscard]] bool is_being_restored(const Status& status) const;
 
   const History& history_;
   std::multimap<std::uint64_t, Logged> by_inode_;

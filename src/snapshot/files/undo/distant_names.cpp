@@ -17,12 +17,15 @@ bool leads_to(const std::string& path, const Sighting& seen) {
 
 }  // namespace
 
-std::optional<std::string> DistantNames::find(const History::Step& step, const Removed& removed) {
-  const Sighting& seen = removed.seen;
+std::optional<std::string> DistantNames::find(const History::Step& step, const Removed& removed,
+                                              FileKey file) {
+  Sighting seen = removed.seen;
+  seen.inode = file.inode;
+  seen.born_ns = file.born_ns;
   if (leads_to(removed.path, seen)) return removed.path;  // The call never ran.
   const FileId id{status_of(parent_of(removed.path)).value_or(Status()).id.device, seen.inode};
   if (recorded_.empty()) read_records();
-  for (auto [each, end] = recorded_.equal_range(seen.inode); each != end; ++each) {
+  for (auto [each, end] = recorded_.equal_range(removed.seen.inode); each != end; ++each) {
     if (leads_to(each->second, seen)) return each->second;
   }
   // Any other name of a new file is somebody else's, who has kept it so. It must not go back.

@@ -17,7 +17,9 @@ class DistantNames {
   // For a removal that is about to be undone, with a spare copy and no other name in its record.
   // Returns a name of the same file, or empty if the copy will do. Throws Error if it will not,
   // since the job's writes have to be undone on the original.
-  [[nodiscard]] std::optional<std::string> find(const History::Step& step, const Removed& removed);
+  // `file` is the removed one, or the one that the undo has made in its place.
+  [[nodiscard]] std::optional<std::string> find(const History::Step& step, const Removed& removed,
+                                                FileKey file);
 
  private:
   void read_records();

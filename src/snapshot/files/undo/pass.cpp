@@ -216,15 +216,18 @@ void Pass::undo_time(const Step& step, OldTime old) {
 void Pass::undo_removal(const Step& step, Removed removed) {
   if (removed.kept) removed.kept = journal_.reach(*removed.kept);
   if (removed.spare) removed.spare = journal_.reach(*removed.spare);
+  const FileKey original{removed.seen.inode, removed.seen.born_ns};
+  const FileKey current = successors_.contains(original) ? successors_.at(original) : original;
   if (step.spares_twin && !removed.kept) {
-    removed.kept = distant_names_.find(step, removed).value_or(*removed.spare);
+    removed.kept = distant_names_.find(step, removed, current).value_or(*removed.spare);
   }
   if (step.spares_twin && removed.kept != removed.spare) {
     // The job's own writes are undone through either name, so both have to lead to one file. The
     // audit has then seen to it that the twin is that file.
     const std::optional<Status> twin = reachable_status_of(*removed.kept);
-    const bool has_other_number = twin && twin->id.inode != removed.seen.inode &&
-                                  !history_.is_networked && !history_.is_of_earlier_job(step);
+    const bool has_other_number = twin && twin->id.inode != current.inode &&
+                                  !is_being_restored(history_, *twin) && !history_.is_networked &&
+                                  !history_.is_of_earlier_job(step);
     const bool is_same =
         twin && twin->is_regular() &&
         (step.removes_written || (twin->stamp == removed.seen.stamp && !has_other_number));
@@ -245,6 +248,9 @@ void Pass::undo_removal(const Step& step, Removed removed) {
     if (removed.seen.has_other_names) throw;
     copy_back(step, removed);
   }
+  if (const auto made =
+          S_ISREG(removed.seen.mode) && !removed.kept ? Place(removed.path).status() : std::nullopt)
+    successors_[original] = {made->id.inode, made->born_ns};
   renewals_.on_restored(removed.path, removed.seen.inode);
   renewals_.on_touched(removed.path, removed.seen);
 }

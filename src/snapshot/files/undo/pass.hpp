@@ -62,6 +62,7 @@ class Pass {
   std::set<FileId> kept_by_others_;
   IsIgnored is_ignored_;
   std::set<FileKey> made_ignored_;
+  std::map<FileKey, FileKey> successors_;  // Of the removed files that this undo has made anew.
   std::pair<std::size_t, std::uint64_t> exchange_;  // The log and the call of the last one.
   RemovalBin bin_{journal_};                        // Before `progress_`, which checks the fence.
   ProgressLog progress_;
