@@ -123,3 +123,15 @@ def test_the_jobs_own_new_file_is_removed_whoever_has_moved_it(cluster, folder, 
     cluster[mover].shell(f"{taking}; rmdir box/*; echo more >>run/part")
     cluster.roll_back(0)
     assert os.listdir(folder / "run") == os.listdir(folder / "box") == []
+
+
+@pytest.mark.parametrize("sealing", ["chmod 555 box/day/sub", "chmod -R a-w box/day"])
+def test_a_folder_that_has_been_made_read_only_there_comes_back(new_cluster, folder, sealing):
+    as_user = ["setpriv", "--bounding-set", "-dac_override,-fowner"] if os.geteuid() == 0 else []
+    cluster = new_cluster(ignored=[folder / "box"], enter=as_user)
+    cluster[0].shell("mkdir -p box run/day/sub; echo 42 >run/day/sub/a")
+    cluster.cut(1)
+    before = tree(folder / "run", times=True)
+    cluster[0].shell(f"mv run/day box; mkdir box/day/sub/new; printf ok >box/day/sub/new/done; {sealing}")
+    cluster.roll_back(1)
+    assert tree(folder / "run", times=True) == before and list(cluster.end_run().values()) == [b"ok"]

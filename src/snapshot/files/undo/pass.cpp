@@ -271,13 +271,26 @@ bool Pass::prepare_return(const Step& step, const Renamed& renamed) {
     undo_removal(step, departure->as_removal());
     return false;
   }
+  // The departure's records give each folder its old mode afterwards.
+  const auto make_writable = [&](const std::string& folder) {
+    const Place place(folder);
+    const Descriptor handle = place.handle();
+    const mode_t mode = status_through(handle.get(), folder).attributes.mode;
+    if (!S_ISDIR(mode) || ::access(place.c_str(), W_OK) == 0) return;
+    progress_.by_path(
+        folder, [&] { ::chmod(path_through(handle.get()).c_str(), (mode & ALLPERMS) | S_IWUSR); });
+  };
   for (const std::string& path : departure->find_additions()) {
     // A part that was ignored under its old name too has no records.
     if (is_ignored_(renamed.path + path.substr(renamed.to.size()))) continue;
+    make_writable(parent_of(path));
     rescue_.before_removal(Step(), path);
     progress_.by_path(path, [&] { checked(std::remove(Place(path).c_str()), "remove " + path); });
   }
-  if (S_ISDIR(renamed.seen.mode)) reverse(OldTime{renamed.to, renamed.seen});
+  if (S_ISDIR(renamed.seen.mode)) {
+    make_writable(renamed.to);  // A rename changes its entry "..".
+    reverse(OldTime{renamed.to, renamed.seen});
+  }
   return true;
 }
 
