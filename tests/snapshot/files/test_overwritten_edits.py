@@ -45,3 +45,16 @@ def test_an_order_that_another_node_has_taken_is_kept(cluster, folder):
     cluster[1].shell(": >orders")
     cluster.roll_back(0)
     assert cluster.end_run() == {folder / "orders": b"stop at noon"}
+
+
+@pytest.mark.parametrize("turns", [
+    ["printf 'head step 1' >state", "(printf head; printf ' step 2') >state"],
+    ["printf 'head step 1 of 9' >state; printf 'head step 2' 1<>state", "(printf head; printf ' step 3') >state"],
+    [f"printf {tasks} >state" for tasks in ("abcd", "abc", "ab", "a")],
+], ids=["same header", "same header after a write in place", "shrinking list"])
+def test_nothing_is_kept_if_a_write_repeats_the_start_of_an_earlier_one(cluster, turns):
+    (cluster.disk / "state").write_text("0123456789" * 2)
+    for turn, command in enumerate(turns):
+        cluster[turn % 2].shell(command)
+    cluster.roll_back(0)
+    assert cluster.end_run() == {}

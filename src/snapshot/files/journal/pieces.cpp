@@ -127,6 +127,12 @@ struct PieceMatcher::Piece {
     const ByteView bytes = block.subspan(begin, size);
     return hash ? checksum(bytes) == *hash : std::ranges::all_of(bytes, is_zero);
   }
+
+  void put_displaced_into(std::span<std::byte> block) const {
+    const std::span place = block.subspan(begin, size);
+    std::ranges::fill(place, std::byte{});
+    std::copy_n(displaced.begin(), std::min(displaced.size(), size), place.begin());
+  }
 };
 
 PieceMatcher::PieceMatcher(int file, std::vector<const Written*> writes)
@@ -174,10 +180,7 @@ void PieceMatcher::match_block(MatchedBlock& block, bool is_exhaustive) {
     // A byte that is not proven yet has never been replaced in `earlier_`.
     block.proven |= covered;
     tally.has_proved = tally.has_proved || covered.any();
-    const std::span place = std::span(earlier_).subspan(piece.begin, piece.size);
-    std::ranges::fill(place, std::byte{});
-    std::copy_n(piece.displaced.begin(), std::min(piece.displaced.size(), piece.size),
-                place.begin());
+    piece.put_displaced_into(earlier_);
   };
   bool has_advanced = true;
   for (std::size_t tries = 0; std::exchange(has_advanced, false) && tries <= retries_max;
@@ -187,6 +190,18 @@ void PieceMatcher::match_block(MatchedBlock& block, bool is_exhaustive) {
       take_back(piece);
       if (block.proven == present && !is_exhaustive) return;
       has_advanced = true;
+    }
+  }
+
+  // The block may be from before some of the writes. One of those may repeat a part of an older
+  // piece after a truncation, and its zeros have then spoiled that piece. So try without them.
+  if (!is_exhaustive) {
+    earlier_.assign(block.bytes.begin(), block.bytes.end());
+    earlier_.resize(piece_size_max);
+    for (const Piece& piece : pieces) {
+      if (!piece.hash || !piece.matches(earlier_)) continue;
+      block.proven |= mask_of(piece.begin, piece.size) & present;
+      if (!piece.displaced.empty()) piece.put_displaced_into(earlier_);
     }
   }
 
