@@ -101,9 +101,12 @@ struct Welcome {
   // The flood brings these too, but maybe later. They name the job's undo records and its code,
   // which a host must know before it runs ranks.
   std::vector<protocol::Announcement> announcements;
-  std::uint64_t run = 0;  // Of a protected job. See protect/stamps.hpp.
+  std::uint64_t run = 0;     // Of a protected job. See protect/stamps.hpp.
+  bool shares_home = false;  // Of a protected job. See snapshot::files::Join.
 
-  static auto fields(auto& self) { return std::tie(self.briefing, self.announcements, self.run); }
+  static auto fields(auto& self) {
+    return std::tie(self.briefing, self.announcements, self.run, self.shares_home);
+  }
 };
 
 using AgentMessage =

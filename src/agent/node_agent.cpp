@@ -577,8 +577,7 @@ void NodeAgent::on_home_failed(const snapshot::files::HomeFailed& failed) {
   const NodeId next = node_at((index_of(self) + 1) % context_.settings.nodes.size());
   if (is_over() || context_.first_live_node(next) == self) return;
   protection_->files().ignore_answers();
-  leave({1, fmt::format("{} has left the job, since its disk has failed: {}", describe_self(),
-                        failed.reason)});
+  leave({1, fmt::format("{} has left the job, since {}", describe_self(), failed.reason)});
 }
 
 bool NodeAgent::may_exit() {

@@ -52,6 +52,8 @@ class Attempt final : Process::Observer {
 
   // This host cannot run its ranks. Ends the attempt, or the job if no other host would do better.
   void on_unfit(const std::string& reason);
+  // Only the first of those. False if no other host can be tried.
+  [[nodiscard]] bool move_first_ranks(const std::string& cause);
   void kill();
 
   // Calls `done`, unless the job has to stop, once what was printed so far has left this machine.
@@ -111,8 +113,7 @@ class Attempt final : Process::Observer {
   void refuse_shadowing_scripts();
   void on_start_failure(const LocalProcesses::StartFailure& failure);
   void go_round_or_stop(const LocalProcesses::StartFailure& failure, bool is_spawn);
-  // These two return false if no other host can be tried.
-  [[nodiscard]] bool move_first_ranks(const std::string& cause);
+  // False if no other host can be tried.
   [[nodiscard]] bool move_replacements(const std::string& cause);
   void stop_for_host(const std::string& error);
   void on_code_loaded(Process& process, const board::CodeLoaded& loaded);

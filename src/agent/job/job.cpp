@@ -62,7 +62,8 @@ void Job::post_newcomer_count() {
 }
 
 void Job::brief(NodeId newcomer, const protocol::Recovery::Briefing& briefing) {
-  Welcome welcome{.briefing = briefing, .run = rollback_ != nullptr ? rollback_->run() : 0};
+  Welcome welcome{.briefing = briefing};
+  if (rollback_ != nullptr) rollback_->describe_run(welcome);
   for (protocol::Fact& fact : context_.node.facts()) {
     if (auto* known = std::get_if<protocol::Announcement>(&fact))
       welcome.announcements.push_back(std::move(*known));
@@ -71,7 +72,7 @@ void Job::brief(NodeId newcomer, const protocol::Recovery::Briefing& briefing) {
 }
 
 void Job::on_welcome(const Welcome& welcome) {
-  if (rollback_ != nullptr && !recovery_.knows_plan()) rollback_->join_run(welcome.run);
+  if (rollback_ != nullptr && !recovery_.knows_plan()) rollback_->join_run(welcome);
   recovery_.on_briefing(welcome.briefing);
 }
 
@@ -219,6 +220,9 @@ void Job::begin_rollback_phase(Phase phase) {
         return recovery_.on_phase_done(generation, phase);
       case PhaseResult::Kind::unfit:
         return attempt_->on_unfit(result.reason);
+      case PhaseResult::Kind::unfit_for_files:
+        if (attempt_->move_first_ranks(result.reason)) return;
+        [[fallthrough]];
       case PhaseResult::Kind::fatal:
         return attempt_->attribution().stop({1, result.reason});
     }

@@ -10,12 +10,14 @@
 namespace tocsin::agent {
 
 class Attempt;
+struct Welcome;
 
 struct PhaseResult {
   enum class Kind : std::uint8_t {
     ok,
-    unfit,  // This host cannot run its ranks, but another might.
-    fatal,  // The job cannot go on.
+    unfit,            // This host cannot run its ranks, but another might.
+    unfit_for_files,  // The same, but if no host can, the job fails as for `fatal`.
+    fatal,            // The job cannot go on.
   };
   Kind kind = Kind::ok;
   std::string reason;  // For the user.
@@ -38,9 +40,9 @@ class Rollback {
   virtual void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
                      std::function<void(PhaseResult)> done) = 0;
   virtual void resume(const protocol::Plan& plan, Attempt& attempt) = 0;
-  // The first stamp of this run of the job, which a node that joins must be told.
-  [[nodiscard]] virtual std::uint64_t run() const = 0;
-  virtual void join_run(std::uint64_t run) = 0;
+  // Adds what a node that joins must be told of this run of the job.
+  virtual void describe_run(Welcome& welcome) const = 0;
+  virtual void join_run(const Welcome& welcome) = 0;
   // Whether this host has ended the generation in order to hand logical nodes to idle hosts.
   [[nodiscard]] virtual bool hands_over_ranks() const = 0;
   [[nodiscard]] virtual std::optional<protocol::Recovery::Room> room() const = 0;

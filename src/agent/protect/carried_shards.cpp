@@ -47,7 +47,6 @@ void CarriedShards::cancel() {
   services_.files.carry({Action::cancel}, lifetime_, [this](const files::Answer& answer) {
     answer_.error = answer.error;
     answer_.manifest = answer.manifest;
-    answer_.bare_entries = answer.bare_entries;
     done_(answer_);
   });
 }

@@ -30,7 +30,7 @@ files::Settings files_settings(const AgentSettings& settings) {
   if (settings.stall_timeout) grace_ms = *settings.stall_timeout / 1ms;
   return {.job = settings.job,
           .host = settings.self,
-          .host_count = settings.nodes.size(),
+          .founder_count = settings.founder_count(),
           .journal = kept.empty() ? files::journal_in(folder, settings.job, key)
                                   : settings.protect->journal,
           .checkpoint_folder = kept,
@@ -107,20 +107,25 @@ void FileRollback::sync(const Lifetime& caller, Handler done) {
   ask(files::Sync{}, caller, std::move(done));
 }
 
+std::vector<NodeId> FileRollback::other_live_hosts() const {
+  std::vector<NodeId> hosts;
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
+    const NodeId node = node_at(index);
+    if (node != context_.settings.self && !context_.node.is_evicted(node)) hosts.push_back(node);
+  }
+  return hosts;
+}
+
 void FileRollback::check_departure(files::CheckDeparture check, const Lifetime& caller,
                                    Handler done) {
-  for (std::size_t index = 0; check.is_leaving && index < context_.settings.nodes.size(); ++index) {
-    const NodeId node = node_at(index);
-    if (node != context_.settings.self && !context_.node.is_evicted(node))
-      check.staying.push_back(node);
-  }
+  if (check.is_leaving) check.staying = other_live_hosts();
   ask(check,
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
 }
 
 void FileRollback::check_arrival(const std::vector<NodeNotes>& notes, const Lifetime& caller,
                                  Handler done) {
-  files::CheckArrival check{{}, notes.front().held_paths, notes.front().bare_entries};
+  files::CheckArrival check{{}, notes.front().held_paths, other_live_hosts()};
   for (const NodeNotes& each : notes) check.records.push_back(each.record);
   ask(check,
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
@@ -141,11 +146,9 @@ void FileRollback::quiesce(const protocol::Plan& plan, const Lifetime& caller, H
   hosts_ = plan.hosts;
   shared_.reset();
   if (plan.generation > 0 && plan.hosts.size() > 1) shared_.emplace(context_, plan);
-  files::Quiesce quiesce{plan.version};
-  for (const protocol::Placement::Block& block : plan.placement.blocks()) {
-    if (block.host == context_.settings.self)
-      quiesce.blocks.push_back({block.node, block.first_rank});
-  }
+  files::Quiesce quiesce{.version = plan.version, .hosts = plan.hosts};
+  for (const protocol::Placement::Block& block : plan.placement.blocks())
+    quiesce.blocks.push_back({block.node, block.first_rank, block.host});
   ask(quiesce, [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
     if (shared_) shared_->vote_on_size(answer.log_bytes);
     if (answer.entries.empty()) return done(error_of(answer));
@@ -171,7 +174,10 @@ void FileRollback::expect(const std::vector<NodeNotes>& notes, const protocol::P
   std::set<NodeId> hosts_taken_over;
   for (const NodeNotes& each : notes) {
     std::ranges::copy(each.record.made_names, std::back_inserter(expect.made_names));
-    if (!refresh_.runs_any_of({each.record.node})) continue;
+    if (!refresh_.runs_any_of({each.record.node})) {
+      expect.of_other_nodes.push_back(each.record.local);
+      continue;
+    }
     hosts_taken_over.insert(each.host);
     expect.records.push_back(each.record);
   }
@@ -181,7 +187,6 @@ void FileRollback::expect(const std::vector<NodeNotes>& notes, const protocol::P
     const bool runs_here = hosts_taken_over.contains(host.host);
     if (runs_here && host.job == context_.settings.job && !host.manifest.empty())
       refresh_.manifests.push_back(host.manifest);
-    if (runs_here) std::ranges::copy(host.bare_entries, std::back_inserter(refresh_.bare_entries));
     if (host.states.empty()) continue;
     (runs_here ? refresh_.outputs : refresh_.other_outputs).push_back(host.states);
     refresh_.resumes = host.job != context_.settings.job;
@@ -242,8 +247,22 @@ files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver)
   return undo;
 }
 
-void FileRollback::refresh(const Lifetime& caller, Handler done) {
-  ask(std::exchange(refresh_, {}), caller, std::move(done));
+void FileRollback::refresh(const Lifetime& caller, std::function<void(PhaseResult)> done) {
+  ask(std::exchange(refresh_, {}),
+      [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
+        using enum PhaseResult::Kind;
+        shares_home_ |= answer.shares_home;
+        done(PhaseResult{answer.error.empty()   ? ok
+                         : answer.is_host_unfit ? unfit_for_files
+                                                : fatal,
+                         error_of(answer)});
+      });
+}
+
+void FileRollback::join(bool shares_home) {
+  shares_home_ = shares_home;
+  on_ranks_running();
+  ask(files::Join{shares_home}, [](const files::Answer&) {});
 }
 
 void FileRollback::on_eviction(const protocol::Eviction& eviction) {

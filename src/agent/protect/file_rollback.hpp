@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "agent/context.hpp"
+#include "agent/job/rollback.hpp"
 #include "agent/protect/journal_exchange.hpp"
 #include "agent/protect/node_notes.hpp"
 #include "agent/protect/shared_undo.hpp"
@@ -63,7 +64,11 @@ class FileRollback {
   void foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
-  void refresh(const Lifetime& caller, Handler done);
+  void refresh(const Lifetime& caller, std::function<void(PhaseResult)> done);
+
+  // What a node that joins is told, and does with that. See snapshot::files::Join.
+  [[nodiscard]] bool shares_home() const { return shares_home_; }
+  void join(bool shares_home);
 
   [[nodiscard]] JournalExchange& journals() { return journals_; }
   void on_new_journal(const snapshot::files::NewJournal& made);
@@ -76,6 +81,7 @@ class FileRollback {
   void on_receipt(NodeId from, const UndoReceipt& receipt);
 
  private:
+  [[nodiscard]] std::vector<NodeId> other_live_hosts() const;
   [[nodiscard]] snapshot::files::Undo describe_undo(const protocol::Plan& plan, JobId saver);
   void ask(const snapshot::files::Request& request, const Lifetime& caller, Handler done);
   void ask(const snapshot::files::Request& request,
@@ -91,6 +97,7 @@ class FileRollback {
   std::uint64_t forgotten_before_ = 0;
   std::uint64_t carried_bytes_ = 0;
   bool ignores_answers_ = false;
+  bool shares_home_ = false;
   bool is_starting_ = true;
   bool drops_records_ = false;
   Lifetime lifetime_;

@@ -61,6 +61,7 @@ void HostRestore::fetch_notes_of(const Roster& roster) {
   }
   const auto on_expected = [this, roster](const snapshot::files::Answer& answer) {
     if (!answer.error.empty()) return give_up_version(answer.error);
+    may_lack_files_ = answer.has_other_disks && version_.job == services_.context.settings.job;
     carried_.fetch(answer.carried, version_, roster, [this](const std::string& error) {
       error.empty() ? count_down() : give_up_version(error);
     });
@@ -204,7 +205,10 @@ void HostRestore::on_report(ProcessId process, const CheckpointMessage& report, 
   } else if (report.kind == Kind::damaged && !std::exchange(parts_.at(process).was_damaged, true)) {
     fetch_image(process, [this, process] { send_image(process); });
   } else {
-    fail({report.kind == Kind::refused ? PhaseResult::Kind::fatal : PhaseResult::Kind::unfit,
+    using enum PhaseResult::Kind;
+    fail({report.kind != Kind::refused ? unfit
+          : may_lack_files_            ? unfit_for_files
+                                       : fatal,
           fmt::format("{} cannot be restored: {}", name_process(process, placement()),
                       report.text())});
   }

@@ -72,6 +72,7 @@ class HostRestore {
   board::CheckpointMessage::Kind order_{};  // That goes with the images.
   Handler done_;                            // Of the step that is under way.
   std::size_t unfinished_ = 0;              // How many things that step still waits for.
+  bool may_lack_files_ = false;  // Some ranks have come from a host with other local disks.
   std::size_t shared_count_ = 0;
   Lifetime lifetime_;
 };

@@ -176,7 +176,6 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
                            .host = services_.context.settings.self,
                            .states = answer.outputs,
                            .manifest = answer.manifest,
-                           .bare_entries = answer.bare_entries,
                            .held_paths = answer.held_paths};
                  shared_nameless_file_ = answer.shared_nameless_file;
                  count_down_or_fail(answer.error);

@@ -21,14 +21,13 @@ struct NodeNotes {
   snapshot::files::NodeRecord record;
   // The fields below describe the host that ran the node, so its nodes all have the same values.
   NodeId host{};
-  Bytes states;    // See snapshot/files/recording/output_states.hpp.
-  Bytes manifest;  // See snapshot/files/recording/outputs.hpp.
-  std::vector<snapshot::files::BareEntry> bare_entries;
+  Bytes states;                         // See snapshot/files/recording/output_states.hpp.
+  Bytes manifest;                       // See snapshot/files/recording/outputs.hpp.
   std::vector<std::string> held_paths;  // Only of a host that is about to leave.
 
   static auto fields(auto& self) {
     return std::tie(self.format, self.job, self.record, self.host, self.states, self.manifest,
-                    self.bare_entries, self.held_paths);
+                    self.held_paths);
   }
 };
 

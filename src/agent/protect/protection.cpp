@@ -98,12 +98,17 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
   });
 }
 
+void Protection::describe_run(Welcome& welcome) const {
+  welcome.run = run_.value_or(0);
+  welcome.shares_home = files_.shares_home();
+}
+
 // A node is welcomed only once the job has run, so all checks of a resume are over.
-void Protection::join_run(std::uint64_t run) {
-  run_ = run;
+void Protection::join_run(const Welcome& welcome) {
+  run_ = welcome.run;
   has_just_joined_ = has_undone_ = true;
   interval_.on_joined();
-  files_.on_ranks_running();
+  files_.join(welcome.shares_home);
   // This signs the journals, by which a host that is to give up ranks sees that we reach its files.
   files_.check_departure({}, lifetime_, [this](const std::string&) { demands().begin_voting(); });
   if (has_checkpoint_folder(context_.settings))
@@ -116,15 +121,15 @@ void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt
   if (plan.before_overfilling) return room_.wait_for_host(attempt);
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
   if (phase == Phase::undo) return undo(plan, done);
-  files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
-                   Program& program = current_->attempt.local_processes().program();
-                   const auto finish = current_->lifetime.guard([done] { done({}); });
-                   if (!current_->restore) return program.rewind_inherited_files(finish);
-                   current_->restore->restore([&program, done, finish](const PhaseResult& result) {
-                     result.kind == PhaseResult::Kind::ok ? program.note_restored_offsets(finish)
-                                                          : done(result);
-                   });
-                 }));
+  files_.refresh(current_->lifetime, [this, done](const PhaseResult& refreshed) {
+    if (refreshed.kind != PhaseResult::Kind::ok) return done(refreshed);
+    Program& program = current_->attempt.local_processes().program();
+    const auto finish = current_->lifetime.guard([done] { done({}); });
+    if (!current_->restore) return program.rewind_inherited_files(finish);
+    current_->restore->restore([&program, done, finish](const PhaseResult& result) {
+      result.kind == PhaseResult::Kind::ok ? program.note_restored_offsets(finish) : done(result);
+    });
+  });
 }
 
 void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,

@@ -29,8 +29,8 @@ class Protection final : public Rollback {
              std::function<void(PhaseResult)> done) override;
   void resume(const protocol::Plan& plan, Attempt& attempt) override;
   [[nodiscard]] bool secure_results() override;
-  [[nodiscard]] std::uint64_t run() const override { return run_.value_or(0); }
-  void join_run(std::uint64_t run) override;
+  void describe_run(Welcome& welcome) const override;
+  void join_run(const Welcome& welcome) override;
   [[nodiscard]] std::optional<protocol::Recovery::Room> room() const override {
     return room_.statement();
   }

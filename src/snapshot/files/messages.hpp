@@ -23,7 +23,7 @@ namespace tocsin::snapshot::files {
 struct Settings {
   JobId job{};
   NodeId host{};
-  std::size_t host_count = 1;
+  std::size_t founder_count = 1;  // The hosts that the job began with.
   // The absolute path of the journal: the same folder on every node, if they share one.
   std::string journal;
   std::string checkpoint_folder;     // Absolute, or empty.
@@ -39,7 +39,7 @@ struct Settings {
       inherited;  // The descriptors of the regular files that mpiexec was started with.
 
   static auto fields(auto& self) {
-    return std::tie(self.job, self.host, self.host_count, self.journal, self.checkpoint_folder,
+    return std::tie(self.job, self.host, self.founder_count, self.journal, self.checkpoint_folder,
                     self.naming_key, self.durable, self.drops_sigterm, self.ignored, self.same,
                     self.grace_ms, self.room_patience_ms, self.inherited);
   }
@@ -93,8 +93,7 @@ struct CarriedSize {
 struct Carry {
   enum class Action : std::uint8_t {
     fill,    // After the cut, and before any rank runs. It fails if the shard cannot be written.
-    cancel,  // Then, with no shard: nothing is carried. The answer has a new manifest and bare
-             // entries.
+    cancel,  // Then, with no shard: no regular file is carried. The answer has a new manifest.
     take,    // After Expect. It fails if the shard is damaged.
   };
 
@@ -103,19 +102,6 @@ struct Carry {
   std::shared_ptr<Descriptor> shard;  // It travels beside the message.
 
   static auto fields(auto& self) { return std::tie(self.action, self.node); }
-};
-
-// A folder, a symbolic link or a named pipe (recording/bare_entries.hpp).
-struct BareEntry {
-  std::string journal;
-  std::string writer;
-  std::string path;
-  std::uint32_t mode = 0;  // With the type.
-  std::string target;
-
-  static auto fields(auto& self) {
-    return std::tie(self.journal, self.writer, self.path, self.mode, self.target);
-  }
 };
 
 // Follows a cut that precedes a departure, on every node. On the one that is leaving it fails,
@@ -135,11 +121,9 @@ struct CheckDeparture {
 struct CheckArrival {
   std::vector<NodeRecord> records;
   std::vector<std::string> held_paths;  // Its processes' working folders and open files.
-  std::vector<BareEntry> bare_entries;  // This node may have to make them again.
+  std::vector<NodeId> others;           // The live hosts, but for this one.
 
-  static auto fields(auto& self) {
-    return std::tie(self.records, self.held_paths, self.bare_entries);
-  }
+  static auto fields(auto& self) { return std::tie(self.records, self.held_paths, self.others); }
 };
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
@@ -164,14 +148,16 @@ struct Quiesce {
   struct Block {
     NodeId node{};
     std::uint32_t first_rank = 0;
+    NodeId host{};  // Where it is to run.
 
-    static auto fields(auto& self) { return std::tie(self.node, self.first_rank); }
+    static auto fields(auto& self) { return std::tie(self.node, self.first_rank, self.host); }
   };
 
   std::uint64_t version = 0;
-  std::vector<Block> blocks;  // The logical nodes that are to run here, in order of rank.
+  std::vector<Block> blocks;  // All logical nodes, in order of rank.
+  std::vector<NodeId> hosts;  // All that take part in the rollback.
 
-  static auto fields(auto& self) { return std::tie(self.version, self.blocks); }
+  static auto fields(auto& self) { return std::tie(self.version, self.blocks, self.hosts); }
 };
 
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the
@@ -234,10 +220,9 @@ struct Refresh {
   // of the rest.
   std::vector<Bytes> outputs;
   std::vector<Bytes> other_outputs;
-  std::vector<Bytes> manifests;         // Of the first, if the version is this job's.
-  std::vector<BareEntry> bare_entries;  // Of the first.
-  bool resumes = false;       // The version is an earlier job's, so its files are checked.
-  std::vector<NodeId> nodes;  // The logical ones that now run here.
+  std::vector<Bytes> manifests;  // Of the first, if the version is this job's.
+  bool resumes = false;          // The version is an earlier job's, so its files are checked.
+  std::vector<NodeId> nodes;     // The logical ones that now run here.
 
   [[nodiscard]] bool has_outputs() const { return !outputs.empty() || !other_outputs.empty(); }
   [[nodiscard]] bool runs_any_of(const std::vector<NodeId>& some) const {
@@ -245,8 +230,7 @@ struct Refresh {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.outputs, self.other_outputs, self.manifests, self.bare_entries,
-                    self.resumes, self.nodes);
+    return std::tie(self.outputs, self.other_outputs, self.manifests, self.resumes, self.nodes);
   }
 };
 
@@ -266,8 +250,11 @@ struct Expect {
   // At a resume: the Refresh to come, and the `made_names` of all nodes' records.
   std::optional<Refresh> resumed;
   std::vector<MadeName> made_names;
+  std::vector<LocalEntries> of_other_nodes;  // Only at a resume.
 
-  static auto fields(auto& self) { return std::tie(self.records, self.resumed, self.made_names); }
+  static auto fields(auto& self) {
+    return std::tie(self.records, self.resumed, self.made_names, self.of_other_nodes);
+  }
 };
 
 // Fails, naming an input, if the processes must not go on with the files that are there now
@@ -276,6 +263,14 @@ struct CheckInputs {
   bool is_before_undo = false;
 
   static auto fields(auto& self) { return std::tie(self.is_before_undo); }
+};
+
+// The first request on a host that has joined a running job. If the job's hosts share a home
+// journal and this one has another, a HomeFailed comes before the answer.
+struct Join {
+  bool shares_home = false;
+
+  static auto fields(auto& self) { return std::tie(self.shares_home); }
 };
 
 // Adds another host's journals to this one's list.
@@ -319,9 +314,10 @@ struct SampleStacks {
   static auto fields(auto& self) { return std::tie(self.pids); }
 };
 
-using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave,
-                             Finish, CheckDeparture, CheckArrival, Foresee, ListKept, ReadInputs,
-                             TakeRecords, Expect, CheckInputs, SampleStacks, ShareUndo, Carry>;
+using Request =
+    std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave, Finish,
+                 CheckDeparture, CheckArrival, Foresee, ListKept, ReadInputs, TakeRecords, Expect,
+                 CheckInputs, SampleStacks, ShareUndo, Carry, Join>;
 
 // An unlinked file that one host writes and another has open. No checkpoint can hold that.
 struct SharedNamelessFile {
@@ -345,7 +341,6 @@ struct Answer {
   std::vector<std::string> warnings;
   Bytes manifest;  // Where this node has written.
   Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
-  std::vector<BareEntry> bare_entries;
   std::vector<ListEntry> entries;
   std::optional<SharedNamelessFile> shared_nameless_file;  // To a Cut.
   std::vector<std::string> held_paths;
@@ -353,16 +348,18 @@ struct Answer {
   bool is_host_unfit = false;  // The error is about this host, and another may do.
   bool is_to_forget = false;
   std::optional<ExtraTraps> extra_traps;  // To a Refresh.
+  bool shares_home = false;               // To a Refresh: all hosts have this home journal.
+  bool has_other_disks = false;  // To an Expect: a node had other local disks at the checkpoint.
   std::vector<StackSample> stacks;
   std::uint64_t log_bytes = 0;  // To a Quiesce: the size of this node's logs that are to be undone.
   ShareUndo::Outcome sharing;
   std::vector<CarriedSize> carried;  // To a Cut or an Expect: the shards that the tracer needs.
 
   static auto fields(auto& self) {
-    return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.bare_entries,
-                    self.entries, self.shared_nameless_file, self.held_paths, self.records,
-                    self.is_host_unfit, self.is_to_forget, self.extra_traps, self.stacks,
-                    self.log_bytes, self.sharing, self.carried);
+    return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
+                    self.shared_nameless_file, self.held_paths, self.records, self.is_host_unfit,
+                    self.is_to_forget, self.extra_traps, self.shares_home, self.has_other_disks,
+                    self.stacks, self.log_bytes, self.sharing, self.carried);
   }
 };
 
@@ -405,7 +402,7 @@ struct NewJournal {
 // Comes before an error that would end the job, if this node cannot use its home journal. Other
 // nodes may well be able to go on.
 struct HomeFailed {
-  std::string reason;
+  std::string reason;  // Why the node leaves, for the user.
 
   static auto fields(auto& self) { return std::tie(self.reason); }
 };

@@ -8,7 +8,6 @@
 
 #include "base/mark_file.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
-#include "snapshot/files/recording/bare_entries.hpp"
 #include "snapshot/files/undo/kept_folder.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/image/exempt_paths.hpp"
@@ -62,7 +61,6 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
     if (!left_folders().is_empty()) left_folders().read_notes_of(journal);
   }
   if (cut.precedes_departure) journals_.open_listed();
-  caller_ = 0;
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   if (contents().has_unwatched_mappings()) {
     std::multimap<std::uint64_t, std::string> shared;
@@ -79,18 +77,20 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   inputs_.cut(cut.version, held, may_have_written);
   owned_.prune();
   records_.clear();
-  for (const auto& [node, disks] : residents_.first_disks())
-    owned_.save(records_.emplace_back(NodeRecord{node, disks, residents_.disks()}));
-  std::vector<CarriedSize> carried = outputs_.carried().pack(
-      records_, residents_, std::bind_front(&Outputs::journal_of, &outputs_));
+  for (const auto& [node, disks] : residents_.first_disks()) {
+    NodeRecord& record = records_.emplace_back(NodeRecord{node, disks, residents_.disks()});
+    owned_.save(record);
+    links_.save(record);
+  }
+  std::vector<CarriedSize> carried = carried_.pack(records_);
+  ledger_.on_cut(cut.version, records_);
   for (NodeRecord& record : records_) held_inodes_.save(held, record);
   is_leaving_ = cut.is_leaving;
   return {
       .answer = {.manifest = note_manifest(cut.version),
                  .outputs = save_outputs(cut),
-                 .bare_entries = outputs_.bare_entries(journals_.home().writer()),
                  .shared_nameless_file =
-                     has_other_hosts_
+                     journals_.has_other_hosts()
                          ? nameless_.find_shared(cut.version, tracer_.processes(), journals_)
                          : std::nullopt,
                  .held_paths = cut.is_leaving ? paths_to_find(held) : std::vector<std::string>(),
@@ -100,15 +100,14 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
 NodeFiles::Work NodeFiles::on(const Carry& carry) {
   const int shard = carry.shard ? carry.shard->get() : -1;
   if (carry.action == Carry::Action::take) {
-    outputs_.carried().take(carry.node, shard);
+    reconciler_.take(carry.node, shard);
   } else if (carry.action == Carry::Action::fill) {
     for (NodeRecord& record : records_) {
-      if (record.node == carry.node) outputs_.carried().fill(record, shard);
+      if (record.node == carry.node) fill_shard(record.local.carried, shard);
     }
   } else {
-    outputs_.carried().cancel(records_);
-    return {.answer = {.manifest = note_manifest(last_cut_.value_or(0)),
-                       .bare_entries = outputs_.bare_entries(journals_.home().writer())}};
+    carried_.cancel(records_);
+    return {.answer = {.manifest = note_manifest(last_cut_.value_or(0))}};
   }
   return {};
 }
@@ -122,21 +121,29 @@ Bytes NodeFiles::note_manifest(std::uint64_t version) {
 }
 
 NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
+  const std::string& writer = journals_.home().writer();
+  const auto check_reach = [&](ByteView manifest) {
+    if (const auto file = find_out_of_reach(manifest, journals_, job_, check.staying, writer))
+      throw Error(fmt::format("it holds the only copy of {}", *file));
+  };
   if (!check.is_leaving) {
     journals_.open_listed();
   } else if (!check.version) {
-    check_others_reach(outputs_.manifest(journals_.home().writer()), journals_, job_,
-                       check.staying);
+    check_reach(outputs_.manifest(writer));
   } else if (const auto next = manifests_.upper_bound(*check.version); next != manifests_.begin()) {
-    check_others_reach(std::prev(next)->second, journals_, job_, check.staying);
+    check_reach(std::prev(next)->second);
   }
   return {};
 }
 
 NodeFiles::Work NodeFiles::on(const CheckArrival& check) {
   std::vector<NodeRecord> records = check.records;
-  std::set<std::string> arriving = outputs_.carried().check_arrival(records);
-  for (const BareEntry& entry : check.bare_entries) arriving.insert(entry.path);
+  if (const auto file = find_out_of_reach(outputs_.manifest(journals_.home().writer()), journals_,
+                                          job_, check.others, records.at(0).local.writer)) {
+    throw Error(fmt::format(
+        "its ranks would be parted from {}, which another node has written on their disk", *file));
+  }
+  const std::set<std::string> arriving = reconciler_.check_arrival(records, owned_);
   for (const std::string& path : check.held_paths) {
     if (!arriving.contains(path) && !reachable_status_of(path))
       throw Error(fmt::format("its ranks use {}, which another node lacks", path));
@@ -144,11 +151,6 @@ NodeFiles::Work NodeFiles::on(const CheckArrival& check) {
   const InputChecks checks(journals_, exemptions_, residents_.disks(), records, false, {});
   if (const std::optional<std::string> path = checks.find_namesake())
     throw Error(fmt::format("its ranks use {}, which is another file on another node", *path));
-  for (const BareEntry& entry : check.bare_entries) {
-    if (!Journal::is_signed_by(entry.journal, entry.writer) && is_something_else_at(entry))
-      throw Error(fmt::format("its ranks have made {}, which is something else on another node",
-                              entry.path));
-  }
   return {};
 }
 
@@ -237,6 +239,7 @@ NodeFiles::Work NodeFiles::on(const TakeRecords&) {
 
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
   outputs_.forget_before(forget.version);
+  ledger_.forget_before(forget.version);
   while (manifests_.size() > 1 && std::next(manifests_.begin())->first <= forget.version)
     manifests_.erase(manifests_.begin());
   std::vector<std::pair<const Journal*, std::uint64_t>> journals;

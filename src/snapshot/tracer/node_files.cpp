@@ -22,7 +22,6 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
     : report_(report),
       job_(settings.job),
       host_(settings.host),
-      has_other_hosts_(settings.host_count > 1),
       nameless_(offsets, settings.host),
       journals_(settings, report),
       marks_(journals_.home()),
@@ -31,7 +30,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
       owned_(residents_, exemptions_, std::bind_front(&NodeFiles::held_files, this)),
       read_log_(journals_.home(), settings.job, settings.host),
       inputs_(journals_, exemptions_, residents_, owned_, read_log_),
-      outputs_(journals_, settings),
+      outputs_(journals_, settings, carried_),
       recorder_(journals_, std::bind_front(&NodeFiles::on_change, this)),
       name_locks_(settings.job),
       tracer_(
@@ -56,21 +55,27 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
 }
 
 void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
-  caller_ = thread;
   outputs_.before_recording(change);
   if (std::holds_alternative<change::Write>(change)) return;
   if (const auto* gone = std::get_if<change::Remove>(&change))
     journals_.make_way(gone->path, false);
   if (const auto* move = std::get_if<change::Rename>(&change)) journals_.make_way(move->path, true);
   if (const std::optional<NodeId> node = node_of(thread)) {
+    reconciler_.before(change);
+    links_.before(change, *node);
     owned_.before(change, *node);
     inputs_.before(change, *node);
+    if (const auto* move = std::get_if<change::Rename>(&change)) {
+      ledger_.before_rename(move->path, move->to, *node);
+      if (move->exchanges) ledger_.before_rename(move->to, move->path, *node);
+    }
   }
 }
 
 void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
   const std::optional<NodeId> node = node_of(thread);
   if (!node) return;
+  if (lookup.kind == Lookup::Kind::enters) links_.before_following(lookup.path, *node);
   inputs_.note_links(lookup, *node);
   // Only a resume compares what was missing or listed.
   if (outputs_.is_durable())
@@ -78,9 +83,11 @@ void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
 }
 
 void NodeFiles::on_change(const Journal& journal, const std::string& path) {
-  const bool may_move = has_other_hosts_ || outputs_.is_durable();
-  if (const auto node = may_move && caller_ != 0 ? node_of(caller_) : std::nullopt)
+  const pid_t caller = residents_.disks().is_local(path) ? tracer_.caller() : 0;
+  if (const std::optional<NodeId> node = caller != 0 ? node_of(caller) : std::nullopt) {
     owned_.on_change(path, *node);
+    ledger_.before_change(journal, path, *node);
+  }
   inputs_.on_changed_by_job(path);
   outputs_.on_change(journal, path);
   if (outputs_.is_durable() && !exemptions_.covers(path)) marks_.on_change(path);
@@ -135,6 +142,7 @@ std::vector<HeldFile> NodeFiles::held_files() {
 void NodeFiles::take_up(std::span<const NodeRecord> records) {
   residents_.reset(records);
   owned_.restore(records);
+  links_.restore(records);
   inputs_.restore(quiesced_version_, records);
 }
 
@@ -150,7 +158,7 @@ std::optional<HomeFailed> NodeFiles::probe_home() {
     journals_.home().probe();
     return std::nullopt;
   } catch (const Error& error) {
-    return HomeFailed{error.what()};
+    return HomeFailed{fmt::format("its disk has failed: {}", error.what())};
   }
 }
 
@@ -167,8 +175,11 @@ NodeFiles::Work NodeFiles::on(const Expect& expect) {
   JobsEntries own;
   if (expect.resumed) own = {OutputStates::all_in(*expect.resumed), expect.made_names};
   std::vector<NodeRecord> records = expect.records;
-  Work work{.answer = {.carried = outputs_.carried().expect(records, quiesced_version_,
-                                                            residents_.disks())}};
+  Work work{.answer = {.carried = reconciler_.expect(records, expect.of_other_nodes)}};
+  work.answer.has_other_disks = std::ranges::any_of(records, [this](const NodeRecord& record) {
+    return record.present_disks.differ_anywhere(residents_.disks());
+  });
+  carried_.restore(records);
   checks_.emplace(journals_, exemptions_, residents_.disks(), std::move(records),
                   expect.resumed.has_value(), std::move(own));
   if (expect.resumed) return work;
@@ -199,10 +210,14 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   recorder_.end_version();
   journals_.start_logs(quiesce.version);
   quiesced_version_ = quiesce.version;
-  outputs_.carried().expect({}, quiesce.version, residents_.disks());
+  if (quiesce.hosts.size() > 1) journals_.on_other_hosts();
+  carried_.on_new_plan(quiesce);
+  reconciler_.on_new_plan(quiesce);
+  std::vector<Quiesce::Block> blocks = quiesce.blocks;
+  std::erase_if(blocks, [this](const Quiesce::Block& block) { return block.host != host_; });
   checks_.reset();
   read_log_.close();
-  for (const Quiesce::Block& block : quiesce.blocks) {
+  for (const Quiesce::Block& block : blocks) {
     inputs_.adopt(read_log_.read_foreign(block.node, quiesce.version), block.node);
     read_log_.remove_before(block.node, UINT64_MAX);
   }
@@ -219,7 +234,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
     work.answer.entries = journals_.gather_entries();
   unmarked_version_.reset();
   // If a further fault makes the agent drop this answer, the next has to fail too.
-  if (work.answer.error.empty()) start_afresh(quiesce.blocks);
+  if (work.answer.error.empty()) start_afresh(std::move(blocks));
   name_locks_.suspend(true);
   return work;
 }
@@ -228,7 +243,7 @@ NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
   const auto& [request, refresh] = foresee;
   if (refresh.has_outputs()) for_each_to_undo(request, rehearse_undo);
   Forecast::Hints hints{.of_outputs = OutputStates::journals_of(refresh)};
-  hints.arriving = outputs_.carried().arriving();
+  hints.arriving = reconciler_.arriving();
   hints.drops_records = request.drops_records;
   forecast_.emplace(journals_, request.saver, request.version, std::move(hints));
   outputs_.states().check_ahead(refresh, *forecast_);
@@ -245,6 +260,7 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
   forecast_.reset();
   if (outputs_.is_durable() && !request.only_checks)
     request.drops_records ? marks_.forget_all() : marks_.forget_after(request.version);
+  if (request.drops_records && !request.only_checks) reconciler_.keep_all();
   for_each_to_undo(request, [this](auto&&... given) {
     report_(Kept{.files = undo(given...), .is_at_end = false});
   });
@@ -256,8 +272,12 @@ void NodeFiles::for_each_to_undo(const Undo& request,
   if (request.adopts_files || request.drops_records) journals_.accept_losses();
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_for_undo(request.saver, request.version);
+  const std::set<std::string> replaced = reconciler_.before_undo(request.saver);
+  const auto is_left_alone = [&](const std::string& path) {
+    return journals_.is_ignored(path) || replaced.contains(path);
+  };
   for (Journal& journal : journals_.opened() | std::views::values) {
-    action(journal, job_, request, std::bind_front(&Journals::is_ignored, &journals_),
+    action(journal, job_, request, is_left_alone,
            request.resumes && journal.has_run_unknown_to(journals_.home()));
   }
 }
@@ -276,8 +296,19 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
                    tracer_.missing_names());
   recorder_.orders() = std::move(orders);
   tracer_.set_renewals(std::move(renewals));
-  Work work{.answer = {.warnings = outputs_.restore(refresh, quiesced_version_, journals_),
-                       .extra_traps = tracer_.extra_traps()}};
+  std::vector<std::string> warnings;
+  try {
+    reconciler_.reconcile(warnings);
+  } catch (const NoRoom&) {
+    throw;
+  } catch (const Error& error) {
+    return {.answer = {.error = error.what(), .warnings = warnings, .is_host_unfit = true}};
+  }
+  std::ranges::move(outputs_.restore(refresh, quiesced_version_, journals_),
+                    std::back_inserter(warnings));
+  Work work{.answer = {.warnings = warnings,
+                       .extra_traps = tracer_.extra_traps(),
+                       .shares_home = journals_.settle_sharing()}};
   note_manifest(quiesced_version_);
   if (outputs_.is_durable()) {
     marks_.add_version(quiesced_version_);
@@ -288,6 +319,19 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   }
   name_locks_.suspend(false);
   return work;
+}
+
+// With two homes, a file system would get two journals, whose records cannot be put in order.
+NodeFiles::Work NodeFiles::on(const Join& join) {
+  if (!journals_.adopt_sharing(join.shares_home)) {
+    report_(HomeFailed{
+        fmt::format("{} is not the working folder that the other nodes share\n"
+                    "  Mount the job's working folder on this host, and join from there.",
+                    resolve_path("."))});
+  }
+  // Whatever ran on this host before has gone on elsewhere, without those disks.
+  journals_.accept_emptied_disks();
+  return {};
 }
 
 NodeFiles::Work NodeFiles::on(const Learn& learn) {

@@ -4,7 +4,9 @@
 #include "snapshot/files/recording/held_inodes.hpp"
 #include "snapshot/files/recording/input_checks.hpp"
 #include "snapshot/files/recording/inputs.hpp"
+#include "snapshot/files/recording/local_links.hpp"
 #include "snapshot/files/recording/outputs.hpp"
+#include "snapshot/files/recording/reconciler.hpp"
 #include "snapshot/files/undo/forecast.hpp"
 #include "snapshot/files/undo/sharing.hpp"
 #include "snapshot/tracer/nameless_files.hpp"
@@ -55,6 +57,7 @@ class NodeFiles {
   Work on(const ShareUndo& request);
   Work on(const Undo& request);
   Work on(const Refresh& refresh);
+  Work on(const Join& join);
   Work on(const Learn& learn);
   Work on(const UseJournal& use);
   Work on(const Forget& forget);
@@ -82,14 +85,17 @@ class NodeFiles {
   std::function<void(const Report&)> report_;
   JobId job_;
   NodeId host_;
-  bool has_other_hosts_;
   NamelessFiles nameless_;
   Journals journals_;
   RunMarks marks_;
   std::optional<std::uint64_t> unmarked_version_;  // Of the last cut, until it is synced.
   Exemptions exemptions_;
   Residents residents_;
+  Ledger ledger_{journals_};
   OwnedPaths owned_;
+  LocalLinks links_{residents_, exemptions_, owned_};
+  CarriedFiles carried_{journals_, residents_, exemptions_};
+  Reconciler reconciler_{journals_, ledger_, exemptions_, job_};
   ReadLog read_log_;
   Inputs inputs_;
   Outputs outputs_;
@@ -102,11 +108,10 @@ class NodeFiles {
   std::optional<InputChecks> checks_;   // During a restore.
   std::vector<NodeRecord> records_;     // Of the last cut, as yet without their inputs.
   std::vector<InputReading> readings_;  // Only the worker's thread touches them during ReadInputs.
-  pid_t caller_ = 0;                    // The thread whose call is being recorded.
   std::map<std::uint64_t, Bytes> manifests_;  // Each from that version on.
   bool is_leaving_ = false;                   // At the last cut.
   std::set<FileId> marked_mappings_;          // See `mapping_mark`.
-  std::vector<Quiesce::Block> blocks_;
+  std::vector<Quiesce::Block> blocks_;        // Those that run here.
   // By first process. They began from the job's start.
   std::map<pid_t, std::optional<NodeId>> new_families_;
   std::optional<std::uint64_t> last_cut_;  // Its version.

@@ -463,14 +463,17 @@ void Tracer::on_gone(pid_t thread) {
   attempt(thread, [&] { recorder_.contents().grants().on_process_gone(thread); });
 }
 
-bool Tracer::attempt(pid_t thread, const std::function<void()>& action) const {
+bool Tracer::attempt(pid_t thread, const std::function<void()>& action) {
+  const pid_t outer = std::exchange(caller_, thread);
+  bool has_succeeded = true;
   try {
     action();
-    return true;
   } catch (const Error& error) {
     handlers_.on_refusal({thread, error.what()});
+    has_succeeded = false;
   }
-  return false;
+  caller_ = outer;
+  return has_succeeded;
 }
 
 }  // namespace tocsin::snapshot::files

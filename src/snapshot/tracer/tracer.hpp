@@ -80,6 +80,8 @@ class Tracer {
   // False during a copy between files, whose rest this process could not do.
   [[nodiscard]] bool may_interrupt(pid_t thread) const { return !copying_.contains(thread); }
 
+  // The thread whose call is being handled. Zero between calls.
+  [[nodiscard]] pid_t caller() const { return caller_; }
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return turns_.is_idle(); }
   [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
@@ -110,11 +112,12 @@ class Tracer {
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
   // False if `action` throws. The thread is then left stopped, for the agent to kill.
-  bool attempt(pid_t thread, const std::function<void()>& action) const;
+  bool attempt(pid_t thread, const std::function<void()>& action);
 
   Recorder& recorder_;
   bool drops_sigterm_;
   Handlers handlers_;
+  pid_t caller_ = 0;
   std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
   std::vector<pid_t> last_round_;
   std::set<pid_t> processes_;

@@ -40,8 +40,7 @@ namespace tocsin::snapshot::files {
 //   oldest.VERSION           The records before that version are gone.
 //   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
 //   absent.WRITER            That writer has been fenced here without having opened this journal.
-//   paths.WRITER             What it has written on this disk (recording/outputs.hpp). It is
-//                            written as draft.WRITER.
+//   made/NODE.KEY            On a host's own disk, an entry that the job has there (ledger.hpp).
 //   claim.JOB.ROUND          Whoever creates it does that round's undo. Others are for its
 //                            rehearsal, and for the lead of its shares (undo/sharing.hpp).
 //   progress.WRITER.ROUND    How far an undo has come.

@@ -90,7 +90,7 @@ bool is_kernel_interface(const std::string& path) {
 
 Journals::Journals(const Settings& settings, std::function<void(const NewJournal&)> on_new)
     : on_new_(std::move(on_new)),
-      host_count_(settings.host_count),
+      founder_count_(settings.founder_count),
       job_(settings.job),
       naming_key_(settings.naming_key),
       writer_(writer_name(settings.job, settings.host)),
@@ -101,13 +101,28 @@ Journals::Journals(const Settings& settings, std::function<void(const NewJournal
       home_(&open_home(settings)) {
   hide_store_entries_of(checkpoint_folder_);
   std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve_path);
-  open_file(home_->path(std::string(home_prefix) + writer_), O_RDONLY | O_CREAT).reset();
+  // A host that was evicted before it came this far must not change the others' verdict.
+  if (!home_->is_fenced(writer_))
+    open_file(home_->path(std::string(home_prefix) + writer_), O_RDONLY | O_CREAT).reset();
   if (durable_) sync_path(home_->path());
 }
 
 bool Journals::is_home_shared() const {
-  const std::string prefix = std::string(home_prefix) + job_name(job_);
-  return Journal::files_in(home_->path(), prefix).size() >= host_count_;
+  if (shares_home_) return *shares_home_;
+  const std::vector<std::string> listed = list_folder(home_->path());
+  const std::set<std::string> names(listed.begin(), listed.end());
+  for (std::size_t host = 0; host < founder_count_; ++host) {
+    if (!names.contains(std::string(home_prefix) + writer_name(job_, node_at(host)))) return false;
+  }
+  return true;
+}
+
+bool Journals::settle_sharing() { return shares_home_.emplace(is_home_shared()); }
+
+bool Journals::adopt_sharing(bool shares_home) {
+  if (shares_home && !is_home_shared()) return false;
+  shares_home_ = shares_home;
+  return true;
 }
 
 // It is made now and never again, so a node that wakes after the job's end finds itself fenced.
@@ -162,6 +177,13 @@ bool Journals::is_ignored(const std::string& path) const {
 }
 
 Journal* Journals::journal_for(const std::string& path) {
+  Journal* journal = choose_journal(path);
+  if (journal != nullptr && unknown_.contains(journal->folder()))
+    throw JournalUnknown(fmt::format("other nodes have yet to learn of {}", journal->folder()));
+  return journal;
+}
+
+Journal* Journals::choose_journal(const std::string& path) {
   if (const auto inner = path_behind_root(path); inner && !is_ignored(*inner)) {
     throw Error(fmt::format(
         "it is changing {}, which is not there for mpiexec, as if in a container", *inner));
@@ -171,7 +193,7 @@ Journal* Journals::journal_for(const std::string& path) {
     if (!is_at_or_under(path, folder)) continue;
     throw Error(fmt::format("it is changing {}, which holds the job's undo records", folder));
   }
-  if (!shares_home_) shares_home_ = is_home_shared();
+  settle_sharing();
   // The folder decides, because on an overlay a file's own device may be another.
   std::string folder = parent_of(path);
   std::optional<Disk> disk;
@@ -179,10 +201,19 @@ Journal* Journals::journal_for(const std::string& path) {
   if (!disk) throw_system_error("examine " + folder);
   Journal*& journal = by_disk_[*disk];
   if (journal == nullptr) journal = &choose_for(path, folder, *disk);
-  if (unknown_.contains(journal->folder())) {
-    throw JournalUnknown(fmt::format("other nodes have yet to learn of {}", journal->folder()));
-  }
   return journal;
+}
+
+const Journal* Journals::find_for(const std::string& path) const {
+  const std::optional<Disk> disk = disk_of(parent_of(path));
+  if (!disk) return nullptr;
+  const auto used = by_disk_.find(*disk);
+  if (used != by_disk_.end() && used->second != nullptr) return used->second;
+  const Journal* found = nullptr;
+  for (const Journal& journal : by_folder_ | std::views::values) {
+    if (disk_of(journal.path()) == disk && (found == nullptr || found == home_)) found = &journal;
+  }
+  return found;
 }
 
 void Journals::check_fence_at(const std::string& path) const {
@@ -356,6 +387,13 @@ std::vector<ListEntry> Journals::gather_entries() {
 void Journals::accept_losses() {
   for (const std::string& folder : listing().journals()) {
     if (open_afresh(folder) == nullptr) listing().forget_uses(folder);
+  }
+}
+
+void Journals::accept_emptied_disks() {
+  for (const std::string& folder : listing().journals()) {
+    if (open_afresh(folder) == nullptr && !is_networked(parent_of(folder)))
+      listing().forget_uses(folder);
   }
 }
 

@@ -32,6 +32,10 @@ class Journals {
   // The journal for the file at `path`, which need not exist. Null if that is not rolled back.
   // Throws JournalUnknown until `on_known`.
   [[nodiscard]] Journal* journal_for(const std::string& path);
+  // The same, for a change that needs no undo record, and so need not wait.
+  [[nodiscard]] Journal* choose_journal(const std::string& path);
+  // Only among the journals that are open. Null if none is on that disk.
+  [[nodiscard]] const Journal* find_for(const std::string& path) const;
   void on_known(const std::string& folder) { unknown_.erase(folder); }
   // Throws if this node is fenced in the journal that it uses for `path`. It touches no other disk.
   void check_fence_at(const std::string& path) const;
@@ -41,8 +45,16 @@ class Journals {
   [[nodiscard]] Listing listing() const {
     return {*home_, durable_, list_copy_ ? &*list_copy_ : nullptr};
   }
-  // As far as can be told now: a host that has yet to start does not count as sharing it.
+  // Whether all hosts that the job began with have this home. Until that is settled, one that has
+  // yet to start counts against it.
   [[nodiscard]] bool is_home_shared() const;
+  // Call it once those have all started or been fenced. Returns the verdict, which never changes.
+  bool settle_sharing();
+  // A host that joins takes the job's verdict. False if that is untrue of this host.
+  [[nodiscard]] bool adopt_sharing(bool shares_home);
+  // Whether the job has ever had more than one host.
+  [[nodiscard]] bool has_other_hosts() const { return has_other_hosts_; }
+  void on_other_hosts() { has_other_hosts_ = true; }
   [[nodiscard]] std::map<std::string, Journal>& opened() { return by_folder_; }
   // Among those.
   [[nodiscard]] const Journal* find(const std::string& folder) const {
@@ -59,6 +71,8 @@ class Journals {
   // Opens them too, but throws if one that matters to `version`, which `saver` saved, has been
   // removed.
   void open_for_undo(JobId saver, std::uint64_t version);
+  // From now on, the journals that are missing from this host's local disks are not missed.
+  void accept_emptied_disks();
   void start_logs(std::uint64_t version);
   // Fences this node. The last to leave removes the journals, unless they are durable.
   void leave();
@@ -102,7 +116,8 @@ class Journals {
   [[nodiscard]] std::optional<Disk> disk_of(const std::string& folder) const;
 
   std::function<void(const NewJournal&)> on_new_;
-  std::size_t host_count_;
+  std::size_t founder_count_;
+  bool has_other_hosts_ = founder_count_ > 1;
   JobId job_;
   Bytes naming_key_;
   std::string writer_;
@@ -117,7 +132,7 @@ class Journals {
   std::map<std::string, Journal> by_folder_;
   std::map<Disk, Journal*> by_disk_;
   std::set<std::string> unknown_;
-  std::optional<bool> shares_home_;  // As it was at the first change.
+  std::optional<bool> shares_home_;  // Empty until it is settled.
   Journal* home_;
 };
 

@@ -48,6 +48,13 @@ std::string first_step(const std::string& folder, const std::string& path) {
   return path.substr(0, path.find('/', folder.size() + 1));
 }
 
+// A prolog may have made an empty $TMPDIR again.
+bool holds_anything(const std::string& path) {
+  const std::optional<Status> status = status_of(path);
+  return status &&
+         !(status->is_folder() && ::access(path.c_str(), R_OK) == 0 && list_folder(path).empty());
+}
+
 std::vector<ListEntry> entries_in(const std::string& path, std::string_view prefix) {
   std::vector<ListEntry> found;
   for (const std::string& name : list_folder(path)) {
@@ -139,7 +146,7 @@ std::optional<std::string> Listing::find_loss(const std::string& journal, JobId 
         use.name.starts_with(prefix + job_name(saver)) ||
         std::strtoull(&use.name[use.name.rfind('.') + 1], nullptr, 10) >= version;
     // Many sites empty a host's /tmp and /dev/shm between two allocations.
-    return is_recent && (is_networked(parent_of(journal)) || status_of(use.target));
+    return is_recent && (is_networked(parent_of(journal)) || holds_anything(use.target));
   };
   if (std::ranges::none_of(entries_in(home_.path(), prefix), matters)) return std::nullopt;
   return fmt::format(

@@ -1,12 +1,12 @@
-// What a logical node has written on a disk that only its host has, such as a scratch file in
-// $TMPDIR, is *carried*: each checkpoint holds its contents, in a shard for that node, and a
-// restore on another host writes it out again there. See journal/carried-files.md.
+// What a logical node has made on a disk that only its host has, such as a scratch file in $TMPDIR,
+// is *carried*: each checkpoint lists it, and holds its contents in a shard for that node. This
+// decides what is carried, and reconciler.hpp makes it again. See journal/carried-files.md.
 #pragma once
 
 #include <set>
 #include <span>
 
-#include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/recording/residents.hpp"
 
 namespace tocsin::snapshot::files {
@@ -14,55 +14,40 @@ namespace tocsin::snapshot::files {
 // Members throw Error.
 class CarriedFiles {
  public:
-  CarriedFiles(const Journals& journals, const Settings& settings)
-      : journals_(journals), host_count_(settings.host_count) {}
+  CarriedFiles(const Journals& journals, const Residents& residents, const Exemptions& exemptions)
+      : journals_(journals), residents_(residents), exemptions_(exemptions) {}
 
-  // At a cut, adds the owned files to their nodes' records: all of them, or none if one cannot be
-  // carried. `journal_of` names the journal of a path that the job has changed. Returns the shards
-  // that are needed.
-  std::vector<CarriedSize> pack(std::span<NodeRecord> records, const Residents& residents,
-                                const std::function<std::string(const std::string&)>& journal_of);
-  // One of these follows. The first copies a node's files to its shard, and notes their checksums.
-  void fill(NodeRecord& record, int shard);
+  void on_new_plan(const Quiesce& plan);
+  void restore(std::span<const NodeRecord> records);
+
+  // At a cut, lists the owned entries in their nodes' records. If one regular file cannot be
+  // carried, none is. Returns the shards that are needed, for `fill_shard`.
+  std::vector<CarriedSize> pack(std::span<NodeRecord> records);
+  // Takes the regular files out of the records again.
   void cancel(std::span<NodeRecord> records);
-  // Whether the last cut, or the version that has been restored since, carries that file.
-  [[nodiscard]] bool holds(const std::string& path) const { return held_.contains(path); }
 
-  // For a restore. Takes the inputs that `unpack` will make out of `records`. Returns the shards
-  // that `take` must get before then, which are none unless a node has moved here.
-  std::vector<CarriedSize> expect(std::span<NodeRecord> records, std::uint64_t version,
-                                  const Disks& disks);
-  void take(NodeId node, int shard);
-  // The paths that `unpack` will make, unless they are there already.
-  [[nodiscard]] std::set<std::string> arriving() const;
-  // After the undo. Returns all the expected files.
-  std::vector<CarriedFile> unpack();
-
-  // For a host that may get those nodes. Throws if `unpack` would. Returns the paths that `unpack`
-  // would make, and takes them out of the records' inputs.
-  [[nodiscard]] std::set<std::string> check_arrival(std::span<NodeRecord> records) const;
+  // The regular files that the last cut, or the version that has been restored since, carries.
+  [[nodiscard]] const std::set<std::string>& held() const { return held_; }
+  // Whether `path` has something that would be lost with its disk.
+  [[nodiscard]] bool leaves_behind(const std::string& path) const;
 
  private:
-  [[nodiscard]] bool is_on_private_disk(const std::string& path, const NodeRecord& record,
-                                        const Residents& residents) const;
-  [[nodiscard]] bool is_arriving(const CarriedFile& file) const;
-  [[nodiscard]] bool is_left_by(NodeId node, const std::string& path) const;
+  enum class Sharing : std::uint8_t {
+    by_any,   // All hosts may have that disk.
+    by_some,  // It is a host's own, but several nodes use it, or began on one.
+    by_none,
+  };
+
+  [[nodiscard]] Sharing find_sharing(const std::string& path, const NodeRecord& record) const;
+  // False if a regular file on a disk that no other node uses cannot be carried.
+  [[nodiscard]] bool list_entries(NodeRecord& record);
 
   const Journals& journals_;
-  std::size_t host_count_;
-  std::map<std::pair<NodeId, std::uint64_t>, bool> is_private_;  // By node and device.
+  const Residents& residents_;
+  const Exemptions& exemptions_;
+  Quiesce plan_;
+  std::map<std::pair<NodeId, std::uint64_t>, Sharing> sharing_;  // By node and device.
   std::set<std::string> held_;
-  // The files that each node had at its last checkpoint or restore here. They stay if it leaves,
-  // since a rollback may bring it straight back, and go if it returns from a later checkpoint.
-  std::map<NodeId, std::vector<CarriedFile>> last_here_;
-  std::map<std::string, std::uint64_t> outdated_at_;  // By path: the version for which one went.
-
-  // These are about the restore that is under way.
-  std::uint64_t version_ = 0;
-  std::vector<CarriedFile> outdated_;
-  std::multimap<NodeId, CarriedFile> expected_;
-  std::map<NodeId, Descriptor> shards_;
-  std::optional<std::string> contested_;  // An arriving path that two nodes own.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -64,6 +64,10 @@ bool Exemptions::covers_folder(const std::string& path) const {
   return path == checkpoint_folder_ || covers(path + '/');
 }
 
+bool Exemptions::may_be_carried(const std::string& path) const {
+  return !is_vouched_for(path) && !of_this_run_.contains(path) && !image::is_system_file(path);
+}
+
 bool is_installed(const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
   return (status && status->attributes.owner == 0 && ::geteuid() != 0) ||

@@ -17,6 +17,8 @@ class Exemptions {
   // and credentials that tools keep for the user, and the files that mpiexec was started with as
   // its output or its list of hosts.
   [[nodiscard]] bool covers(const std::string& path) const;
+  // Whether a checkpoint may hold a copy of a file that the job has written there.
+  [[nodiscard]] bool may_be_carried(const std::string& path) const;
   // For the entries that a look-up passes (path_walk.hpp).
   [[nodiscard]] bool covers_any(const std::vector<std::string>& passed) const;
   [[nodiscard]] bool covers_folder(const std::string& path) const;

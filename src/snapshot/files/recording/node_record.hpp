@@ -8,6 +8,7 @@
 
 #include "base/ids.hpp"
 #include "base/wire.hpp"
+#include "snapshot/files/file_system.hpp"
 #include "snapshot/files/recording/disks.hpp"
 #include "snapshot/files/recording/held_file.hpp"
 #include "snapshot/image/file_edition.hpp"
@@ -103,21 +104,59 @@ struct OwnedPath {
   static auto fields(auto& self) { return std::tie(self.path, self.was_there); }
 };
 
-// One of those whose contents are in its node's shard. See carried_files.hpp.
-struct CarriedFile {
+struct ExtendedAttribute {
+  std::string name;
+  std::string value;
+
+  static auto fields(auto& self) { return std::tie(self.name, self.value); }
+};
+
+// A file, folder, symbolic link or named pipe that can be made again. See carried_files.hpp.
+struct CarriedEntry {
+  enum class Role : std::uint8_t {
+    on_own_disk,   // The node owns it, on a disk of which each host has its own.
+    on_any_disk,   // The same, but all hosts may have this disk, and so may the user.
+    folder_above,  // It only holds one of those.
+  };
+
   std::string path;
-  std::string journal;  // Of its disk. A host has that disk if it finds `writer`'s signature there.
-  std::string writer;
-  std::uint32_t mode = 0;
+  Role role = Role::folder_above;
+  std::string journal;  // Of its disk.
+  Attributes attributes;
+  std::vector<ExtendedAttribute> extended_attributes;
   std::int64_t modified_ns = 0;
-  std::uint64_t offset = 0;  // In the shard.
+  std::string target;        // Of a symbolic link.
+  std::uint64_t offset = 0;  // Of a regular file's contents in the node's shard.
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
 
+  [[nodiscard]] bool is_regular() const { return S_ISREG(attributes.mode); }
+  [[nodiscard]] bool is_folder() const { return S_ISDIR(attributes.mode); }
+  [[nodiscard]] bool is_symbolic_link() const { return S_ISLNK(attributes.mode); }
+
   static auto fields(auto& self) {
-    return std::tie(self.path, self.journal, self.writer, self.mode, self.modified_ns, self.offset,
-                    self.size, self.checksum);
+    return std::tie(self.path, self.role, self.journal, self.attributes, self.extended_attributes,
+                    self.modified_ns, self.target, self.offset, self.size, self.checksum);
   }
+};
+
+// What a logical node has on the local disks of the host that runs it at a checkpoint.
+struct LocalEntries {
+  // That host's name in the journals. Another has the same disk if it finds this signature there.
+  std::string writer;
+  std::vector<OwnedPath> owned;       // Sorted by path.
+  std::vector<CarriedEntry> carried;  // Likewise.
+
+  static auto fields(auto& self) { return std::tie(self.writer, self.owned, self.carried); }
+};
+
+// A symbolic link on a local disk, as a logical node last had it. See local_links.hpp.
+struct KnownLink {
+  std::string path;
+  std::string target;
+  bool is_displaced = false;  // A node of another host has changed that name since.
+
+  static auto fields(auto& self) { return std::tie(self.path, self.target, self.is_displaced); }
 };
 
 struct NodeRecord {
@@ -128,14 +167,14 @@ struct NodeRecord {
   std::vector<InputListing> listings;
   std::vector<Alias> aliases;
   std::vector<Absence> absences;
-  std::vector<OwnedPath> owned;
-  std::vector<CarriedFile> carried;
+  LocalEntries local;
+  std::vector<KnownLink> links;
   std::vector<MadeName> made_names;
   std::vector<HeldInode> held;
 
   static auto fields(auto& self) {
     return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.listings,
-                    self.aliases, self.absences, self.owned, self.carried, self.made_names,
+                    self.aliases, self.absences, self.local, self.links, self.made_names,
                     self.held);
   }
 };

@@ -178,7 +178,6 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
     : journals_(journals),
       exemptions_(journals, settings),
       writer_(writer_name(settings.job, settings.host)),
-      has_other_hosts_(settings.host_count > 1),
       started_ns_(std::chrono::system_clock::now().time_since_epoch() / 1ns) {}
 
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
@@ -289,7 +288,7 @@ void OutputStates::update_checksums(Known& known, const Status& status, std::uin
   const std::uint64_t size = status.stamp.size;
   // Other hosts' checksums of a renamed file are filed under its old name.
   const bool is_unknown = std::exchange(known.has_new_name, false) &&
-                          (has_other_hosts_ || known.inode != status.id.inode);
+                          (journals_.has_other_hosts() || known.inode != status.id.inode);
   const bool reads_all =
       std::exchange(known.predates_job, false) || is_unknown || size <= BlockChecksums::block_size;
   const Descriptor file(open_undelegated(state.path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
@@ -308,7 +307,7 @@ void OutputStates::update_checksums(Known& known, const Status& status, std::uin
   if (reads_all) to_read.add(whole);
   const Journal* journal = journals_.find(state.journal);
   Extents cached;
-  if (!has_other_hosts_ || journal == nullptr || !journal->is_networked()) {
+  if (!journals_.has_other_hosts() || journal == nullptr || !journal->is_networked()) {
     cached.add(whole);
     to_read.add({std::min(noted_size, changed.first_size), UINT64_MAX});
     return state.checksums.update(file.get(), size, to_read, cached, version);

@@ -125,7 +125,6 @@ class OutputStates {
   const Journals& journals_;
   Exemptions exemptions_;
   std::string writer_;
-  bool has_other_hosts_;
   std::int64_t started_ns_;
   std::map<FileId, ChangedRanges> changed_;  // During `save`.
   std::map<std::string, Known> known_;

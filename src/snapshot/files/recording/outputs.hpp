@@ -14,12 +14,11 @@ namespace tocsin::snapshot::files {
 // would be lost with the node's own disk.
 class Outputs {
  public:
-  Outputs(const Journals& journals, const Settings& settings)
+  Outputs(const Journals& journals, const Settings& settings, const CarriedFiles& carried)
       : journals_(journals),
         durable_(settings.durable),
-        lists_paths_(durable_ && settings.host_count > 1),
         states_(journals, settings),
-        carried_(journals, settings) {}
+        carried_(carried) {}
 
   // These three come in this order for a call that has yet to run. The first throws Error if it
   // must not.
@@ -40,9 +39,6 @@ class Outputs {
   // As OutputStates::restore. Those files would be lost with this node's disk too.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh, std::uint64_t version,
                                                  Journals& journals);
-  [[nodiscard]] CarriedFiles& carried() { return carried_; }
-  // Empty if this node has changed nothing at `path`.
-  [[nodiscard]] std::string journal_of(const std::string& path) const;
 
   // Names each journal that this node has used, and a file that it has written there and that the
   // checkpoint does not carry.
@@ -50,8 +46,6 @@ class Outputs {
   // Follows the manifest of a version. A rollback to that may bring back what has gone by then.
   void note_version(std::uint64_t version);
   void forget_before(std::uint64_t version);
-  // What it has made in the journals for which the last manifest has named no file.
-  [[nodiscard]] std::vector<BareEntry> bare_entries(const std::string& writer) const;
 
  private:
   struct Samples {
@@ -62,27 +56,21 @@ class Outputs {
     std::map<std::string, std::uint64_t> in_versions;
     // Stands for all that other hosts wrote there, before their ranks came here.
     std::string inherited;
-    bool is_bare = false;  // At the last manifest, no file was left but carried ones.
 
     // Empty if nothing is left.
     [[nodiscard]] std::string find_file(const CarriedFiles& carried);
   };
 
-  // A checkpoint names no folder or link where it names a file, so a host's own disk keeps a list
-  // of all that the job has made there, for later runs.
-  void leave_list(const std::string& journal, const Samples& samples) const;
-  void take_up_lists(const Journal& journal);
   void add_sample(const std::string& journal, const std::string& path);
   void on_rename(const std::string& from, const std::string& to);
   void on_moved(const std::string& from, const std::string& to);
 
   const Journals& journals_;
   bool durable_;
-  bool lists_paths_;
   Unsynced unsynced_;
   std::vector<std::string> changed_;  // By the call that is being recorded.
   OutputStates states_;
-  CarriedFiles carried_;
+  const CarriedFiles& carried_;
   std::map<std::string, Samples> samples_;  // By journal.
 };
 
@@ -90,9 +78,11 @@ class Outputs {
 // be reached from this host: then it was on the other's own disk.
 void take_over(ByteView manifest, Journals& journals);
 
-// Throws Error if `take_over` would fail at any of `others`, given this node's own manifest. They
-// must have opened the journals that they can reach.
-void check_others_reach(ByteView manifest, Journals& journals, JobId job,
-                        std::span<const NodeId> others);
+// A file in this node's own manifest that the writer `leaver` can reach, and one of `others`
+// cannot. They must have opened the journals that they can reach. Throws Error.
+[[nodiscard]] std::optional<std::string> find_out_of_reach(ByteView manifest, Journals& journals,
+                                                           JobId job,
+                                                           std::span<const NodeId> others,
+                                                           const std::string& leaver);
 
 }  // namespace tocsin::snapshot::files

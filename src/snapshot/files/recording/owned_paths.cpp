@@ -3,12 +3,23 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
+
+#include "snapshot/files/journal/left_folders.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
+auto owners_of(auto& owners, const std::string& path) {
+  const auto [first, last] = owners.equal_range(path);
+  return std::ranges::subrange(first, last) | std::views::values;
+}
+
+// Data passes through these two kinds.
 bool has_file(const std::string& path) {
   const std::optional<Status> status = status_of(path);
-  return status && status->is_regular();
+  return status && (status->is_regular() || status->is_pipe());
 }
 
 [[noreturn]] void refuse(const std::string& path) {
@@ -27,17 +38,24 @@ void OwnedPaths::before(const change::Change& change, NodeId node) {
   if (!residents_.has_guests()) return;
   if (const auto* open = std::get_if<change::Open>(&change))
     check_use(open->file, node, (open->flags & O_CREAT) != 0);
-  if (const auto* link = std::get_if<change::Create>(&change)) check_use(link->source, node, false);
+  const auto* create = std::get_if<change::Create>(&change);
+  if (create == nullptr) return;
+  check_use(create->source, node, false);
+  // The call will fail, but the node goes on as if it had made that folder.
+  if (create->folder_mode && belongs_to_stranger(create->path, node) &&
+      status_of(create->path).value_or(Status{}).is_folder())
+    add_owner(create->path, {node});
 }
 
 // An owner that has removed a file of its own making has given up the name. But a file that was
 // there before is missed by the other node, unless that makes it anew.
 void OwnedPaths::check_use(const std::string& path, NodeId node, bool may_create) const {
-  const auto found = owners_.find(path);
-  if (found == owners_.end() || !residents_.are_apart(node, found->second.node, path) ||
-      exemptions_.covers(path))
-    return;
-  if (has_file(path) || (found->second.was_there && !may_create)) refuse(path);
+  for (const Owner& owner : owners_of(owners_, path)) {
+    if (owner.is_displaced || !residents_.are_apart(node, owner.node, path) ||
+        exemptions_.covers(path))
+      continue;
+    if (has_file(path) || (owner.was_there && !may_create)) refuse(path);
+  }
 }
 
 // A descriptor that is open already is read with no call that is trapped.
@@ -48,39 +66,63 @@ void OwnedPaths::check_not_held(const std::string& path, NodeId node) const {
 }
 
 void OwnedPaths::on_change(const std::string& path, NodeId node) {
-  if (!residents_.disks().is_local(path) || belongs_to(path, node) || exemptions_.covers(path))
-    return;
+  if (!residents_.has_guests() || exemptions_.covers(path)) return add_owner(path, {node});
   check_use(path, node, true);
-  const bool is_there = residents_.has_guests() && has_file(path);
+  const bool is_there = !belongs_to(path, node) && has_file(path);
   if (is_there) check_not_held(path, node);
-  owners_[path] = {node, is_there && residents_.is_guest(node, path)};
+  for (auto [each, end] = owners_.equal_range(path); each != end;) {
+    Owner& owner = each->second;
+    const bool is_stranger = residents_.are_apart(node, owner.node, path);
+    owner.is_displaced = is_stranger && (owner.is_displaced || status_of(path));
+    each = is_stranger && !owner.is_displaced ? owners_.erase(each) : std::next(each);
+  }
+  add_owner(path, {node, is_there && residents_.is_guest(node, path)});
+}
+
+void OwnedPaths::add_owner(const std::string& path, Owner owner) {
+  if (!belongs_to(path, owner.node)) owners_.emplace(path, owner);
 }
 
 // The call may yet fail, so the old names keep their owners until `prune` finds them gone.
 void OwnedPaths::before_rename(const change::Rename& rename, NodeId node) {
   std::vector<std::string> moved;
-  const std::string folder = rename.path + "/";
-  for (auto entry = owners_.lower_bound(folder);
-       entry != owners_.end() && entry->first.starts_with(folder); ++entry) {
-    check_use(entry->first, node, true);
-    moved.push_back(rename.to + entry->first.substr(rename.path.size()));
-  }
-  for (const std::string& path : moved) owners_[path] = {node};
+  const auto add_moved = [&](const std::string& from, const std::string& to) {
+    const std::string folder = from + "/";
+    for (auto entry = owners_.lower_bound(folder);
+         entry != owners_.end() && entry->first.starts_with(folder); ++entry) {
+      check_use(entry->first, node, true);
+      moved.push_back(to + entry->first.substr(from.size()));
+    }
+  };
+  add_moved(rename.path, rename.to);
+  if (rename.exchanges) add_moved(rename.to, rename.path);
+  for (const std::string& path : moved) on_change(path, node);
 }
 
 bool OwnedPaths::belongs_to(const std::string& path, NodeId node) const {
-  const auto found = owners_.find(path);
-  return found != owners_.end() && !residents_.are_apart(node, found->second.node, path);
+  return std::ranges::any_of(owners_of(owners_, path), [&](const Owner& owner) {
+    return !residents_.are_apart(node, owner.node, path);
+  });
+}
+
+bool OwnedPaths::belongs_to_stranger(const std::string& path, NodeId node) const {
+  return std::ranges::any_of(owners_of(owners_, path), [&](const Owner& owner) {
+    return residents_.are_apart(node, owner.node, path);
+  });
 }
 
 void OwnedPaths::prune() {
-  std::erase_if(
-      owners_, [](const auto& entry) { return !entry.second.was_there && !has_file(entry.first); });
+  std::erase_if(owners_, [](const auto& entry) {
+    const auto& [path, owner] = entry;
+    if (owner.was_there) return false;
+    return !status_of(path) || left_folders().is_hidden(path) ||
+           (owner.is_displaced && has_file(path));
+  });
 }
 
 void OwnedPaths::save(NodeRecord& record) const {
   for (const auto& [path, owner] : owners_) {
-    if (owner.node == record.node) record.owned.push_back({path, owner.was_there});
+    if (owner.node == record.node) record.local.owned.push_back({path, owner.was_there});
   }
 }
 
@@ -88,10 +130,10 @@ void OwnedPaths::restore(std::span<const NodeRecord> records) {
   owners_.clear();
   for (const NodeRecord& record : records) {
     std::set<std::string_view> carried;
-    for (const CarriedFile& file : record.carried) carried.insert(file.path);
-    for (const auto& [path, was_there] : record.owned) {
+    for (const CarriedEntry& entry : record.local.carried) carried.insert(entry.path);
+    for (const auto& [path, was_there] : record.local.owned) {
       if (carried.contains(path) || !record.present_disks.differ_at(path, residents_.disks()))
-        owners_[path] = {record.node, was_there};
+        owners_.emplace(path, Owner{record.node, was_there});
     }
   }
   // A file that a guest has open may have the same bytes for now, but its owner may write again.

@@ -11,12 +11,12 @@
 
 namespace tocsin::snapshot::files {
 
-// Which logical node owns each file that the job has changed on this host's own disks.
+// Which logical node owns each entry that the job has changed on this host's own disks.
 //
 // Say that the ranks of hosts A and B each keep a scratch file /tmp/block, and that B's ranks move
 // to A. The two files are now one. The node that changes it first owns it until it removes it, and
 // any use by the other ends the job. Nodes that began on one disk share their files as they always
-// did.
+// did. Any nodes may share a folder, and local_links.hpp guards the symbolic links.
 class OwnedPaths {
  public:
   using ListHeld = std::function<std::vector<HeldFile>()>;
@@ -30,6 +30,9 @@ class OwnedPaths {
   void on_change(const std::string& path, NodeId node);
   // Whether `node`, or another that began on its disk, owns `path`.
   [[nodiscard]] bool belongs_to(const std::string& path, NodeId node) const;
+  // Whether a node that began on another disk does.
+  [[nodiscard]] bool belongs_to_stranger(const std::string& path, NodeId node) const;
+  [[nodiscard]] bool has_owner(const std::string& path) const { return owners_.contains(path); }
 
   // At a cut: forgets the files that their owners have made and removed.
   void prune();
@@ -41,17 +44,19 @@ class OwnedPaths {
  private:
   struct Owner {
     NodeId node{};
-    bool was_there = false;  // See OwnedPath.
+    bool was_there = false;     // See OwnedPath.
+    bool is_displaced = false;  // Its folder or link has since been changed by another node.
   };
 
   void check_use(const std::string& path, NodeId node, bool may_create) const;
   void check_not_held(const std::string& path, NodeId node) const;
   void before_rename(const change::Rename& rename, NodeId node);
+  void add_owner(const std::string& path, Owner owner);
 
   const Residents& residents_;
   const Exemptions& exemptions_;
   ListHeld list_held_;
-  std::map<std::string, Owner> owners_;
+  std::multimap<std::string, Owner> owners_;
 };
 
 }  // namespace tocsin::snapshot::files

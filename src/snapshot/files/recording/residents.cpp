@@ -10,6 +10,11 @@ namespace {
 
 constexpr std::size_t list_size_max = 1 << 20;
 
+std::optional<Disks> read_list(const std::string& path) {
+  const Descriptor file(open_undelegated(path, O_RDONLY));
+  return file ? wire::decode<Disks>(read_at(file.get(), 0, list_size_max, path)) : std::nullopt;
+}
+
 }  // namespace
 
 // A full disk must not stop the job here, so the list may be missing or short.
@@ -25,10 +30,16 @@ std::string Residents::list_of(NodeId host) const {
 
 // A logical node has the id of the host on which it was to begin.
 NodeRecord Residents::first_record_of(NodeId node) const {
-  const std::string path = list_of(node);
-  const Descriptor file(open_undelegated(path, O_RDONLY));
-  const Bytes list = file ? read_at(file.get(), 0, list_size_max, path) : Bytes();
-  return {.node = node, .first_disks = wire::decode<Disks>(list).value_or(disks_)};
+  return {.node = node, .first_disks = disks_of(node).value_or(disks_)};
+}
+
+std::optional<Disks> Residents::disks_of(NodeId host) const { return read_list(list_of(host)); }
+
+bool Residents::is_disk_per_host(const std::string& path) const {
+  return std::ranges::any_of(Journal::files_in(home_.path(), "disks."),
+                             [&](const std::string& list) {
+                               return read_list(list).value_or(disks_).differ_at(path, disks_);
+                             });
 }
 
 void Residents::reset(std::span<const NodeRecord> records) {

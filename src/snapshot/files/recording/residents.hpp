@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "snapshot/files/journal/journal.hpp"
@@ -17,6 +18,10 @@ class Residents {
   // The record of a node that starts from the job's beginning. If this host cannot see the list of
   // the node's own host, it takes the node for one of its own.
   [[nodiscard]] NodeRecord first_record_of(NodeId node) const;
+  // Empty if that host has left no list in this one's home journal.
+  [[nodiscard]] std::optional<Disks> disks_of(NodeId host) const;
+  // Whether any host that the job has ever had is known to have another disk at `path`.
+  [[nodiscard]] bool is_disk_per_host(const std::string& path) const;
   void reset(std::span<const NodeRecord> records);
 
   [[nodiscard]] const Disks& disks() const { return disks_; }

@@ -1,0 +1,89 @@
+// A host's own disk outlasts the agents and the runs that have used it. Its *ledger* tells the next
+// one which entries there are the job's, and of which logical node (recording/reconciler.hpp).
+//
+// Each note is a symbolic link in the disk's journal, which is made before the entry. File systems
+// keep changes of names in order, so no crash leaves an entry without its note, and no note needs a
+// sync.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "snapshot/files/journal/journals.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Members throw Error.
+class Ledger {
+ public:
+  enum class Origin : std::uint8_t {
+    made,     // By the job, or by a restore.
+    adopted,  // It was there before, and the node has renamed it, or had it in a checkpoint.
+    found,    // It was there before, and the node has only changed it.
+    removed,  // A restore has taken it away, so whatever has that name is not this node's.
+  };
+
+  struct Note {
+    std::string path;
+    NodeId node{};
+    Origin origin = Origin::made;
+    std::uint64_t since = 0;        // The node first changed it after this version.
+    std::uint64_t restored_at = 0;  // The version for which a restore last made or removed it.
+    const Journal* journal = nullptr;
+  };
+
+  // A time in which no node of the job ran on some disk.
+  struct Absence {
+    std::int64_t from_ns = INT64_MAX;
+    std::int64_t until_ns = 0;
+
+    [[nodiscard]] bool contains(std::int64_t time_ns) const {
+      return from_ns < time_ns && time_ns < until_ns;
+    }
+  };
+
+  explicit Ledger(Journals& journals);
+
+  // For the calls of the job that have yet to run.
+  void before_change(const Journal& journal, const std::string& path, NodeId node);
+  void before_rename(const std::string& from, const std::string& to, NodeId node);
+  // Brings the notes in line with what the nodes own in that version.
+  void on_cut(std::uint64_t version, std::span<const NodeRecord> records);
+  void forget_before(std::uint64_t version);
+
+  // The rest is for a restore.
+
+  // Of what is at `path` now, or of what will be made there.
+  [[nodiscard]] Origin origin_of(const std::string& path) const;
+  // From the journals that are open, whichever tracer has written them. Sorted by path.
+  [[nodiscard]] std::vector<Note> read_all() const;
+  // The one that has ended with the start of this tracer, if any.
+  [[nodiscard]] Absence absence_from(const Journal& journal) const;
+  // This tracer then answers for no note, until it is given it by one of the next two.
+  void start_at(std::uint64_t version);
+  void keep(const Note& note);
+  // Does nothing for a journal that has no ledger, since it is on no host's own disk.
+  void write(const Note& note);
+  static void erase(const Note& note);
+
+ private:
+  using Key = std::pair<std::string, NodeId>;
+  struct Kept {
+    Note note;
+    std::optional<std::uint64_t> gone_at;  // The first version without the entry.
+    bool seems_gone = false;               // At the last sweep.
+  };
+
+  [[nodiscard]] bool has_ledger(const Journal* journal) const;
+  [[nodiscard]] bool is_in_no_version(const Note& note) const;
+  void enter(const Journal& journal, const Key& key, Origin origin);
+  void sweep();
+
+  Journals& journals_;
+  std::int64_t started_ns_;
+  std::uint64_t version_ = 0;
+  std::map<Key, Kept> kept_;
+  std::size_t room_ = 64;  // For notes, before those of entries that have gone are swept out.
+};
+
+}  // namespace tocsin::snapshot::files
