@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <ranges>
 
 #include "base/logical_node.hpp"
@@ -62,6 +63,8 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
   if (const auto* move = std::get_if<change::Rename>(&change)) journals_.make_way(move->path, true);
   if (const std::optional<NodeId> node = node_of(thread)) {
     reconciler_.before(change);
+    parted_.before(change, *node);
+    if (const auto* move = std::get_if<change::Rename>(&change)) adopt_contents(move->path, *node);
     links_.before(change, *node);
     owned_.before(change, *node);
     inputs_.before(change, *node);
@@ -70,6 +73,22 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
       if (move->exchanges) ledger_.before_rename(move->to, move->path, *node);
     }
   }
+}
+
+// No other host has the staged files of a folder under the name that the job gives it.
+void NodeFiles::adopt_contents(const std::string& folder, NodeId node) {
+  if (!residents_.disks().is_local(folder) || !status_of(folder).value_or(Status{}).is_folder() ||
+      residents_.is_guest(node, folder) || ledger_.origin_of(folder) != Ledger::Origin::found)
+    return;
+  const Journal* journal = journals_.journal_for(folder);
+  if (journal == nullptr || journal == &journals_.home() || !residents_.is_disk_per_host(folder))
+    return;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator
+           each(folder, std::filesystem::directory_options::skip_permission_denied, error),
+       end;
+       each != end; each.increment(error))
+    on_change(*journal, each->path());
 }
 
 void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
@@ -122,12 +141,17 @@ std::optional<NodeId> NodeFiles::node_of_new_family(pid_t first) const {
 void NodeFiles::start_afresh(std::vector<Quiesce::Block> blocks) {
   blocks_ = blocks.empty() ? std::vector<Quiesce::Block>{{host_}} : std::move(blocks);
   new_families_.clear();
+  take_up(first_records());
+}
+
+// Empty unless the job goes back to its start.
+std::vector<NodeRecord> NodeFiles::first_records() const {
   std::vector<NodeRecord> records;
   if (quiesced_version_ == 0) {
     for (const Quiesce::Block& block : blocks_)
       records.push_back(residents_.first_record_of(block.node));
   }
-  take_up(records);
+  return records;
 }
 
 std::vector<HeldFile> NodeFiles::held_files() {
@@ -258,6 +282,7 @@ NodeFiles::Work NodeFiles::on(const ShareUndo& request) {
 
 NodeFiles::Work NodeFiles::on(const Undo& request) {
   forecast_.reset();
+  undo_round_ = request.round;
   if (outputs_.is_durable() && !request.only_checks)
     request.drops_records ? marks_.forget_all() : marks_.forget_after(request.version);
   if (request.drops_records && !request.only_checks) reconciler_.keep_all();
@@ -304,6 +329,9 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   } catch (const Error& error) {
     return {.answer = {.error = error.what(), .warnings = warnings, .is_host_unfit = true}};
   }
+  // Nodes are parted only by a move.
+  if (journals_.has_other_hosts() && (undo_round_ != 0 || checks_))
+    parted_.restore(checks_ ? checks_->records() : first_records(), undo_round_);
   std::ranges::move(outputs_.restore(refresh, quiesced_version_, journals_),
                     std::back_inserter(warnings));
   Work work{.answer = {.warnings = warnings,

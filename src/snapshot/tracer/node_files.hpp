@@ -6,6 +6,7 @@
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/local_links.hpp"
 #include "snapshot/files/recording/outputs.hpp"
+#include "snapshot/files/recording/parted_nodes.hpp"
 #include "snapshot/files/recording/reconciler.hpp"
 #include "snapshot/files/undo/forecast.hpp"
 #include "snapshot/files/undo/sharing.hpp"
@@ -67,11 +68,13 @@ class NodeFiles {
   Work on(const SampleStacks& wanted);
 
   void before_recording(const change::Change& change, pid_t thread);
+  void adopt_contents(const std::string& folder, NodeId node);
   void on_lookup(const Lookup& lookup, pid_t thread);
   void on_change(const Journal& journal, const std::string& path);
   // Empty for a process that is still being restored.
   [[nodiscard]] std::optional<NodeId> node_of(pid_t thread);
   [[nodiscard]] std::optional<NodeId> node_of_new_family(pid_t first) const;
+  [[nodiscard]] std::vector<NodeRecord> first_records() const;
   void start_afresh(std::vector<Quiesce::Block> blocks);
   [[nodiscard]] std::vector<HeldFile> held_files();
   void take_up(std::span<const NodeRecord> records);
@@ -94,6 +97,7 @@ class NodeFiles {
   Ledger ledger_{journals_};
   OwnedPaths owned_;
   LocalLinks links_{residents_, exemptions_, owned_};
+  PartedNodes parted_{journals_.home(), residents_, exemptions_, job_, host_};
   CarriedFiles carried_{journals_, residents_, exemptions_};
   Reconciler reconciler_{journals_, ledger_, exemptions_, job_};
   ReadLog read_log_;
@@ -118,6 +122,7 @@ class NodeFiles {
   bool has_quiesced_ = false;
   bool has_refreshed_ = false;
   std::uint64_t quiesced_version_ = 0;
+  std::uint64_t undo_round_ = 0;
   Unsynced unsynced_;                                        // Changed before the last cut.
   std::map<std::string, std::set<std::string>> lists_seen_;  // For `refresh_paths`, by journal.
 };

@@ -218,6 +218,36 @@ def test_a_node_is_not_drained_away_from_a_file_that_its_neighbor_has_written(ne
     assert result_after(job, "a") == ["42"]
 
 
+@pytest.mark.parametrize("before, after, is_missed", [
+    ("1:echo 42 > own/table", ["2:cat own/table"], True),
+    ("1:true", ["1:echo 42 > own/table", "2:cat own/table"], True),
+    ("1:true", ["2:echo 42 > own/table", "1:cat own/table"], True),
+    ("1:echo 42 > own/table", ["1:rm own/table", "2:cat own/table"], False),
+], ids=["written before", "written after", "by the guest", "removed again"])
+def test_a_loss_does_not_part_two_nodes_from_each_others_files_unseen(next_run, disks, before, after, is_missed):
+    job = start(next_run(), [disks[0], disks[1], disks[1], disks[3]], before, "@a", *(f"{step}; true" for step in after), "0:touch result", spares=1)
+    save_at(job, "a")
+    kill_nodes(job, 2)
+    assert "own/table, which a rank of its first host has" in refusal_after(job, "a") if is_missed else result_after(job, "a") == []
+
+
+def test_a_guest_does_not_miss_a_staged_input_that_it_had_read_since_the_checkpoint(next_run, disks):
+    shell(disks[2], "echo 42 > own/table")
+    job = start(next_run(), disks, "@a", "2:cat own/table; true", "@b", spares=1)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    kill_nodes(job, 2)
+    assert "own/table here is another file" in refusal_after(job, "b")
+
+
+def test_staged_files_move_with_a_folder_that_the_job_has_renamed(next_run, disks):
+    shell(disks[2], "mkdir -p own/staged/inner; echo 42 > own/staged/inner/table")
+    job = start(next_run(), disks, "2:mv own/staged own/work", "@a", "2:cat own/work/inner/table > result; true", spares=1)
+    save_at(job, "a")
+    kill_nodes(job, 2)
+    assert result_after(job, "a") == ["42"]
+
+
 def test_a_drain_is_refused_if_the_files_would_not_fit(next_run, disks):
     shell(disks[3], "mount -o remount,size=1m own")
     job = start(next_run(), disks, "2:head -c 2000000 /dev/zero > own/part", "@a", "2:wc -c < own/part > result", spares=1)

@@ -269,7 +269,8 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
   entry.is_of_this_disk = true;
   const FileEdition old = entry.input.edition;
   if (!is_new && old.has_stamp_of(*edition) && (old.is_settled != 0 || old.checksum == 0)) {
-    if (!is_logged && !entry.is_code) log_.append(node, version_, entry.input);
+    if (!is_logged && !entry.is_code)
+      log_.append(node, version_, entry.input, owned_.belongs_to(path, node));
     return;
   }
 
@@ -291,7 +292,8 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
   entry.is_read_back = false;
   entry.progress = {};
   const bool is_news = !is_logged || has_other_bytes || !old.has_stamp_of(*edition);
-  if (is_news && !entry.is_code) log_.append(node, version_, entry.input);
+  if (is_news && !entry.is_code)
+    log_.append(node, version_, entry.input, owned_.belongs_to(path, node));
 }
 
 void Inputs::on_changed_by_job(const std::string& path) {
@@ -429,14 +431,18 @@ void Inputs::save(NodeRecord& record) const {
 void Inputs::adopt(std::span<const ReadLog::Note> notes, NodeId node) {
   constexpr std::uint64_t after_any_checkpoint = UINT64_MAX;
   std::map<NodeId, Disks> disks_of_host;
-  for (const auto& [host, subject] : notes) {
+  for (const auto& [host, subject, is_own] : notes) {
     if (!disks_of_host.contains(host))
       disks_of_host[host] = residents_.first_record_of(host).first_disks;
     if (const auto* alias = std::get_if<Alias>(&subject))
       aliases_[{alias->path, node}] = {*alias, after_any_checkpoint};
     const auto* input = std::get_if<Input>(&subject);
-    if (input != nullptr && !disks_of_host[host].differ_at(input->path, residents_.disks()))
+    if (input == nullptr) continue;
+    if (!disks_of_host[host].differ_at(input->path, residents_.disks())) {
       entries_[{input->path, node}] = {.input = *input, .opened_in = after_any_checkpoint};
+    } else if (!is_own) {
+      read_elsewhere_[{input->path, node}] = *input;
+    }
   }
 }
 
@@ -504,6 +510,10 @@ void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records)
             .is_of_this_disk =
                 input.use != Use::closed || !residents_.is_guest(record.node, input.path)};
       }
+    }
+    for (const auto& [key, input] : read_elsewhere_) {
+      if (key.second == record.node && residents_.is_guest(record.node, input.path))
+        entries_.try_emplace(key, Entry{.input = input, .is_of_this_disk = false});
     }
   }
 }

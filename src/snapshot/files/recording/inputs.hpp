@@ -103,6 +103,8 @@ class Inputs {
   std::map<Key, Entry> at_cut_;  // As the checkpoint that is being taken will have them.
   // The paths that this host has changed in this version, or earlier if it has held them since.
   std::set<std::string> changed_;
+  // What a node has read on another host's own disk, after the last checkpoint that it had there.
+  std::map<Key, Input> read_elsewhere_;
   std::map<Key, AliasEntry> aliases_;
   std::map<Key, AliasEntry> aliases_at_cut_;
   // Paths with symbolic links that a node has resolved, by their real paths. See `note_links`.

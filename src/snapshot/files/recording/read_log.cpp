@@ -40,7 +40,8 @@ std::map<std::uint64_t, std::string> ReadLog::files_of(NodeId node) const {
   return files;
 }
 
-void ReadLog::append(NodeId node, std::uint64_t version, std::variant<Input, Alias> subject) {
+void ReadLog::append(NodeId node, std::uint64_t version, std::variant<Input, Alias> subject,
+                     bool is_own) {
   Descriptor& file = files_[node];
   if (!file) {
     ::mkdir(folder_of(node).c_str(), S_IRWXU);
@@ -49,7 +50,7 @@ void ReadLog::append(NodeId node, std::uint64_t version, std::variant<Input, Ali
         ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   }
   Bytes frame(sizeof(Header));
-  wire::Writer(frame).put(Note{host_, std::move(subject)});
+  wire::Writer(frame).put(Note{host_, std::move(subject), is_own});
   const ByteView body = ByteView(frame).subspan(sizeof(Header));
   const Header header{body.size(), checksum(body)};
   std::memcpy(frame.data(), &header, sizeof header);

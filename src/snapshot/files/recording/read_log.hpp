@@ -18,13 +18,15 @@ class ReadLog {
   struct Note {
     NodeId host{};  // On whose disks the path was looked up.
     std::variant<Input, Alias> subject;
+    bool is_own = false;  // The node has made that file, on a local disk.
 
-    static auto fields(auto& self) { return std::tie(self.host, self.subject); }
+    static auto fields(auto& self) { return std::tie(self.host, self.subject, self.is_own); }
   };
 
   ReadLog(const Journal& home, JobId job, NodeId host) : home_(home), job_(job), host_(host) {}
 
-  void append(NodeId node, std::uint64_t version, std::variant<Input, Alias> subject);
+  void append(NodeId node, std::uint64_t version, std::variant<Input, Alias> subject,
+              bool is_own = false);
   // At the end of each version. A file server cannot remove a file that is open.
   void close() { files_.clear(); }
 
