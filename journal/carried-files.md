@@ -33,7 +33,8 @@ These verdicts come from reading, but for the first row's, which was a trial of 
 | Its form | A symbolic link for each entry | A log. A crash keeps the new name and loses the log's last pages, unless each name costs a sync |
 | Where it lies | On that disk | In the checkpoint, which cannot know what a lost host made afterwards |
 | A lost host's last changes | Remove what the ledger lists | Undo its old logs: without `--checkpoint-dir` they are not synced, and a newcomer does not know to which version the job went back. So a staged file that it had changed is guarded, and not mended |
-| Proof that an entry is still the job's | It was neither born nor changed while no tracer used the disk | Its inode. That needs a second note after each call, and an undo gives files new ones |
+| Proof that an entry is still the job's | It was neither born nor changed between its node's leaving and the undo, and no checkpoint shows that the node had given it up | Its inode. That needs a second note after each call, and an undo gives files new ones |
+| An entry that a restore finds in place | The note has its checksum, and the entry stays if that still holds | To adopt it. The guest then took the heir's input or link away |
 | A restore's own changes | The note has the version, and an undo to an older one skips the path | Undo records, whose bytes would have no hashes and so be kept as somebody else's |
 | Two hosts' links of one name | Each node remembers the text, which is checked when it follows the link | One owner, as for files. That refuses jobs whose hosts all link to one input |
 

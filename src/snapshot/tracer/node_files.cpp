@@ -45,7 +45,8 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                                 return outputs_.after_recording(
                                     change, [&] { return tracer_.families().first_of(thread); });
                               },
-                          .on_removed = std::bind_front(&Outputs::on_removed, &outputs_)},
+                          .on_removed = std::bind_front(&Outputs::on_removed, &outputs_),
+                          .on_folder_wanted = std::bind_front(&NodeFiles::on_folder_wanted, this)},
            .may_be_undone =
                [this](const std::string& path) {
                  return !forecast_ || forecast_->may_change(path);
@@ -89,6 +90,10 @@ void NodeFiles::adopt_contents(const std::string& folder, NodeId node) {
        end;
        each != end; each.increment(error))
     on_change(*journal, each->path());
+}
+
+void NodeFiles::on_folder_wanted(const std::string& path, pid_t thread) {
+  if (const std::optional<NodeId> node = node_of(thread)) owned_.on_folder_wanted(path, *node);
 }
 
 void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {

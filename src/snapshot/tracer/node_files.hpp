@@ -69,6 +69,7 @@ class NodeFiles {
 
   void before_recording(const change::Change& change, pid_t thread);
   void adopt_contents(const std::string& folder, NodeId node);
+  void on_folder_wanted(const std::string& path, pid_t thread);
   void on_lookup(const Lookup& lookup, pid_t thread);
   void on_change(const Journal& journal, const std::string& path);
   // Empty for a process that is still being restored.

@@ -42,6 +42,9 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
     if (seems_to_reopen(thread, *change)) return reopen(thread, std::get<Open>(*change));
     if (running_count_ > 0) return wait(thread);
 
+    if (const auto* create = std::get_if<Create>(&*change);
+        create != nullptr && create->folder_mode)
+      handlers_.on_folder_wanted(create->path, thread);
     NameLocks::Claim claim = guess_claim(*change);
     if (claim.journal != nullptr)
       return gather({thread, tracee, decode, std::move(claim), !can_share_turn(*change)});

@@ -35,6 +35,8 @@ class Turns {
     std::function<void(const change::Change&, pid_t thread)> before_recording;
     std::function<std::optional<FileId>(const change::Change&, pid_t thread)> after_recording;
     std::function<void(FileId)> on_removed;
+    // For each `mkdir`, even one that is to fail.
+    std::function<void(const std::string& path, pid_t thread)> on_folder_wanted;
   };
 
   // What this class needs of the tracer.

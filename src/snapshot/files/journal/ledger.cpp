@@ -19,7 +19,7 @@ namespace {
 using Note = Ledger::Note;
 
 constexpr std::string_view folder_name = "made";
-constexpr int format = 1;
+constexpr int format = 2;
 
 std::string link_for(const Note& note) {
   return note.journal->path(fmt::format("{}/{}.{:016x}", folder_name, index_of(note.node),
@@ -27,8 +27,9 @@ std::string link_for(const Note& note) {
 }
 
 std::string text_of(const Note& note) {
-  return fmt::format("{} {} {} {} {} {}", format, index_of(note.node),
-                     static_cast<int>(note.origin), note.since, note.restored_at, note.path);
+  return fmt::format("{} {} {} {} {} {} {:d} {} {}", format, index_of(note.node),
+                     static_cast<int>(note.origin), note.since, note.restored_at, note.given_up_at,
+                     note.borrowed.has_value(), note.borrowed.value_or(0), note.path);
 }
 
 // Empty for a draft, and for a note that a crash has damaged or another tracer has just removed.
@@ -37,9 +38,13 @@ std::optional<Note> read_note(const Journal& journal, const std::string& link) {
   int found_format = 0;
   std::size_t node = 0;
   int origin = 0;
+  bool is_borrowed = false;
+  std::uint64_t contents = 0;
   Note note{.journal = &journal};
-  words >> found_format >> node >> origin >> note.since >> note.restored_at >> std::ws;
+  words >> found_format >> node >> origin >> note.since >> note.restored_at >> note.given_up_at >>
+      is_borrowed >> contents >> std::ws;
   if (found_format != format || !std::getline(words, note.path, '\0')) return std::nullopt;
+  if (is_borrowed) note.borrowed = contents;
   note.node = node_at(node);
   note.origin = static_cast<Ledger::Origin>(origin);
   return link == link_for(note) ? std::optional(note) : std::nullopt;
@@ -94,7 +99,8 @@ void Ledger::enter(const Journal& journal, const Key& key, Origin origin) {
     return write({key.first, key.second, origin, version_, 0, &journal});
   }
   Note note = known->second.note;
-  std::exchange(note.origin, origin) == origin ? keep(note) : write(note);
+  const bool was_given_up = std::exchange(note.given_up_at, 0) != 0;
+  std::exchange(note.origin, origin) == origin && !was_given_up ? keep(note) : write(note);
 }
 
 // A note comes before its entry, so one look does not show that the entry has gone.
@@ -124,7 +130,7 @@ void Ledger::on_cut(std::uint64_t version, std::span<const NodeRecord> records) 
       owned.insert(known->first);
       const Note& note = known->second.note;
       // What a guest has changed is still missed by the ranks that began on this disk.
-      if (note.origin == Origin::found && !each.was_there &&
+      if (note.origin == Origin::found && !each.was_there && !note.borrowed &&
           !status_of(each.path).value_or(Status{}).is_folder())
         enter(*note.journal, known->first, Origin::adopted);
     }
@@ -133,7 +139,10 @@ void Ledger::on_cut(std::uint64_t version, std::span<const NodeRecord> records) 
   for (auto each = kept_.begin(); each != kept_.end();) {
     Kept& kept = each->second;
     used.insert(kept.note.journal);
-    if (!kept.gone_at && !owned.contains(each->first)) kept.gone_at = version;
+    if (!kept.gone_at && !owned.contains(each->first)) {
+      kept.gone_at = kept.note.given_up_at = version;
+      if (!is_in_no_version(kept.note)) write_given_up(kept.note);
+    }
     if (kept.gone_at && is_in_no_version(kept.note)) {
       erase(kept.note);
       each = kept_.erase(each);
@@ -141,10 +150,19 @@ void Ledger::on_cut(std::uint64_t version, std::span<const NodeRecord> records) 
       ++each;
     }
   }
-  // The logs that show when the job last wrote here will go. See `absence_from`.
+  // The logs that show when the job last wrote here will go. See `left_at_ns`.
   for (const Journal* journal : used)
     ::utimensat(AT_FDCWD, journal->path(folder_name).c_str(), nullptr, 0);
   version_ = version;
+}
+
+// A full disk must not fail the cut. Without its note, an entry is at worst left in place.
+void Ledger::write_given_up(const Note& note) {
+  try {
+    write(note);
+  } catch (const NoRoom&) {
+    erase(note);
+  }
 }
 
 void Ledger::forget_before(std::uint64_t version) {
@@ -168,7 +186,7 @@ std::vector<Note> Ledger::read_all() const {
 }
 
 // Each change of the job comes just after a write to one of its logs, or shortly before one.
-Ledger::Absence Ledger::absence_from(const Journal& journal) const {
+std::int64_t Ledger::left_at_ns(const Journal& journal) const {
   constexpr std::int64_t lag_ns = 1s / 1ns;
   std::vector<std::string> traces{journal.path(folder_name), journal.path("clock")};
   for (const std::string& folder : journal.versions(0))
@@ -176,9 +194,10 @@ Ledger::Absence Ledger::absence_from(const Journal& journal) const {
   std::int64_t last_ns = 0;
   for (const std::string& trace : traces) {
     const std::int64_t time_ns = status_of(trace).value_or(Status{}).stamp.modified_ns;
-    if (time_ns < started_ns_) last_ns = std::max(last_ns, time_ns);
+    // Only the first is never touched by a tracer that has no ranks.
+    if (time_ns < started_ns_ || trace == traces.front()) last_ns = std::max(last_ns, time_ns);
   }
-  return last_ns != 0 ? Absence{last_ns + lag_ns, started_ns_} : Absence{};
+  return last_ns != 0 ? last_ns + lag_ns : INT64_MAX;
 }
 
 void Ledger::start_at(std::uint64_t version) {
@@ -188,6 +207,7 @@ void Ledger::start_at(std::uint64_t version) {
 
 void Ledger::keep(const Note& note) {
   Kept& kept = kept_[{note.path, note.node}] = {note};
+  if (note.given_up_at != 0) kept.gone_at = note.given_up_at;
   if (note.origin == Origin::removed) kept.gone_at = note.restored_at;
 }
 

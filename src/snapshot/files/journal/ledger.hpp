@@ -30,16 +30,9 @@ class Ledger {
     std::uint64_t since = 0;        // The node first changed it after this version.
     std::uint64_t restored_at = 0;  // The version for which a restore last made or removed it.
     const Journal* journal = nullptr;
-  };
-
-  // A time in which no node of the job ran on some disk.
-  struct Absence {
-    std::int64_t from_ns = INT64_MAX;
-    std::int64_t until_ns = 0;
-
-    [[nodiscard]] bool contains(std::int64_t time_ns) const {
-      return from_ns < time_ns && time_ns < until_ns;
-    }
+    std::uint64_t given_up_at = 0;  // The first version in which the node no longer has it.
+    // If a restore has let what it found stand for the node's entry: the checksum of its contents.
+    std::optional<std::uint64_t> borrowed;
   };
 
   explicit Ledger(Journals& journals);
@@ -57,8 +50,11 @@ class Ledger {
   [[nodiscard]] Origin origin_of(const std::string& path) const;
   // From the journals that are open, whichever tracer has written them. Sorted by path.
   [[nodiscard]] std::vector<Note> read_all() const;
-  // The one that has ended with the start of this tracer, if any.
-  [[nodiscard]] Absence absence_from(const Journal& journal) const;
+  // The time after which the nodes of earlier tracers have changed nothing on that disk.
+  [[nodiscard]] std::int64_t left_at_ns(const Journal& journal) const;
+  [[nodiscard]] bool answers_for(const Note& note) const {
+    return kept_.contains({note.path, note.node});
+  }
   // This tracer then answers for no note, until it is given it by one of the next two.
   void start_at(std::uint64_t version);
   void keep(const Note& note);
@@ -78,6 +74,7 @@ class Ledger {
   [[nodiscard]] bool is_in_no_version(const Note& note) const;
   void enter(const Journal& journal, const Key& key, Origin origin);
   void sweep();
+  void write_given_up(const Note& note);
 
   Journals& journals_;
   std::int64_t started_ns_;

@@ -159,6 +159,16 @@ void check_owner(const CarriedEntry& entry, const Status& found) {
                   entry.path, now.owner));
 }
 
+std::uint64_t checksum_at(const std::string& path, const Status& status) {
+  const Place place(path);
+  if (status.is_regular() && ::access(place.c_str(), R_OK) == 0) {
+    return read_blocks(open_file(place.c_str(), O_RDONLY | O_NOFOLLOW).get(), 0, status.stamp.size,
+                       path);
+  }
+  const std::string text = read_link(place.c_str()).value_or("");
+  return checksum(std::as_bytes(std::span(text)));
+}
+
 bool can_stand_for(const CarriedEntry& entry, const Status& found) {
   if (entry.is_folder() && found.is_symbolic_link()) {
     const std::optional<Status> behind = Place(join(entry.path, ".")).status();
@@ -170,9 +180,7 @@ bool can_stand_for(const CarriedEntry& entry, const Status& found) {
   if (entry.is_symbolic_link()) return read_link(place.c_str()) == entry.target;
   // Python checks its bytecode against the source.
   if (!entry.is_regular() || parent_of(entry.path).ends_with("/__pycache__")) return true;
-  return found.stamp.size == entry.size &&
-         read_blocks(open_file(place.c_str(), O_RDONLY | O_NOFOLLOW).get(), 0, entry.size,
-                     entry.path) == entry.checksum;
+  return found.stamp.size == entry.size && checksum_at(entry.path, found) == entry.checksum;
 }
 
 bool make_entry(const CarriedEntry& entry, int shard) {

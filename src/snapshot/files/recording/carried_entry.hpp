@@ -23,6 +23,8 @@ void fill_shard(std::span<CarriedEntry> entries, int shard);
 void check_owner(const CarriedEntry& entry, const Status& found);
 // The same, and returns whether it has the entry's type and contents.
 [[nodiscard]] bool can_stand_for(const CarriedEntry& entry, const Status& found);
+// Of a readable file's bytes, or a link's text.
+[[nodiscard]] std::uint64_t checksum_at(const std::string& path, const Status& status);
 
 // False if the name is taken. A folder stays private and writable until `restore_traits`.
 [[nodiscard]] bool make_entry(const CarriedEntry& entry, int shard);

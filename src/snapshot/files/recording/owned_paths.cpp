@@ -38,13 +38,13 @@ void OwnedPaths::before(const change::Change& change, NodeId node) {
   if (!residents_.has_guests()) return;
   if (const auto* open = std::get_if<change::Open>(&change))
     check_use(open->file, node, (open->flags & O_CREAT) != 0);
-  const auto* create = std::get_if<change::Create>(&change);
-  if (create == nullptr) return;
-  check_use(create->source, node, false);
-  // The call will fail, but the node goes on as if it had made that folder.
-  if (create->folder_mode && belongs_to_stranger(create->path, node) &&
-      status_of(create->path).value_or(Status{}).is_folder())
-    add_owner(create->path, {node});
+  if (const auto* create = std::get_if<change::Create>(&change))
+    check_use(create->source, node, false);
+}
+
+void OwnedPaths::on_folder_wanted(const std::string& path, NodeId node) {
+  if (belongs_to_stranger(path, node) && status_of(path).value_or(Status{}).is_folder())
+    add_owner(path, {node});
 }
 
 // An owner that has removed a file of its own making has given up the name. But a file that was

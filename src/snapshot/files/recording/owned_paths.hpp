@@ -28,6 +28,8 @@ class OwnedPaths {
   void before(const change::Change& change, NodeId node);
   // That call is about to change whatever is at `path`. Throws Error if it must not.
   void on_change(const std::string& path, NodeId node);
+  // If another node has made that folder, `mkdir` fails, but `node` goes on as if it had made it.
+  void on_folder_wanted(const std::string& path, NodeId node);
   // Whether `node`, or another that began on its disk, owns `path`.
   [[nodiscard]] bool belongs_to(const std::string& path, NodeId node) const;
   // Whether a node that began on another disk does.

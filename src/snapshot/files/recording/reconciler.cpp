@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <ranges>
 
 #include "snapshot/files/journal/left_folders.hpp"
@@ -136,8 +137,7 @@ bool Reconciler::is_wiped(const Journal& journal, std::span<const Note> notes) c
   const auto has_gone = [&](const Note& note) {
     if (note.journal != &journal || note.origin == Origin::removed) return true;
     const std::optional<Status> status = status_of(note.path);
-    if (status)
-      return status->is_folder() && ledger_.absence_from(journal).contains(status->born_ns);
+    if (status) return status->is_folder() && is_made_by_others(note.path, *status);
     return (note.origin == Origin::made || carried.contains(note.path)) && !is_only_copy(note);
   };
   return restore_.resumes && !carried.empty() && std::ranges::all_of(notes, has_gone);
@@ -147,6 +147,7 @@ bool Reconciler::is_wiped(const Journal& journal, std::span<const Note> notes) c
 std::set<std::string> Reconciler::before_undo(JobId saver) {
   restore_.resumes = restore_.version != 0 && saver != job_;
   const std::vector<Note> notes = ledger_.read_all();
+  look_for_meddling(notes);
   std::map<const Journal*, bool> are_wiped;
   for (const Note& note : notes) {
     if (!are_wiped.contains(note.journal)) are_wiped[note.journal] = is_wiped(*note.journal, notes);
@@ -154,6 +155,24 @@ std::set<std::string> Reconciler::before_undo(JobId saver) {
       restore_.beyond_undo.insert(note.path);
   }
   return restore_.beyond_undo;
+}
+
+// An undo moves the times too, so only the first look of a restore counts.
+void Reconciler::look_for_meddling(std::span<const Note> notes) {
+  std::map<const Journal*, std::int64_t> left_ns;
+  for (const Note& note : notes) {
+    if (ledger_.answers_for(note) || !looked_at_.insert(note.path).second) continue;
+    if (!left_ns.contains(note.journal))
+      left_ns[note.journal] = std::max(ledger_.left_at_ns(*note.journal), undone_ns_);
+    const Status status = status_of(note.path).value_or(Status{});
+    if (status.changed_ns > left_ns[note.journal]) meddling_[note.path].is_edited = true;
+    if (status.born_ns > left_ns[note.journal]) meddling_[note.path].born_ns = status.born_ns;
+  }
+}
+
+bool Reconciler::is_made_by_others(const std::string& path, const Status& status) const {
+  const auto found = meddling_.find(path);
+  return found != meddling_.end() && found->second.born_ns == status.born_ns;
 }
 
 std::vector<const LocalEntries*> Reconciler::all_entries() const {
@@ -199,11 +218,6 @@ Reconciler::Fate Reconciler::fate_of(const Note& note) const {
 std::set<std::string> Reconciler::remove_outdated(std::set<std::string>& staying,
                                                   std::vector<std::string>& warnings) {
   const std::vector<Note> notes = ledger_.read_all();
-  std::map<const Journal*, Ledger::Absence> absences;
-  for (const Note& note : notes) {
-    if (!absences.contains(note.journal))
-      absences[note.journal] = ledger_.absence_from(*note.journal);
-  }
   std::vector<const Note*> outdated;
   for (const Note& note : notes) {
     const Fate fate = fate_of(note);
@@ -215,7 +229,13 @@ std::set<std::string> Reconciler::remove_outdated(std::set<std::string>& staying
     } else if (fate == Fate::never_was) {
       Ledger::erase(note);
     } else {
-      if (fate == Fate::stays) ledger_.keep(note);
+      if (fate == Fate::stays && note.given_up_at > restore_.version) {
+        Note regained = note;
+        regained.given_up_at = 0;
+        ledger_.write(regained);
+      } else if (fate == Fate::stays) {
+        ledger_.keep(note);
+      }
       if (is_owned && note.origin != Origin::removed) staying.insert(note.path);
     }
   }
@@ -224,32 +244,36 @@ std::set<std::string> Reconciler::remove_outdated(std::set<std::string>& staying
     paths.insert(note->path);
     if (note->origin == Origin::removed && note->restored_at <= restore_.version) {
       ledger_.keep(*note);
-    } else if (note->origin == Origin::removed || staying.contains(note->path)) {
+    } else if (note->origin == Origin::removed || staying.contains(note->path) ||
+               (note->given_up_at != 0 && note->given_up_at <= restore_.version)) {
       Ledger::erase(*note);
     } else {
-      remove(*note, absences.at(note->journal), warnings);
+      remove(*note, warnings);
     }
   }
   return paths;
 }
 
 // Only what is certainly the job's is destroyed. A folder stays if it holds anything else.
-void Reconciler::remove(Note note, const Ledger::Absence& absence,
-                        std::vector<std::string>& warnings) {
+void Reconciler::remove(Note note, std::vector<std::string>& warnings) {
   left_folders().make_way(note.path);
   const std::optional<Status> found = reachable_status_of(note.path);
   const bool is_others =
       found &&
-      (absence.contains(found->born_ns) ||
+      (is_made_by_others(note.path, *found) ||
        (found->attributes.owner != ::geteuid() && ::geteuid() != 0 && note.origin == Origin::made));
-  const bool is_edited = found && absence.contains(found->changed_ns);
+  const bool is_edited = found && meddling_[note.path].is_edited;
   if (is_others) return Ledger::erase(note);
+  if (found && note.origin == Origin::found && note.borrowed) {
+    if (note.borrowed == checksum_at(note.path, *found)) return Ledger::erase(note);
+    if (!found->is_regular()) note.origin = Origin::adopted;
+  }
   if (note.origin == Origin::found && !restore_.arriving.contains(note.path)) {
     if (is_edited || (found && !found->is_regular())) return Ledger::erase(note);
     spoiled_.insert(note.path);
     return;
   }
-  if (found && found->is_regular() &&
+  if (found && !found->is_folder() &&
       (is_edited || (note.origin != Origin::made && !restore_.arriving.contains(note.path)))) {
     const std::string aside = temporary_beside(note.journal->path("aside"));
     change_name_unseen(note.path, [&] {
@@ -291,8 +315,11 @@ bool Reconciler::place(const CarriedEntry& entry, NodeId node, bool is_own_alrea
   }
   if (found && !can_stand_for(entry, *found)) throw_name_taken(entry);
   if (entry.role != Role::folder_above) {
-    ledger_.write({entry.path, node, ledger_.origin_of(entry.path), 0, restore_.version,
-                   journals_.choose_journal(entry.path)});
+    Note note{entry.path, node, ledger_.origin_of(entry.path)};
+    note.restored_at = restore_.version;
+    note.journal = journals_.choose_journal(entry.path);
+    if (found && note.origin == Origin::found) note.borrowed = checksum_at(entry.path, *found);
+    ledger_.write(note);
   }
   if (found) return false;
   left_folders().make_way(entry.path);
@@ -303,12 +330,16 @@ bool Reconciler::place(const CarriedEntry& entry, NodeId node, bool is_own_alrea
 }
 
 void Reconciler::reconcile(std::vector<std::string>& warnings) {
+  look_for_meddling(ledger_.read_all());
+  looked_at_.clear();
+  undone_ns_ = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   ledger_.start_at(restore_.version);
   spoiled_.clear();
   // A spare has read none of an earlier run's records. Its turn comes with the next rollback.
   if (restore_.resumes && restore_.residents.empty()) return;
   std::set<std::string> staying;
   const std::set<std::string> outdated = remove_outdated(staying, warnings);
+  meddling_.clear();
   check_names_are_apart();
 
   std::multimap<std::string_view, std::pair<const CarriedEntry*, NodeId>> due;
@@ -352,7 +383,7 @@ std::set<std::string> Reconciler::check_arrival(std::span<NodeRecord> records,
                                                 const OwnedPaths& residents) const {
   std::set<std::string> outdated;
   for (const Note& note : ledger_.read_all()) {
-    if (note.origin != Origin::removed && !residents.has_owner(note.path))
+    if (note.origin != Origin::removed && !note.borrowed && !residents.has_owner(note.path))
       outdated.insert(note.path);
   }
   std::set<std::string> paths;

@@ -62,6 +62,12 @@ class Reconciler {
     bool keeps_all = false;
   };
 
+  // What others have done at a path since the node of its note left this disk.
+  struct Meddling {
+    bool is_edited = false;
+    std::optional<std::int64_t> born_ns;  // Of an entry that they have made.
+  };
+
   enum class Fate : std::uint8_t {
     stays,      // The undo answers for the entry.
     not_ours,   // Its node runs under another tracer that has this disk.
@@ -74,6 +80,8 @@ class Reconciler {
   // Of all nodes whose records this host has.
   [[nodiscard]] std::vector<const LocalEntries*> all_entries() const;
   [[nodiscard]] bool is_wiped(const Journal& journal, std::span<const Note> notes) const;
+  void look_for_meddling(std::span<const Note> notes);
+  [[nodiscard]] bool is_made_by_others(const std::string& path, const Status& status) const;
   [[nodiscard]] Fate fate_of(const Note& note) const;
   [[nodiscard]] bool is_only_copy(const Note& note) const;
   // The entries that `is_due` chooses, and the folders above them, in order.
@@ -82,7 +90,7 @@ class Reconciler {
   // Returns the paths of the outdated entries. `staying` has those that a resident still needs.
   std::set<std::string> remove_outdated(std::set<std::string>& staying,
                                         std::vector<std::string>& warnings);
-  void remove(Note note, const Ledger::Absence& absence, std::vector<std::string>& warnings);
+  void remove(Note note, std::vector<std::string>& warnings);
   void check_names_are_apart() const;
   // Returns whether it has made the entry, and not found it.
   bool place(const CarriedEntry& entry, NodeId node, bool is_own_already);
@@ -93,6 +101,9 @@ class Reconciler {
   JobId job_;
   Restore restore_;
   std::set<std::string> spoiled_;  // See `before`.
+  std::map<std::string, Meddling> meddling_;
+  std::set<std::string> looked_at_;  // Before the undo that is under way.
+  std::int64_t undone_ns_ = 0;       // When the last one ended.
 };
 
 }  // namespace tocsin::snapshot::files
