@@ -1,1 +1,0 @@
-../../support/appended_steps.c

@@ -1,0 +1,1 @@
+../../support/commands_of_ranks.c
