@@ -4,7 +4,7 @@ program sentinels
   implicit none
   character(20) :: sentinel
   integer :: error, requests(8), graph, sources, targets, absolute
-  integer, save, volatile :: sent = 7, received(4), status(MPI_STATUS_SIZE)
+  integer, save, volatile :: sent = 7, received(4), status(MPI_STATUS_SIZE), statuses(MPI_STATUS_SIZE, 8)
   integer(MPI_ADDRESS_KIND) :: address(1)
   logical :: is_weighted
 
@@ -15,6 +15,10 @@ program sentinels
     requests = MPI_REQUEST_NULL
     call MPI_Waitall(8, requests, MPI_STATUSES_IGNORE, error)
     print '(l1)', all(MPI_STATUSES_IGNORE == 0)
+  case ('statuses')  ! No sentinel, but an array that holds zeros as one does.
+    requests = MPI_REQUEST_NULL
+    call MPI_Waitall(8, requests, statuses, error)
+    print '(l1)', all(statuses(MPI_TAG, :) == MPI_ANY_TAG)
   case ('MPI_UNWEIGHTED')
     call MPI_Dist_graph_create_adjacent(MPI_COMM_SELF, 1, [0], MPI_UNWEIGHTED, 1, [0], MPI_UNWEIGHTED, &
                                         MPI_INFO_NULL, .false., graph, error)

@@ -16,6 +16,12 @@ def compiled(compiler, name, folder, *flags):
     return folder / "program"
 
 
+def hiding_flag(folder):
+    """-fwhole-program, in a form that mpifort passes on."""
+    (folder / "flags").write_text("-fwhole-program")
+    return "@flags"
+
+
 @pytest.mark.parametrize("name, survivors", [("include_file.f", 5), ("module.f90", 5), ("module_f08.f90", 4)])
 def test_an_interface_works_across_nodes(run, tmp_path, name, survivors):
     job = run(compiled(tool("mpifort"), name, tmp_path), ranks=5, nodes=2)
@@ -109,11 +115,11 @@ def test_libraries_that_python_opens_can_reduce_in_place(job, compiler, library,
 def test_a_hidden_common_block_is_found_or_if_stripped_is_refused(run, tmp_path, compiler):
     if SANITIZED or not shutil.which(compiler):
         pytest.skip(f"needs {compiler}, and no sanitizer")
-    job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", "-fwhole-program"), ranks=2)
+    job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", hiding_flag(tmp_path)), ranks=2)
     assert (job.status, job.stdout) == (0, "2\n2\n")
     job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", "-s"), ranks=2)
     assert (job.status, job.stdout) == (0, "2\n2\n")
-    job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", "-fwhole-program", "-s"), ranks=2)
+    job = run(compiled(compiler, "in_place.f90", tmp_path, "-O2", hiding_flag(tmp_path), "-s"), ranks=2)
     assert job.status != 0 and job.stdout == "" and "Do not strip it" in job.stderr
 
 
@@ -121,11 +127,19 @@ def test_a_hidden_common_block_is_found_or_if_stripped_is_refused(run, tmp_path,
 def test_no_sentinel_of_a_stripped_program_is_taken_for_a_variable(run, tmp_path, compiler):
     if SANITIZED or not shutil.which(compiler):
         pytest.skip(f"needs {compiler}, and no sanitizer")
-    stripped = compiled(compiler, "sentinels.f90", tmp_path, "-O2", "-fwhole-program", "-s")
+    stripped = compiled(compiler, "sentinels.f90", tmp_path, "-O2", hiding_flag(tmp_path), "-s")
     assert run(stripped, "none").stdout == "T\n"
     for sentinel in ("MPI_STATUSES_IGNORE", "MPI_UNWEIGHTED", "MPI_BOTTOM", "MPI_IN_PLACE"):
         job = run(stripped, sentinel)
         assert job.status != 0 and job.stdout == "" and sentinel in job.stderr and "Do not strip it" in job.stderr
+
+
+@pytest.mark.skipif(SANITIZED, reason="needs no sanitizer")
+def test_mpifort_keeps_the_sentinels_of_a_stripped_whole_program_known(run, tmp_path):
+    stripped = compiled(tool("mpifort"), "sentinels.f90", tmp_path, "-O2", "-fwhole-program", "-s")
+    for case in ("statuses", "MPI_STATUSES_IGNORE", "MPI_UNWEIGHTED", "MPI_BOTTOM", "MPI_IN_PLACE"):
+        job = run(stripped, case)
+        assert (job.status, job.stdout) == (0, "T\n")
 
 
 @pytest.mark.skipif(SANITIZED, reason="needs no sanitizer")
