@@ -10,6 +10,6 @@
 
 **Test.** `tests/jobs/mpi/test_freed_requests.py`.
 
-**Cost.** A freed request that nothing ever matches, which MPI forbids, now blocks the call.
+**Cost.** A freed request that nothing ever matches, which MPI forbids, blocked the call until [a later fix](disconnect-hangs-on-freed-listener.md).
 
 Reproducers: `disconnect-returns-before-transfers-end`.

@@ -49,6 +49,23 @@ void disconnect() {
   check_completed_by(comm, [&] { return MPI_Comm_disconnect(&comm); });
 }
 
+// Rank 1 listens for one word more than it is sent.
+void disconnect_cancels_only_the_unmatched() {
+  for (int round = 0; round < 50; ++round) {
+    MPI_Comm comm = duplicate();
+    std::vector<int> words(world_rank == 1 ? world_size + 1 : 0);
+    for (int& word : words) {
+      MPI_Request request = MPI_REQUEST_NULL;
+      CHECK_OK(MPI_Irecv(&word, 1, MPI_INT, MPI_ANY_SOURCE, 0, comm, &request));
+      CHECK_OK(MPI_Request_free(&request));
+    }
+    const int one = 1;
+    CHECK_OK(MPI_Send(&one, 1, MPI_INT, 1, 0, comm));
+    CHECK_OK(MPI_Comm_disconnect(&comm));
+    if (world_rank == 1) CHECK(std::ranges::count(words, one) == world_size);
+  }
+}
+
 void session_finalize() {
   Session session = begin_session();
   check_completed_by(session.comm, [&] { return MPI_Session_finalize(&session.handle); });
@@ -129,5 +146,6 @@ int main(int argc, char** argv) {
       argc, argv,
       {SCENARIO(disconnect), SCENARIO(session_finalize), SCENARIO(finalize_with_a_session),
        SCENARIO(another_sessions_request_stays_pending), SCENARIO(each_session_has_its_own_buffer),
-       SCENARIO(a_flush_reports_a_revoke_once), SCENARIO(disconnect_reports_a_death)});
+       SCENARIO(a_flush_reports_a_revoke_once), SCENARIO(disconnect_reports_a_death),
+       SCENARIO(disconnect_cancels_only_the_unmatched)});
 }

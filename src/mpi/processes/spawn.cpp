@@ -100,6 +100,7 @@ void comm_get_parent(MPI_Comm& parent) { parent = parent_handle(); }
 
 Result comm_disconnect(MPI_Comm& comm) {
   const messaging::CommunicatorRef leaving = to_comm(comm, "comm").share();
+  if (comm != MPI_COMM_WORLD) detached_requests().cancel_unmatched(*leaving);
   detached_requests().complete([&](const auto& each) { return &each == leaving.get(); });
   // Requests hold a share. So do the handle, `leaving`, and with threads this call.
   const long idle_count = leaving->engine().allows_threads() ? 3 : 2;

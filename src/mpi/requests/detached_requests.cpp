@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "messaging/spawn/disconnection.hpp"
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/process.hpp"
 
@@ -50,6 +51,16 @@ void DetachedRequests::complete(
     });
   });
   sweep();
+}
+
+void DetachedRequests::cancel_unmatched(messaging::Communicator& comm) {
+  const auto is_pending = [&](const auto& request) {
+    return !request->operation()->done() && &request->comm() == &comm;
+  };
+  if (!await_last_messages(comm, std::ranges::any_of(requests_, is_pending))) return;
+  for (const auto& request : requests_) {
+    if (is_pending(request)) request->operation()->cancel();
+  }
 }
 
 void DetachedRequests::advance() {

@@ -21,6 +21,9 @@ class DetachedRequests final : private messaging::Observer {
   void sweep();
   // Waits for the requests of the chosen communicators, and frees them.
   void complete(const std::function<bool(const messaging::Communicator&)>& is_chosen);
+  // Collective, for a communicator on which no member will start anything more. Cancels those of
+  // its requests that have no match.
+  void cancel_unmatched(messaging::Communicator& comm);
 
  private:
   void advance() override;

@@ -17,3 +17,8 @@ def test_it_holds_that(run_scenario, scenario):
 
 def test_disconnect_reports_a_death_that_has_dropped_a_transfer(run_scenario):
     run_scenario("freed_requests", "disconnect_reports_a_death", ranks=2, nodes=1, deaths=1)
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_disconnect_cancels_only_the_receive_that_nothing_matches(run_scenario, nodes):
+    run_scenario("freed_requests", "disconnect_cancels_only_the_unmatched", ranks=6, nodes=nodes)
