@@ -21,7 +21,7 @@ lists the binary interfaces.
 | Sessions | Have the process sets `mpi://WORLD` and `mpi://SELF`. None can begin after an `MPI_Finalize` at which none was open. A process with sessions leaves the job in `exit`, so `_exit` counts as a death |
 | Persistent collectives | Each takes one communicator's id, and its `_init` call waits for the other ranks |
 | Counts that differ between the ranks of a collective | MPI forbids them. Room to spare is accepted where a block arrives whole. Otherwise the ranks whose data would be wrong get `MPI_ERR_TRUNCATE` or `MPI_ERR_COUNT`, or the call hangs if the sizes select different algorithms |
-| Freed requests, buffered sends | `MPI_Comm_disconnect`, `MPI_Session_finalize` and `MPI_Finalize` complete them, so each needs its match. If a fault has dropped one, the disconnect reports that, as does the next flush of its buffer. A detach does not |
+| Freed requests, buffered sends | `MPI_Comm_disconnect`, `MPI_Session_finalize` and `MPI_Finalize` complete them. Only the first cancels one that has no match. If a fault has dropped one, the disconnect reports that, as does the next flush of its buffer. A detach does not |
 | Floating-point modes | A reduction rounds as the thread that started it, and an accumulate as its origin |
 | Partitioned transfers | The buffer is sent whole, when its last partition is ready |
 | Large counts | A window's `disp_unit` must fit in an `int` |
@@ -63,7 +63,8 @@ job is killed before `MPI_File_close`. Under `--protect`, `MPI_File_open` makes 
 `MPI_SUBARRAYS_SUPPORTED` is false, so give nonblocking calls contiguous arrays.
 A binary that was built with MPICH's `mpi_f08` runs too. There an array section with gaps works in blocking calls
 and in nonblocking sends and receives; in any other call it ends the job with a message.
-A stripped binary that hides its common blocks, as with `-fwhole-program -s`, is stopped with a message at an argument that cannot be told from a sentinel such as `MPI_IN_PLACE`.
+`mpifort` leaves out `-fwhole-program`, which would hide the common blocks that a program shares with the library.
+A stripped binary that does hide them is stopped with a message at an argument that cannot be told from a sentinel such as `MPI_IN_PLACE`.
 
 ## There
 
