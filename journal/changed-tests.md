@@ -16,6 +16,25 @@ that case now writes through open files, and the proved case is unchanged. The t
 `test_a_resume_that_would_part_an_offset_is_refused_before_the_undo` had a job that never used its descriptor, and [to refuse that was a bug](bugs/offset-moved-by-job-or-caller.md).
 Its job now writes there before the checkpoint; the checks are the same. `test_an_offset_may_be_parted_until_the_job_uses_it` has the old workload.
 
+## With the first fixes of 0.3.1
+
+A model that had not made the change read each.
+
+| Test | Was the old one wrong? | As strict? |
+|---|---|---|
+| `typed_calls.cpp`, `invalid_arguments` | Yes: it demanded success behind a relay that had truncated the data | Stricter |
+| `test_a_new_child_may_get_the_old_pid_of_the_program` | Yes: it waited for two processes to show one pid | Stricter |
+| `test_ranks_that_outgrow_even_one_copy…` | Yes: it demanded that the job end | Yes, and it adds the recovery |
+| `test_protect_resume_writes.py`, now `test_protect_flushes.py` | Outdated: it waited for flushes of changes | Its power cut had one rank in place of two. That was put back |
+| `part_delta_test.cpp`, removed | Outdated: the writer is gone | The reader's cases of a cut or missing base had been dropped. They were put back, on a folder that 0.3.0 wrote |
+| `test_no_flush_is_confirmed_while…` | Its set-up was outdated, since the checkpoint now follows the hosts | Yes |
+| `test_a_file_that_loses_its_last_link_as_it_is_written` | No, but a small file is now copied, and no longer takes that path | Yes, with a large file |
+| `test_signals_programs_caches_and_outputs_may_appear` | It demanded that a resume pass over an empty file that was looked for once, which can be a switch | **No.** That is now a refusal, with its step in the changes |
+| `storing.begin_checkpoint` | Yes: it read the log before the job had formed | Yes |
+| `tests/known_bugs` | | Stricter: a case that is no race fails the run once it is cured |
+
+The change to `sim/checkpoints/model_store.cpp` follows the real store, and excuses nothing more.
+
 ## The first review
 
 | Change | Was the old test wrong? | As strict? | What we did |

@@ -54,8 +54,8 @@ JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t ver
     const std::string& file = settings.journal_state.later_file;
     return refuse("are a backup that was put among newer files" +
                       (file.empty() ? " on another host" : ", such as " + file),
-                  "A later run may have left those, so unpack the backup again, into empty "
-                  "folders. `rm *` leaves hidden files.");
+                  "A later run may have left those, so move their folders aside and unpack the "
+                  "backup again.");
   }
   if (version != 0 && !all_hosts.has_journal) {
     return refuse(

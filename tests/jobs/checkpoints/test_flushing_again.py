@@ -26,18 +26,21 @@ def test_no_later_version_depends_on_a_file_of_an_older_one(run, tmp_path):
     assert restored_by(run(TABLE, tmp_path / "saved", 0)) == {3}
 
 
-@pytest.mark.parametrize("damaged, offset", [(None, 0), ("part-0", 25), ("base-0", 1 << 20)], ids=["whole", "bad map", "bad base"])
-def test_a_flush_of_changes_by_release_0_3_0_is_restored_and_replaced(run, tmp_path, damaged, offset):
+@pytest.mark.parametrize("spoil", [
+    None, lambda old: damage(old / "part-0", 25), lambda old: damage(old / "base-0", 1 << 20),
+    lambda old: os.truncate(old / "base-0", 1 << 20), lambda old: (old / "base-0").unlink(),
+], ids=["whole", "bad map", "bad base", "cut base", "no base"])
+def test_a_flush_of_changes_by_release_0_3_0_is_restored_and_replaced(run, tmp_path, spoil):
     """That release made the archive's folder, with `mpiexec -n 2 --local-nodes 2 saves_table saved 2`."""
     with tarfile.open(Path(__file__).with_name("delta-0.3.0.tar.xz")) as archive:
         archive.extractall(tmp_path)
     (old,) = tmp_path.glob("saved/version-2.*")
     assert {part.read_bytes()[:8] for part in old.glob("part-*")} == {b"TOCSIND1"}
-    if damaged:
-        damage(old / damaged, offset)
+    if spoil:
+        spoil(old)
     job = run(TABLE, tmp_path / "saved", 1, ranks=2, nodes=2)
     assert job.status == 0 and restored_by(job) == {2}
-    assert bool(confirmed(job, "bad_copy")) == bool(damaged) and not old.exists()
+    assert bool(confirmed(job, "bad_copy")) == bool(spoil) and not old.exists()
 
 
 @pytest.fixture

@@ -42,7 +42,7 @@ def test_a_resume_writes_its_checkpoint_again_unless_every_byte_is_right(job, fa
 
 def test_a_checkpoint_outlasts_a_power_cut_and_silent_damage_to_the_one_before(job):
     def start():
-        job.start(ORDINARY, "holds_much", under=disk.enter(job.folder), flags=[*ON_DEMAND, "--checkpoint-dir", disk.folder / "saved"])
+        job.start(ORDINARY, "holds_much", ranks=2, nodes=2, under=disk.enter(job.folder), flags=[*ON_DEMAND, "--checkpoint-dir", disk.folder / "saved"])
 
     with PoweredDisk(job.folder / "disk") as disk:
         start()
@@ -58,7 +58,7 @@ def test_a_checkpoint_outlasts_a_power_cut_and_silent_damage_to_the_one_before(j
         job.launchers.clear()
         start()
         job.wait_for_output("resuming from checkpoint 4 ")
-        finish(job, 1)
+        finish(job, 2)
         assert not confirmed(job, "bad_copy")
 
 
