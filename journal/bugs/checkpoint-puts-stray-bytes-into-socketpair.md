@@ -12,3 +12,5 @@ A pair whose ends are in two relatives is now restored, and so is one whose peer
 **Test.** `test_a_pair_of_sockets_keeps_its_bytes_whoever_has_its_ends` and `test_a_socket_keeps_its_timeout_and_the_end_of_its_input` in `tests/jobs/protected_processes/test_protect_workers.py`; `Descriptors.ADescriptorOnItsWayPutsTheCheckpointOffAndArrives`.
 
 **Cost.** `socketpair` stops twice for the tracer. The marks of the formats are now `TocsImgF` and `TocsFam4`.
+
+Saving a pair whose other end is closed also cured `java-program-that-writes-a-file-ends-job`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import glob
 import os
 from pathlib import Path
 
@@ -18,6 +19,11 @@ def show_spare(job, mebibytes):
     (job.folder / "meminfo").touch()
     with open(job.folder / "meminfo", "r+") as file:
         file.write(f"MemTotal: 1048576 kB\nMemAvailable: {(MARGIN + mebibytes) << 10:12} kB\n")
+
+
+def matching(folder, pattern):
+    """For a folder that a running job changes. Path.glob fails if a subfolder is removed meanwhile."""
+    return [folder / name for name in glob.glob(pattern, root_dir=folder)]
 
 
 def tiers(job, node=0):

@@ -12,7 +12,7 @@ import pytest
 from harness import processes, program
 from protecting import finish, generation, kill_nodes, kill_rank, needs_images, pid_of
 from recovering import confirmed
-from storing import ON_DEMAND, checkpoint, damage
+from storing import ON_DEMAND, checkpoint, damage, matching
 
 pytestmark = needs_images
 
@@ -77,7 +77,7 @@ class Run:
 
     def damage_and_save(self):
         self.await_flush()
-        for file in self.job.folder.glob(f"saved*/version-{self.version}.*/[pb]a*-*"):
+        for file in matching(self.job.folder, f"saved*/version-{self.version}.*/[pb]a*-*"):
             if file.parent.name == self.flush:
                 damage(file, file.stat().st_size // 2)
         self.save()
@@ -88,7 +88,7 @@ class Run:
             count = "*" if self.is_shared else len(self.live)
             names = [{path.name for path in self.folder_of(host).glob(f"version-{self.version}.*")} for host in self.live]
             name = max(set.union(*names), default=None)
-            is_whole = name and all(list(self.folder_of(host).glob(f"{name}/written-{count}")) for host in self.live)
+            is_whole = name and all(matching(self.folder_of(host), f"{name}/written-{count}") for host in self.live)
             return is_whole and all((self.folder_of(host) / name / "committed").exists() for host in self.live) and name
 
         self.job.wait_until(lambda: self.version in confirmed(self.job, "on_disk"), "a flush by this job")

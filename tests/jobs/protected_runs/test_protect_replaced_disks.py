@@ -6,7 +6,7 @@ import signal
 from harness import processes, tool
 from joining import await_newcomer
 from protecting import await_rollback, needs_images, tocsin
-from storing import thread_held
+from storing import matching, thread_held
 from test_protect_resuming import ON_DEMAND, own_folder, save_at, start_hosts
 
 pytestmark = needs_images
@@ -25,8 +25,8 @@ def join_three_hosts(job):
 
 def test_the_checkpoint_follows_hosts_that_are_replaced_one_by_one(job):
     def await_flush(parts):
-        job.wait_until(lambda: [path.name for path in job.folder.glob("saved.5/version-*/written-*")] == [f"written-{parts}"]
-                       and list(job.folder.glob("saved.5/version-*/committed")), f"a flush by {parts} hosts")
+        job.wait_until(lambda: [path.name for path in matching(job.folder, "saved.5/version-*/written-*")] == [f"written-{parts}"]
+                       and matching(job.folder, "saved.5/version-*/committed"), f"a flush by {parts} hosts")
 
     start_hosts(job, "0:echo a >> result", "@a", "0:echo b >> result", "@b", flags=ON_DEMAND, own_flags=own_folder)
     save_at(job, "a")

@@ -10,7 +10,7 @@ def steps():
     prctl(29, 77, 0, 0, 0)  # PR_SET_TIMERSLACK
     prctl(41, 1, 0, 0, 0)  # PR_SET_THP_DISABLE
     yield
-    yield (f"seals {fcntl.fcntl(memory, fcntl.F_GET_SEALS)}, policy {os.sched_getscheduler(0)}, "
+    yield (f"seals {ctypes.CDLL(None).fcntl(memory, fcntl.F_GET_SEALS)}, policy {os.sched_getscheduler(0)}, "
            f"slack {prctl(30, 0, 0, 0, 0)}, no huge pages {prctl(42, 0, 0, 0, 0)}")
 
 
