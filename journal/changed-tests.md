@@ -31,6 +31,7 @@ A model that had not made the change read each.
 | `test_a_file_that_loses_its_last_link_as_it_is_written` | No, but a small file is now copied, and no longer takes that path | Yes, with a large file |
 | `test_signals_programs_caches_and_outputs_may_appear` | It demanded that a resume pass over an empty file that was looked for once, which can be a switch | **No.** That is now a refusal, with its step in the changes |
 | The tests of hidden common blocks in `test_fortran.py` | Outdated: `mpifort` now leaves out their flag | Yes. They pass it in a response file |
+| The node of `tests/snapshot/files` | Its set-up was outdated: it counted as the only host, and hosts are no longer counted | Yes. No assertion changed. Nobody else has read this one |
 | `storing.begin_checkpoint` | Yes: it read the log before the job had formed | Yes |
 | `tests/known_bugs` | | Stricter: a case that is no race fails the run once it is cured |
 

@@ -14,3 +14,5 @@
 The lost host's disk then no longer counts towards a majority, as after any later flush. Once three hosts have become two, a resume needs both, or the user's word. That cannot be avoided if one of the two is to go on saving alone.
 
 Reproducers: disk-checkpoint-is-not-mended-after-losses
+
+The reproducer `last-host-confirms-nothing-on-disk` holds too, if a flush fits between its losses.

@@ -150,11 +150,13 @@ int main(int count, char** arguments) {
   if (words.at(0) == tracer_command) return run_tracer();
   agent::block_signals();
   const char* patience = std::getenv("ROOM_PATIENCE_MS");
-  Node({.job = JobId{std::stoull(words.at(0))},
-        .host = node_at(std::stoul(words.at(1))),
-        .journal = words.at(2),
-        .durable = words.at(3) == "durable",
-        .ignored = {words.begin() + 4, words.end()},
-        .room_patience_ms = patience != nullptr ? std::stol(patience) : 0})
-      .run();
+  Settings settings{.job = JobId{std::stoull(words.at(0))},
+                    .host = node_at(std::stoul(words.at(1))),
+                    .journal = words.at(2),
+                    .durable = words.at(3) == "durable",
+                    .ignored = {words.begin() + 4, words.end()},
+                    .room_patience_ms = patience != nullptr ? std::stol(patience) : 0};
+  // No agent tells the others of a new journal, so each node takes its home for shared.
+  settings.founder_count = 0;
+  Node(settings).run();
 }
