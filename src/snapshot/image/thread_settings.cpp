@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include <bit>
+#include <cstring>
 
 #include "snapshot/image/system_call.hpp"
 
@@ -60,17 +61,22 @@ void ThreadSettings::restore() const {
   drop_capabilities();
 }
 
+// Even a call that changes nothing gives a thread credentials of its own. RDMA's devices then
+// refuse it the descriptors that another thread has opened.
 void ThreadSettings::drop_capabilities() const {
-  for (std::uint64_t rest = barred_capabilities_; rest != 0; rest &= rest - 1)
-    system_call(SYS_prctl, PR_CAPBSET_DROP, std::countr_zero(rest));
-  Capabilities sets{};
-  transfer_capabilities(SYS_capget, sets.data());
+  for (std::uint64_t rest = barred_capabilities_; rest != 0; rest &= rest - 1) {
+    if (system_call(SYS_prctl, PR_CAPBSET_READ, std::countr_zero(rest)) > 0)
+      system_call(SYS_prctl, PR_CAPBSET_DROP, std::countr_zero(rest));
+  }
+  Capabilities held{};
+  transfer_capabilities(SYS_capget, held.data());
+  Capabilities sets = held;
   for (std::size_t word = 0; word < sets.size(); ++word) {
     sets[word].effective &= capabilities_[word].effective;
     sets[word].permitted &= capabilities_[word].permitted;
     sets[word].inheritable &= capabilities_[word].inheritable;
   }
-  transfer_capabilities(SYS_capset, sets.data());
+  if (std::memcmp(&sets, &held, sizeof sets) != 0) transfer_capabilities(SYS_capset, sets.data());
 }
 
 }  // namespace tocsin::image
