@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from gating import ON_DEMAND, checkpoint_at, model, open_gate, roll_back_at, start
+from harness import tool
 from protecting import needs_images, tocsin
 
 pytestmark = needs_images
@@ -206,6 +207,8 @@ for worker in workers:
 
 
 def test_a_pool_is_restored_within_the_address_space_that_each_process_had(job):
+    if b"__asan_init" in tool("tocsin").read_bytes():
+        pytest.skip("a sanitized mpiexec cannot start under `ulimit -v`")
     start(job, """
 def allocate(filled):
     array = mmap.mmap(-1, 3 << 30, mmap.MAP_PRIVATE)
