@@ -29,6 +29,7 @@ def main(folder: Path) -> int:
     skip_reasons: dict[str, str] = {}
     has_run: set[str] = set()
     needs_full: set[str] = set()
+    failures: list[str] = []
     for report in sorted(folder.glob("*.xml")):
         for case in ElementTree.parse(report).iter("testcase"):
             name = f"{case.get('classname')}.{case.get('name')}"
@@ -41,7 +42,8 @@ def main(folder: Path) -> int:
             else:
                 has_run.add(name)
             if result == "failed":
-                print(f"failed in {report.stem}: {name}  {reason(case)}")
+                failures.append(f"failed in {report.stem}: {name}  {reason(case)}")
+                failures += [f"  {clue.get('name')}: {clue.get('value')}" for clue in case.iter("property")]
 
     print(f"{len(needs_full - has_run)} tests run only with --full")
     never_run = sorted(skip_reasons.keys() - has_run - needs_full)
@@ -51,6 +53,8 @@ def main(folder: Path) -> int:
     if has_skipped_too_many:
         print(f"{len(never_run)} tests never ran, and at most {NEVER_RUN_MAX} may be left out")
 
+    for line in failures:
+        print(line)
     # A stage, such as the build, can fail without any failed test.
     broken = [path for path in folder.glob("*.status") if int(path.read_text()) != 0]
     failed = max(counts["failed"], len(broken), has_skipped_too_many)

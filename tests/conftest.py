@@ -1,8 +1,13 @@
 """pytest reads options only from the top of the tree that it is asked to run."""
 
 import os
+import shutil
 import signal
+import subprocess
+import tempfile
 from pathlib import Path
+
+import pytest
 
 # No test machine has a fabric, so libfabric's `tcp` provider has to stand in for one.
 os.environ["TOCSIN_EMULATED_FABRIC"] = "1"
@@ -22,6 +27,36 @@ def pytest_addoption(parser):
     parser.addoption("--guests", action="store_true", help="run the tests that boot emulated machines too")
     parser.addoption("--every", type=int, default=1, metavar="N", help="run only every Nth test")
     parser.addoption("--speed", choices=["quick", "slow"], help="run only the tests that slow.txt leaves out, or lists")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_configure(config):
+    """pytest's own temporary folder is closed to the ordinary user whom jobs run as."""
+    if not config.option.basetemp:
+        config.scratch = Path(tempfile.mkdtemp(prefix="tests-"))
+        config.option.basetemp = config.scratch
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtestloop(session):
+    if hasattr(session.config, "scratch"):
+        session.config.scratch.chmod(0o755)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """A test that has passed frees its folder at once. Together they would take 10 GB."""
+    report = (yield).get_result()
+    if report.when == "call" and not report.failed:
+        item.spent_folder = item.funcargs.get("tmp_path")
+    elif report.when == "teardown" and report.passed and getattr(item, "spent_folder", None):
+        # The folder itself stays, so that no later test is given its name.
+        subprocess.run(["find", item.spent_folder, "-xdev", "-mindepth", "1", "-delete"], stderr=subprocess.DEVNULL)
+
+
+def pytest_sessionfinish(session):
+    if hasattr(session.config, "scratch") and not session.testsfailed:
+        shutil.rmtree(session.config.scratch, ignore_errors=True)
 
 
 def pytest_collection_modifyitems(config, items):

@@ -135,6 +135,8 @@ struct Resources {
   Descriptor supervisor;
   std::function<void(ByteView saved_state)> save_acceptor_state;
   std::function<void(Instant until)> publish_lease;
+  // Called again and again while the node stays only for its last flush, which has its own limit.
+  std::function<void()> note_saving;
 
   // A program that was run without a launcher, and started this agent: it is rank 0.
   struct Singleton {

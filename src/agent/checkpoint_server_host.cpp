@@ -6,6 +6,7 @@
 #include <fstream>
 #include <utility>
 
+#include "agent/network/endpoint.hpp"
 #include "agent/protect/case_marking.hpp"
 #include "agent/topics.hpp"
 #include "base/checksum.hpp"
@@ -38,6 +39,14 @@ std::vector<NodeId> parity_partners(const checkpoints::Layout& layout, NodeId no
     }
   }
   return partners;
+}
+
+// A host that has booted again may now run a node of this very job, at the old port.
+bool is_other_job_at(const std::vector<NodeAddress>& nodes, const std::string& endpoint) {
+  const auto is_there = [&](const NodeAddress& node) {
+    return endpoint_of(node.address) == endpoint;
+  };
+  return std::ranges::none_of(nodes, is_there) && is_listening_at(endpoint);
 }
 
 }  // namespace
@@ -154,7 +163,7 @@ void CheckpointServerHost::on_disk_filled(const store::Version& version,
       "or move their folder to another disk, and run the job again. It will go on from before "
       "this.",
       version.label, failure);
-  context_.loop.post([this, text] { stop_job_(text); });
+  context_.loop.post([this, text] { stop_job_(filled_disk_ = text); });
 }
 
 // Posted, so that the agent sees the end of a write only after the stop that it has caused.
@@ -180,14 +189,24 @@ store::ServerInterface& CheckpointServerHost::server() {
             [protect = settings.protect, job = settings.job] {
               return protect && !protect->folder.empty() ? mark_case(*protect, job) : "";
             },
+        .before_write =
+            [protect = settings.protect, job = settings.job] {
+              if (protect && !protect->folder.empty()) renew_case(*protect, job);
+            },
         .on_refusal =
             [this](const std::string& text) {
               context_.loop.post([this, text] { stop_job_(text); });
             },
-        .pool_held_locks = std::bind_front(&CheckpointServerHost::pool_held_locks, this)};
+        .pool_held_locks = std::bind_front(&CheckpointServerHost::pool_held_locks, this),
+        // A job on one machine has addresses that mean something else on every other.
+        .endpoint = settings.sigterm_leaves
+                        ? endpoint_of(settings.nodes[index_of(settings.self)].address)
+                        : "",
+        .is_listening = std::bind_front(is_other_job_at, settings.nodes)};
     store::RoomSettings room = settings.checkpoint_room;
     room.nodes_on_machine = settings.nodes_on_machine;
     room.core_count = (settings.usable_cores - 1) / settings.nodes_on_machine + 1;
+    room.last_resort_folder = user.checked_folder;
     room.location = location_of(settings);
     server_ =
         store::start_server(*this, settings.self, settings.founder_count(), timeouts, room, user);

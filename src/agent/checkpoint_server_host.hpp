@@ -58,6 +58,8 @@ class CheckpointServerHost final : store::AgentInterface {
   [[nodiscard]] bool is_relied_on() const { return server_ && server_->is_relied_on(); }
   // A flush is under way that may yet turn out to have filled the disk, and so fail the job.
   [[nodiscard]] bool may_fill_disk() const { return is_writing_ && !context_.settings.protect; }
+  // Empty unless one has. Then it is the explanation for the user.
+  [[nodiscard]] const std::string& filled_disk() const { return filled_disk_; }
 
  private:
   void check_spill_disk();
@@ -88,6 +90,7 @@ class CheckpointServerHost final : store::AgentInterface {
   std::set<std::string> held_locks_;
   bool are_commits_frozen_ = false;
   bool is_retired_ = false;
+  std::string filled_disk_;
   bool is_writing_ = false;
   std::atomic<bool> posted_is_writing_ = false;  // The last value posted for `is_writing_`.
   bool is_salvaging_ = false;

@@ -10,6 +10,7 @@
 
 #include "agent/status/reports.hpp"
 #include "board/messages.hpp"
+#include "protocol/checkpoints/crowding.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "snapshot/files/messages.hpp"
 
@@ -69,17 +70,41 @@ struct JournalReceipt {
   static auto fields(auto& self) { return std::tie(self.number); }
 };
 
-// See protect/arrival_checks.hpp.
+// See protect/departure_check.hpp. This asks whether the receiver could run the sender's ranks.
 struct ArrivalQuery {
+  std::uint64_t number = 0;
   store::Version version;
-  std::vector<std::uint32_t> notes_shards;  // Those of the logical nodes that are to move.
-  static auto fields(auto& self) { return std::tie(self.version, self.notes_shards); }
+  std::vector<std::uint32_t> notes_shards;       // None if the ranks would start afresh.
+  std::optional<std::uint32_t> image_in_folder;  // A shard that is in the checkpoint folder.
+  static auto fields(auto& self) {
+    return std::tie(self.number, self.version, self.notes_shards, self.image_in_folder);
+  }
 };
 
-struct ArrivalVerdict {
-  store::Stamp stamp = 0;
+// Whether the receiver could bear it if the sender's ranks went to `heirs`.
+struct MoveQuery {
+  std::uint64_t number = 0;
+  std::vector<NodeId> heirs;
+  checkpoints::Load load;           // Of the receiver, afterwards.
+  std::uint64_t ranks_max_now = 0;  // On any host.
+  bool tries_room = false;          // The receiver then holds that room until MoveChecked.
+  static auto fields(auto& self) {
+    return std::tie(self.number, self.heirs, self.load.bytes, self.load.shards,
+                    self.load.others_bytes_max, self.load.bytes_before, self.ranks_max_now,
+                    self.tries_room);
+  }
+};
+
+// The answer to either.
+struct MoveVerdict {
+  std::uint64_t number = 0;
   std::string objection;
-  static auto fields(auto& self) { return std::tie(self.stamp, self.objection); }
+  bool is_veto = false;  // It would stand whichever host took the ranks.
+  static auto fields(auto& self) { return std::tie(self.number, self.objection, self.is_veto); }
+};
+
+struct MoveChecked {
+  static auto fields(auto&) { return std::tie(); }
 };
 
 // See protect/shared_undo.hpp.
@@ -109,8 +134,8 @@ struct Welcome {
   }
 };
 
-using AgentMessage =
-    std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport, JournalOffer,
-                 JournalReceipt, Welcome, ArrivalQuery, ArrivalVerdict, UndoLetter, UndoReceipt>;
+using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport,
+                                  JournalOffer, JournalReceipt, Welcome, ArrivalQuery, MoveQuery,
+                                  MoveVerdict, MoveChecked, UndoLetter, UndoReceipt>;
 
 }  // namespace tocsin::agent

@@ -57,7 +57,11 @@ NodeAgent::NodeAgent(AgentSettings settings, Resources resources)
                          [this](const auto& news) {
                            if (!is_over()) protection_->on_out_of_room(news);
                          },
-                     .on_kept = [this](const auto& kept) { report_kept(context_, kept); }})
+                     .on_kept = [this](const auto& kept) { report_kept(context_, kept); },
+                     .on_reread =
+                         [this](const auto& reread) {
+                           protection_->files().rereads().announce(reread);
+                         }})
               : nullptr),
       context_{settings_,     loop_,  node_,
                log_,          waits_, std::bind_front(&NodeAgent::print_message, this),
@@ -154,7 +158,7 @@ std::unique_ptr<Protection> NodeAgent::make_protection() {
     job_.attempt().attribution().stop({status, text});
   };
   const auto depart = [this](const std::string& text) { leave({128 + SIGTERM, text}); };
-  return std::make_unique<Protection>(context_, checkpoint_server_,
+  return std::make_unique<Protection>(context_, checkpoint_server_, host_health_.exclusions(),
                                       PlannedExits::Handlers{stop_job, depart});
 }
 
@@ -230,7 +234,14 @@ void NodeAgent::run_once() {
     job_.advance();
     if (const auto notice = job_.attempt().termination().take_notice()) print_message(*notice);
     const std::optional<JobResult>& result = job_.attempt().termination().job_result();
-    if (result && last_flush_.may_end(*result)) conclude(*result);
+    if (result && last_flush_.may_end(*result)) {
+      // A slow disk's refusal may come only after the hosts have agreed on success.
+      const std::string& late = checkpoint_server_.filled_disk();
+      conclude(result->is_success() && !late.empty() ? JobResult{1, late, settings_.self}
+                                                     : *result);
+    }
+    if (due_departure_ && last_flush_.may_leave()) leave(*due_departure_);
+    if ((result || due_departure_) && resources_.note_saving) resources_.note_saving();
   }
   if (is_over()) job_.attempt().local_processes().remove_exited();
   if (shutdown_) {
@@ -292,7 +303,8 @@ void NodeAgent::refresh() {
   node_.set_workload(now, {.awaited = job_.attempt().awaited_hosts(now),
                            .is_port_busy = rates.machine >= protocol::thresholds::busy_port_rate &&
                                            rates.job >= protocol::thresholds::busy_job_rate,
-                           .survives_evictions = job_.survives_evictions()});
+                           .survives_evictions = job_.survives_evictions(),
+                           .on_same_machine = on_same_machine_});
   if (!is_over()) network_wait_.update(now);
   log_wait_.update(log_.busy_since());
   if (resources_.output_busy_since) output_wait_.update(resources_.output_busy_since());
@@ -384,6 +396,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     checkpoint_server_.on_held_lock(announcement);
   } else if (topic_of(announcement) == Topic::demand) {
     if (protection_) protection_->demands().on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::reread) {
+    if (protection_) protection_->files().rereads().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::journal) {
     if (protection_) protection_->files().journals().on_announced(announcement);
   } else {
@@ -408,10 +422,17 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
                    if (protection_) protection_->files().journals().on_receipt(from, receipt);
                  },
                  [&](const ArrivalQuery& query) {
+                   Program& program = job_.attempt().local_processes().program();
+                   if (protection_) protection_->on_query(from, query, program);
+                 },
+                 [&](const MoveQuery& query) {
                    if (protection_) protection_->arrivals().on_query(from, query);
                  },
-                 [&](const ArrivalVerdict& verdict) {
-                   if (protection_) protection_->arrivals().on_verdict(from, verdict);
+                 [&](const MoveVerdict& verdict) {
+                   if (protection_) protection_->departure().on_verdict(from, verdict);
+                 },
+                 [&](const MoveChecked&) {
+                   if (protection_) protection_->arrivals().on_checked(from);
                  },
                  [&](const UndoLetter& letter) {
                    if (protection_) protection_->files().on_letter(from, letter);
@@ -447,6 +468,7 @@ void NodeAgent::on_view(const protocol::ViewChanged& change) {
 
 void NodeAgent::apply_view(const protocol::ViewChanged& change) {
   job_.on_view(change);
+  if (!change.admissions.empty()) on_same_machine_ = nodes_on_own_machine(context_.settings);
   for (const protocol::Admission& admission : change.admissions) {
     host_health_.on_admission();
     checkpoint_server_.on_admission(admission.node);
@@ -456,7 +478,8 @@ void NodeAgent::apply_view(const protocol::ViewChanged& change) {
     if (eviction.node == context_.settings.self) continue;  // MustExit follows.
     if (!is_over()) evicted_.push_back(eviction.node);
     if (protection_) protection_->files().on_eviction(eviction);
-    if (protection_) protection_->arrivals().on_eviction(eviction.node);
+    if (protection_) protection_->arrivals().on_checked(eviction.node);
+    if (protection_) protection_->departure().on_eviction(eviction.node);
     job_.on_eviction(eviction);
     host_health_.on_eviction(eviction.node);
     connections_.on_eviction(eviction.node);
@@ -505,9 +528,13 @@ void NodeAgent::on_outage(NodeId peer) {
   job_.attempt().attribution().stop({fenced_status, text});
 }
 
+// A node that wakes after its eviction may first find that an undo has killed its tracer.
 void NodeAgent::give_up(const Error& error) {
-  leave({1, fmt::format("{} has left the job: {}", context_.name_of(context_.settings.self),
-                        error.what())});
+  const Instant lease = job_.attempt().local_processes().board().lease();
+  const bool is_fenced = lease != Instant() && lease < Clock::now();
+  leave({static_cast<std::uint8_t>(is_fenced ? fenced_status : 1),
+         fmt::format("{} has left the job: {}", context_.name_of(context_.settings.self),
+                     error.what())});
 }
 
 void NodeAgent::leave(JobResult departure) {
@@ -543,9 +570,12 @@ void NodeAgent::on_signal(int signal) {
     const std::string cause = "it got SIGTERM";
     if (!context_.settings.sigterm_leaves) return protection_->demands().ask_to_terminate(cause);
     protection_->demands().ask_to_leave(context_.settings.self, Demand::State::signalled, cause);
+  } else if (signal == save_signal) {
+    job_.attempt().attribution().stop({128 + SIGTERM, "the job was stopped by SIGTERM"});
   } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
-    leave({status,
-           fmt::format("{} got {}, and has left the job", describe_self(), signal_name(signal))});
+    due_departure_ = {status, fmt::format("{} got {}, and has left the job", describe_self(),
+                                          signal_name(signal))};
+    if (last_flush_.may_leave()) leave(*due_departure_);
   } else {
     job_.attempt().attribution().stop({status, "the job was stopped by " + signal_name(signal)});
   }
@@ -565,10 +595,19 @@ void NodeAgent::on_refusal(const snapshot::files::Refusal& refusal) {
   if (is_over()) return;
   const std::optional<std::uint32_t> rank =
       job_.attempt().local_processes().rank_above(refusal.pid);
+  const std::string name = rank ? fmt::format("rank {}", *rank) : describe_self();
+  if (refusal.is_unreadable) {
+    return job_.attempt().attribution().stop(
+        {1, fmt::format("--protect cannot save {}: the kernel hides the memory of its process {}\n"
+                        "It does so for a program that you may run but not read, and after "
+                        "prctl(PR_SET_DUMPABLE, 0).\n"
+                        "Have the program made readable, or run it without --protect.",
+                        name, refusal.pid)});
+  }
   job_.attempt().attribution().stop(
       {1, fmt::format("--protect could not undo what {} does to files: {}\n"
                       "Files that need not go back can be named with --protect-ignore.",
-                      rank ? fmt::format("rank {}", *rank) : describe_self(), refusal.reason)});
+                      name, refusal.reason)});
 }
 
 // The last node stays for the error that follows, which ends the job.

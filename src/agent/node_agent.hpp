@@ -8,6 +8,7 @@
 #include "agent/job/job.hpp"
 #include "agent/job/last_flush.hpp"
 #include "agent/job/shutdown_handshake.hpp"
+#include "agent/machines.hpp"
 #include "agent/network/datagram_socket.hpp"
 #include "agent/network/port_meter.hpp"
 #include "agent/network/prober.hpp"
@@ -96,6 +97,7 @@ class NodeAgent {
   SentinelConnections sentinels_;
   CheckpointServerHost checkpoint_server_;
   LastFlush last_flush_{context_, checkpoint_server_};
+  std::vector<NodeId> on_same_machine_ = nodes_on_own_machine(context_.settings);
   HostHealth host_health_;
   SpareCheck spare_check_{context_, program_, [this](const std::string& cause) {
                             std::ignore = host_health_.exclude_for(cause, {});
@@ -113,7 +115,8 @@ class NodeAgent {
 
   std::vector<Welcome> welcomes_;  // Waiting until their announcements have been acted on.
   std::optional<ShutdownHandshake> shutdown_;
-  std::optional<JobResult> departure_;  // Set if this node exits while the job may go on.
+  std::optional<JobResult> departure_;      // Set if this node exits while the job may go on.
+  std::optional<JobResult> due_departure_;  // It waits for the last flush.
   Timer leave_timeout_;
   Timer exit_deadline_;
   Timer tracer_timeout_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -20,6 +21,11 @@ inline constexpr const char* finished_mark = ".tocsin-finished";
 inline constexpr const char* stopped_mark = ".tocsin-stopped";
 // Each file whose name begins so holds the path of a working folder of the run.
 inline constexpr const char* working_folder_prefix = ".tocsin-wdir.";
+// launch/checkpoint_folder.hpp says what these two hold.
+inline constexpr const char* job_record = ".tocsin-job";
+inline constexpr const char* runtime_copy_name = ".tocsin-runtime";
+
+class AllocationEnd;
 
 // How `mpiexec --protect` checkpoints a job.
 struct ProtectSettings {
@@ -33,16 +39,20 @@ struct ProtectSettings {
   std::string folder;  // Absolute. Empty if checkpoints stay in memory.
   // A path to that folder through the launcher's descriptor, which no rename can lead elsewhere.
   std::string checked_folder;
+  std::string record;                   // The text of its `job_record`.
   std::vector<std::string> case_marks;  // To leave there; see protect/case_marking.hpp.
   std::string variables_prefix;         // Likewise, a note of what the launcher has inherited.
   std::string variables;
   std::string working_folder;  // Likewise, by its real path.
   std::set<std::string> markers_at_launch;
+  // Bit N says that the run began with another output on descriptor N, as by `3>>other`.
+  std::uint16_t replaced_outputs = 0;
   // The path of the home journal, and what the launcher has found there and in the folder. See
   // protect/journal_verdict.hpp.
   std::string journal;
   snapshot::files::JournalState journal_state;
   bool has_begun = false;
+  std::string renamed_to;  // Set if `folder` is new, and the run's own has been found there.
   // Wins back the speed that one slow host takes from the job. It is off because uneven work then
   // costs a spare: set it on a cluster whose hosts do slow down. journal/hung-and-slow-jobs.md.
   bool replaces_slow_hosts = false;
@@ -50,8 +60,8 @@ struct ProtectSettings {
   // files from another time give a wrong answer: set it if they are known to be the checkpoint's.
   // journal/undo-records-beside-files.md.
   bool adopts_files = false;
-  bool was_stopped = false;            // The folder had `stopped_mark` at the launch.
-  std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.
+  bool was_stopped = false;  // The folder had `stopped_mark` at the launch.
+  std::shared_ptr<const AllocationEnd> allocation_end;  // Null unless it runs under Slurm.
 };
 
 }  // namespace tocsin::agent

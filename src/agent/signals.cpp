@@ -2,12 +2,18 @@
 
 #include <sys/signalfd.h>
 
+#include <atomic>
 #include <csignal>
 
 #include "agent/agent.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::agent {
+namespace {
+
+constinit std::atomic<bool> sigterm_came = false;
+
+}  // namespace
 
 sigset_t watched_signals() {
   sigset_t signals;
@@ -38,8 +44,12 @@ IoWatcher watch_signals(EventLoop& loop, std::function<void(int signal)> handler
   const int number = source.get();
   return {loop, std::move(source), EPOLLIN, [number, handler = std::move(handler)](std::uint32_t) {
             signalfd_siginfo info{};
-            if (::read(number, &info, sizeof info) > 0) handler(static_cast<int>(info.ssi_signo));
+            if (::read(number, &info, sizeof info) <= 0) return;
+            if (info.ssi_signo == SIGTERM) sigterm_came = true;
+            handler(static_cast<int>(info.ssi_signo));
           }};
 }
+
+bool has_had_sigterm() { return sigterm_came; }
 
 }  // namespace tocsin::agent

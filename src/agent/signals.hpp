@@ -15,5 +15,7 @@ inline constexpr int save_signal = SIGPWR;
 
 // Calls `handler` on the loop for each of those signals.
 [[nodiscard]] IoWatcher watch_signals(EventLoop& loop, std::function<void(int signal)> handler);
+// Whether such a handler of this process has been called for SIGTERM. Any thread may ask.
+[[nodiscard]] bool has_had_sigterm();
 
 }  // namespace tocsin::agent

@@ -38,6 +38,7 @@ enum class Topic : std::uint8_t {
   journal,             // protect/journal_exchange.hpp
   held_lock,           // checkpoint_server_host.hpp
   script,              // code/script_record.hpp
+  reread,              // protect/rereads.hpp
 };
 
 // Among announcements with one key, the payload that is least in byte order wins. A number that

@@ -14,6 +14,15 @@ namespace tocsin {
 // In a sockaddr_un, an abstract name follows a zero byte.
 inline constexpr std::size_t abstract_name_offset = offsetof(sockaddr_un, sun_path) + 1;
 
+struct AbstractAddress {
+  explicit AbstractAddress(std::string_view name)
+      : size(abstract_name_offset + name.copy(address.sun_path + 1, sizeof address.sun_path - 1)) {}
+  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address); }
+
+  sockaddr_un address{.sun_family = AF_UNIX};
+  socklen_t size;
+};
+
 // Binds a Unix socket to an abstract name, and returns that. The kernel picks a free one, so nobody
 // can have taken it first. Throws Error.
 [[nodiscard]] inline std::string bind_to_free_name(int socket, std::string_view action) {

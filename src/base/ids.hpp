@@ -60,12 +60,6 @@ inline constexpr std::uint32_t first_dynamic_context_id = 8;
   return static_cast<std::uint32_t>((1U << 20) + node_count * (1U << 14));
 }
 
-// Each node that joins later owns a range of this many ids, above those of the founders.
-inline constexpr std::uint32_t context_ids_per_newcomer = 2048;
-[[nodiscard]] constexpr std::uint32_t context_id_count(std::size_t founder_count) {
-  return context_id_limit(founder_count) + admissions_max * context_ids_per_newcomer;
-}
-
 // MPI_COMM_WORLD: the ranks that an attempt starts with.
 [[nodiscard]] constexpr ContextId world_group(std::uint16_t attempt) { return {0, attempt + 1U}; }
 // The agents themselves, which agree on each recovery and on the job's end.

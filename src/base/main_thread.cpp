@@ -11,6 +11,7 @@
 #include <cstdlib>
 
 #include "base/detached_thread.hpp"
+#include "base/robust_list.hpp"
 #include "base/thread_id.hpp"
 #include "base/time.hpp"
 
@@ -22,6 +23,26 @@ constexpr timespec poll_interval{.tv_nsec = 20ms / 1ns};
 pthread_key_t key;
 pid_t owner = 0;
 int destructor_round = 0;
+
+// As the kernel would if the thread ended.
+void abandon_robust_mutexes() {
+  robust_list_head* head = nullptr;
+  std::size_t size = 0;
+  if (::syscall(SYS_get_robust_list, 0, &head, &size) < 0 || head == nullptr) return;
+  auto* const lasting = reinterpret_cast<char*>(main_threads_lasting_mutex);
+  for_each_own_robust_lock([&](std::atomic<std::uint32_t>& word) {
+    if (reinterpret_cast<char*>(&word) == lasting ||
+        static_cast<pid_t>(word & FUTEX_TID_MASK) != owner)
+      return;
+    word = FUTEX_OWNER_DIED | FUTEX_WAITERS;
+    ::syscall(SYS_futex, &word, FUTEX_WAKE, 1);
+  });
+  robust_list* const kept = lasting != nullptr
+                                ? reinterpret_cast<robust_list*>(lasting - head->futex_offset)
+                                : &head->list;
+  kept->next = &head->list;
+  head->list.next = kept;
+}
 
 // The kernel would clear this word as the thread ended, which is what pthread_join waits for.
 void release_joiners() {
@@ -53,6 +74,7 @@ void on_main_thread_exit(void* value) {
   sigset_t all;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  abandon_robust_mutexes();
   release_joiners();
   while (has_other_program_threads()) ::syscall(SYS_nanosleep, &poll_interval, nullptr);
   // A joiner may have freed some of this thread's storage, which handlers at exit could use.

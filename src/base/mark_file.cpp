@@ -2,13 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
+#include <array>
+#include <ctime>
 #include <filesystem>
-#include <fstream>
-#include <sstream>
 
 #include "base/checksum.hpp"
 #include "base/descriptor.hpp"
+#include "base/undelegated.hpp"
 
 namespace tocsin {
 namespace {
@@ -18,9 +20,12 @@ std::string suffix_for(const std::string& text) {
 }
 
 std::string text_of(const std::filesystem::path& path) {
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  return text.str();
+  const Descriptor file = open_undelegated_in(AT_FDCWD, path.c_str(), O_RDONLY);
+  std::string text;
+  std::array<char, 4096> block{};
+  for (ssize_t size = 0; (size = ::read(file.get(), block.data(), block.size())) > 0;)
+    text.append(block.data(), size);
+  return text;
 }
 
 bool leave_file(const std::string& folder, const std::string& name, const std::string& text) {
@@ -64,6 +69,31 @@ std::vector<std::string> read_notes(const std::string& folder, std::string_view 
       texts.push_back(std::move(text));
   }
   return texts;
+}
+
+int publish_file(const std::string& folder, const std::string& name, const std::string& text) {
+  const std::string path = folder + '/' + name;
+  std::string draft = path + ".XXXXXX";
+  const Descriptor file(::mkostemp(draft.data(), O_CLOEXEC));
+  if (!file) return errno;
+  errno = ENOSPC;  // For a short write.
+  const bool is_made = ::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
+                       ::fsync(file.get()) == 0 &&
+                       (::link(draft.c_str(), path.c_str()) == 0 ||
+                        // For a file system without links.
+                        (errno != EEXIST && ::rename(draft.c_str(), path.c_str()) == 0));
+  const int error = is_made ? 0 : errno;
+  ::unlink(draft.c_str());
+  return error;
+}
+
+Age keep_young(const std::string& path) {
+  constexpr std::time_t age_max_seconds = 3600;
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) < 0) return Age::gone;
+  if (std::time(nullptr) - status.st_mtime < age_max_seconds) return Age::young;
+  ::utimensat(AT_FDCWD, path.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+  return Age::old;
 }
 
 }  // namespace tocsin

@@ -20,4 +20,15 @@ namespace tocsin {
 [[nodiscard]] std::vector<std::string> read_notes(const std::string& folder,
                                                   std::string_view prefix);
 
+// Makes a file that holds `text`, unless one has that name. It appears whole, and of several who
+// try at once only one succeeds. Returns zero for that one, EEXIST for the others, or another
+// errno.
+[[nodiscard]] int publish_file(const std::string& folder, const std::string& name,
+                               const std::string& text);
+
+// Scratch file systems are purged of files that have not been touched for some days. This touches
+// the file if it is over an hour old, and tells how it found it.
+enum class Age { young, old, gone };
+Age keep_young(const std::string& path);
+
 }  // namespace tocsin

@@ -27,10 +27,11 @@ struct ScriptReport {
     }
     bool operator==(const Edition&) const = default;
   };
-  enum class Use : std::uint64_t { read, written };
+  // `placed` is a link or a rename to a name without a script's ending.
+  enum class Use : std::uint64_t { read, written, placed };
 
   Use use = Use::read;
-  std::uint64_t device = 0;  // The rest are set only for a read.
+  std::uint64_t device = 0;
   Edition edition;
   // Zero unless a search by name may have led to the file. Then it identifies the main script of
   // the process that searched, since a/run.py and b/run.py may each well have a util.py of its own.

@@ -174,6 +174,8 @@ std::vector<ProcessId> AgentClient::first_processes() const {
 }
 
 void AgentClient::send(const AgentRequest& request, std::span<const int> descriptors) {
+  DeferredRequests* deferred = is_deferrable(request) ? board_.deferred_requests(*slot_) : nullptr;
+  if (deferred != nullptr) deferred->begin_bypass();
   channel_.send(wire::encode(request), descriptors);
   while (channel_.has_backlog()) {
     await(channel_, POLLOUT);

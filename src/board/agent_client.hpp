@@ -41,6 +41,7 @@ class AgentClient {
   // The slot of a process on the same node.
   [[nodiscard]] ProcessSlot& slot_of(ProcessId process) const;
   [[nodiscard]] int doorbell_descriptor() const { return doorbell_.get(); }
+  [[nodiscard]] int channel_descriptor() const { return channel_.descriptor(); }
 
   // Once this returns, the agent will get the request even if the process is killed.
   void send(const AgentRequest& request, std::span<const int> descriptors = {});

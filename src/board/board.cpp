@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/context_id_ranges.hpp"
 #include "base/error.hpp"
 #include "base/lease_gate.hpp"
 
@@ -13,13 +14,13 @@ namespace tocsin::board {
 namespace {
 
 // Raise it with any change to the board's layout or the channel's messages.
-constexpr std::uint64_t board_version = 16;
+constexpr std::uint64_t board_version = 17;
 
 }  // namespace
 
 Board Board::create(std::size_t node_count) {
   Descriptor memory(checked(memfd_create("tocsin-board", MFD_CLOEXEC), "make the node's board"));
-  const std::size_t size = sizeof(Layout) + context_id_count(node_count) * sizeof(std::uint32_t);
+  const std::size_t size = sizeof(Layout) + context_id_total(node_count) * sizeof(std::uint32_t);
   checked(ftruncate(memory.get(), static_cast<off_t>(size)), "size the node's board");
   checked(pwrite(memory.get(), &board_version, sizeof board_version, 0), "write the node's board");
   return {std::move(memory), Descriptor(make_eventfd())};
@@ -64,7 +65,9 @@ void Board::replace(Descriptor memory, Descriptor broadcast) {
 }
 
 bool Board::is_revoked(ContextId group) const {
-  return revoked_epochs_[group.id].load(std::memory_order_acquire) == group.epoch;
+  // A protected job, which revokes nothing, has higher ids after it has spawned many processes.
+  return group.id < revoked_epochs_.size() &&
+         revoked_epochs_[group.id].load(std::memory_order_acquire) == group.epoch;
 }
 
 std::span<const FailureRecord> Board::failures() const {

@@ -34,11 +34,9 @@ ino_t inode_of_socket(int descriptor) {
 }
 
 Descriptor ask_broker(const std::string& name) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t size =
-      abstract_name_offset + name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  const AbstractAddress address(name);
   Channel broker(make_socket(0));
-  while (::connect(broker.descriptor(), reinterpret_cast<const sockaddr*>(&address), size) < 0) {
+  while (::connect(broker.descriptor(), address.get(), address.size) < 0) {
     if (errno != EINTR) return {};
   }
   if (!same_user_peer_pid(broker.descriptor())) return {};

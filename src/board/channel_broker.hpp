@@ -5,7 +5,8 @@
 // process has attached, and hands it out over an abstract Unix socket, which leaves no file behind.
 //
 // The socket's name is not secret; access rests on SO_PEERCRED. Both ends must have the same user,
-// and the caller gets only the channel of the agent's child that it descends from.
+// and the caller gets only the channel of the agent's child that it descends from. An orphan
+// that the agent has adopted gets the one that its environment names.
 #pragma once
 
 #include <sys/types.h>

@@ -19,11 +19,9 @@
 #include <string_view>
 
 #include "base/descriptor.hpp"
+#include "base/protect_variable.hpp"
 
 namespace tocsin::board {
-
-// The agent sets this in the environment of every protected process.
-inline constexpr const char* protect_variable = "TOCSIN_PROTECT";
 
 struct CheckpointMessage {
   enum class Kind : std::uint8_t {
@@ -68,6 +66,7 @@ struct CheckpointMessage {
   std::array<char, 1024> characters{};
   bool has_moved = false;  // Whether that image was started by another host's mpiexec.
   bool is_parted = false;  // Whether others of that mpiexec's ranks are on another machine now.
+  std::uint16_t replaced_outputs = 0;  // As in agent::ProtectSettings.
 
   [[nodiscard]] static CheckpointMessage with_text(Kind kind, std::string_view text);
   [[nodiscard]] std::string_view text() const;

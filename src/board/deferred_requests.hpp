@@ -4,9 +4,10 @@
 // reply. On the channel, each would cost the process and the agent a system call, and the agent
 // would take some rank's core (journal/communicator-creation.md).
 //
-// The agent reads these before each request on the channel, so none is seen late. One may be seen
-// ahead of an earlier request on the channel. A process writes a cell, and then stores `written_`.
-// The agent loads that, reads the cell, and then stores `read_`. So a kill tears no request.
+// The agent reads these before each request on the channel, so none is seen late. While one of the
+// same kinds waits on the channel, the ring takes no more, so none overtakes that. A process writes
+// a cell, and then stores `written_`. The agent loads that, reads the cell, and then stores
+// `read_`. So a kill tears no request.
 #pragma once
 
 #include <array>
@@ -24,6 +25,7 @@ class DeferredRequests {
   [[nodiscard]] bool push(ByteView encoded) {
     const std::uint32_t written = written_.load(std::memory_order_relaxed);
     Cell& cell = cells_[written % cells_.size()];
+    if (bypassing_ != 0) return false;
     if (written - read_ >= cells_.size() || encoded.size() > cell.bytes.size()) return false;
     cell.size = static_cast<std::uint8_t>(encoded.size());
     copy_bytes(encoded, cell.bytes.data());
@@ -31,7 +33,11 @@ class DeferredRequests {
     return true;
   }
 
+  // Call it before such a request is sent on the channel.
+  void begin_bypass() { ++bypassing_; }
+
   // These are for the agent.
+  void end_bypass() { --bypassing_; }
   [[nodiscard]] bool empty() const { return written_ == read_; }
   [[nodiscard]] std::optional<Bytes> pop() {
     const std::uint32_t read = read_.load(std::memory_order_relaxed);
@@ -42,7 +48,10 @@ class DeferredRequests {
     read_ = read + 1;
     return encoded;
   }
-  void clear() { read_ = written_.load(); }
+  void clear() {
+    read_ = written_.load();
+    bypassing_ = 0;
+  }
 
   static constexpr std::size_t capacity = 128;
 
@@ -54,6 +63,7 @@ class DeferredRequests {
 
   alignas(64) std::atomic<std::uint32_t> written_;
   std::atomic<std::uint32_t> read_;
+  std::atomic<std::uint32_t> bypassing_;
   std::array<Cell, capacity> cells_;
 };
 

@@ -64,9 +64,7 @@ void observe_end(AgentClient& agent_client) {
   watched_pid = ::getpid();
   agent_client.slot().ending = Ending::running;
   std::ignore = std::at_quick_exit(before_exit);
-  using Observer = void (*)();
-  if (void* const observe = ::dlsym(RTLD_DEFAULT, "tocsin_observe_end"))
-    reinterpret_cast<void (*)(Observer, Observer)>(observe)(before_exit, before_exec);
+  observe_exit_and_exec(before_exit, before_exec);
 }
 
 TOCSIN_FREESTANDING int wait_for_ever(void* /*unused*/) {
@@ -74,6 +72,11 @@ TOCSIN_FREESTANDING int wait_for_ever(void* /*unused*/) {
 }
 
 }  // namespace
+
+void observe_exit_and_exec(EndObserver of_exit, EndObserver of_exec) {
+  if (void* const observe = ::dlsym(RTLD_DEFAULT, "tocsin_observe_end"))
+    reinterpret_cast<void (*)(EndObserver, EndObserver)>(observe)(of_exit, of_exec);
+}
 
 // The C library is not told of the thread. It would wait for it once main had called pthread_exit,
 // and signal it in setuid.

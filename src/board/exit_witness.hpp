@@ -13,6 +13,10 @@ namespace tocsin::board {
 
 class AgentClient;
 
+// Has the preloaded library call these before _exit and exec, in place of any earlier ones.
+using EndObserver = void (*)();
+void observe_exit_and_exec(EndObserver of_exit, EndObserver of_exec);
+
 // Returns the id of the new thread, or zero if there can be none. Call it once at most.
 [[nodiscard]] pid_t start_exit_witness(AgentClient& agent_client);
 

@@ -42,17 +42,22 @@ void wake_if_stopped(pid_t supervisor) {
 void watch(const Board& board, ProcessSlot& slot) {
   ::pthread_setname_np(::pthread_self(), "tocsin-lease");
   const auto lease_left = [&] { return board.lease() - Clock::now(); };
-  const auto time_left = [&] { return lease_left() + grace; };
+  // A sum of intervals, so that a pause of the machine takes nothing from the supervisor's turn.
+  Duration lapsed_for{};
   while (!main_thread_ended) {
-    if (time_left() < 0s && slot.may_stop_itself) {
+    if (lease_left() >= 0s || !slot.may_stop_itself) {
+      lapsed_for = {};
+    } else if (lapsed_for >= grace) {
       slot.has_stopped_itself = true;
       ::kill(0, SIGSTOP);
       // That signal may have gone to a thread which is held up in the kernel.
-      while (time_left() < 0s) ::raise(SIGSTOP);
+      while (lease_left() < -grace) ::raise(SIGSTOP);
       ::kill(0, SIGCONT);
       slot.has_stopped_itself = false;
-    } else if (lease_left() < 0s && slot.may_stop_itself) {
+      lapsed_for = {};
+    } else {
       wake_if_stopped(slot.supervisor);
+      lapsed_for += interval_min;
     }
     std::this_thread::sleep_for(std::clamp(lease_left(), interval_min, interval_max));
   }

@@ -7,6 +7,7 @@
 
 #include "base/detached_thread.hpp"
 #include "base/error.hpp"
+#include "base/main_thread.hpp"
 #include "base/thread_id.hpp"
 
 namespace tocsin::board {
@@ -22,7 +23,9 @@ void LivenessLock::reset() {
 
 void LivenessLock::hold_until_exit() {
   // The lock belongs to a thread, and any but the first may end long before the process does.
-  thread_id() == getpid() ? hold_in_this_thread() : hold_in_new_thread();
+  if (thread_id() != getpid()) return hold_in_new_thread();
+  main_threads_lasting_mutex = &mutex_;
+  hold_in_this_thread();
 }
 
 void LivenessLock::hold_in_new_thread() {

@@ -102,17 +102,30 @@ std::vector<std::string> LoadedObject::names(Elf64_Sxword tag) const {
   return found;
 }
 
-std::vector<Elf64_Rela> LoadedObject::relocations_for(std::string_view name) const {
-  std::vector<Elf64_Rela> found;
+void LoadedObject::for_each_slot(auto visit) const {
   for (const auto& [start, size] : {std::pair(DT_JMPREL, DT_PLTRELSZ), {DT_RELA, DT_RELASZ}}) {
     for (const Elf64_Rela& relocation :
          std::span(table<Elf64_Rela>(start), dynamic_entry(size) / sizeof(Elf64_Rela))) {
       const auto type = ELF64_R_TYPE(relocation.r_info);
       if (type != R_X86_64_JUMP_SLOT && type != R_X86_64_GLOB_DAT) continue;
-      const Elf64_Sym& symbol = table<Elf64_Sym>(DT_SYMTAB)[ELF64_R_SYM(relocation.r_info)];
-      if (name == table<char>(DT_STRTAB) + symbol.st_name) found.push_back(relocation);
+      visit(relocation, table<Elf64_Sym>(DT_SYMTAB)[ELF64_R_SYM(relocation.r_info)]);
     }
   }
+}
+
+std::vector<Elf64_Rela> LoadedObject::relocations_for(std::string_view name) const {
+  std::vector<Elf64_Rela> found;
+  for_each_slot([&](const Elf64_Rela& relocation, const Elf64_Sym& symbol) {
+    if (name == table<char>(DT_STRTAB) + symbol.st_name) found.push_back(relocation);
+  });
+  return found;
+}
+
+std::vector<std::string> LoadedObject::names_of_slots() const {
+  std::vector<std::string> found;
+  for_each_slot([&](const Elf64_Rela& /*relocation*/, const Elf64_Sym& symbol) {
+    found.emplace_back(table<char>(DT_STRTAB) + symbol.st_name);
+  });
   return found;
 }
 

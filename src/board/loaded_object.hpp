@@ -28,6 +28,8 @@ class LoadedObject {
   [[nodiscard]] std::vector<std::string> names(Elf64_Sxword tag) const;
   // Whether it calls a function of that name which it does not define.
   [[nodiscard]] bool imports(std::string_view name) const;
+  // The symbols that it reaches through the global offset table, which may be its own.
+  [[nodiscard]] std::vector<std::string> names_of_slots() const;
 
   // Sets each slot of the global offset table through which the object calls `name`.
   void redirect_calls(std::string_view name, Elf64_Addr target) const;
@@ -47,7 +49,10 @@ class LoadedObject {
   [[nodiscard]] Elf64_Xword dynamic_entry(Elf64_Sxword tag) const;
   template <typename Row>
   [[nodiscard]] const Row* table(Elf64_Sxword tag) const;
-  // Those that fill a slot of the global offset table with the address of `name`.
+  // Calls `visit` with each relocation that fills a slot of the global offset table, and its
+  // symbol.
+  void for_each_slot(auto visit) const;
+  // Those that fill one with the address of `name`.
   [[nodiscard]] std::vector<Elf64_Rela> relocations_for(std::string_view name) const;
 
   const char* path_;

@@ -228,6 +228,13 @@ using AgentRequest =
                  CodeLoaded, OpenCheckpointChannel, PlaceRegions, ToldOfDeaths, ShareMemory,
                  Executing, FellBackToTcp, FellBackToCopies>;
 
+// See deferred_requests.hpp.
+[[nodiscard]] inline bool is_deferrable(const AgentRequest& request) {
+  return std::holds_alternative<CreationBegan>(request) ||
+         std::holds_alternative<CreationEnded>(request) ||
+         std::holds_alternative<ReleaseContextId>(request);
+}
+
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
 struct RankBlock {
   NodeId node{};
@@ -256,13 +263,15 @@ struct StartupInfo {
   JobId job{};
   std::int64_t job_start_ns = 0;  // By the wall clock of this host.
   std::int64_t outage_timeout_ms = 0;
-  std::uint32_t program = 0;  // Which of those on mpiexec's command line it runs, from 0.
-  std::uint32_t appnum = 0;   // MPI_APPNUM: `program`, but 0 in a child of MPI_Comm_spawn.
+  std::uint32_t program = 0;       // Which of those on mpiexec's command line it runs, from 0.
+  std::uint32_t appnum = 0;        // MPI_APPNUM: `program`, but 0 in a child of MPI_Comm_spawn.
+  std::string initial_errhandler;  // For a process whose wrapper has dropped that variable.
   static auto fields(auto& self) {
     return std::tie(self.self, self.node_count, self.world, self.initial_world, self.parent,
                     self.node_name, self.fabric_host, self.slingshot, self.checksums, self.command,
                     self.generation, self.slot_stride, self.slot_offset, self.is_protected,
-                    self.job, self.job_start_ns, self.outage_timeout_ms, self.program, self.appnum);
+                    self.job, self.job_start_ns, self.outage_timeout_ms, self.program, self.appnum,
+                    self.initial_errhandler);
   }
 };
 

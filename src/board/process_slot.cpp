@@ -12,6 +12,7 @@ void ProcessSlot::reset() {
   may_stop_itself = false;
   has_stopped_itself = false;
   is_initialized = false;
+  is_outside_mpi = false;
   never_restores = false;
   ending = Ending::unwatched;
   may_execute = false;

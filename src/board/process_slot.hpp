@@ -38,14 +38,16 @@ class ProcessSlot {
   std::atomic<pid_t> supervisor;  // It is set before `may_stop_itself`.
   // Set as MPI_Init returns. Only then can the program choose how it handles errors.
   std::atomic<bool> is_initialized;
+  // The process has ended all its sessions, and any MPI_Init. It may yet begin another.
+  std::atomic<bool> is_outside_mpi;
   // Set by tocsin_start, if the program has no call of tocsin_restore.
   std::atomic<bool> never_restores;
   // What a wrapped program has done since it called MPI_Finalize. See exit_witness.hpp.
   enum class Ending : std::uint8_t { unwatched, running, executing, exited };
   std::atomic<Ending> ending;
   std::atomic<bool> may_execute;  // The agent's answer to Executing.
-  // Counts the sends and receives that the process has begun, and the collectives that it has
-  // finished. A process that waits, polls or spins leaves it unchanged.
+  // Counts the sends, receives and accesses to windows and files that the process has begun, and
+  // the collectives that it has finished. A process that waits, polls or spins leaves it unchanged.
   alignas(64) std::atomic<std::uint64_t> operations;
   std::atomic<Duration> waited;  // In all, in blocking calls that had nothing to do.
 

@@ -4,11 +4,15 @@
 #include <sys/wait.h>
 
 #include <cerrno>
+#include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <string>
 
+#include "base/abstract_socket.hpp"
 #include "base/close_descriptors.hpp"
 #include "base/error.hpp"
+#include "base/lone_program_report.hpp"
 #include "board/channel.hpp"
 #include "board/other_launchers.hpp"
 
@@ -25,10 +29,36 @@ std::string agent_program() {
   return program;
 }
 
+// Zero if there is none, or it cannot be told.
+pid_t parent_of(pid_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("PPid:")) return std::atoi(line.c_str() + 5);
+  }
+  return 0;
+}
+
+// See base/lone_program_report.hpp. A command that still has the job's variables is meant to be
+// alone.
+void tell_agent_among_ancestors() {
+  if (std::getenv("TOCSIN_SIZE") != nullptr) return;
+  std::error_code ignored;
+  const std::string program = std::filesystem::read_symlink("/proc/self/exe", ignored);
+  const Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  constexpr int depth_max = 64;  // In a container, /proc may be of other pids, and lead in circles.
+  pid_t ancestor = getppid();
+  for (int depth = 0; ancestor > 0 && depth < depth_max; ++depth, ancestor = parent_of(ancestor)) {
+    const AbstractAddress agent(lone_program_socket_name(ancestor));
+    if (sendto(socket.get(), program.data(), program.size(), 0, agent.get(), agent.size) >= 0)
+      return;
+  }
+}
+
 }  // namespace
 
 Descriptor start_singleton_agent() {
   refuse_ranks_of_other_launchers();
+  tell_agent_among_ancestors();
   const std::string program = agent_program();
   const std::string pid = std::to_string(getpid());
   auto [ours, theirs] = Channel::make_pair();

@@ -12,6 +12,7 @@
 #include <random>
 
 #include "base/error.hpp"
+#include "base/unwatched.hpp"
 #include "fabric_check/ring.hpp"
 #include "transport/fabric/unmap_monitor.hpp"
 
@@ -124,15 +125,13 @@ void talk_until(const std::function<bool()>& is_done) {
 
 // Rank 0 kills itself. If no checkpoint had been taken, the job starts over, and waits longer.
 void check_rollback() {
-  // Unlike getpid, this changes in a restored process.
-  const auto real_pid = [] { return std::filesystem::read_symlink("/proc/self"); };
-  const std::filesystem::path first_pid = real_pid();
+  const pid_t first_pid = tocsin::unwatched_pid();
   const char* const attempt = std::getenv("TOCSIN_ATTEMPT");
   MPI_Init(nullptr, nullptr);
   const double kill_time = MPI_Wtime() + (4 << std::atoi(attempt != nullptr ? attempt : "0"));
   talk_until([&] {
     const bool is_due = MPI_Wtime() > kill_time;
-    if (real_pid() != first_pid) return true;
+    if (tocsin::unwatched_pid() != first_pid) return true;
     if (is_due) std::ignore = std::raise(SIGKILL);
     return false;
   });

@@ -1,5 +1,8 @@
 #include "fortran/array_section.hpp"
 
+#include <dlfcn.h>
+#include <pthread.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <cstring>
@@ -14,14 +17,48 @@ Dimensions dimensions_of(const ArrayDescriptor& array) {
   return {array.dimensions, static_cast<std::size_t>(array.rank)};
 }
 
+std::span<std::byte> find_own_stack() {
+  pthread_attr_t attributes;
+  if (::pthread_getattr_np(::pthread_self(), &attributes) != 0) return {};
+  void* lowest = nullptr;
+  std::size_t size = 0;
+  ::pthread_attr_getstack(&attributes, &lowest, &size);
+  ::pthread_attr_destroy(&attributes);
+  return {static_cast<std::byte*>(lowest), size};
+}
+
+// Only the callers' frames count, since the heap may grow into the room of a stack with no limit.
+bool is_on_own_stack(const std::byte* address) {
+  thread_local const std::span<std::byte> stack = find_own_stack();
+  const auto* frame = static_cast<const std::byte*>(__builtin_frame_address(0));
+  return stack.data() <= frame && frame <= address && address < stack.data() + stack.size();
+}
+
+bool is_static(const std::byte* address) {
+  Dl_info object{};
+  return ::dladdr(address, &object) != 0;
+}
+
+// The bytes that a stride of one stands for. In a pointer to a component, as after p => cells%x,
+// that is the record's size, which `span` holds. But gfortran leaves any bits in the `span` of an
+// array that an intrinsic has allocated, as in a = reshape(...), and copies them to its sections.
+// So `span` can be believed only for memory that is not on the heap.
+std::ptrdiff_t unit_of(const ArrayDescriptor& array) {
+  const auto element = static_cast<std::ptrdiff_t>(array.element_size);
+  return array.span > element && (is_on_own_stack(array.base) || is_static(array.base)) ? array.span
+                                                                                        : element;
+}
+
 // The last extent of an assumed-size array is negative, and such an array has no gaps.
 bool has_gaps(const ArrayDescriptor& array) {
-  if (array.base == nullptr) return false;  // It is not allocated, so its bounds mean nothing.
+  // The bounds of an array that is not allocated mean nothing.
+  if (array.base == nullptr || array.rank == 0) return false;
   bool found = false;
-  std::ptrdiff_t dense_stride = 1;
+  const std::ptrdiff_t unit = unit_of(array);
+  auto dense_stride = static_cast<std::ptrdiff_t>(array.element_size);
   for (const auto& [stride, lower, upper] : dimensions_of(array)) {
     if (upper < lower) return false;
-    found = found || (upper > lower && stride != dense_stride);
+    found = found || (upper > lower && stride * unit != dense_stride);
     dense_stride *= upper - lower + 1;
   }
   return found;
@@ -29,14 +66,12 @@ bool has_gaps(const ArrayDescriptor& array) {
 
 // Calls `visit` with each element's distance from the first, in Fortran's order.
 template <typename Visit>
-void each_element(const ArrayDescriptor& array, Dimensions dimensions, std::ptrdiff_t at,
+void each_element(std::ptrdiff_t unit, Dimensions dimensions, std::ptrdiff_t at,
                   const Visit& visit) {
   if (dimensions.empty()) return visit(at);
   const auto& [stride, lower, upper] = dimensions.back();
-  for (std::ptrdiff_t index = lower; index <= upper;
-       ++index, at += stride * static_cast<std::ptrdiff_t>(array.element_size)) {
-    each_element(array, dimensions.first(dimensions.size() - 1), at, visit);
-  }
+  for (std::ptrdiff_t index = lower; index <= upper; ++index, at += stride * unit)
+    each_element(unit, dimensions.first(dimensions.size() - 1), at, visit);
 }
 
 // Whether packing an item of the datatype, which has no gaps, leaves each byte in its place. Each
@@ -62,7 +97,7 @@ void refuse(const char* what) {
 
 PackedSection::PackedSection(const ArrayDescriptor& array, bool is_written) : array_(array) {
   if (!has_gaps(array)) return;
-  each_element(array, dimensions_of(array), 0, [&](std::ptrdiff_t at) {
+  each_element(unit_of(array), dimensions_of(array), 0, [&](std::ptrdiff_t at) {
     packed_.insert(packed_.end(), array.base + at, array.base + at + array.element_size);
   });
   if (is_written) before_ = packed_;
@@ -71,7 +106,7 @@ PackedSection::PackedSection(const ArrayDescriptor& array, bool is_written) : ar
 PackedSection::~PackedSection() {
   if (before_.empty()) return;
   std::size_t next = 0;
-  each_element(array_, dimensions_of(array_), 0, [&](std::ptrdiff_t at) {
+  each_element(unit_of(array_), dimensions_of(array_), 0, [&](std::ptrdiff_t at) {
     for (std::byte& byte : std::span(array_.base + at, array_.element_size)) {
       if (packed_[next] != before_[next]) byte = packed_[next];
       ++next;
@@ -79,8 +114,8 @@ PackedSection::~PackedSection() {
   });
 }
 
-TypedSection::TypedSection(const ArrayDescriptor& array, int count, MPI_Datatype datatype)
-    : count_(count), datatype_(datatype) {
+TypedSection::TypedSection(const ArrayDescriptor& array, MPI_Count count, MPI_Datatype datatype)
+    : count_(static_cast<int>(count)), large_count_(count), datatype_(datatype) {
   if (count <= 0 || !has_gaps(array)) return;
   int size = 0;
   MPI_Aint lower = 0;
@@ -98,7 +133,7 @@ TypedSection::TypedSection(const ArrayDescriptor& array, int count, MPI_Datatype
   std::vector<MPI_Aint> places;
   std::vector<int> lengths;
   auto left = static_cast<std::size_t>(count) * size;
-  each_element(array, dimensions_of(array), 0, [&](std::ptrdiff_t at) {
+  each_element(unit_of(array), dimensions_of(array), 0, [&](std::ptrdiff_t at) {
     if (left == 0) return;
     places.push_back(at);
     left -= lengths.emplace_back(std::min(left, array.element_size));
@@ -106,7 +141,7 @@ TypedSection::TypedSection(const ArrayDescriptor& array, int count, MPI_Datatype
   PMPI_Type_create_hindexed(static_cast<int>(places.size()), lengths.data(), places.data(),
                             MPI_BYTE, &datatype_);
   PMPI_Type_commit(&datatype_);
-  count_ = 1;
+  large_count_ = count_ = 1;
   owns_datatype_ = true;
 }
 

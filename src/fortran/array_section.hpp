@@ -19,8 +19,7 @@ struct ArrayDescriptor {
   std::int8_t rank;
   std::int8_t type;
   std::int16_t attribute;
-  std::ptrdiff_t
-      span;  // Not always set. Strides count elements, in any array that is passed to MPI.
+  std::ptrdiff_t span;  // The bytes that a stride of one stands for. It is not always set.
   struct Dimension {
     std::ptrdiff_t stride;
     std::ptrdiff_t lower;
@@ -48,15 +47,17 @@ class PackedSection {
 // type.
 class TypedSection {
  public:
-  TypedSection(const ArrayDescriptor& array, int count, MPI_Datatype datatype);
+  TypedSection(const ArrayDescriptor& array, MPI_Count count, MPI_Datatype datatype);
   TypedSection(const TypedSection&) = delete;
   ~TypedSection();
 
   [[nodiscard]] int* count() { return &count_; }
+  [[nodiscard]] MPI_Count* large_count() { return &large_count_; }
   [[nodiscard]] MPI_Datatype* datatype() { return &datatype_; }
 
  private:
   int count_;
+  MPI_Count large_count_;
   MPI_Datatype datatype_;
   bool owns_datatype_ = false;
 };

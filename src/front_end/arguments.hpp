@@ -14,9 +14,10 @@
 namespace tocsin::front_end {
 
 template <typename Converter>
-void convert_back(typename Converter::Core ours, typename Converter::Theirs& theirs) {
-  if constexpr (requires { Converter::before_replacing(theirs, ours); }) {
-    Converter::before_replacing(theirs, ours);
+void convert_back(const Converter& converter, typename Converter::Core ours,
+                  typename Converter::Theirs& theirs) {
+  if constexpr (requires { converter.before_replacing(theirs, ours); }) {
+    converter.before_replacing(theirs, ours);
   }
   theirs = Converter::from_core(ours);
 }
@@ -31,13 +32,14 @@ class Converted {
   Converted(const Converted&) = delete;
   ~Converted() {
     if constexpr (!std::is_const_v<Theirs>) {
-      if (theirs_ != nullptr) convert_back<Converter>(core_, *theirs_);
+      if (theirs_ != nullptr) convert_back(converter_, core_, *theirs_);
     }
   }
 
   [[nodiscard]] typename Converter::Core* data() { return theirs_ != nullptr ? &core_ : nullptr; }
 
  private:
+  [[no_unique_address]] Converter converter_;
   Theirs* theirs_;
   typename Converter::Core core_{};
 };
@@ -53,7 +55,7 @@ class ConvertedArray {
   ~ConvertedArray() {
     if constexpr (!std::is_const_v<Theirs>) {
       for (std::size_t index = 0; index < core_.size(); ++index) {
-        convert_back<Converter>(core_[index], theirs_[index]);
+        convert_back(converter_, core_[index], theirs_[index]);
       }
     }
   }
@@ -63,6 +65,7 @@ class ConvertedArray {
   }
 
  private:
+  [[no_unique_address]] Converter converter_;
   std::span<Theirs> theirs_;
   boost::container::small_vector<typename Converter::Core, 64> core_;
 };

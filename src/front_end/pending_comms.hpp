@@ -5,9 +5,11 @@
 
 #include <mpi.h>
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 
+#include "base/lent_variable.hpp"
 #include "front_end/arguments.hpp"
 
 namespace tocsin::front_end {
@@ -18,8 +20,11 @@ struct PendingComm {
 };
 
 void add_pending_comm(MPI_Request request, PendingComm pending);
-// Does nothing for a request of another kind.
-void complete_pending_comm(MPI_Request request);
+// How many have ever been added.
+[[nodiscard]] std::uint64_t pending_comms_added();
+// Does nothing for a request of another kind. Another thread may have been given the same handle
+// since the request ended, so only the first `added` count: those from before the wait began.
+void complete_pending_comm(MPI_Request request, std::uint64_t added);
 
 // `start` takes `inputs`, and then the addresses of the two results.
 template <typename CommConverter, typename RequestConverter>
@@ -32,7 +37,9 @@ int create_later(auto start, typename CommConverter::Theirs* newcomm,
   if (newcomm == nullptr || request == nullptr) return error;
   *newcomm = CommConverter::from_core(*handle);
   *request = RequestConverter::from_core(started);
-  const auto report_failure = [newcomm] { *newcomm = CommConverter::from_core(MPI_COMM_NULL); };
+  const auto report_failure = [newcomm, returned = *newcomm] {
+    replace_if_unchanged(newcomm, returned, CommConverter::from_core(MPI_COMM_NULL));
+  };
   if (started != MPI_REQUEST_NULL) add_pending_comm(started, {std::move(handle), report_failure});
   return error;
 }
@@ -40,8 +47,10 @@ int create_later(auto start, typename CommConverter::Theirs* newcomm,
 // Converts the requests of a wait or a test.
 template <typename Converter>
 struct Awaited : Converter {
-  static void before_replacing(typename Converter::Theirs old, MPI_Request now) {
-    if (now == MPI_REQUEST_NULL) complete_pending_comm(Converter::to_core(old));
+  std::uint64_t added = pending_comms_added();
+
+  void before_replacing(typename Converter::Theirs old, MPI_Request now) const {
+    if (now == MPI_REQUEST_NULL) complete_pending_comm(Converter::to_core(old), added);
   }
 };
 

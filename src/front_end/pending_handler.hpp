@@ -8,10 +8,11 @@
 #include <variant>
 
 #include "families.hpp"
+#include "mpi/entry/adapters.hpp"
 
 namespace tocsin::front_end {
 
-using Function = void (*)();
+using Function = mpi::AnyFunction;
 
 struct PendingHandler {
   // Converts the owner and the code, which are ours, and calls the program's function.

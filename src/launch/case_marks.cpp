@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "agent/children/async_exec.hpp"
+#include "agent/children/inherited_files.hpp"
 #include "agent/children/input_spool.hpp"
 #include "agent/code/opaque_wrapper.hpp"
 #include "agent/code/pinned_files.hpp"
@@ -24,6 +25,8 @@ namespace {
 
 constexpr std::size_t pipe_compared_max = agent::InputDigest::head_size;
 constexpr off_t inherited_compared_max = 64 << 20;
+// The numbers that every shell can redirect. Higher ones are what an editor or a daemon has leaked.
+constexpr int redirected_max = 9;
 constexpr Duration pipe_patience = 500ms;
 
 std::uint64_t checksum_of(const std::string& text) {
@@ -33,6 +36,10 @@ std::uint64_t checksum_of(const std::string& text) {
 CaseMark make_mark(std::string_view kind, std::uint64_t value, std::string difference) {
   const std::string prefix = fmt::format(".tocsin-{}.", kind);
   return {prefix, fmt::format("{}{:016x}", prefix, value), std::move(difference)};
+}
+
+CaseMark mark_output(int number, std::uint64_t value) {
+  return make_mark(fmt::format("output-{}", number), value, "");
 }
 
 // Empty unless the pipe soon has `size` bytes, or has all that it will get.
@@ -103,11 +110,13 @@ std::optional<CaseMark> mark_inherited_input(int number) {
                                      ? name
                                      : digest_of(number, 0, UINT64_MAX).checksum;
   const std::string kind = fmt::format("descriptor-{}", number);
-  CaseMark mark = make_mark(
-      kind, contents,
-      fmt::format("had another file on descriptor {0}\n  If the job does not read that, close it, "
-                  "as by `{0}<&-`.",
-                  number));
+  const std::string rest = fmt::format(
+      " on descriptor {0}\n  If the job does not read that, close it, as by `{0}<&-`.", number);
+  CaseMark mark = make_mark(kind, contents, "had another file" + rest);
+  // A caller's lock is no input.
+  if (number <= redirected_max && status.st_size > 0 && agent::locks_held_by(number).empty())
+    mark.difference_if_new = "had no input" + rest;
+  mark.name_as_output = mark_output(number, name).name;
   if (has_name) mark.alias = make_mark(kind, name, "").name;
   return mark;
 }
@@ -212,6 +221,23 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
     marks.push_back(make_mark("input", *inherited.input, "had another standard input"));
   if (inherited.input_start)
     marks.push_back(make_mark("input-start", *inherited.input_start, "had another standard input"));
+  return marks;
+}
+
+std::map<int, CaseMark> mark_inherited_outputs() {
+  const auto link = [](int number) { return fmt::format("/proc/self/fd/{}", number); };
+  std::map<int, CaseMark> marks;
+  std::error_code ignored;
+  for (const int number : agent::inheritable_descriptors()) {
+    const std::filesystem::path path = std::filesystem::read_symlink(link(number), ignored);
+    // After `3>&1` it is the batch job's log, of which each has its own.
+    if (number > redirected_max || (::fcntl(number, F_GETFL) & O_ACCMODE) != O_WRONLY ||
+        !is_regular_file(path, ignored) || equivalent(path, link(STDOUT_FILENO), ignored) ||
+        equivalent(path, link(STDERR_FILENO), ignored))
+      continue;
+    marks[number] = mark_output(number, checksum_of(path));
+    marks[number].alias = mark_output(number, checksum_of(relative(path, ignored))).name;
+  }
   return marks;
 }
 

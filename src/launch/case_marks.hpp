@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -23,6 +24,9 @@ struct CaseMark {
   std::string name;
   std::string difference;  // For the user: how a run that left another mark differed.
   std::string alias;       // Another name, if not empty. A run leaves both, and has to find either.
+  // How a run that left no mark of this kind differed. If this is empty, such a run passes.
+  std::string difference_if_new;
+  std::string name_as_output;  // So does one that left this mark.
 };
 
 // What the launcher has inherited. Its hosts cannot see that for themselves.
@@ -45,6 +49,9 @@ struct Inherited {
 // Call these two before entering the working folder.
 [[nodiscard]] std::filesystem::path real_working_folder(const RunOptions& options);
 [[nodiscard]] std::vector<CaseMark> case_marks(const RunOptions& options);
+// By descriptor. Such an output may be only the caller's, so another one is refused only if the job
+// writes to it.
+[[nodiscard]] std::map<int, CaseMark> mark_inherited_outputs();
 
 // It may wait a moment for a pipe to fill, and takes nothing out of it.
 [[nodiscard]] Inherited identify_inherited(const RunOptions& options);

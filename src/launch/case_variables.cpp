@@ -120,6 +120,9 @@ std::map<std::string, ListedValue> parse_list(const std::string& text) {
 bool is_set_by_site(std::string_view name, std::string_view value) {
   if (std::ranges::count(index_or_name_of_job, name) > 0) return false;
   if (name == "TEMP" || name == "TMP") return value.starts_with('/');  // Or else a temperature.
+  if (name == "LS_JOBPID" || name == "LS_SUBCWD" || name == "LS_EXEC_T") return true;  // LSF
+  if (name == "RESTARTED" || name == "QUEUE" || name == "NQUEUES")
+    return std::getenv("SGE_ROOT") != nullptr;
   if (name == "ENVIRONMENT") return value == "BATCH";
   return std::ranges::any_of(site_patterns, [name = std::string(name)](const char* pattern) {
     return ::fnmatch(pattern, name.c_str(), 0) == 0;

@@ -17,6 +17,7 @@
 #include "launch/files.hpp"
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
+#include "launch/renamed_folder.hpp"
 #include "launch/run_journal.hpp"
 #include "launch/upgrades/hand_over.hpp"
 #include "snapshot/files/journal/journals.hpp"
@@ -31,11 +32,12 @@ namespace tocsin::launch {
 namespace {
 
 namespace fs = std::filesystem;
+using agent::job_record;
 
 // The folder may hold the user's files too, so the advice is not to remove it.
 constexpr std::string_view how_to_start_afresh =
     "name another folder, or remove `.tocsin-*` and `version-*.ranks-*` from that one";
-constexpr const char* job_record = ".tocsin-job";
+constexpr std::string_view own_prefix = ".tocsin-";
 constexpr std::string_view journal_line = "undo records ";  // In that record, after the label.
 // The job has finished, and its checkpoints have been removed.
 constexpr const char* cleared_mark = ".tocsin-cleared";
@@ -126,13 +128,23 @@ class CheckedFolder {
   [[nodiscard]] const RuntimeLabel& label() const { return record_.label; }
   [[nodiscard]] const std::string& journal_name() const { return record_.journal_name; }
   [[nodiscard]] bool has(const std::string& name) const { return is_present(route() / name); }
+  [[nodiscard]] bool has(const CaseMark& mark) const {
+    return has(mark.name) || (!mark.alias.empty() && has(mark.alias));
+  }
+  // A run that has failed for want of an input, and saved nothing, may be given one.
+  [[nodiscard]] bool has_saved_anything() const {
+    return has(agent::finished_mark) || !store::flushes_in(get()).empty();
+  }
 
   // Empty if the folder's case is this one.
   [[nodiscard]] std::string difference() const {
     if (std::string text = difference_in_working_folder(); !text.empty()) return text;
     for (const CaseMark& mark : case_marks(options_)) {
-      const bool is_found = has(mark.name) || (!mark.alias.empty() && has(mark.alias));
-      if (!is_found && count_names(route(), mark.kind) > 0) return mark.difference;
+      if (has(mark)) continue;
+      if (count_names(route(), mark.kind) > 0) return mark.difference;
+      if (!mark.difference_if_new.empty() && !options_.joins && !has(mark.name_as_output) &&
+          has_saved_anything())
+        return mark.difference_if_new;
     }
     return difference_in_variables();
   }
@@ -156,6 +168,9 @@ class CheckedFolder {
       all.refused.merge(changed.refused);
       all.allowed.merge(changed.allowed);
     }
+    // That release listed none of these. Only its finished runs are judged here.
+    if (record_.label.release == "0.3.0")
+      std::erase_if(all.refused, [](const std::string& name) { return name.starts_with("SSH_"); });
     return all;
   }
 
@@ -239,26 +254,13 @@ class CheckedFolder {
   JobRecord record_;
 };
 
-// Hosts that share the folder write the same text, each by way of a file of its own. Of two jobs
-// that start together, the link lets only one succeed. Returns whether that is this one.
-bool write_record(const CheckedFolder& folder, const RunOptions& options, std::size_t first_node) {
-  const std::string action = "write to " + options.job.protect->folder;
-  std::string draft = folder.route() / fmt::format("{}.{}.XXXXXX", job_record, first_node);
-  const Descriptor file(checked(::mkostemp(draft.data(), O_CLOEXEC), action));
+// Of two jobs or hosts that start together, only one succeeds. Returns whether that is this one.
+bool write_record(const CheckedFolder& folder, const RunOptions& options) {
   const std::string job = describe(options);
   const std::string text = JobRecord{RuntimeLabel::own(), name_journal(options, job), job}.text();
-  const std::string record = folder.route() / job_record;
-  errno = 0;
-  const bool is_written =
-      ::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
-      ::fsync(file.get()) == 0 &&
-      (::link(draft.c_str(), record.c_str()) == 0 || errno == EEXIST ||
-       ::rename(draft.c_str(), record.c_str()) == 0);  // For a file system without links.
-  const int error = errno;
-  ::unlink(draft.c_str());
-  errno = error;
-  if (!is_written) throw_system_error(action);
-  return error != EEXIST;
+  errno = publish_file(folder.route(), job_record, text);
+  if (errno != 0 && errno != EEXIST) throw_system_error("write to " + options.job.protect->folder);
+  return errno == 0;
 }
 
 // With a folder on each host, the job may have been begun again without this host. Such a run has
@@ -276,7 +278,40 @@ void check_no_later_run(const CheckedFolder& folder, const RunOptions& options) 
       options.job.protect->folder, journal));
 }
 
-void note_journal(const CheckedFolder& folder, RunOptions& options) {
+// A folder that was moved aside after its job had let go of it is the user's way to start afresh.
+// If the job never did, the rename may have come while it ran.
+std::string find_new_name(const std::string& folder, const std::string& journal_name,
+                          bool looks_far) {
+  const auto is_it = [&](const fs::path& place) {
+    if (!is_present(place / job_record) || is_present(place / agent::finished_mark)) return false;
+    const Descriptor handle = store::open_folder(place, store::FolderUse::read).handle;
+    return JobRecord::read(place).journal_name == journal_name &&
+           !store::flushes_in(handle.get()).empty() && store::was_left_locked(handle.get());
+  };
+  std::optional<fs::path> found = find_renamed_folder(folder, is_it);
+  if (!found && looks_far) found = find_folder_further_away(folder, is_it);
+  return found.value_or("");
+}
+
+// The job's nodes reach their folder by a descriptor, whatever its name is by now. A newcomer that
+// made the old name again would put its part of each checkpoint where no resume finds the rest.
+void follow_folder_of_running_job(RunOptions& options) {
+  std::string& folder = options.job.protect->folder;
+  if (is_present(fs::path(folder) / job_record)) return;
+  const auto is_it = [&](const fs::path& place) {
+    if (!is_present(place / job_record)) return false;
+    const Descriptor handle = store::open_folder(place, store::FolderUse::read).handle;
+    if (!store::was_left_locked(handle.get())) return false;  // It is a copy.
+    // A host that is started by hand does not know the job's id yet.
+    return store::has_lock_of(handle.get(), options.job.job) ||
+           (JobRecord::read(place).journal_name == name_journal(options, describe(options)) &&
+            !store::await_vacancy(handle.get(), std::nullopt));
+  };
+  folder = find_renamed_folder(folder, is_it).value_or(folder);
+}
+
+// Only the host that leads looks far for a missing folder, which spares a shared file server.
+void note_journal(const CheckedFolder& folder, RunOptions& options, bool leads) {
   agent::ProtectSettings& settings = *options.job.protect;
   settings.journal = locate_journal(options, folder.journal_name());
   snapshot::files::check_not_exposed(settings.journal);  // It would seem to be missing.
@@ -284,6 +319,8 @@ void note_journal(const CheckedFolder& folder, RunOptions& options) {
   settings.journal_state.later_file =
       snapshot::files::find_later_file(settings.journal, settings.folder, settings.ignored_paths);
   settings.has_begun = folder.has(snapshot::files::list_copy_name);
+  if (!settings.has_begun && !settings.journal_state.versions.empty())
+    settings.renamed_to = find_new_name(settings.folder, folder.journal_name(), leads);
 }
 
 // Unpacking a backup sets the results back, but leaves the marks that the backup does not have. It
@@ -306,7 +343,15 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
   const std::string& name = options.job.protect->folder;
   const Descriptor folder = store::open_folder(name, store::FolderUse::read).handle;
   const fs::path route = route_to(folder);
-  if (!folder || !is_present(route / job_record)) return;
+  if (!folder) return;
+  if (!is_present(route / job_record)) {
+    // A new host of a run with a folder on each has been given only the copy.
+    if (!is_present(route / runtime_copy_name / "bin/tocsin") ||
+        count_names(route, own_prefix) != 1)
+      return;
+    check_owner(folder.get(), name);
+    return hand_over(route, RuntimeLabel::of_bare_copy(route / runtime_copy_name), options, words);
+  }
   check_owner(folder.get(), name);
   const RuntimeLabel label = JobRecord::read(route).label;
   // Tocsin's own module sets this. It has to name the installation that the run belongs to.
@@ -326,10 +371,7 @@ agent::InputDigest recorded_input(const RunOptions& options) {
     const std::optional<agent::InputDigest> digest = agent::InputRecord::digest_in(name);
     if (digest && digest->extends(longest)) longest = *digest;
   }
-  // A run that has failed for want of input, and saved nothing, may be given some.
-  if (longest.length == 0 && !folder.has(agent::finished_mark) &&
-      store::flushes_in(folder.get()).empty())
-    return {};
+  if (longest.length == 0 && !folder.has_saved_anything()) return {};
   return longest;
 }
 
@@ -341,11 +383,16 @@ void compare_with_recorded_input(RunOptions& options, agent::InputDigest recorde
 }
 
 // A launcher may know the working folder by another name than the hosts, so they judge that.
-void take_blocks_of_run(RunOptions& options) {
-  const fs::path record = fs::path(options.job.protect->folder) / job_record;
+std::string describe_recorded_run(const RunOptions& options) {
+  const fs::path folder = options.job.protect->folder;
   std::error_code ignored;
-  if (!options.may_resume_elsewhere || !fs::is_regular_file(record, ignored)) return;
-  take_blocks_from(JobRecord::read(record.parent_path()).description, options.job);
+  return fs::is_regular_file(folder / job_record, ignored) ? JobRecord::read(folder).description
+                                                           : "";
+}
+
+void check_owner_of_checkpoint_folder(const std::string& path) {
+  if (const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle)
+    check_owner(folder.get(), path);
 }
 
 bool has_finished(const RunOptions& options) {
@@ -397,14 +444,14 @@ void check_no_other_run(const RunOptions& options, const std::vector<std::string
 }
 
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
+  if (options.joins) follow_folder_of_running_job(options);
   const std::string name = options.job.protect->folder;
   std::error_code ignored;
   fs::create_directories(fs::path(name).parent_path(), ignored);
   if (::mkdir(name.c_str(), S_IRWXU) < 0 && errno != EEXIST)
     throw_system_error("make the --checkpoint-dir " + name);
-  bool is_creator = false;
   if (const CheckedFolder folder(options); !folder.has(job_record))
-    is_creator = write_record(folder, options, first_node);
+    options.has_made_record = write_record(folder, options);
 
   CheckedFolder folder(options);
   if (!folder.has(job_record)) throw Error("the --checkpoint-dir " + name + " has been replaced");
@@ -424,11 +471,20 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
 
   // Of the hosts that share a folder, one makes the copy. The first host makes up for one that
   // could not, in a later run.
-  const bool is_due = is_creator || (first_node == 0 && !options.joins &&
-                                     !options.job.protect->markers_at_launch.empty());
+  const bool is_due = options.has_made_record || (first_node == 0 && !options.joins &&
+                                                  !options.job.protect->markers_at_launch.empty());
   if (is_due && folder.label().build == RuntimeLabel::own().build) keep_runtime_in(folder.route());
 
-  for (const CaseMark& mark : case_marks(options)) {
+  std::vector<CaseMark> marks = case_marks(options);
+  for (const auto& [number, mark] : mark_inherited_outputs()) {
+    if (folder.has(mark) || count_names(folder.route(), mark.kind) == 0 || options.joins ||
+        !folder.has_saved_anything()) {
+      marks.push_back(mark);
+    } else {
+      options.job.protect->replaced_outputs |= 1U << number;
+    }
+  }
+  for (const CaseMark& mark : marks) {
     options.job.protect->case_marks.push_back(mark.name);
     if (!mark.alias.empty()) options.job.protect->case_marks.push_back(mark.alias);
   }
@@ -436,7 +492,8 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
     for (const agent::InputDigest& digest : options.inherited.input_digests)
       options.job.protect->case_marks.push_back(agent::InputRecord::name_of(digest));
   }
-  note_journal(folder, options);
+  note_journal(folder, options, first_node == 0 && !options.joins);
+  options.job.protect->record = read_file(folder.route() / job_record);
   options.job.protect->working_folder = real_working_folder(options);
   options.job.protect->variables_prefix = variables_prefix_of(options);
   // A resume that was allowed other variables leaves the list as the start made it.
@@ -444,6 +501,55 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   options.job.protect->variables = at_start.empty() ? options.inherited.variables : at_start[0];
   options.job.protect->checked_folder = folder.route();
   options.checkpoint_folder = std::make_shared<Descriptor>(folder.release());
+}
+
+void withdraw_claim(const RunOptions& options) {
+  if (!options.has_made_record) return;
+  const fs::path folder = options.job.protect->checked_folder;
+  const bool is_used = std::ranges::any_of(
+      store::names_in(options.checkpoint_folder->get()), [](const std::string& name) {
+        return name.starts_with(own_prefix) && name != job_record && name != runtime_copy_name;
+      });
+  if (is_used) return;
+  if (build_of(folder / runtime_copy_name) == RuntimeLabel::own().build)
+    remove_runtime_from(folder);
+  ::unlink((folder / job_record).c_str());
+}
+
+void adopt_journal_of_job(const RunOptions& options, const std::string& name,
+                          agent::ProtectSettings& settings) {
+  if (name.empty() || fs::path(settings.journal).filename() == name) return;
+  const std::string journal = locate_journal(options, name);
+  if (!is_present(journal)) return;
+  const fs::path folder = settings.checked_folder;
+  JobRecord record = JobRecord::read(folder);
+  record.journal_name = name;
+  settings.journal = journal;
+  settings.record = record.text();
+  // The host's other nodes may be doing the same.
+  const std::string draft = fmt::format("{}.{}", job_record, ::getpid());
+  errno = publish_file(folder, draft, settings.record);
+  if (errno != 0 || ::rename((folder / draft).c_str(), (folder / job_record).c_str()) != 0)
+    throw_system_error("write to " + settings.folder);
+}
+
+std::set<std::uint64_t> versions_in_reach(const std::string& folder) {
+  if (!is_present(fs::path(folder) / job_record)) return {};
+  const std::string name = JobRecord::read(folder).journal_name;
+  if (name.empty()) return {};
+  for (const std::string& working : read_notes(folder, agent::working_folder_prefix)) {
+    for (const std::string& place : snapshot::files::places_of_home(working, folder, name)) {
+      std::set<std::uint64_t> versions = snapshot::files::inspect_journal(place).versions;
+      if (!versions.empty()) return versions;
+    }
+  }
+  return {};
+}
+
+void restore_purged_runtime(const agent::ProtectSettings& settings) {
+  std::string record = settings.record;
+  if (RuntimeLabel::take_from(record).build == RuntimeLabel::own().build)
+    keep_runtime_in(settings.checked_folder);
 }
 
 void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {

@@ -27,15 +27,17 @@ namespace tocsin::launch {
 // takes over, with this command line (upgrades/hand_over.hpp). Call it before any other of these.
 void hand_over_to_runtime_of_run(const RunOptions& options, Words words);
 
-// A run keeps the blocks of ranks that it began with, since the ranks of a block share memory. So
-// they prevail over slots, which a scheduler may spread differently each time it starts the job.
-void take_blocks_of_run(RunOptions& options);
+// The layout and the command of the run in this host's folder, for `take_blocks_from`. Empty if the
+// folder has no run.
+[[nodiscard]] std::string describe_recorded_run(const RunOptions& options);
 
 // The most that this host's folder knows of the input of earlier runs.
 [[nodiscard]] agent::InputDigest recorded_input(const RunOptions& options);
 // Throws if standard input is another. It may wait for it.
 void compare_with_recorded_input(RunOptions& options, agent::InputDigest recorded);
 
+// Throws if the folder exists, and others could write to it.
+void check_owner_of_checkpoint_folder(const std::string& path);
 // Changes nothing. Throws if the folder belongs to another job, or others could write to it.
 [[nodiscard]] bool has_finished(const RunOptions& options);
 // What to tell the user then.
@@ -52,6 +54,24 @@ void check_no_other_run(const RunOptions& options, const std::vector<std::string
 // Makes the folder if need be, checks it, and keeps it open in `options`. Call it before entering
 // the working folder. The nodes lock it once their job has an id.
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node);
+
+// For a host that the job has turned down, as for its version. If it has only just made the
+// folder's record, it removes that, which would otherwise hand every later attempt over to this
+// build.
+void withdraw_claim(const RunOptions& options);
+
+// For a node that has joined with a folder of its own. Its host has named the undo records by what
+// it inherited, which need not be as at the job's start. If it can reach those of the job, which
+// have that `name`, it uses them from now on, and after a resume.
+void adopt_journal_of_job(const RunOptions& options, const std::string& name,
+                          agent::ProtectSettings& settings);
+
+// The stamps of the checkpoints to which the run in `folder` can take its files back. Empty if this
+// host does not see its undo records.
+[[nodiscard]] std::set<std::uint64_t> versions_in_reach(const std::string& folder);
+
+// For a job that has saved itself. The agents see to the rest of what a resume needs.
+void restore_purged_runtime(const agent::ProtectSettings& settings);
 
 // Frees the space of a finished job's checkpoints.
 void remove_checkpoints_if_finished(const agent::ProtectSettings& settings);

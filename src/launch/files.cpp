@@ -2,16 +2,21 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdlib>
+#include <map>
 #include <random>
+#include <utility>
 
 #include "agent/code/pinned_files.hpp"
 #include "base/error.hpp"
 #include "base/trusted_links.hpp"
+#include "base/undelegated.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -19,8 +24,12 @@ namespace {
 constexpr std::size_t key_size_min = 32;
 constexpr std::size_t file_size_max = std::size_t{16} << 20;
 
+std::map<std::string, std::string> emptied_pipes;  // What each held, by its path.
+
 Descriptor open_to_read(const std::string& path) {
-  return Descriptor(checked(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path));
+  Descriptor file = open_undelegated_in(AT_FDCWD, path.c_str(), O_RDONLY);
+  if (!file) throw_system_error("open " + path);
+  return file;
 }
 
 std::string read_all(const Descriptor& file, const std::string& path) {
@@ -36,7 +45,24 @@ std::string read_all(const Descriptor& file, const std::string& path) {
 
 }  // namespace
 
-std::string read_file(const std::string& path) { return read_all(open_to_read(path), path); }
+std::string read_file(const std::string& path) {
+  const Descriptor file = open_to_read(path);
+  std::string text = read_all(file, path);
+  struct statfs system {};
+  if (::fstatfs(file.get(), &system) == 0 && system.f_type == PIPEFS_MAGIC)
+    emptied_pipes[path] += text;
+  return text;
+}
+
+void refill_pipes() {
+  for (const auto& [path, text] : std::exchange(emptied_pipes, {})) {
+    const Descriptor pipe(::open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    const int size = static_cast<int>(text.size());
+    if (::fcntl(pipe.get(), F_GETPIPE_SZ) < size) ::fcntl(pipe.get(), F_SETPIPE_SZ, size);
+    if (::write(pipe.get(), text.data(), text.size()) != size)
+      throw Error(fmt::format("the pipe {} cannot be passed on\n  Give a file instead.", path));
+  }
+}
 
 void replace_file(const std::string& path, const std::string& text) {
   // Renaming over /dev/stdout, or over a link, would destroy it. But the folder may be shared, so

@@ -10,6 +10,10 @@ namespace tocsin::launch {
 
 [[nodiscard]] std::string read_file(const std::string& path);
 
+// Gives the pipes that `read_file` has emptied their text back, as for `--hostfile <(command)`. It
+// is for a program that is about to be executed with the same command line.
+void refill_pipes();
+
 // A reader sees the old text or the new, never a part.
 void replace_file(const std::string& path, const std::string& text);
 

@@ -184,6 +184,7 @@ std::vector<Flag> foreign_flags(FlagTargets to) {
     {{"-env"}, {"NAME", "VALUE"}, "",
      [to](Words values) { to.program.context.environment.push_back(values[0] + "=" + values[1]); }},
     {{"-genvlist", "-envlist"}, {"NAMES"}, "", pass_on},
+    {{"--default-hostfile"}, {"FILE"}, "", text_into(to.program.request.hosts.default_file)},
     {{"-gwdir"}, {"FOLDER"}, "", text_into(options.working_folder)},
 
     {{"-launcher", "-bootstrap"}, {"NAME"}, "", [](Words values) { apply_launcher(values[0]); }},

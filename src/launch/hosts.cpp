@@ -1,10 +1,12 @@
 #include "launch/hosts.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cctype>
 #include <map>
+#include <set>
 
 #include "base/error.hpp"
 #include "launch/files.hpp"
@@ -151,13 +153,14 @@ std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) 
   if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
   std::vector<HostSlots> hosts;
   std::map<std::string, std::size_t> positions;
+  std::set<std::string> excluded;
   while (!text.empty()) {
     const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
     for (HostSlots host : parse_line(line)) {
       if (!host.slots) host.slots = host.slots_max;
-      if (host.slots == 0) continue;
       for (const std::string& name : expand(host.name)) {
+        if (host.slots == 0) excluded.insert(name);
         host.name = name;
         const auto [position, is_new] = positions.try_emplace(name, hosts.size());
         if (is_new || repeats == Repeats::are_nodes) {
@@ -169,8 +172,33 @@ std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) 
       check_count(hosts.size());
     }
   }
+  std::erase_if(hosts, [&](const HostSlots& host) { return excluded.contains(host.name); });
   if (hosts.empty()) throw Error("the list names no host");
   return hosts;
+}
+
+std::vector<HostSlots> HostFlags::read(Repeats repeats) const {
+  // --node-index counts the entries of one list, which is the last.
+  if (repeats == Repeats::are_nodes && !lists.empty())
+    return parse_host_slots(lists.back(), repeats);
+  if (lists.empty() && files.empty())
+    return parse_host_slots(read_file(default_file), Repeats::are_slots);
+  const std::string listed = fmt::format("{}", fmt::join(lists, "\n"));
+  if (files.empty()) return parse_host_slots(listed, repeats);
+  std::string text;
+  for (auto file = files.begin(); file != files.end(); ++file) {
+    if (std::find(files.begin(), file, *file) == file) text += read_file(*file) + '\n';
+  }
+  std::vector<HostSlots> known = parse_host_slots(text, Repeats::are_slots);
+  if (lists.empty()) return known;
+  std::vector<HostSlots> chosen = parse_host_slots(listed, repeats);
+  for (HostSlots& host : chosen) {
+    const auto found = std::ranges::find(known, host.name, &HostSlots::name);
+    if (found == known.end()) continue;  // The file may have another name for it.
+    if (!host.slots) host.slots = found->slots;
+    if (!host.slots_max) host.slots_max = found->slots_max;
+  }
+  return chosen;
 }
 
 std::vector<std::string> parse_hosts(std::string_view text) {

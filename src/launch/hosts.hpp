@@ -32,8 +32,22 @@ enum class Repeats { are_slots, are_nodes };
 //   h 4 all.q@h UNDEFINED      Grid Engine; LSF's LSB_MCPU_HOSTS has the first two words
 //   h h h h                    PBS and LSF, on four lines
 //
-// A host with no slots is left out.
+// A host that is anywhere given no slots is left out.
 [[nodiscard]] std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats);
+
+// What the flags before one program say of its hosts. Several lists add up, and so do several
+// files. Lists beside files choose among the files' hosts, as in Open MPI.
+struct HostFlags {
+  std::vector<std::string> lists;
+  std::vector<std::string> files;
+  std::string default_file;  // For when there are none of those.
+
+  explicit operator bool() const {
+    return !lists.empty() || !files.empty() || !default_file.empty();
+  }
+  // Only the launcher may have the files.
+  [[nodiscard]] std::vector<HostSlots> read(Repeats repeats) const;
+};
 
 // "08-10,3" is 08, 09, 10 and 3.
 [[nodiscard]] std::vector<std::string> expand_numbers(std::string_view list);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <map>
 
 #include "agent/bootstrap/bootstrap.hpp"
@@ -60,8 +61,13 @@ std::vector<agent::JobParameter> parameters_of_ranks(const RunOptions& options) 
     folders.push_back(program.folder);
   }
   const agent::ProtectSettings protect = options.job.protect.value_or(agent::ProtectSettings{});
+  // A protected job compares the folders themselves, by the undo records in them.
+  std::error_code ignored;
+  const std::string folder = std::filesystem::canonical(
+      options.working_folder.empty() ? "." : options.working_folder, ignored);
   return {agent::digest_parameter("-x, -env and --initial-errhandler", variables),
           agent::digest_parameter("--wdir", folders),
+          agent::digest_parameter("the working folder", {options.job.protect ? "" : folder}),
           agent::digest_parameter("--run-id", {options.run_id}),
           agent::digest_parameter("--protect-ignore", protect.ignored_paths),
           agent::digest_parameter("--same-files", protect.same_paths),

@@ -45,10 +45,33 @@ Counts spread_evenly(std::uint32_t ranks, const Counts& slots) {
   return counts;
 }
 
+// In proportion to the slots, but for the nodes that would get more than their `limits`. If all
+// would, they do.
+Counts apportion_within(std::uint32_t ranks, const Counts& slots, const Counts& limits) {
+  if (ranks > sum_of(limits)) return protocol::apportion(ranks, slots);
+  Counts counts = limits;
+  std::vector<std::size_t> open(slots.size());
+  std::iota(open.begin(), open.end(), 0);
+  for (std::size_t filled = 1; filled > 0;) {
+    Counts weights;
+    for (const std::size_t node : open) weights.push_back(slots[node]);
+    const Counts shares = protocol::apportion(ranks, weights);
+    for (std::size_t index = 0; index < open.size(); ++index) counts[open[index]] = shares[index];
+    filled = std::erase_if(open, [&](std::size_t node) {
+      if (counts[node] <= limits[node]) return false;
+      counts[node] = limits[node];
+      ranks -= limits[node];
+      return true;
+    });
+  }
+  return counts;
+}
+
 // The nodes that one program may use.
 struct Room {
   std::vector<std::size_t> nodes;
   Counts slots;
+  Counts slots_max;
   bool spreads = false;
 };
 
@@ -73,7 +96,7 @@ class Planner {
 
   Layout plan() && {
     const auto has_own_nodes = [](const RankRequest& program) {
-      return program.read_hosts || program.ranks_per_node;
+      return program.hosts || program.ranks_per_node;
     };
     if (std::ranges::any_of(std::span(request_.programs).subspan(1), has_own_nodes) ||
         follows_het_groups()) {
@@ -91,8 +114,7 @@ class Planner {
     layout_.may_resume_elsewhere = !layout_.hosts.empty();
     // A batch script runs on its job's first host. If that is the only one, its name does not
     // matter.
-    if (layout_.hosts.size() == 1 && !request_.programs.front().read_hosts &&
-        !layout_.through_slurm)
+    if (layout_.hosts.size() == 1 && !request_.programs.front().hosts && !layout_.through_slurm)
       layout_.hosts.clear();
     return std::move(layout_);
   }
@@ -106,10 +128,10 @@ class Planner {
   // Empty for a later program that names no hosts, and for a job on this machine alone.
   [[nodiscard]] std::vector<HostSlots> hosts_of(const RankRequest& program) const {
     // --node-index counts the entries of a list, so they cannot be merged.
-    if (program.read_hosts)
-      return program.read_hosts(request_.has_node_index ? Repeats::are_nodes : Repeats::are_slots);
+    if (program.hosts)
+      return program.hosts.read(request_.has_node_index ? Repeats::are_nodes : Repeats::are_slots);
     std::vector<HostSlots> hosts;
-    if (host_lists_.empty() && uses_allocation() && !request_.local_nodes) {
+    if (host_lists_.empty() && uses_allocation() && !stays_on_this_host()) {
       if (allocation_->has_other_launchers) {
         throw Error(
             "srun has started several copies of mpiexec, and each would run the whole job\n"
@@ -121,6 +143,12 @@ class Planner {
   }
 
   [[nodiscard]] bool uses_allocation() const { return allocation_ && !request_.has_node_index; }
+
+  // --local-nodes divides each of an allocation's hosts, except that 1 asks for this host alone.
+  [[nodiscard]] bool stays_on_this_host() const {
+    return request_.local_nodes && (local_nodes_ == 1 || allocation_->hosts.size() == 1 ||
+                                    allocation_->has_other_launchers);
+  }
 
   void list_hosts() {
     for (const std::vector<HostSlots>& list : host_lists_) {
@@ -142,7 +170,7 @@ class Planner {
 
   // `mpiexec a : b` in `salloc -n 2 : -n 6` gives each program the hosts of its own component.
   [[nodiscard]] bool follows_het_groups() const {
-    return layout_.through_slurm && !request_.programs.front().read_hosts &&
+    return layout_.through_slurm && !request_.programs.front().hosts &&
            allocation_->het_group_count() == request_.programs.size();
   }
 
@@ -180,10 +208,14 @@ class Planner {
       if (!has_own && follows_het_groups() && allocation_->het_group_of_host[index] != program)
         continue;
       std::size_t node = (has_own ? positions_.at(hosts[index].name) : index) * local_nodes_;
+      const std::optional<std::uint32_t> limit = hosts[index].slots_max;
+      const Counts limits =
+          limit ? equal_parts(*limit, local_nodes_) : Counts(local_nodes_, rank_count_max);
       for (const std::uint32_t slots : slots_of_nodes(hosts[index], program)) {
         if (node < blocks_.size() && slots > 0 && (has_own || node >= nodes_in_use_)) {
           room.nodes.push_back(node);
           room.slots.push_back(slots);
+          room.slots_max.push_back(limits[node % local_nodes_]);
         }
         ++node;
       }
@@ -206,7 +238,7 @@ class Planner {
                       "  Add nodes with --local-nodes or --hosts, or leave out -ppn.",
                       ranks, *limit, slot_count));
     }
-    return protocol::apportion(ranks, room.slots);
+    return apportion_within(ranks, room.slots, room.slots_max);
   }
 
   // Returns how many ranks it has placed, which is one for each slot if `ranks` is empty.

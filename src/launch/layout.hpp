@@ -9,7 +9,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -25,8 +24,7 @@ namespace tocsin::launch {
 struct RankRequest {
   std::optional<std::uint32_t> ranks;
   std::optional<std::uint32_t> ranks_per_node;
-  // Deferred: only the launcher may have the file.
-  std::function<std::vector<HostSlots>(Repeats)> read_hosts;
+  HostFlags hosts;
 };
 
 struct LayoutRequest {
@@ -65,6 +63,8 @@ struct Layout {
 [[nodiscard]] std::string describe_layout(const agent::AgentSettings& job, std::size_t node_count);
 
 // Gives `job` the blocks of the layout that `description` begins with, if that has as many ranks.
+// A run keeps the blocks of ranks that it began with, since the ranks of a block share memory. So
+// they prevail over slots, which a scheduler may spread differently each time it starts the job.
 void take_blocks_from(const std::string& description, agent::AgentSettings& job);
 
 }  // namespace tocsin::launch

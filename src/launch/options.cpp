@@ -119,14 +119,10 @@ std::vector<Flag> flags_for(Given& given) {
     {{"--hosts", "--host", "-H", "-hostlist", "--nodelist"}, {"LIST"}, "The machines: names, addresses, ranges and slots, as in a:2,h[0-7]:8",
      [&](Words values) {
        std::ignore = parse_hosts(values[0]);  // To refuse a bad list under the flag's name.
-       given.program.request.read_hosts = std::bind_front(parse_host_slots, values[0]);
+       given.program.request.hosts.lists.push_back(values[0]);
      }},
-    {{"--hostfile", "--machinefile", "-f", "-machine", "--default-hostfile"}, {"FILE"}, "The same, from a file; a repeated line is another slot",
-     [&](Words values) {
-       given.program.request.read_hosts = [path = values[0]](Repeats) {
-         return parse_host_slots(read_file(path), Repeats::are_slots);
-       };
-     }},
+    {{"--hostfile", "--machinefile", "-f", "-machine"}, {"FILE"}, "The same, from a file; a repeated line is another slot",
+     [&](Words values) { given.program.request.hosts.files.push_back(values[0]); }},
     {{"--ssh"}, {"COMMAND"}, "How to log in to them, as in 'ssh -l me -p 2222' (ssh)",
      [&](Words values) { options.ssh = split_command(values[0]); }},
     {{"--interface", "-iface"}, {"NAME"}, "The network to run on, such as ib0 (that of the hosts' names)",
@@ -306,10 +302,10 @@ bool is_another_program(Words words, const std::filesystem::path& folder, bool h
     // `cut -d : -f 1` and `awk -F : -f script` have a -f of their own.
     const bool has_own_f = std::ranges::count(words.first(words.size() - command.size()), "-f") > 0;
     const bool is_placed = request.ranks || request.ranks_per_node || !context.folder.empty() ||
-                           !context.environment.empty() || (request.read_hosts && !has_own_f);
+                           !context.environment.empty() || (request.hosts && !has_own_f);
     if (is_placed || words.front().starts_with("./")) return true;
-    if (!has_slots && !request.read_hosts && agent::search_path(command.front())) return false;
-    if (request.read_hosts) std::ignore = request.read_hosts(Repeats::are_slots);
+    if (!has_slots && !request.hosts && agent::search_path(command.front())) return false;
+    if (request.hosts) std::ignore = request.hosts.read(Repeats::are_slots);
     return can_run(command.front(), folder);
   } catch (const Error&) {
     return false;
@@ -334,7 +330,7 @@ std::vector<std::string> with_programs_separated(Words given, bool is_in_allocat
     auto next = std::find(colon + 1, words.end(), ":");
     if (!may_take_value(colon[-1]) ||
         is_another_program({colon + 1, next}, scratch.options.working_folder,
-                           is_in_allocation || scratch.program.request.read_hosts)) {
+                           is_in_allocation || scratch.program.request.hosts)) {
       *colon = program_separator;
       next = std::find(first_argument(colon + 1), words.end(), ":");
     }
@@ -437,7 +433,8 @@ void take_programs(const std::vector<agent::AppContext>& programs, RunOptions& o
     options.job.app_contexts = programs;
   } else {
     std::ranges::copy(first.environment, std::back_inserter(options.job.environment));
-    if (!first.folder.empty()) options.working_folder = first.folder;
+    if (!first.folder.empty())
+      options.working_folder = std::filesystem::path(options.working_folder) / first.folder;
   }
 }
 

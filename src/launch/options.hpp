@@ -27,7 +27,8 @@ struct RunOptions {
   bool may_resume_elsewhere = false;  // See Layout.
   std::uint32_t local_nodes = 1;      // On each host.
   std::optional<std::uint32_t> host_index;
-  bool joins = false;  // This machine asks to be let into a job that is running.
+  bool is_launched = false;  // A launcher has started this host, and has told it `inherited`.
+  bool joins = false;        // This machine asks to be let into a job that is running.
   std::string key_path;
   std::optional<std::uint16_t> first_port;
   Duration start_timeout = 10min;
@@ -48,7 +49,8 @@ struct RunOptions {
   std::optional<Duration> timeout;  // After which the job is ended.
   bool libfabric = false;
   bool is_transport_given = false;
-  std::shared_ptr<Descriptor> checkpoint_folder;     // Open, once it has been checked.
+  std::shared_ptr<Descriptor> checkpoint_folder;  // Open, once it has been checked.
+  bool has_made_record = false;  // That folder had no run until this host claimed it.
   std::vector<agent::JobParameter> rank_parameters;  // See `parameters_of_ranks`.
 
   // For starting the other hosts.

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "agent/children/input_spool.hpp"
+#include "agent/signals.hpp"
 #include "base/checksum.hpp"
 #include "base/close_descriptors.hpp"
 #include "base/error.hpp"
@@ -25,23 +26,19 @@ namespace {
 
 using agent::InputDigest;
 
-// Returns once the stream holds `size` bytes, or has all that it will get.
-void await_input(std::uint64_t size, Duration patience) {
-  Instant since = Clock::now();
+// Returns once the stream holds `size` bytes, or has all that it will get. False if it has been
+// silent for `patience`, which begins at `since`.
+bool has_input_come(int input, std::uint64_t size, Duration patience,
+                    Instant since = Clock::now()) {
   bool has_told = false;
   for (int ready = 0, before = 0;; before = ready) {
-    checked(::ioctl(STDIN_FILENO, FIONREAD, &ready), "examine standard input");
-    pollfd entry{.fd = STDIN_FILENO,
+    checked(::ioctl(input, FIONREAD, &ready), "examine standard input");
+    pollfd entry{.fd = input,
                  .events = static_cast<short>(ready == 0 ? POLLIN | POLLRDHUP : POLLRDHUP)};
-    if (std::cmp_greater_equal(ready, size)) return;
-    if (::poll(&entry, 1, 5) > 0 && (entry.revents & ~POLLIN) != 0) return;
+    if (std::cmp_greater_equal(ready, size)) return true;
+    if (::poll(&entry, 1, 5) > 0 && (entry.revents & ~POLLIN) != 0) return true;
     if (ready != before) since = Clock::now();
-    if (Clock::now() - since > patience) {
-      throw Error(
-          "standard input has not brought enough to tell whether this is the job in the "
-          "--checkpoint-dir\n  Give the same input as before, or `</dev/null` if it needs no "
-          "more.");
-    }
+    if (Clock::now() - since > patience) return false;
     if (Clock::now() - since > WaitRegistry::long_wait && !std::exchange(has_told, true)) {
       std::fputs(as_message("waiting for standard input, to compare it with an earlier run's\n  If "
                             "the job needs none, give it `</dev/null`.")
@@ -49,6 +46,13 @@ void await_input(std::uint64_t size, Duration patience) {
                  stderr);
     }
   }
+}
+
+void await_input(std::uint64_t size, Duration patience) {
+  if (has_input_come(STDIN_FILENO, size, patience)) return;
+  throw Error(
+      "standard input has not brought enough to tell whether this is the job in the "
+      "--checkpoint-dir\n  Give the same input as before, or `</dev/null` if it needs no more.");
 }
 
 // Copies `source` to standard output until either ends. Throws Error.
@@ -123,10 +127,29 @@ Descriptor InputComparison::cut_signal() const {
       checked(::fcntl(feeders_->get(), F_DUPFD_CLOEXEC, 0), "pass on standard input"));
 }
 
+bool InputComparison::differs_after_all(Duration patience) const {
+  if (!silent_) return false;
+  sigset_t interruptions = agent::watched_signals();
+  ::pthread_sigmask(SIG_UNBLOCK, &interruptions, nullptr);
+  int size = 0;
+  return has_input_come(silent_->get(), 1, patience, silent_since_) &&
+         ::ioctl(silent_->get(), FIONREAD, &size) == 0 && size > 0;
+}
+
 bool InputComparison::differs(InputDigest earlier, bool is_needed, Duration patience) {
   if (!is_due(earlier)) return false;
   compared_ = earlier;
   const bool is_file = S_ISREG(mode_of_input());
+
+  if (!is_file && is_needed && earlier.is_of_empty_input() &&
+      !has_input_come(STDIN_FILENO, 1, std::min(patience, WaitRegistry::long_wait))) {
+    silent_since_ = Clock::now() - std::min(patience, WaitRegistry::long_wait);
+    silent_ = std::make_shared<Descriptor>(
+        checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "keep standard input"));
+    const Descriptor empty(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
+    checked(::dup2(empty.get(), STDIN_FILENO), "replace standard input");
+    return false;
+  }
 
   // One byte more shows whether this input ends where the earlier one did.
   const std::uint64_t wanted = earlier.length + (earlier.is_whole ? 1 : 0);

@@ -49,7 +49,7 @@ void open_standard_streams() {
   }
 }
 
-std::string audit_library() { return installation_folder() / "lib" / "libtocsin-audit.so"; }
+std::string audit_library() { return library_folder() + "/libtocsin-audit.so"; }
 
 std::vector<agent::NodeAddress> nodes_on_this_machine(std::uint32_t count,
                                                       std::uint16_t first_port) {
@@ -87,15 +87,30 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   std::optional<agent::Bootstrap> bootstrap;
   if (options.joins) {
     unblock_signals();
-    agent::join_running_job(settings, options.job.nodes[index], options.job.nodes, resources,
-                            options.start_timeout, report);
+    std::string journal;
+    try {
+      journal = agent::join_running_job(settings, options.job.nodes[index], options.job.nodes,
+                                        resources, options.start_timeout, report);
+    } catch (const Error&) {
+      withdraw_claim(options);
+      throw;
+    }
+    if (has_checkpoint_folder(settings)) adopt_journal_of_job(options, journal, *settings.protect);
     index = index_of(settings.self);
+    bootstrap.emplace(settings, parameters_of(settings)).on_joined();
   } else if (options.host_index) {
     unblock_signals();
     bootstrap.emplace(settings, parameters_of(settings));
-    settings.job = bootstrap->gather(resources, options.start_timeout, report);
-    resources.answer_bootstrap = std::bind_front(&agent::Bootstrap::answer, &*bootstrap);
+    try {
+      settings.job = bootstrap->gather(resources, options.start_timeout, report);
+    } catch (const Error&) {
+      // After a mere timeout, hosts that share the folder may still be waiting, and rely on it.
+      if (bootstrap->has_failed()) withdraw_claim(options);
+      throw;
+    }
   }
+  if (bootstrap)
+    resources.answer_bootstrap = std::bind_front(&agent::Bootstrap::answer, &*bootstrap);
   if (!options.output_folder.empty()) {
     // A job that resumes does not print its earlier lines again.
     output.keep_copies(fmt::format("{}/node-{}", options.output_folder, index),
@@ -262,6 +277,8 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
   // After a failure the folder is not looked at, since its disk may have stalled.
   if (has_checkpoint_folder(options.job) && outcome.status == 0)
     remove_checkpoints_if_finished(*options.job.protect);
+  if (has_checkpoint_folder(options.job) && outcome.status == agent::saved_status && first == 0)
+    restore_purged_runtime(*options.job.protect);
   return outcome;
 }
 

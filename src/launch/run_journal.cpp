@@ -17,8 +17,9 @@ namespace fs = std::filesystem;
 
 std::string name_journal(const RunOptions& options, const std::string& command) {
   // Of hosts that are started one by one, only the first is sure to be given the input.
-  const std::uint64_t input =
-      options.is_started_alone() ? 0 : options.inherited.input_start.value_or(0);
+  const std::uint64_t input = options.is_started_alone() && !options.is_launched
+                                  ? 0
+                                  : options.inherited.input_start.value_or(0);
   const std::string run =
       fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}", ::geteuid(), options.job.protect->folder,
                   real_working_folder(options).string(), options.run_id, input, command,

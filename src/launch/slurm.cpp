@@ -64,15 +64,9 @@ Allocation component_of_allocation(const std::string& suffix) {
   return component;
 }
 
-// One field of a component of this job. Empty if squeue fails three times.
+// Empty if squeue fails three times.
 std::string ask_squeue(std::string_view field, std::string_view suffix = "") {
-  // SQUEUE_PARTITION and its like would filter the job out. One task of an array has the id of the
-  // whole array, so each line begins with its own.
-  const std::string command =
-      fmt::format(R"(unset $(env | grep -o '^SQUEUE_[A-Z_]*'); )"
-                  R"(squeue --all --noheader --format='%A {0}' --jobs="$SLURM_JOB_ID{1}" | )"
-                  R"(sed -n "s/^$SLURM_JOB_ID{1} //p")",
-                  field, suffix);
+  const std::string command = squeue_command(field, suffix);
   std::string answer;
   for (int tries = 0; tries < 3 && answer.empty(); ++tries) {
     if (tries > 0) std::this_thread::sleep_for(1s);
@@ -87,6 +81,15 @@ std::string ask_squeue(std::string_view field, std::string_view suffix = "") {
 }
 
 }  // namespace
+
+std::string squeue_command(std::string_view field, std::string_view suffix) {
+  // SQUEUE_PARTITION and its like would filter the job out. One task of an array has the id of the
+  // whole array, so each line begins with its own.
+  return fmt::format(R"(unset $(env | grep -o '^SQUEUE_[A-Z_]*'); )"
+                     R"(squeue --all --noheader --format='%A {0}' --jobs="$SLURM_JOB_ID{1}" | )"
+                     R"(sed -n "s/^$SLURM_JOB_ID{1} //p")",
+                     field, suffix);
+}
 
 std::optional<Allocation> slurm_allocation() {
   if (std::getenv("SLURM_JOB_ID") == nullptr) return std::nullopt;

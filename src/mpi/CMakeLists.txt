@@ -24,6 +24,7 @@ target_link_libraries(mpi PRIVATE tocsin_mpi)
 # It is never unloaded, because other objects' calls of dlclose lead into it.
 target_link_options(mpi PRIVATE LINKER:--version-script=${generated}/mpi/exports.map
                                 LINKER:--undefined=MPII_Errhandler_set_cxx
+                                LINKER:--undefined=tocsin_bind_to_own_interfaces
                                 LINKER:--no-undefined LINKER:-z,now LINKER:-z,nodelete)
 set_target_properties(mpi PROPERTIES SOVERSION 12 LINK_DEPENDS ${generated}/mpi/exports.map)
 

@@ -31,7 +31,6 @@ extern "C" tocsin::front_end::TheirStatus mpi_fortran_status_ignore_, mpi_fortra
 
 namespace tocsin::front_end {
 
-inline constexpr const char* interface_name = "Open MPI";
 inline constexpr MPI_Offset their_displacement_current = MPI_DISPLACEMENT_CURRENT;
 inline constexpr std::intptr_t their_all_handles = -1;
 inline constexpr std::intptr_t their_automatic_buffer = -2;  // It has none; this is ours.

@@ -1,10 +1,12 @@
 add_library(tocsin-preload MODULE preload.cpp job_variables.cpp fortran_sentinels.cpp
             opened_libraries.cpp embedded_mpi.cpp kept_locks.cpp process_end.cpp opened_scripts.cpp
-            write_gate.cpp executed_commands.cpp)
+            write_gate.cpp executed_commands.cpp whole_reads.cpp new_groups.cpp)
 target_include_directories(tocsin-preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # It is loaded into wrappers too, which have no sanitizer's runtime, and need no C++ library.
 target_compile_options(tocsin-preload PRIVATE -fno-sanitize=all -fno-exceptions -fno-threadsafe-statics)
 target_link_options(tocsin-preload PRIVATE -fno-sanitize=all LINKER:--as-needed)
+target_link_options(tocsin-preload PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/versions.map)
+set_property(TARGET tocsin-preload APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/versions.map)
 target_link_libraries(tocsin-preload PRIVATE ${CMAKE_DL_LIBS})
 # With a DT_RUNPATH, what it opens by name is not sought in the program's DT_RPATH.
 target_link_options(tocsin-preload PRIVATE LINKER:--enable-new-dtags)

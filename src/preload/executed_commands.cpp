@@ -2,6 +2,7 @@
 
 #include "base/command_report.hpp"
 #include "preload/agent_socket.hpp"
+#include "preload/opened_scripts.hpp"
 #include "preload/own_libraries.hpp"
 
 namespace tocsin::preload {
@@ -16,6 +17,7 @@ iovec with_null_byte(const char* text) { return {const_cast<char*>(text), std::s
 }  // namespace
 
 void report_command(const char* file, std::span<char* const> arguments) {
+  on_command_start();
   if (!agent.is_found() || file == nullptr) return;
   Path folder{};
   kernel::read_link("/proc/self/cwd", std::span(folder).first(folder.size() - 1));

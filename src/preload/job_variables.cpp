@@ -25,6 +25,7 @@
 #include "base/mpi_blockers.hpp"
 #include "base/unclaimed_channel.hpp"
 #include "preload/executed_commands.hpp"
+#include "preload/next_definition.hpp"
 #include "preload/process_end.hpp"
 
 namespace {
@@ -176,7 +177,7 @@ auto with_job_environ(Start start) {
 struct Next {
   template <typename Function>
   static Function* find(Function* /*ours*/, const char* name) {
-    return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+    return reinterpret_cast<Function*>(tocsin::preload::next_definition(name));
   }
 
   decltype(&::execve) execve = find(::execve, "execve");

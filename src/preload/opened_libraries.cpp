@@ -5,6 +5,10 @@
 // dlopen we follow what the library needs, as the linker is about to, and open ours under every
 // name of an MPI that would not lead there. The call itself then goes on unchanged.
 //
+// Only if the library needs another binary interface than the one in the global scope do we open it
+// first, to have its calls bound to its own (mpi/environment/own_interface.cpp). So we do with an
+// interface that becomes global after such a library.
+//
 // The caller's stack may be small, so the recursion keeps its paths on the heap.
 #include <dlfcn.h>
 #include <gnu/libc-version.h>
@@ -101,6 +105,46 @@ Text path_of_program() {
 
 bool is_in_a_job() { return std::getenv("TOCSIN_SIZE") != nullptr; }
 
+// Of a library with that name or path, the one that defines the calls of C. Null if it is no MPI's.
+const char* interface_of(std::string_view path) {
+  std::string_view name = path;
+  name.remove_prefix(path.rfind('/') + 1);
+  if (!name.starts_with("libmpi")) return nullptr;
+  if (name.starts_with("libmpi_abi.")) return "libmpi_abi.so.1";
+  return name.ends_with(".so.40") ? "libmpi.so.40" : "libmpi.so.12";
+}
+
+// Whether `name` is one of our libraries, and the global scope has another of our interfaces.
+bool is_hidden_by_global_mpi(const char* name) {
+  if (interface_of(name) == nullptr || !find_in("$ORIGIN", own_folder(), name)) return false;
+  Dl_info global{};
+  return ::dladdr(::dlsym(RTLD_DEFAULT, "PMPI_Init"), &global) != 0 &&
+         interface_of(global.dli_fname) != nullptr &&
+         std::strcmp(interface_of(global.dli_fname), interface_of(name)) != 0 &&
+         !any_loaded_mpi_library(is_of_other_mpi);
+}
+
+// Whether this call makes the first of our interfaces global, while another is loaded. The modules
+// that use the other one may have calls that are not bound yet.
+bool hides_loaded_mpi(const char* name, int flags) {
+  if ((flags & RTLD_GLOBAL) == 0 || std::strchr(name, '/') != nullptr ||
+      interface_of(name) == nullptr || !find_in("$ORIGIN", own_folder(), name)) {
+    return false;
+  }
+  const auto is_another = [name](const char* path) {
+    return std::strcmp(interface_of(path), interface_of(name)) != 0;
+  };
+  return any_loaded_mpi_library(is_another) && !any_loaded_mpi_library(is_of_other_mpi) &&
+         ::dlsym(RTLD_DEFAULT, "PMPI_Init") == nullptr;
+}
+
+// The reference is kept, or the library would be unloaded before the program's own call.
+void open_on_own_interface(const char* path, int flags) {
+  if (next_dlopen()(path, flags) == nullptr) return;
+  if (void* const bind = ::dlsym(RTLD_DEFAULT, "tocsin_bind_to_own_interfaces"))
+    reinterpret_cast<void (*)()>(bind)();
+}
+
 class Walk {
  public:
   Walk() = default;
@@ -110,7 +154,7 @@ class Walk {
 
   // `seeker` asks for the name, and `loader` passes its DT_RPATH on to what is found.
   void follow(const char* name, const Object& seeker, const Object& loader) {
-    if (name == nullptr || is_loaded(name)) return;
+    if (is_loaded(name)) return;
     const Text ours =
         std::strncmp(name, "libmpi", 6) == 0 ? find_in("$ORIGIN", own_folder(), name) : Text();
     if (!ours && !is_new(name)) return;
@@ -127,10 +171,15 @@ class Walk {
     } else if (path) {
       const Object object{path.get(), &loader};
       for (const Elf64_Dyn& entry : object.section.entries()) {
-        if (entry.d_tag == DT_NEEDED) follow(object.section.text_of(entry), object, object);
+        const char* needed = entry.d_tag == DT_NEEDED ? object.section.text_of(entry) : nullptr;
+        if (needed == nullptr) continue;
+        needs_hidden_mpi_ |= is_hidden_by_global_mpi(needed);
+        follow(needed, object, object);
       }
     }
   }
+
+  [[nodiscard]] bool needs_hidden_mpi() const { return needs_hidden_mpi_; }
 
  private:
   bool is_new(const char* name) {
@@ -143,6 +192,7 @@ class Walk {
   }
 
   void* seen_ = nullptr;
+  bool needs_hidden_mpi_ = false;
 };
 
 }  // namespace
@@ -150,14 +200,18 @@ class Walk {
 // Returns the dlopen that ours hides.
 extern "C" [[gnu::used, gnu::visibility("hidden")]] auto* tocsin_prepare_dlopen(
     const char* name, int flags, const void* return_address) {
-  if (name == nullptr || (flags & RTLD_NOLOAD) != 0 || !is_in_a_job() || is_loaded(name))
-    return next_dlopen();
+  if (name == nullptr || !is_in_a_job()) return next_dlopen();
+  if (hides_loaded_mpi(name, flags)) open_on_own_interface(name, flags);
+  if ((flags & RTLD_NOLOAD) != 0 || is_loaded(name)) return next_dlopen();
   const Text program_path = path_of_program();
   const Object program{program_path ? program_path.get() : "", nullptr};
   Dl_info info{};
   const bool is_sought = std::strchr(name, '/') == nullptr && ::dladdr(return_address, &info) != 0;
   const Object caller{is_sought ? info.dli_fname : "", &program};
-  Walk().follow(name, caller, program);
+  Walk walk;
+  walk.follow(name, caller, program);
+  if (const Text path = walk.needs_hidden_mpi() ? caller.find(name) : Text())
+    open_on_own_interface(path.get(), flags);
   return next_dlopen();
 }
 

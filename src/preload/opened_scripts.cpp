@@ -1,11 +1,15 @@
 // Tells the agent which scripts and modules this process reads or writes, so that a restart or a
-// replacement does not run another edition of one (agent/code/script_record.hpp). For any other
-// file, the functions here only look at the end of its name.
+// replacement does not run another edition of one (agent/code/script_record.hpp). A script is
+// known by the end of its name, or by how an interpreter gets or reads it.
 //
 // They may be called in a signal handler or after vfork, and so allocate only on the stack.
+#include "preload/opened_scripts.hpp"
+
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/auxv.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdarg>
 #include <cstddef>
@@ -13,8 +17,8 @@
 
 #include "base/script_report.hpp"
 #include "preload/agent_socket.hpp"
-#include "preload/next_definition.hpp"
 #include "preload/own_libraries.hpp"
+#include "preload/stand_in.hpp"
 #include "preload/write_gate.hpp"
 
 namespace tocsin::preload {
@@ -85,7 +89,7 @@ std::uint64_t searcher_of(std::string_view path) {
   if (std::string_view(name).ends_with(".pyc")) turn_bytecode_into_source(path);
   struct stat status {};
   if (is_systems(path.data()) || !kernel::get_status(path.data(), status) ||
-      !S_ISREG(status.st_mode)) {
+      !(S_ISREG(status.st_mode) || (S_ISDIR(status.st_mode) && use == Use::placed))) {
     return;
   }
   ScriptReport report{use, status.st_dev, ScriptReport::Edition::of(status),
@@ -94,14 +98,94 @@ std::uint64_t searcher_of(std::string_view path) {
   agent.send(parts);
 }
 
+// A shell may have sourced a file of any name, which the job then rewrites for its next attempt. So
+// a process reports each other name that it writes too, unless it remembers having done so.
+bool is_newly_written(std::string_view name) {
+  static constinit std::array<std::atomic<std::uint64_t>, 512> hashes{};
+  const std::uint64_t hash = hash_of(name);
+  return hashes[hash / 2 % hashes.size()].exchange(hash) != hash;
+}
+
 // Call it only after a call on `name` has succeeded, so that the pointer is valid.
 void report_if_script(Use use, int folder, const char* name) {
-  const bool is_bytecode = use == Use::read && std::string_view(name).ends_with(".pyc");
-  if (!agent.is_found() || !(is_bytecode || has_script_ending(name))) return;
+  if (!agent.is_found()) return;
+  if (use != Use::placed && !has_script_ending(name) &&
+      !(use == Use::read ? std::string_view(name).ends_with(".pyc") : is_newly_written(name)))
+    return;
   const int error = errno;
   send_report(use, folder, name);
   errno = error;
 }
+
+// Tells `. env.conf` from `./model <input`. A shell has a file that it sources under its first
+// number only for a moment: bash reads it whole, and dash moves it above 9. A redirection's file
+// goes to a number that a script can name, by dup2, or has that number and stays open for a
+// command. For `$(<step)` a shell reads until nothing comes. For `exec {fd}<list` bash does just
+// what dash does to source, so in bash only a read of exactly the file's size counts.
+class SourcedFiles {
+ public:
+  void enable() {
+    is_shell_ = true;
+    Path program{};  // `sh` may be bash too.
+    kernel::read_link("/proc/self/exe", std::span(program).first(program.size() - 1));
+    is_bash_ = std::string_view(program.data()).ends_with("/bash");
+  }
+
+  void on_open(int file, const char* name, Use use) {
+    if (!is_shell_) return;
+    file_ = use == Use::read && !has_script_ending(name) ? file : -1;
+    asked_size_ = -1;
+    if (file_ >= 0) note_path(name);
+  }
+
+  void on_other_use() {
+    if (is_shell_) file_ = -1;
+  }
+
+  void on_read(int file, long asked_size, long size) {
+    if (file < 0 || file != file_) return;
+    asked_size_ = asked_size;
+    if (size == 0 && asked_size != 0) on_other_use();
+  }
+
+  void on_close(int file) {
+    if (file >= 0 && file == file_) report();
+  }
+
+ private:
+  // Inlined, these two would take kilobytes of every caller's stack.
+  [[gnu::noinline]] void note_path(const char* name) {
+    const int error = errno;
+    path_ = absolute_path(AT_FDCWD, name);
+    errno = error;
+  }
+
+  [[gnu::noinline]] void report() {
+    constexpr off_t size_max = 1 << 20;
+    file_ = -1;
+    const int error = errno;
+    struct stat status {};
+    if (kernel::get_status(path_.data(), status) && status.st_size <= size_max &&
+        (!is_bash_ || asked_size_ == status.st_size) && !is_kernels(path_.data()))
+      send_report(Use::read, AT_FDCWD, path_.data());
+    errno = error;
+  }
+
+  static bool is_kernels(const char* path) {
+    const auto is_in = [&](const char* folder) {
+      return std::strncmp(path, folder, std::strlen(folder)) == 0;
+    };
+    return is_in("/proc/") || is_in("/sys/") || (is_in("/dev/") && !is_in("/dev/shm/"));
+  }
+
+  bool is_shell_ = false;  // Which has one thread. In other programs nothing here is written.
+  bool is_bash_ = false;
+  int file_ = -1;
+  long asked_size_ = -1;  // By the last read of `file_`.
+  Path path_{};
+};
+
+constinit SourcedFiles sourced_files;
 
 constinit NextDefinition<int(const char*, int, ...)> next_open("open64");
 constinit NextDefinition<int(int, const char*, int, ...)> next_openat("openat64");
@@ -155,6 +239,11 @@ const char* script_among(std::span<char* const> arguments) {
                                             next_renameat, next_renameat2);
   agent.find(script_socket_variable);
   if (!agent.is_found()) return;
+  constexpr auto shells = std::to_array<std::string_view>({"sh", "bash", "dash", "ksh", "zsh"});
+  if (std::ranges::count(shells, program_invocation_short_name) > 0) {
+    sourced_files.enable();
+    ::pthread_atfork(on_command_start, nullptr, nullptr);
+  }
   if (const char* script = script_among({arguments, static_cast<std::size_t>(count)})) {
     main_script_hash = hash_of(absolute_path(AT_FDCWD, script).data());
     send_report(Use::read, AT_FDCWD, script);
@@ -178,15 +267,59 @@ int open_and_report(bool is_openat, int folder, const char* name, int flags, va_
     file = is_openat ? next_openat(folder, name, flags, mode) : next_open(name, flags, mode);
   }
   if (file >= 0) report_if_script(use, folder, name);
+  if (file >= 0 && !is_openat) sourced_files.on_open(file, name, use);
   return file;
 }
 
 int report_rename(int result, int folder, const char* name) {
-  if (result == 0) report_if_script(Use::written, folder, name);
+  if (result == 0)
+    report_if_script(has_script_ending(name) ? Use::written : Use::placed, folder, name);
   return result;
 }
 
+// The argument at `Index` is the new name. From 2 on, the one before it is its folder. A link to a
+// script does not make that the job's own.
+template <std::size_t Index>
+long make_entry(Next& next, auto... values) {
+  const std::array arguments{values...};
+  const auto* name = reinterpret_cast<const char*>(arguments[Index]);
+  int folder = AT_FDCWD;
+  if constexpr (Index >= 2) folder = static_cast<int>(arguments[Index - 1]);
+  pass_write_gate();
+  const auto result = static_cast<int>(next(values...));
+  if (result >= 0 && (Index == 0 || !has_script_ending(name)))
+    report_if_script(Index == 0 ? Use::written : Use::placed, folder, name);
+  return result;
+}
+
+long close_file(Next& next, long file, auto... rest) {
+  sourced_files.on_close(static_cast<int>(file));
+  // As in `open_and_report`.
+  return next.is_found() ? next(file, rest...) : ::syscall(SYS_close, file);
+}
+
+long duplicate_file(Next& next, auto... arguments) {
+  sourced_files.on_other_use();
+  return next(arguments...);
+}
+
 }  // namespace
+
+// After vfork the child's call reaches its parent's memory.
+void on_command_start() { sourced_files.on_other_use(); }
+
+void on_read(int file, long asked_size, long size) {
+  sourced_files.on_read(file, asked_size, size);
+}
+
+TOCSIN_STAND_IN(close, close_file)
+TOCSIN_STAND_IN(dup2, duplicate_file)
+TOCSIN_STAND_IN(creat, make_entry<0>)
+TOCSIN_STAND_IN(creat64, make_entry<0>)
+TOCSIN_STAND_IN_FOR_LIBC(link, "2.2.5", make_entry<1>)
+TOCSIN_STAND_IN_FOR_LIBC(symlink, "2.2.5", make_entry<1>)
+TOCSIN_STAND_IN(symlinkat, make_entry<2>)
+TOCSIN_STAND_IN(linkat, make_entry<3>)
 
 // The labels give these the C library's names, which its headers may define as inline functions.
 #pragma GCC visibility push(default)

@@ -32,8 +32,11 @@ void (*next_exit)(int) = nullptr;
 
 }  // namespace
 
+// The observer of a program with sessions leaves the job, which may put another in its place.
 void report_exec() {
-  if (const Observer observer = exec_observer) observer();
+  const Observer first = exec_observer;
+  if (first != nullptr) first();
+  if (const Observer second = exec_observer; second != first) second();
 }
 
 }  // namespace tocsin::preload

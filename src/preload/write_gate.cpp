@@ -9,15 +9,12 @@
 
 #include "base/lease_gate.hpp"
 #include "preload/kernel_calls.hpp"
-#include "preload/next_definition.hpp"
+#include "preload/stand_in.hpp"
 
 namespace tocsin::preload {
 namespace {
 
 using Gate = void (*)();
-// On x86-64 each of these functions takes all its arguments in the six integer registers, so one
-// signature passes on those of any.
-using AnyFunction = long(long, long, long, long, long, long);
 
 std::atomic<Gate> gate = nullptr;
 const std::atomic<Instant>* lease = nullptr;
@@ -43,22 +40,18 @@ const std::atomic<Instant>* map_lease(const char* locator) {
   errno = saved_errno;
 }
 
+long call_behind_gate(Next& next, auto... arguments) {
+  pass_write_gate();
+  return next(arguments...);
+}
+
 }  // namespace
 
 void pass_write_gate() {
   if (const Gate wait = gate.load(std::memory_order_acquire)) wait();
 }
 
-#define TOCSIN_GATED(name)                                                                      \
-  namespace {                                                                                   \
-  constinit NextDefinition<AnyFunction> next_##name(#name);                                     \
-  [[gnu::constructor]] void find_next_##name() { next_##name.find(); }                          \
-  }                                                                                             \
-  [[gnu::visibility("default")]] AnyFunction gated_##name asm(#name);                           \
-  long gated_##name(long first, long second, long third, long fourth, long fifth, long sixth) { \
-    pass_write_gate();                                                                          \
-    return next_##name(first, second, third, fourth, fifth, sixth);                             \
-  }
+#define TOCSIN_GATED(name) TOCSIN_STAND_IN(name, call_behind_gate)
 
 TOCSIN_GATED(write)
 TOCSIN_GATED(writev)
@@ -80,8 +73,6 @@ TOCSIN_GATED(fallocate)
 TOCSIN_GATED(fallocate64)
 TOCSIN_GATED(posix_fallocate)
 TOCSIN_GATED(posix_fallocate64)
-TOCSIN_GATED(creat)
-TOCSIN_GATED(creat64)
 TOCSIN_GATED(unlink)
 TOCSIN_GATED(unlinkat)
 TOCSIN_GATED(remove)

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/context_id_ranges.hpp"
 #include "base/overloaded.hpp"
 
 namespace tocsin::protocol {
@@ -133,7 +134,7 @@ bool Node::is_well_formed(const Fact& fact) const {
   return std::visit(
       Overloaded{
           [&](ContextId group) {
-            return group.id < context_id_count(settings_.node_count) && !is_private(group);
+            return group.id < context_id_total(settings_.node_count) && !is_private(group);
           },
           [&](const Death& death) { return index_of(death.process.node) < overlay_.node_count(); },
           [](const Announcement&) { return true; },

@@ -262,9 +262,9 @@ void Checkpoints::finish(Communicator& comm) {
 }
 
 store::Watermarks Checkpoints::await_last(const Version& version, Communicator& comm) {
-  if (!version) return watermarks();
-  const store::Await request{
-      .version = version, .level = StorageLevel::disk, .is_last = true, .retries = true};
+  // With no version there is nothing to wait for, but the store still learns of the end.
+  const StorageLevel level = version ? StorageLevel::disk : StorageLevel::memory;
+  const store::Await request{.version = version, .level = level, .is_last = true, .retries = true};
   return server_.call(request, &comm).response.status;
 }
 

@@ -15,6 +15,7 @@
 #include "mpi/environment/join_result.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/errors/codes.hpp"
+#include "mpi/processes/rendezvous.hpp"
 #include "recovery/checkpoints.hpp"
 #include "recovery/errors.hpp"
 #include "recovery/repair.hpp"
@@ -150,6 +151,7 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
     *comm = MPI_COMM_WORLD;
     world.set_policy(revoking_on_death(world.policy()));
   }
+  mpi::rendezvous->mailbox.foster_parent = to_comm(*comm).share();
   started->first_group = to_comm(*comm).group();
   started->checkpoints.on_new_communicator(to_comm(*comm), started->recoveries);
 }
@@ -261,6 +263,7 @@ int recover(MPI_Comm* handle, int error) {
   warn_of_repeated_recoveries(result);
   comm.revoke();  // A rank that had finished may not have seen the revoke yet.
   result.recovered->set_policy(result.fault_policy);
+  mpi::rendezvous->mailbox.foster_parent = result.recovered;
   MPI_Comm old = std::exchange(*handle, mpi::add_comm(result.recovered, comm));
   // If an attribute's delete callback fails, the old communicator is only leaked.
   if (old != MPI_COMM_WORLD && old != MPI_COMM_SELF) static_cast<void>(mpi::remove_comm(old));

@@ -209,6 +209,16 @@ RestoreCheck ShardFetcher::check_all_ranks() const {
   return {flags[0] != 0, flags[1] != 0, flags[2] != 0, flags[3] != 0};
 }
 
+// Through a window, a rank's next step could reach a block that another has yet to fill.
+void await_copies_of_all(Communicator& comm) {
+  try {
+    std::array<std::uint64_t, 1> nothing{};
+    allreduce(comm, messaging::Operator::bitwise_or, nothing);
+  } catch (const Interrupted&) {
+    // A restore that has touched the blocks must not fail. The program's next call meets the fault.
+  }
+}
+
 }  // namespace
 
 RankHistory restore(Communicator& comm, CheckpointClient& server, const BlockMap& blocks,
@@ -254,6 +264,7 @@ RankHistory restore(Communicator& comm, CheckpointClient& server, const BlockMap
                       version->label, allgather_items(comm, fetcher.mismatch()).front()));
     }
     fetcher.copy_out();
+    await_copies_of_all(comm);
     return {comm.group()->nodes(), *version, *version, discovery.fresh_stamp()};
   }
   throw RecoveryError(TOCSIN_ERR_SYSTEM, "the checkpoint cannot be fetched: " + failure);

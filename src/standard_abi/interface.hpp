@@ -23,7 +23,6 @@ struct TheirStatus {
   std::array<int, 2> unused;
 };
 
-inline constexpr const char* interface_name = "the standard ABI";
 inline constexpr MPI_Offset their_displacement_current = -1;
 inline constexpr std::intptr_t their_all_handles = 1;
 inline constexpr std::intptr_t their_automatic_buffer = 2;

@@ -49,6 +49,17 @@ bool allocate(int file, std::uint64_t offset, std::uint64_t size) {
   return result == 0;
 }
 
+// On failure it is empty, and errno says why.
+Descriptor make_nameless_file(const std::string& folder, std::uint64_t capacity) {
+  // Otherwise mmap would write the time of access, and wait for the disk with the address space
+  // held.
+  Descriptor file(
+      ::open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_NOATIME | O_CLOEXEC, 0600));
+  if (!file || !allocate(file.get(), 0, capacity)) return {};
+  ::fchmod(file.get(), S_IRUSR);
+  return file;
+}
+
 void map(Buffer& buffer) {
   if (!buffer.follow_file())
     throw NoRoom(fmt::format("{} (see `ulimit -v`)", std::strerror(errno)));
@@ -142,10 +153,29 @@ std::uint64_t memory_budget(const RoomSettings& settings, std::int64_t spare, st
 BufferPool::BufferPool(RoomSettings settings) : state_(new State{std::move(settings)}) {}
 
 BufferPointer BufferPool::take(std::uint64_t size, std::uint64_t headroom) const {
+  headroom = std::max(headroom, state_->set_aside.load());
+  try {
+    return take_leaving(size, headroom);
+  } catch (const NoRoom&) {
+    if (headroom == 0) throw;
+  }
+  return take_leaving(size, 0);
+}
+
+BufferPointer BufferPool::take_for_restore(std::uint64_t size, std::uint64_t headroom) const {
+  try {
+    return take_leaving(size, std::max(headroom, state_->set_aside.load()));
+  } catch (const NoRoom&) {
+    if (size > size_max) throw;
+    Descriptor file = make_nameless_file(state_->settings.last_resort_folder, capacity_for(size));
+    return file ? make_buffer(std::move(file), true) : take_leaving(size, 0);
+  }
+}
+
+BufferPointer BufferPool::take_leaving(std::uint64_t size, std::uint64_t headroom) const {
   if (size > size_max) throw NoRoom("has no room for " + describe_size(size));
   std::unique_ptr<Buffer> buffer = state_->reuse(size);
-  if (!buffer)
-    buffer = state_->make(capacity_for(size), std::max(headroom, state_->set_aside.load()));
+  if (!buffer) buffer = state_->make(capacity_for(size), headroom);
   return {buffer.release(),
           [state = state_](Buffer* used) { state->give_back(std::unique_ptr<Buffer>(used)); }};
 }
@@ -320,7 +350,6 @@ std::unique_ptr<Buffer> BufferPool::State::make(std::uint64_t capacity, std::uin
   try {
     return make_on_disk(capacity);
   } catch (const NoRoom& disk_problem) {
-    if (headroom > 0) return make(capacity, 0);
     throw NoRoom(fmt::format(
         "has no room for {} more, beside the {} that it holds. In memory: {}. "
         "On disk: {}",
@@ -406,14 +435,8 @@ Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
     const std::lock_guard lock(mutex);
     spill_folder = folder;
   }
-  // Otherwise mmap would write the time of access, and wait for the disk with the address space
-  // held.
-  Descriptor file(
-      ::open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_NOATIME | O_CLOEXEC, 0600));
-  if (!file || !allocate(file.get(), 0, capacity)) {
-    throw NoRoom(fmt::format("{} in {}", std::strerror(errno), folder));
-  }
-  ::fchmod(file.get(), S_IRUSR);
+  Descriptor file = make_nameless_file(folder, capacity);
+  if (!file) throw NoRoom(fmt::format("{} in {}", std::strerror(errno), folder));
   return file;
 }
 

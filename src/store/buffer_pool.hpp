@@ -40,6 +40,10 @@ class BufferPool {
   // The buffer may be longer than `size`, and holds old contents. Given the choice, it goes to disk
   // rather than leave less than `headroom` of memory spare. Throws NoRoom, or another Error.
   [[nodiscard]] BufferPointer take(std::uint64_t size, std::uint64_t headroom = 0) const;
+  // The same for a shard that a restore needs. Rather than fail, or take from `headroom`, it goes
+  // to RoomSettings::last_resort_folder. Such a buffer counts for nothing in the pool's room.
+  [[nodiscard]] BufferPointer take_for_restore(std::uint64_t size,
+                                               std::uint64_t headroom = 0) const;
   // For a buffer that its writer has extended. Throws NoRoom.
   void account_for_growth(Buffer& buffer) const;
   // Call it once for each version. Frees the buffers that the last two had no use for.
@@ -92,6 +96,9 @@ class BufferPool {
 
  private:
   struct State;
+
+  [[nodiscard]] BufferPointer take_leaving(std::uint64_t size, std::uint64_t headroom) const;
+
   std::shared_ptr<State> state_;
 };
 

@@ -78,7 +78,7 @@ void expand(Shard& shard, const BufferPool& buffers) {
   if (!shard.info.original || shard.original) return;
   const std::uint64_t size = shard.info.original->size;
   // The process that will read it may not have its own memory yet.
-  shard.original = buffers.take(size, size);
+  shard.original = buffers.take_for_restore(size, size);
   ByteView input = shard.bytes();
   for (std::uint64_t offset = 0; offset < size; offset += chunk_size) {
     Partial<ChunkLength> length;

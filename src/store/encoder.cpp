@@ -26,6 +26,15 @@ void Encoder::on_partner(const PartnerReady& notice) {
                                     [&](Seat& seat) { seat.ready_partners.insert(notice.set); });
 }
 
+void Encoder::on_damage(const ShardKey& key) const {
+  if (!context_.holdings.drop_if_damaged(key)) return;
+  if (key.version > context_.watermarks().committed.version())
+    return context_.report_lost(key, "the disk of its --checkpoint-spill has damaged it");
+  context_.log_bad_copy(key.version,
+                        fmt::format("shard {} is damaged on the spill disk", key.number));
+  context_.note_change();
+}
+
 void Encoder::advance() {
   const Watermarks& watermarks = context_.watermarks();
   const Layout& layout = watermarks.encoding;

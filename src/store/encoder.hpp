@@ -20,6 +20,8 @@ class Encoder {
 
   void on_column(ColumnReady column);
   void on_partner(const PartnerReady& notice);
+  // See Holdings::DamageHandler. A version that has no parity yet cannot be confirmed any more.
+  void on_damage(const ShardKey& key) const;
   // Call it after any change to the watermarks, the view or the holdings.
   void advance();
   // The layout that is being encoded, if this node's part in it is complete.

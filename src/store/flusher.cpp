@@ -13,12 +13,18 @@ constexpr std::uint64_t room_for_records = 1 << 20;
 
 // A disk that lacks `newest` must not be left with fallbacks alone, or a later job could take one
 // of them for the newest (journal/disk-majorities.md).
-void remove_superseded(const Folder& folder, const Flush& newest,
-                       const checkpoints::Fallbacks& fallbacks) {
-  if (!fallbacks.flushes.empty() && !folder.examine(newest).is_committed) return;
+void remove_superseded(const Folder& folder, const Flush& newest, const std::vector<Flush>& kept) {
+  if (!kept.empty() && !folder.examine(newest).is_committed) return;
   folder.remove_if([&](const FoundFlush& found) {
-    return found.flush < newest && !fallbacks.contains(found.flush);
+    return found.flush < newest && std::ranges::count(kept, found.flush) == 0;
   });
+}
+
+std::uint64_t size_of_images_in_folder(const std::vector<Shard>& shards) {
+  std::uint64_t size = 0;
+  for (const Shard& shard : shards)
+    size += shard.info.is_in_folder() ? shard.info.original->size : 0;
+  return size;
 }
 
 // Runs `write`. If that throws, `is_refusal_unexplained` tells whether the disk showed room for
@@ -64,12 +70,16 @@ void Flusher::advance() {
     disk_.run("remove a checkpoint from",
               [flush](Disk::Access& access) { access.folder.remove(flush); });
   }
-  if (const Flush flush = watermarks.on_disk; std::exchange(last_on_disk_, flush) != flush) {
+  const bool has_freed_aged =
+      std::exchange(aged_floor_, watermarks.aged_floor) != watermarks.aged_floor;
+  if (const Flush flush = watermarks.on_disk;
+      std::exchange(last_on_disk_, flush) != flush ||
+      (has_freed_aged && flush && flush == watermarks.newest_on_disk())) {
     if (flush >= progress_.flush && cancel_write()) disk_.cancel(record_task_);
     disk_.cancel(cleanup_task_);
     cleanup_task_ = disk_.run("remove a checkpoint from",
-                              [flush, fallbacks = watermarks.fallbacks](Disk::Access& access) {
-                                remove_superseded(access.folder, flush, fallbacks);
+                              [flush, kept = watermarks.kept_flushes()](Disk::Access& access) {
+                                remove_superseded(access.folder, flush, kept);
                               });
   }
   // These records come before the next write, which looks for those of interrupted flushes.
@@ -139,15 +149,20 @@ void Flusher::begin(const StartedFlush& started) {
   for (const Parity& parity : seat->parity) size += parity.size;
   struct Outcome {
     std::vector<FoundFlush> superseded;
+    Stamp aged_floor = 0;
     bool is_refusal_unexplained = false;
   };
   const auto outcome = std::make_shared<Outcome>();
   auto task = [flush = started.flush, previous = previous_, outcome, known = context_.watermarks(),
                seat = *seat, shards = std::move(*column), size,
-               node_count = context_.view.live().size()](Disk::Access& access) {
+               node_count = context_.view.live().size()](Disk::Access& access) mutable {
+    const std::uint64_t share = shown_room(access.folder.path()) / node_count;
+    if (share / room_per_aged_byte < size + size_of_images_in_folder(shards))
+      outcome->aged_floor = flush.version.stamp + 1;
+    known.merge({.aged_floor = outcome->aged_floor});
     access.folder.remove_left_overs(known, previous);
     if (!known.fallbacks.flushes.empty())
-      remove_superseded(access.folder, known.fallbacks.flushes.back(), known.fallbacks);
+      remove_superseded(access.folder, known.fallbacks.flushes.back(), known.kept_flushes());
     access.bytes_left = static_cast<std::int64_t>(size);
     // The nodes may share the disk, and each frees its unfinished part when it is refused.
     write_noting_room(
@@ -160,6 +175,8 @@ void Flusher::begin(const StartedFlush& started) {
   };
   const auto on_written = [this, outcome, flush = started.flush](const std::string& failure) {
     if (progress_.flush == flush) note_superseded(outcome->superseded);
+    if (context_.watermarks().is_protected)
+      context_.commit.merge({.aged_floor = outcome->aged_floor});
     if (failure.empty()) own_parts_.push_back(flush);
     if (outcome->is_refusal_unexplained) report_if_filled(flush, failure);
     if (progress_.flush == flush) is_writing_ = false;

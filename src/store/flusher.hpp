@@ -39,6 +39,7 @@ class Flusher {
   Flush last_failed_;
   Flush last_settled_;
   Flush last_on_disk_;
+  Stamp aged_floor_ = 0;
   bool is_writing_ = false;
   Disk::TaskId write_task_ = 0;
   Disk::TaskId record_task_ = 0;

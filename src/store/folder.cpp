@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/stream_input.hpp"
+#include "base/undelegated.hpp"
 #include "store/files.hpp"
 #include "store/part_format.hpp"
 #include "store/room_check.hpp"
@@ -149,14 +150,13 @@ bool is_part_of_flush(std::string_view name) {
          RoomCheck::is_claim(name);
 }
 
-// If the lookup fails for another reason, the record may exist: assume that it does.
-bool has_commit_record(const fs::path& flush) {
-  return ::access((flush / commit_record).c_str(), F_OK) == 0 ||
-         (errno != ENOENT && errno != ENOTDIR);
+// A lookup that fails for another reason, as on a failing disk, proves no absence.
+bool may_exist(const fs::path& path) {
+  return ::access(path.c_str(), F_OK) == 0 || (errno != ENOENT && errno != ENOTDIR);
 }
 
-FoundFlush examine_flush(const Flush& flush, const fs::path& folder) {
-  FoundFlush found{flush, has_commit_record(folder)};
+FoundFlush examine_flush(const Flush& flush, const fs::path& folder, bool is_retry = false) {
+  FoundFlush found{flush, may_exist(folder / commit_record)};
   std::error_code error;
   for (fs::directory_iterator file(folder, error), end; !error && file != end;
        file.increment(error)) {
@@ -167,6 +167,15 @@ FoundFlush examine_flush(const Flush& flush, const fs::path& folder) {
     if (const auto count = parse_count_record(name))
       found.parts_written = std::max(found.parts_written, *count);
     found.is_salvaged |= name == salvage_record;
+  }
+  // NFS says this of a folder that another node has just removed. A new look-up tells for sure.
+  if (error.value() == ESTALE && !is_retry) return examine_flush(flush, folder, true);
+  // Another node may have removed the flush meanwhile. Any other error may have hidden the records
+  // that keep an older version from passing for the newest.
+  if (error && error != std::errc::no_such_file_or_directory &&
+      error != std::errc::not_a_directory && may_exist(folder)) {
+    throw Error(fmt::format("cannot list {} in the checkpoint folder: {}", store::name_of(flush),
+                            error.message()));
   }
   found.seats = unite(std::move(found.seats), {});
   found.uncounted = unite(std::move(found.uncounted), {});
@@ -179,15 +188,21 @@ FoundFlush examine_flush(const Flush& flush, const fs::path& folder) {
 Descriptor open_file(int folder, const fs::path& path, int flags) {
   const std::string action = "open " + path.string();
   const std::string name = path.filename();
-  return Descriptor(checked(::openat(folder, name.c_str(), flags | O_CLOEXEC, 0600), action));
+  Descriptor file = open_undelegated_in(folder, name.c_str(), flags);
+  if (!file) throw_system_error(action);
+  return file;
 }
 
 // Some network file systems cannot sync a folder, and need not: the server changes it
-// synchronously.
+// synchronously. The same goes for a file system that can only be read.
+void sync_if_possible(int file, const fs::path& path) {
+  if (::fsync(file) < 0 && errno != EINVAL) throw_system_error("sync " + path.string());
+}
+
 void sync_folder(int handle, const fs::path& path) {
   const std::string action = "sync " + path.string();
   const Descriptor folder(checked(::openat(handle, ".", O_RDONLY | O_CLOEXEC), action));
-  if (::fsync(folder.get()) < 0 && errno != EINVAL) throw_system_error(action);
+  sync_if_possible(folder.get(), path);
 }
 
 bool is_private(const Descriptor& file, const Descriptor& folder, uid_t user,
@@ -332,16 +347,34 @@ void Folder::record_commit(const checkpoints::PartCount& parts) const {
 }
 
 void Folder::record_count(const checkpoints::PartCount& parts) const {
-  if (parts.count == 0) return;
+  if (!parts.flush) return;
   files_.run([&] {
     const Descriptor own = make_to_change(open(FolderUse::write), parts.flush);
-    make_record(own.get(), path_of(parts.flush) / count_record(parts.count));
+    if (parts.count > 0) make_record(own.get(), path_of(parts.flush) / count_record(parts.count));
   });
 }
 
 void Folder::require_part(const Flush& flush, NodeId seat) const {
   const Descriptor own = open_to_change(open(FolderUse::write), flush);
   std::ignore = open_file(own.get(), path_of(flush, seat), O_PATH);
+}
+
+void Folder::sync_part(const Flush& flush, NodeId seat) const {
+  files_.run([&] {
+    const OpenFolder folder = open(FolderUse::read);
+    const Descriptor own = open_to_change(folder, flush);
+    for (const std::string& name : names_in(own.get())) {
+      const fs::path path = path_of(flush) / name;
+      const auto part = parse_part_name(name, name.starts_with("base-") ? "base-" : "part-");
+      if (part ? node_at(*part) == seat : name == commit_record || parse_count_record(name))
+        sync_if_possible(open_file(own.get(), path, O_RDONLY | O_NONBLOCK).get(), path);
+      on_progress_(0);
+    }
+    sync_folder(own.get(), path_of(flush));
+    sync_folder(folder.handle.get(), path_);
+    if (const Descriptor above{::openat(folder.handle.get(), "..", O_RDONLY | O_CLOEXEC)})
+      sync_folder(above.get(), path_.parent_path());
+  });
 }
 
 void Folder::record_salvage(const Flush& flush) const {
@@ -420,8 +453,8 @@ void Folder::remove_if(const std::function<bool(const FoundFlush&)>& is_useless)
       if (!flush) continue;
       const fs::path route = fs::path(path_through(folder.handle.get())) / name;
       const FoundFlush found{.flush = *flush,
-                             .is_committed = has_commit_record(route),
-                             .is_salvaged = ::access((route / salvage_record).c_str(), F_OK) == 0};
+                             .is_committed = may_exist(route / commit_record),
+                             .is_salvaged = may_exist(route / salvage_record)};
       if (is_useless(found)) remove(*flush);
     }
   } catch (const Error&) {
@@ -448,7 +481,7 @@ Folder::Contents Folder::list() const {
       contents.flushes.push_back(examine_flush(*flush, route));
     } else if (branch) {
       contents.branches.push_back(*branch);
-    } else if (parse_flush_name(name + ".0") && has_commit_record(route)) {
+    } else if (parse_flush_name(name + ".0") && may_exist(route / commit_record)) {
       contents.older_format = path_ / name;
     }
     on_progress_(0);

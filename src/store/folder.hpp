@@ -45,8 +45,9 @@ struct OpenFolder {
 // Makes the folder if it is to be written to.
 [[nodiscard]] OpenFolder open_folder(const std::filesystem::path& path, FolderUse use);
 
-// In these three, `path` is for messages. `open_file` looks up only its last name, in `folder`.
+// In these four, `path` is for messages. `open_file` looks up only its last name, in `folder`.
 [[nodiscard]] Descriptor open_file(int folder, const std::filesystem::path& path, int flags);
+void sync_if_possible(int file, const std::filesystem::path& path);
 void sync_folder(int handle, const std::filesystem::path& path);
 // Whether no other user can write to `file`, which is in `folder`. Throws if it is not `user`'s.
 [[nodiscard]] bool is_private(const Descriptor& file, const Descriptor& folder, uid_t user,
@@ -77,6 +78,8 @@ class Folder {
   // Throws unless the part that node `seat` wrote is still there. It is not if the user has removed
   // the folder meanwhile, and a slower node has made it again for its own part.
   void require_part(const Flush& flush, NodeId seat) const;
+  // For a flush that this job has not written, and that may just have been copied here.
+  void sync_part(const Flush& flush, NodeId seat) const;
   void record_salvage(const Flush& flush) const;
   // An evicted node can take part in no flush, so this adds its part beside that of `self`.
   void record_start(const Flush& start, NodeId self, const View& view) const;

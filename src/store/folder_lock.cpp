@@ -72,7 +72,7 @@ class FolderLock::Shared {
       const std::size_t live_count = node_count_ - evicted_.size();
       renewing_since_ = Clock::now();
       lock.unlock();
-      if (is_last && is_held) obsolete.push_back(name_);
+      if (is_last && is_held && !is_renamed()) obsolete.push_back(name_);
       const Descriptor folder = open_route();
       for (const std::string& name : obsolete) ::unlinkat(folder.get(), name.c_str(), 0);
       if (is_held && std::exchange(written_count, live_count) != live_count)
@@ -119,7 +119,10 @@ class FolderLock::Shared {
       if (!folder.handle && errno != ENOENT && stage != Stage::failed)
         throw_system_error("open " + path_);
       if (use == FolderUse::read && stage != Stage::held) return open_folder(route_, use);
-      if (stage == Stage::held && has_lock(folder, name_)) return folder;
+      if (stage == Stage::held && has_lock(folder, name_)) {
+        if (use == FolderUse::write) user_.before_write();
+        return folder;
+      }
 
       const bool was_cleared = stage == Stage::held && is_cleared(folder);
       if (use == FolderUse::read && was_cleared) return folder;
@@ -139,9 +142,13 @@ class FolderLock::Shared {
     return Descriptor(::open(route_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   }
 
+  [[nodiscard]] bool is_renamed() const {
+    std::error_code missing;
+    return route_ != path_ && !std::filesystem::equivalent(route_, path_, missing);
+  }
+
   static bool has_lock(const OpenFolder& folder, const std::string& name) {
-    const Descriptor file(::openat(folder.handle.get(), name.c_str(),
-                                   O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    const Descriptor file = open_lock(folder.handle.get(), name);
     struct stat status {};
     return ::fstat(file.get(), &status) == 0 && status.st_uid == folder.user;
   }
@@ -150,8 +157,7 @@ class FolderLock::Shared {
   [[nodiscard]] bool is_cleared(const OpenFolder& folder) const {
     if (!folder.handle) return true;
     const int handle = folder.handle.get();
-    return flushes_in(handle).empty() ||
-           foreign_locks(handle, std::nullopt).size() > foreign_locks(handle, user_.job).size();
+    return flushes_in(handle).empty() || has_lock_of(handle, user_.job);
   }
 
   // Each node makes its file and then looks for other jobs', so of two that start together at least
@@ -164,14 +170,14 @@ class FolderLock::Shared {
         const auto on_wait = [this] {
           if (!enter(Stage::looking)) throw Error("the job is over");
         };
-        stale =
-            await_vacancy(folder.get(), user_.job, on_wait, std::bind_front(&Shared::pool, this));
+        stale = await_vacancy(folder.get(), user_.job, on_wait,
+                              std::bind_front(&Shared::pool, this), user_.is_listening);
       }
       if (!enter(stale ? Stage::making : Stage::refused) || !stale) return {};
 
       const OpenFolder folder = open_folder(route_, FolderUse::write);
       const int handle = folder.handle.get();
-      Descriptor file = make_lock(handle, name_, node_count_);
+      Descriptor file = make_lock(handle, name_, node_count_, user_.endpoint);
       if (std::ranges::includes(*stale, foreign_locks(handle, user_.job))) {
         for (const std::string& name : *stale) ::unlinkat(handle, name.c_str(), 0);
         if (!is_admitted()) {

@@ -5,6 +5,8 @@
 #include <memory>
 #include <utility>
 
+#include "protocol/checkpoints/lack_of_room.hpp"
+#include "store/room_check.hpp"
 #include "store/spare_memory.hpp"
 #include "store/wording.hpp"
 
@@ -58,6 +60,18 @@ void FolderTier::reserve(std::uint64_t ticket, const Reserve& request, const Res
     request.may_lend&& can_stage(request.size) ? stage(ticket, request.size, respond)
                                                : respond(std::move(reply));
   });
+}
+
+void FolderTier::try_room(std::uint64_t bytes, const std::function<void(bool)>& done) {
+  const auto task = [bytes, job = disk_.user().job,
+                     nodes = nodes_with_locks(context_.view, context_.self)](
+                        const ImageFiles& files, Disk::Access& access) {
+    files.check_shared_by(job, nodes);
+    if (shown_room(access.folder.path()) < bytes) throw Error("it has too little room");
+    return Reply{};
+  };
+  run("write a checkpoint to", task,
+      [done](const Reply& reply) { done(reply.response.failure_text.empty()); });
 }
 
 // The checkpoint after one that was lost is not staged, so that one of any two succeeds.
@@ -124,7 +138,7 @@ void FolderTier::publish(const Publish& request, const Responder& respond) {
     const bool was_staged = stages_.erase(request.ticket) > 0;
     if (!reply.response.failure_text.empty()) {
       release(request.ticket);
-      if (!was_staged) return respond(std::move(reply));
+      if (!was_staged && !disk_.outage().empty()) return respond(std::move(reply));
       if (!is_given_up(request.key.version))
         context_.report_lost(request.key, reply.response.failure_text);
       return respond({});
@@ -159,7 +173,8 @@ void FolderTier::release(std::uint64_t ticket) {
 
 // To restore more than fits would have the kernel kill this node, and then the next heir.
 void FolderTier::fetch(const ShardInfo& info, const Responder& respond) {
-  const auto task = [key = info.key, file = *info.original, total = count_restored(info)](
+  const auto fits = std::make_shared<std::atomic<bool>>();
+  const auto task = [fits, key = info.key, file = *info.original, total = count_restored(info)](
                         const ImageFiles& files, Disk::Access&) {
     if (const std::int64_t limit = memory_limit(); limit > 0 && std::cmp_greater(total, limit)) {
       throw Error(fmt::format(
@@ -167,9 +182,17 @@ void FolderTier::fetch(const ShardInfo& info, const Responder& respond) {
           "Run the same command again, on enough hosts. More --spare-nodes would prevent this.",
           describe_size(limit), describe_size(total)));
     }
+    *fits = true;
     return Reply{{.size = file.size, .checksum = file.checksum}, files.find(key, file.size)};
   };
-  run("read a checkpoint from", task, respond);
+  run("read a checkpoint from", task,
+      [this, fits, job = info.key.version.job, respond](Reply reply) {
+        reply.response.is_for_folder = *fits;
+        // The node that wrote it has proved that. A spare that lacks the folder must not undo the
+        // proof.
+        is_proved_shared_ |= reply.file && job == disk_.user().job;
+        respond(std::move(reply));
+      });
 }
 
 // Returns the size of all the images that this rollback has asked for here.
@@ -187,8 +210,9 @@ void FolderTier::advance() {
   for (const auto& [ticket, stage] : stages_) {
     if (stage.version && is_given_up(stage.version)) stage.image->discard();
   }
-  const Flush& on_disk = context_.watermarks().on_disk;
-  if (std::exchange(last_on_disk_, on_disk) != on_disk) remove_useless();
+  const Watermarks& known = context_.watermarks();
+  const std::tuple kept(known.on_disk, known.aged_floor, known.flush_failure.flush);
+  if (std::exchange(last_kept_, kept) != kept) remove_useless();
   if (disk_.outage().empty()) return;
   for (const auto& [task, respond] : std::exchange(unanswered_, {}))
     respond({{.failure_text = disk_.outage()}});
@@ -205,6 +229,7 @@ Disk::TaskId FolderTier::run(std::string_view purpose, Task task, Responder resp
       },
       [this, id, reply](const std::string& failure) {
         reply->response.failure_text = failure;
+        if (is_lack_of_room(failure)) context_.commit.merge({.aged_floor = UINT64_MAX});
         if (const auto entry = unanswered_.extract(id)) entry.mapped()(std::move(*reply));
       });
 }

@@ -44,6 +44,9 @@ class FolderTier {
   void release(std::uint64_t ticket);
   void fetch(const ShardInfo& info, const Responder& respond);
 
+  // Finds out whether the folder could take `bytes` of images, though it has had none so far.
+  void try_room(std::uint64_t bytes, const std::function<void(bool fits)>& done);
+
   [[nodiscard]] bool has_reserved(std::uint64_t ticket) const { return tickets_.contains(ticket); }
 
   // Call it after any change to the watermarks, or to the disk's health.
@@ -78,7 +81,7 @@ class FolderTier {
   std::set<ShardKey> written_;  // By this node, and not yet removed.
   Stamp rollback_ = 0;
   std::map<std::uint32_t, std::uint64_t> restored_sizes_;  // By shard, in that rollback.
-  Flush last_on_disk_;
+  std::tuple<Flush, Stamp, Flush> last_kept_;  // Watermarks::on_disk, aged_floor and flush_failure.
   Disk::TaskId removal_ = 0;
   std::map<std::uint64_t, Responder> unanswered_;
   std::uint64_t last_task_ = 0;

@@ -30,11 +30,12 @@ void Gatherer::on_request(NodeId from, const LaneRequest& request) {
     return send_(from, answer, std::move(*stored));
   Bytes block = blocks_.take(request.size);
   std::span<std::byte> rest = block;
+  const auto copy = [&](std::size_t, ByteView piece) {
+    copy_bytes(piece, rest.data());
+    rest = rest.subspan(piece.size());
+  };
   bool has_lane =
-      holdings_.read(request.layout, term, block.size(), [&](std::size_t, ByteView piece) {
-        copy_bytes(piece, rest.data());
-        rest = rest.subspan(piece.size());
-      });
+      holdings_.read(request.layout, term, block.size(), copy, Holdings::Check::if_spilled);
   std::ranges::fill(rest, std::byte{0});
   if (has_lane && request.base) has_lane = holdings_.add_verified(request.base, term, block);
   send_(from, answer, has_lane ? std::move(block) : Bytes());

@@ -19,21 +19,7 @@ ByteView clip(ByteView source, std::uint64_t offset, std::size_t size) {
 bool read_piece(const auto& held, ByteView piece, std::size_t position,
                 const Holdings::Reader& reader, Holdings::Check check) {
   reader(position, piece);
-  return check == Holdings::Check::none || held.block_checksums.verify(held.bytes(), piece);
-}
-
-// Passes `size` bytes of the shard, which it must have, to `reader`.
-bool read_shard(const Shard& shard, std::uint64_t offset, std::size_t size, std::size_t position,
-                const Holdings::Reader& reader, Holdings::Check check) {
-  if (!shard.loan)
-    return read_piece(shard, shard.bytes().subspan(offset, size), position, reader, check);
-  thread_local Bytes room(block_size + 2 * BlockChecksums::unit);
-  const auto [begin, end] = BlockChecksums::units_around(offset, size, shard.info.size);
-  TOCSIN_ASSERT(end - begin <= room.size());
-  const std::span units = std::span(room).first(end - begin);
-  if (!shard.read_lent(begin, units)) return false;
-  reader(position, units.subspan(offset - begin, size));
-  return true;
+  return check != Holdings::Check::verify || held.block_checksums.verify(held.bytes(), piece);
 }
 
 }  // namespace
@@ -194,6 +180,25 @@ bool Holdings::add_verified(const DecisionId& layout, const Term& term,
     multiply_add(sum.subspan(offset), term.weight, piece);
   };
   return read(layout, term, sum.size(), add_piece, Check::verify);
+}
+
+bool Holdings::read_shard(const Shard& shard, std::uint64_t offset, std::size_t size,
+                          std::size_t position, const Reader& reader, Check check) const {
+  if (!shard.loan) {
+    const ByteView piece = shard.bytes().subspan(offset, size);
+    if (check != Check::if_spilled || !shard.buffer->is_on_disk() || shard.block_checksums.empty())
+      return read_piece(shard, piece, position, reader, check);
+    const bool is_intact = read_piece(shard, piece, position, reader, Check::verify);
+    if (!is_intact) on_damage_(shard.info.key);
+    return is_intact;
+  }
+  thread_local Bytes room(block_size + 2 * BlockChecksums::unit);
+  const auto [begin, end] = BlockChecksums::units_around(offset, size, shard.info.size);
+  TOCSIN_ASSERT(end - begin <= room.size());
+  const std::span units = std::span(room).first(end - begin);
+  if (!shard.read_lent(begin, units)) return false;
+  reader(position, units.subspan(offset - begin, size));
+  return true;
 }
 
 bool Holdings::read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,

@@ -49,7 +49,10 @@ struct Seat {
 // server's thread, and close the gate. So must whoever moves or overwrites a buffer that is held.
 class Holdings {
  public:
-  explicit Holdings(NodeId self) : self_(self) {}
+  // Called, on any thread, when a read has found that the disk gives a spilled shard other bytes.
+  using DamageHandler = std::function<void(const ShardKey&)>;
+
+  Holdings(NodeId self, DamageHandler on_damage) : self_(self), on_damage_(std::move(on_damage)) {}
 
   [[nodiscard]] const WorkerGate& gate() const { return gate_; }
 
@@ -83,8 +86,9 @@ class Holdings {
   // Passes the first `size` bytes of the term to `reader`, in order and in one piece for each shard
   // that they span. They may end early. Returns false if this node lacks what the term names.
   using Reader = std::function<void(std::size_t offset, ByteView piece)>;
-  // With `verify`, bytes count as lacking unless they match their BlockChecksums.
-  enum class Check : std::uint8_t { none, verify };
+  // With `verify`, bytes count as lacking unless they match their BlockChecksums. With
+  // `if_spilled`, only those of a shard on the node's disk do, if it has such checksums.
+  enum class Check : std::uint8_t { none, if_spilled, verify };
   [[nodiscard]] bool read(const DecisionId& layout, const Term& term, std::size_t size,
                           const Reader& reader, Check check = Check::none) const;
   [[nodiscard]] bool read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,
@@ -117,10 +121,14 @@ class Holdings {
 
  private:
   [[nodiscard]] std::uint64_t bytes_of(const Version& version) const;
+  // Passes `size` bytes of the shard, which it must have, to `reader`.
+  [[nodiscard]] bool read_shard(const Shard& shard, std::uint64_t offset, std::size_t size,
+                                std::size_t position, const Reader& reader, Check check) const;
   // As std::erase_if. It closes the gate only if there is something to erase.
   std::size_t drop_if(auto& map, const auto& predicate);
 
   NodeId self_;
+  DamageHandler on_damage_;
   WorkerGate gate_;
   std::map<ShardKey, Shard> shards_;
   std::map<DecisionId, Seat> seats_;

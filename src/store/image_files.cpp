@@ -81,6 +81,8 @@ Descriptor ImageFiles::find(const ShardKey& key, std::uint64_t size) const {
     if (!is_private(file, subfolder, top.user, path))
       throw Error("other users can write to " + path.string());
     if (size_of(file.get()) < size) throw Error(path.string() + " is truncated");
+    sync_if_possible(file.get(), path);  // The folder may just have been copied here.
+    sync_folder(subfolder.get(), path_of(name));
     return file;
   });
 }

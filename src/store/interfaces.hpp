@@ -68,13 +68,18 @@ struct Confirmed {
   Confirmation in_memory;
   Confirmation on_disk;
   VersionFailure flush_failure;
-  std::vector<Flush> fallbacks;  // Older than `on_disk`, and still there. Oldest first.
+  std::vector<Flush> aged;  // Oldest first.
+  Version oldest_needed;    // On disk. Any that are older are there only for their age.
   // How often `in_memory` has changed, and how often its label did.
   std::uint64_t count = 0;
   std::uint64_t label_changes = 0;
   Pace pace;
   bool has_folder = false;
-  Version last;  // As in Watermarks.
+  Version last;  // These five are as in Watermarks.
+  Version committed;
+  Version published;
+  bool is_closed = false;
+  bool has_finished = false;
 
   [[nodiscard]] const Version& newest_flushed_or_failed() const {
     return std::max(on_disk.version, flush_failure.flush.version);
@@ -100,6 +105,8 @@ class ServerInterface {
   // A node has joined, with an empty store. Its own server is first told of every earlier eviction
   // and admission, in the order of the views.
   virtual void on_admission(NodeId node) = 0;
+  // This node's processes have ended for good. See Watermarks::is_closed.
+  virtual void close() = 0;
   [[nodiscard]] virtual Confirmed confirmed() const = 0;
   // Returns a snapshot, so it never blocks. May be called from any thread.
   [[nodiscard]] virtual Inventory inventory() const = 0;

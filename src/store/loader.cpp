@@ -152,6 +152,7 @@ void Loader::check_source() {
       if (host != self) continue;
       DeltaReader part = open_part(access, source, seat);
       verify_part(std::bind_front(&DeltaReader::read_at, &part), source, seat);
+      access.folder.sync_part(source, seat);
     }
   };
   disk_.run("read a checkpoint from", task, [this](const std::string& failure) {

@@ -18,9 +18,17 @@ constexpr std::size_t lost_versions_max = 8;
 Reply OneCopyTier::reserve(std::uint64_t ticket, const Reserve& request) {
   std::uint64_t total = request.size;
   for (const auto& [other, reservation] : reservations_) total += reservation.size;
+  const Layout& committed = context_.watermarks().committed;
+  const auto room_on = [&](std::size_t node_count) {
+    return room_for_one_copy({total, 0, request.node_image_bytes}, node_count, committed.machines);
+  };
+  // One of the two parities is the committed version's. Nodes that have joined since it was made
+  // have no share of it, so it is larger.
+  const std::vector<NodeId>& live = context_.view.live();
+  const std::size_t older_count = std::ranges::count_if(
+      live, [&](NodeId node) { return index_of(node) < committed.node_count; });
   const std::uint64_t needed =
-      room_for_one_copy({total, 0, request.node_image_bytes}, context_.view.live().size(),
-                        context_.watermarks().committed.machines);
+      (room_on(live.size()) + room_on(older_count > 0 ? older_count : live.size())) / 2;
   if (const auto [memory, disk] = context_.buffers.capacity(Margin::narrow);
       needed > memory + disk) {
     throw NoRoom(fmt::format("has no room for {}, which one copy and its parity need. It has {}",

@@ -129,7 +129,7 @@ std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
 
   // The processes that will read the shards may not have their own memory yet.
   const auto read_piece = [&](std::uint64_t size, std::uint64_t expected, const std::string& name) {
-    BufferPointer buffer = buffers.take(size, own.column_size());
+    BufferPointer buffer = buffers.take_for_restore(size, own.column_size());
     try {
       buffer->fill(0, size, [&](std::uint64_t done, auto piece) { read_at(offset + done, piece); });
       if (checksum(buffer->bytes().first(size)) == expected) return buffer;

@@ -56,7 +56,9 @@ void Relay::on_chain(Chain chain, Bytes sum) {
         multiply_add(std::span(sum).subspan(offset), term.weight, piece);
       }
     };
-    if (!holdings_.read(chain.layout, term, chain.size, add))
+    // Whoever fetches or rebuilds a shard checks all of it, but nobody checks new parity.
+    const auto check = chain.is_encoding ? Holdings::Check::if_spilled : Holdings::Check::none;
+    if (!holdings_.read(chain.layout, term, chain.size, add, check))
       return send_(chain.requester, BrokenChain{chain.task, term.seat}, {});
   }
   set_zeros();

@@ -151,6 +151,9 @@ void RequestHandler::reserve_on_node(Tier tier, Pending pending) {
   context_.buffers.narrow_margin();
   const Reserve& request = std::get<Reserve>(pending.operation);
   if (!request.may_lend) return reserve_in_pool(std::move(pending));
+  const Watermarks& known = context_.watermarks();
+  if (known.committed.id.view == context_.view.number() && !known.is_searching())
+    context_.holdings.drop_copies(known.committed, known);
   try {
     respond(pending.respond, one_copy_tier_.reserve(++last_id_, request));
     tiers_.on_reserved(tier);
@@ -242,6 +245,7 @@ Reply RequestHandler::publish(Publish request) {
   }
   Shard shard{{request.key, request.size, 0, std::move(request.summary)}, entry.mapped().buffer};
   shard.buffer->take_back();
+  context_.commit.merge({.published = version});
   context_.take_in(std::move(shard));
   return {};
 }
@@ -274,7 +278,7 @@ void RequestHandler::begin(const Operation& operation) {
       },
       [&](const Await& request) {
         if (request.level == StorageLevel::disk) commit.merge({.flush_requested = request.version});
-        if (request.is_last) commit.merge({.last = request.version});
+        if (request.is_last) commit.merge({.last = request.version, .has_finished = true});
         const Flush& failed = commit.watermarks().flush_failure.flush;
         if (request.retries && failed.version == request.version)
           commit.merge({.retry_requested = failed});
@@ -288,8 +292,10 @@ void RequestHandler::begin(const Operation& operation) {
       [&](const RecordHistory&) { loader_.consent(); },
       [&](const Salvage&) { salvage(context_, disk_, [this] { has_salvaged_ = true; }); },
       [&](const NoteOutlived& note) {
-        commit.merge({.outlived_by_all = note.by_all, .outlived_by_any = note.by_any});
+        commit.merge(
+            {.outlived_by_all = note.by_all, .outlived_by_any = note.by_any, .is_protected = true});
       },
+      [&](const GiveUpAged& request) { commit.merge({.aged_floor = request.below}); },
       [&](const RequestClaim& request) {
         commit.merge(request.is_for_world ? Watermarks{.world_requested = request.claim}
                                           : Watermarks{.claim_requested = request.claim});

@@ -36,6 +36,8 @@ class RequestHandler {
   // Drops this node's damaged shards of that version.
   void recheck(const Version& version);
 
+  [[nodiscard]] FolderTier& folder_tier() { return folder_tier_; }
+
   // May be called from any thread.
   [[nodiscard]] bool is_relied_on() const { return is_relied_on_; }
 

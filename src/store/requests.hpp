@@ -148,6 +148,12 @@ struct NoteOutlived {
   static auto fields(auto& self) { return std::tie(self.by_all, self.by_any); }
 };
 
+// See Watermarks::aged_floor.
+struct GiveUpAged {
+  Stamp below = 0;
+  static auto fields(auto& self) { return std::tie(self.below); }
+};
+
 // The process was interrupted, and no longer waits for its earlier requests. There is no response.
 struct StopWaiting {};
 
@@ -155,9 +161,10 @@ struct StopWaiting {};
 // of the newest version (salvage.hpp), or its disk has failed or stalled.
 struct Salvage {};
 
-using Operation = std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon,
-                               Settle, List, LoadFromDisk, Fetch, StopWaiting, RequestClaim,
-                               RecordHistory, TouchSpilled, Salvage, NoteOutlived, Borrow>;
+using Operation =
+    std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon, Settle, List,
+                 LoadFromDisk, Fetch, StopWaiting, RequestClaim, RecordHistory, TouchSpilled,
+                 Salvage, NoteOutlived, Borrow, GiveUpAged>;
 
 struct Request {
   std::uint64_t id = 0;
@@ -179,7 +186,7 @@ struct Response {
   // Only the agent gets these three, so they are never encoded.
   std::shared_ptr<Descriptor> keeper_socket;
   bool must_stay_parked = false;  // Until an Await of the version is answered.
-  // For a Reserve: the file is in the checkpoint folder, or would be if that had not just failed.
+  // The file of a Reserve or a Fetch is in the checkpoint folder, or would be but for a failure.
   bool is_for_folder = false;
 
   static auto fields(auto& self) {

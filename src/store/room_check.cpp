@@ -36,8 +36,11 @@ std::optional<Claim> parse_claim(std::string_view name) {
   return parsed && claim.name() == name ? std::optional(claim) : std::nullopt;
 }
 
+// Root may use the reserved blocks too, except for those that ext4 keeps for its own metadata.
 std::uint64_t free_bytes(const struct statvfs& disk) {
-  return disk.f_frsize * (::geteuid() == 0 ? disk.f_bfree : disk.f_bavail);
+  constexpr std::uint64_t kept_blocks_max = 4096;
+  const std::uint64_t kept = std::min({disk.f_blocks / 40, kept_blocks_max, disk.f_bfree});
+  return disk.f_frsize * std::max(disk.f_bavail, ::geteuid() == 0 ? disk.f_bfree - kept : 0);
 }
 
 }  // namespace

@@ -31,6 +31,9 @@ class WouldNotFit : public Error {
 // cannot tell. A quota may allow less.
 [[nodiscard]] std::uint64_t shown_room(const std::filesystem::path& path);
 
+// A version is kept for its age only where this many times its size is free.
+inline constexpr std::uint64_t room_per_aged_byte = 16;
+
 class RoomCheck {
  public:
   static constexpr std::uint64_t step_max = 4 << 20;

@@ -38,6 +38,7 @@ class CheckpointServer final : public ServerInterface {
   void adopt_connection(NodeId peer, ChannelId channel, Descriptor socket, bool dialled) override;
   void on_eviction(NodeId node) override;
   void on_admission(NodeId node) override;
+  void close() override;
   [[nodiscard]] Confirmed confirmed() const override;
   [[nodiscard]] Inventory inventory() const override;
   [[nodiscard]] PossibleCommits freeze_commits() override;
@@ -77,7 +78,8 @@ class CheckpointServer final : public ServerInterface {
   CommitProtocol commit_;
   BufferPool buffers_;
   BlockPool blocks_;
-  Holdings holdings_{self_};
+  Holdings holdings_{
+      self_, [this](const ShardKey& key) { loop_.post([this, key] { encoder_.on_damage(key); }); }};
   Peers peers_{self_,
                server_channel,
                view_,
@@ -119,6 +121,7 @@ class CheckpointServer final : public ServerInterface {
   std::map<ProcessId, ClientSocket> clients_;
 
   PressureWatch pressure_{context_};
+  bool is_closed_ = false;
   std::optional<std::size_t> expected_ranks_;
   std::optional<std::uint64_t> room_;
   DecisionId room_measured_for_;
@@ -189,7 +192,10 @@ void CheckpointServer::try_room(const Load& load, std::function<void(bool)> done
   loop_.post([this, load, done = std::move(done)] {
     if (commit_.watermarks().folder_takes_images) return done(buffers_.has_memory_for_ranks(load));
     const std::size_t node_count = std::max<std::size_t>(view_.live().size() - 1, 1);
-    done(buffers_.try_room(room_after_departure(load, node_count, commit_.watermarks())));
+    const bool fits =
+        buffers_.try_room(room_after_departure(load, node_count, commit_.watermarks()));
+    if (fits || !disk_.has_folder() || !buffers_.has_memory_for_ranks(load)) return done(fits);
+    requests_.folder_tier().try_room(load.bytes + (node_count - 1) * load.others_bytes_max, done);
   });
 }
 
@@ -241,6 +247,12 @@ void CheckpointServer::on_admission(NodeId node) {
     disk_.on_admission();
     has_changed_ = true;
   });
+}
+
+// A round of the loop comes first, in which the processes' last requests are read.
+void CheckpointServer::close() {
+  const auto report = [this] { is_closed_ = has_changed_ = true; };
+  loop_.post([=, this] { loop_.post([=, this] { intake_.when_done(report); }); });
 }
 
 void CheckpointServer::on_request(ProcessId process, Request request) {
@@ -346,7 +358,8 @@ void CheckpointServer::step() {
                .encoded = cast_vote(),
                .failed_adoption = fetcher_.failed_adoption(),
                .flush = flusher_.progress(),
-               .work = reported_work_};
+               .work = reported_work_,
+               .is_closed = is_closed_};
   if (needs_locations(watermarks, view_)) own.locations = {location_};
   loader_.report(own);
   if (own.encoded && std::exchange(room_measured_for_, own.encoded) != own.encoded)
@@ -389,6 +402,9 @@ void CheckpointServer::publish() {
   const Watermarks& watermarks = commit_.watermarks();
   if (confirmed_.in_memory.version != watermarks.in_memory.version) buffers_.age();
   Inventory inventory{watermarks.committed, holdings_.shards_of(watermarks.committed.version())};
+  const checkpoints::Writers& writers = watermarks.writers;
+  inventory.is_on_shared_disk = writers.flush.version == watermarks.committed.version() &&
+                                writers.share_folder && !writers.are_outdated(view_);
   const auto renew = [](Confirmation& known, const Version& version) {
     if (known.version != version) known = {version, time_of_day()};
   };
@@ -403,9 +419,17 @@ void CheckpointServer::publish() {
   renew(confirmed_.in_memory, watermarks.in_memory.version);
   renew(confirmed_.on_disk, watermarks.on_disk.version);
   confirmed_.pace.observe(Clock::now(), watermarks);
-  confirmed_.fallbacks = watermarks.fallbacks.flushes;
+  confirmed_.aged = watermarks.aged_flushes();
+  confirmed_.oldest_needed = watermarks.fallbacks.flushes.empty()
+                                 ? watermarks.newest_on_disk().version
+                                 : watermarks.fallbacks.flushes.front().version;
   confirmed_.has_folder = !watermarks.folder.empty();
   confirmed_.last = watermarks.last;
+  confirmed_.committed = watermarks.committed.version();
+  confirmed_.published =
+      watermarks.is_abandoned(watermarks.published) ? Version{} : watermarks.published;
+  confirmed_.is_closed = watermarks.is_closed;
+  confirmed_.has_finished = watermarks.has_finished;
   confirmed_.flush_failure = watermarks.flush_failure;
   const Version& safe = watermarks.newest_safe();
   is_safe_version_committed_ = !watermarks.is_searching() && !watermarks.history.voids(safe) &&

@@ -23,6 +23,9 @@ struct RoomSettings {
   // Keeps the redundancy of a node's checkpoints off its own machine.
   checkpoints::Location location;
   std::size_t core_count = 2;  // This node's share of the machine's.
+  // A protected job's checkpoint folder. It takes the shards that a restore has no other room for,
+  // as when hosts have changed places, and each has loaded what another is to restore.
+  std::string last_resort_folder;
 };
 
 // The job on whose behalf a node holds a checkpoint folder.
@@ -34,12 +37,18 @@ struct FolderUser {
   // why the job may not use it after all, or nothing. It blocks, on any thread, and may throw
   // Error.
   std::function<std::string()> on_held = [] { return std::string(); };
+  // Called likewise before each write there.
+  std::function<void()> before_write = [] {};
   // Another job holds the folder, so this one must end. May be called on any thread.
   std::function<void(const std::string& text)> on_refusal = [](const std::string&) {};
   // Tells the job's other nodes of lock files that are held here, and returns those that any node
   // has told of. May be called on any thread.
   std::function<std::set<std::string>(const std::set<std::string>& held)> pool_held_locks =
       [](const std::set<std::string>& held) { return held; };
+  // Where this node listens. It goes into its lock, for another job's `is_listening`.
+  std::string endpoint;
+  // Whether a process of another job is at such an endpoint. It blocks, on any thread.
+  std::function<bool(const std::string& endpoint)> is_listening;
 };
 
 }  // namespace tocsin::store

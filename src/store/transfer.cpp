@@ -92,7 +92,8 @@ void Transfer::on_description(NodeId from, const Description& answer) {
   try {
     shard_ = {};
     // The processes that will read the column's shards may not have their own memory yet.
-    shard_ = {*answer.info, context_.buffers.take(answer.info->size, answer.column_size)};
+    shard_ = {*answer.info,
+              context_.buffers.take_for_restore(answer.info->size, answer.column_size)};
   } catch (const NoRoom& problem) {
     return end(Outcome::no_room, problem.what());
   }

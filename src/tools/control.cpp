@@ -17,6 +17,7 @@ using status::Reachability;
 using status::StatusClient;
 
 constexpr Duration poll_interval = 50ms;
+constexpr Duration exit_patience = 30s;
 
 constexpr std::string_view checkpoint_help = R"(Usage: tocsin checkpoint [--stop] [FLAGS]
 
@@ -72,6 +73,8 @@ std::string carry_out(StatusClient& client, Command command) {
     }
     std::ignore = client.order(goodbye);
     if (!result->failure.empty()) throw Error(result->failure);
+    // The user may copy the job's files next, and its nodes have yet to make their last marks.
+    if (result->outcome == CommandResult::has_stopped) client.await_exit(exit_patience);
     return result->outcome;
   }
 }

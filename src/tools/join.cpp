@@ -69,7 +69,7 @@ int run_join(launch::Words words) {
   }
   if (!has_one_word) throw Error("name one host to bring in");
   const std::vector<std::string> hosts = launch::parse_hosts(rest.front());
-  status::StatusClient client = status::find_job(choice);
+  status::StatusClient client = status::find_job(choice, "join", words);
   for (const std::string& host : hosts)
     fmt::print("{} has joined as node {}.\n", host, bring_in(client, host));
   return EXIT_SUCCESS;

@@ -4,6 +4,7 @@
 #include <array>
 #include <climits>
 
+#include "agent/output/unprinted_lines.hpp"
 #include "base/error.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/checkpoint_folder.hpp"
@@ -63,7 +64,8 @@ int run(std::string_view command, launch::Words given) {
   launch::prepare_launcher(options);
   if (has_checkpoint_folder(options.job)) {
     launch::hand_over_to_runtime_of_run(options, given);
-    launch::take_blocks_of_run(options);
+    if (options.may_resume_elsewhere)
+      launch::take_blocks_from(launch::describe_recorded_run(options), options.job);
     options.inherited = launch::identify_inherited(options);
     launch::compare_with_recorded_input(options, launch::recorded_input(options));
   }
@@ -76,8 +78,22 @@ int run(std::string_view command, launch::Words given) {
     if (const std::string text = launch::describe_allowed_variables(options); !text.empty())
       fmt::print(stderr, "{}", launch::as_message(text));
   }
-  return launch::needs_other_hosts(options) ? launch::launch_job(std::move(options), words)
-                                            : launch::run_job(std::move(options));
+  if (has_checkpoint_folder(options.job) && !options.is_started_alone())
+    agent::keep_unprinted_lines_in(options.job.protect->folder);
+  const launch::InputComparison input = options.input_comparison;
+  const Duration patience = options.job.outage_timeout;
+  const int status = launch::needs_other_hosts(options)
+                         ? launch::launch_job(std::move(options), words)
+                         : launch::run_job(std::move(options));
+  if (status != EXIT_SUCCESS) return status;
+  agent::check_no_unprinted_lines();
+  if (input.differs_after_all(patience)) {
+    throw Error(
+        "the run has finished as it began, with an empty standard input, but this job was given "
+        "another standard input\n"
+        "  To run that case, name another --checkpoint-dir.");
+  }
+  return status;
 }
 
 int dispatch(launch::Words words) {
@@ -114,6 +130,12 @@ int dispatch(launch::Words words) {
                   command, launch::suggestion(command, commands)));
 }
 
+int dispatch_and_flush(launch::Words words) {
+  const int status = dispatch(words);
+  if (std::fflush(stdout) != 0) throw_system_error("write to standard output");
+  return status;
+}
+
 }  // namespace
 }  // namespace tocsin::tools
 
@@ -125,6 +147,6 @@ int main(int count, char** arguments) {
     if (words.size() == 1 && words.front() == snapshot::family::restorer_command)
       return snapshot::family::run_restorer();
     return tools::run_with_enough_stack(
-        [&] { return launch::report_errors([&] { return tools::dispatch(words); }); });
+        [&] { return launch::report_errors([&] { return tools::dispatch_and_flush(words); }); });
   });
 }

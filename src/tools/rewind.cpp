@@ -4,7 +4,10 @@
 
 #include <map>
 
+#include "agent/protect_settings.hpp"
 #include "base/error.hpp"
+#include "base/mark_file.hpp"
+#include "launch/checkpoint_folder.hpp"
 #include "store/folder.hpp"
 #include "store/lock_files.hpp"
 
@@ -50,8 +53,20 @@ std::string rewind(const std::string& path) {
   if (versions.size() == 1)
     throw Error(fmt::format("{} holds no checkpoint older than {}", path, newest.label));
 
+  // A mirror of the folder, or a disk that was away, also has checkpoints that the run has dropped.
+  const std::set<store::Stamp> in_reach = launch::versions_in_reach(folder.path());
+  std::erase_if(versions, [&](const auto& entry) {
+    return entry.first == newest || (!in_reach.empty() && !in_reach.contains(entry.first.stamp));
+  });
+  if (versions.empty()) {
+    throw Error(fmt::format("{} holds no checkpoint older than {} to which the files can go back",
+                            path, newest.label));
+  }
+  const store::Version fallback = versions.rbegin()->first;
+
+  // The last job has printed lines after the fallback, which the next one repeats.
+  if (!remove_mark(path, agent::stopped_mark)) throw_system_error("write to " + path);
   // This disk may have been left behind, so the branch voids nothing newer than the disk shows.
-  const store::Version fallback = std::next(versions.rbegin())->first;
   history.add(
       {.next = std::max(newest.stamp + 1, history.newest().next), .restored = fallback.stamp});
   folder.record_history(history);

@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include "base/context_id_ranges.hpp"
+
 namespace tocsin::board {
 namespace {
 
@@ -15,6 +17,12 @@ TEST(Board, ARevokeNamesOneEpochOfAContextId) {
   EXPECT_TRUE(board.is_revoked({9, 2}));
   EXPECT_FALSE(board.is_revoked({9, 3}));
   EXPECT_FALSE(board.is_revoked({10, 2}));
+}
+
+TEST(Board, TheMillionthWorkerOfAProtectedJobHasAnIdThatIsNotRevoked) {
+  const std::optional<ContextId> id = protected_context_id({.serial = 1'000'000}, 128, 1);
+  ASSERT_TRUE(id);
+  EXPECT_FALSE(Board::create(128).is_revoked(*id));
 }
 
 TEST(Board, AKilledProcessLeavesItsCollectiveCountsForTheGroupsItUsedLast) {

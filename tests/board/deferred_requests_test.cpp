@@ -23,6 +23,16 @@ TEST(DeferredRequests, RefusesWhatDoesNotFit) {
   EXPECT_TRUE(requests.push(request_number(0)));
 }
 
+TEST(DeferredRequests, NoneOvertakesOneThatWaitsOnTheChannel) {
+  DeferredRequests requests{};
+  requests.begin_bypass();
+  requests.begin_bypass();
+  requests.end_bypass();
+  EXPECT_FALSE(requests.push(request_number(0)));
+  requests.end_bypass();
+  EXPECT_TRUE(requests.push(request_number(0)));
+}
+
 TEST(DeferredRequests, AReaderAtAnyPaceGetsEachOnceAndInOrder) {
   constexpr std::uint32_t count = 5000;
   DeferredRequests requests{};

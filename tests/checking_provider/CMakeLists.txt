@@ -7,3 +7,4 @@ set_target_properties(checking_provider PROPERTIES OUTPUT_NAME fabric SOVERSION 
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
                       CXX_VISIBILITY_PRESET default)
 add_dependencies(programs checking_provider tocsin-fabric-check)
+target_include_directories(checking_provider PRIVATE ${PROJECT_SOURCE_DIR}/src)

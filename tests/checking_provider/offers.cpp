@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "base/unwatched.hpp"
 #include "provider.hpp"
 
 namespace checking {
@@ -122,10 +123,10 @@ __attribute__((destructor)) void print_counts() {
   std::printf(
       "provider rank=%ld endpoints=%ld injects=%ld sends_in_a_row=%ld copied_bytes=%ld "
       "read_bytes=%ld "
-      "refused_reads=%ld registrations=%ld addresses=%ld device=%ld network=%ld\n",
+      "refused_reads=%ld registrations=%ld readable=%ld addresses=%ld device=%ld network=%ld\n",
       setting("TOCSIN_RANK"), counts.endpoints, counts.injects, counts.sends_in_a_row,
       counts.copied_bytes, counts.read_bytes, counts.refused_reads, counts.registrations,
-      counts.addresses, counts.device, counts.network);
+      counts.readable, counts.addresses, counts.device, counts.network);
   std::fflush(stdout);
 }
 
@@ -155,7 +156,7 @@ long setting(const char* variable, long otherwise) {
   return text != nullptr ? std::atol(text) : otherwise;
 }
 
-std::int64_t own_pid() { return std::stol(std::filesystem::read_symlink("/proc/self")); }
+std::int64_t own_pid() { return tocsin::unwatched_pid(); }
 
 }  // namespace checking
 

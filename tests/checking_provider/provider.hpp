@@ -60,7 +60,8 @@ struct Counts {
   long copied_bytes = 0;    // By sends and injects.
   long read_bytes = 0;
   long refused_reads = 0;  // Their key was not valid.
-  long registrations = 0;  // For reads, at either end.
+  long registrations = 0;  // For reads, at the end that posts them.
+  long readable = 0;       // Regions that a peer could read now.
   long addresses = 0;      // In the address table now.
   long device = 0;         // The index of the last one opened.
   long network = 0;        // Its Slingshot VNI.

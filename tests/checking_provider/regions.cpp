@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "base/unwatched.hpp"
 #include "provider.hpp"
 
 namespace checking {
@@ -63,6 +64,7 @@ int close_region(fid* handle) {
   Region& region = as<Region>(handle);
   require(region.operations == 0 || has_mode(FI_MR_ENDPOINT),
           "a region stays open until its operations have ended");
+  if ((region.entry->access & FI_REMOTE_READ) != 0) --counts.readable;
   region.entry->state = State::closed;
   region.domain->pinned_bytes -= region.entry->size;
   region.domain->bound_regions -= region.is_bound ? 1 : 0;
@@ -115,7 +117,8 @@ int register_region(fid* handle, const void* bytes, std::size_t size, std::uint6
     pin_middle_page(*region);
   entry->state = State::open;
   if (!has_mode(FI_MR_ENDPOINT)) enable_region(&region->fid, FI_ENABLE, nullptr);
-  if ((access & (FI_READ | FI_REMOTE_READ)) != 0) ++counts.registrations;
+  if ((access & FI_READ) != 0) ++counts.registrations;
+  if ((access & FI_REMOTE_READ) != 0) ++counts.readable;
   domain.pinned_bytes += size;
   ++domain.children;
   open_regions.insert(region);
@@ -126,7 +129,7 @@ int register_region(fid* handle, const void* bytes, std::size_t size, std::uint6
 bool copy_from(std::int64_t pid, const void* from, void* to, std::size_t size) {
   const iovec here{to, size};
   const iovec there{const_cast<void*>(from), size};
-  return process_vm_readv(static_cast<pid_t>(pid), &here, 1, &there, 1, 0) ==
+  return tocsin::unwatched_process_vm_readv(static_cast<pid_t>(pid), {&here, 1}, {&there, 1}) ==
          static_cast<ssize_t>(size);
 }
 

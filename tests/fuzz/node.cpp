@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/context_id_ranges.hpp"
 #include "input.hpp"
 
 using namespace tocsin;
@@ -92,7 +93,7 @@ class Trial {
         for (const Eviction& eviction : change->evictions) check(eviction.node);
       }
       if (const auto* revoked = std::get_if<Revoked>(&event)) {  // As Board::post_revoke demands.
-        TOCSIN_ASSERT(revoked->group.id < context_id_count(members_.size()));
+        TOCSIN_ASSERT(revoked->group.id < context_id_total(members_.size()));
         TOCSIN_ASSERT(revoked->group != self_group);
       }
       if (std::holds_alternative<DrainWanted>(event)) node_.on_channels_drained();

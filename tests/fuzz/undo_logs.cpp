@@ -46,7 +46,12 @@ class Sandbox {
     if constexpr (requires { record.path; }) confine(record.path);
     if constexpr (requires { record.to; }) confine(record.to);
     if constexpr (requires { record.target; }) confine(record.target);
-    if constexpr (requires { record.kept; }) {
+    if constexpr (requires { record.source; }) confine(record.source);
+    if constexpr (requires { record.copy.size(); }) confine(record.copy);
+    if constexpr (requires { record.place; }) {
+      confine(record.place);
+      record.kept = names[record.kept.size() % names.size()];
+    } else if constexpr (requires { record.kept; }) {
       if (record.kept) confine(*record.kept);
     }
     if constexpr (requires { record.offset; }) record.offset %= 1 << 16;

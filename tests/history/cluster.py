@@ -58,7 +58,6 @@ class Cluster:
     def start(self, ranks):
         """Starts a new job on all hosts, which resumes from whatever their disks hold."""
         self.run += 1
-        self.has_lost_without_proof = False
         self.ranks, self.live = ranks, list(self.nodes)
         self.evictions, self.evicted_at, self.version, self.has_flushed = {}, {}, -1, False
         self._event_file = self.job.folder / f"events{self.run}.jsonl"

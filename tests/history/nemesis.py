@@ -216,7 +216,6 @@ class Nemesis:
         pids = cluster.node_pids(victims)
         with self.brief_transient_fault() if during_transient else contextlib.nullcontext():
             cluster.mark_lost(victims)
-            cluster.has_lost_without_proof |= kind in NODE_LOSSES and kind not in PROVED_LOSSES
             self.record(kind, victims, count=1 if kind == "split off" else len(victims))
             frozen = self.inject_node_loss(kind, victims)
         injected_at = time.time()

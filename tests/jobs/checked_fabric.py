@@ -4,12 +4,13 @@ import ctypes
 import os
 
 import pytest
+from harness import HAS_ROOT
 from harness.job import BUILD
 
 WITH_RDMA = ["verbs", "efa", "cxi"]
 PROVIDERS = [*WITH_RDMA, "psm3"]
 
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="the checking provider reads other ranks' memory and page tables")
+needs_root = pytest.mark.skipif(not HAS_ROOT, reason="the checking provider reads other ranks' memory and page tables")
 
 
 def has_userfaultfd():

@@ -14,14 +14,57 @@ A test that fails shows the end of each job's output and events, and a hang show
 """
 
 import contextlib
+import os
+import warnings
 
 import pytest
-from harness import HANG_LIMIT, Guests, Job, Network, Site, program
+from harness import BUILD, HANG_LIMIT, HAS_ROOT, Guests, Job, Network, Site, program, users
+
+
+@pytest.fixture(scope="module", autouse=True)
+def ordinary_user(tmp_path_factory):
+    """See harness/users.py. Jobs stay root's if the build lies where only root may look."""
+    if not users.can_reach(BUILD):
+        if HAS_ROOT:
+            warnings.warn(f"jobs run as root, since no other user can reach {BUILD}")
+        yield
+        return
+    tmp_path_factory.getbasetemp().chmod(0o755)
+    with users.acting_as(users.ORDINARY), pytest.MonkeyPatch.context() as patch:
+        home = tmp_path_factory.mktemp("home")
+        patch.setenv("HOME", str(home))
+        patch.setenv("PATH", str(users.wrap_mount_tools(home / "bin")), prepend=":")
+        yield
 
 
 @pytest.fixture
-def new_job(tmp_path):
+def as_root(tmp_path):
+    """For a test whose jobs have to be root's."""
+    if not HAS_ROOT:
+        pytest.skip("it needs root")
+    os.chown(tmp_path, 0, 0)
+    with users.acting_as(0):
+        yield
+
+
+@pytest.fixture
+def as_lone_user(tmp_path, monkeypatch):
+    """For a test that limits descriptors. The kernel holds all that a user has in flight, in any job, against that limit."""
+    if not users.can_reach(BUILD):
+        yield
+        return
+    user = users.FIRST_LONE + os.getpid()
+    os.chown(tmp_path, user, user)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    with users.acting_as(user):
+        yield
+
+
+@pytest.fixture
+def new_job(request, tmp_path):
     """Makes jobs that are not started yet, and ends what remains of them after the test."""
+    for user in {"as_root", "as_lone_user"}.intersection(request.fixturenames):
+        request.getfixturevalue(user)
     jobs = []
 
     def make():
@@ -66,7 +109,7 @@ def new_network():
 
 
 @pytest.fixture
-def new_site(new_network, tmp_path):
+def new_site(as_root, new_network, tmp_path):
     """Makes a cluster of `size` hosts and a login machine, with no daemon started yet."""
     if reason := Site.unavailable():
         pytest.skip(reason)
@@ -75,7 +118,7 @@ def new_site(new_network, tmp_path):
 
 
 @pytest.fixture
-def new_guests(request, tmp_path):
+def new_guests(as_root, request, tmp_path):
     """Boots `size` emulated machines, which share the folders of this test's jobs."""
     if not request.config.getoption("--guests"):
         pytest.skip("each guest keeps a core busy: pass --guests")
@@ -91,6 +134,7 @@ def pytest_runtest_makereport(item):
     make = getattr(item, "funcargs", {}).get("new_job")
     if report.failed and make:
         report.sections += [("job", job.describe()) for job in make.jobs[-3:]]
+        item.user_properties += [clue for job in make.jobs[-1:] for clue in job.clues().items()]
 
 
 @pytest.fixture

@@ -86,3 +86,19 @@ def roll_back_at(job, *gates):
         checkpoint_at(job, gate)
         assert kill_rank(job, 0)["version"] > 0
         open_gate(job, gate)
+
+
+def run_through_checkpoint_and_rollbacks(job, scenario):
+    start(job, scenario)
+    checkpoint_at(job, 1)
+    open_gate(job, 1)
+    roll_back_at(job, 2, 3)
+    assert job.wait() == 0
+
+
+def refusal_of(job, scenario, ranks=1):
+    start(job, scenario + "gate()", ranks=ranks)
+    job.wait_for_output("^at gate 1")
+    assert tocsin(job, "checkpoint").returncode != 0
+    assert job.wait() == 1
+    return job.stderr

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "base/error.hpp"
 #include "launch/options.hpp"
 
@@ -52,11 +55,28 @@ TEST(Layout, RanksFollowTheSlots) {
   EXPECT_EQ(blocks("-H a,b,c -n 7 model"), "3 2 2");
 }
 
+TEST(Layout, NoFlagForHostsOrFoldersIsDropped) {
+  EXPECT_EQ(blocks("-H a:2 -H b:3,a model"), "3 3");
+  EXPECT_EQ(slots_in("h[1-3]\nh2 slots=0"), "h1:1 h3:1 ");
+  EXPECT_EQ(blocks("-H a,slots=2,max_slots=2,b,slots=2,max_slots=8 -n 6 model"), "2 4");
+  EXPECT_EQ(
+      parse_run_options("mpiexec", split_command("-gwdir a -wdir b model"), {}).working_folder,
+      "a/b");
+
+  const std::string file = testing::TempDir() + "hosts." + std::to_string(::getpid());
+  std::ofstream(file) << "a:4\nb:2\nc:3\n";
+  EXPECT_EQ(blocks("-H c,a:1 -f " + file + " model"), "3 1");
+  EXPECT_EQ(blocks("-H d:5 --default-hostfile " + file + " model"), "5");
+  EXPECT_EQ(blocks("-f " + file + " -H localhost model"), "1");
+  std::filesystem::remove(file);
+}
+
 TEST(Layout, ASchedulersCountsAreSlots) {
   Allocation allocation{{"a", "b", "c"}, {4, 4, 1}};
   EXPECT_EQ(blocks("model", allocation), "4 4 1");
   EXPECT_EQ(blocks("-n 7 model", allocation), "3 3 1");
   EXPECT_EQ(blocks("-H c,a model", allocation), "1 4");
+  EXPECT_EQ(blocks("--local-nodes 2 model", allocation), "2 2 2 2 1 0");
   allocation.is_slurm = false;
   EXPECT_EQ(blocks("-n 7 model", allocation), "4 3 0");
 }

@@ -91,6 +91,82 @@ void another_sessions_request_stays_pending() {
   CHECK(holds(data, 0));
 }
 
+// Rank 1 listens for one word more than it is sent, and rank 0 sends one that nobody receives.
+std::vector<int> leave_unmatched(MPI_Comm comm, int sender_count = world_size) {
+  static const int one = 1;
+  std::vector<int> words(world_rank == 1 ? sender_count + 1 : 0);
+  MPI_Request request = MPI_REQUEST_NULL;
+  for (int& word : words) {
+    CHECK_OK(MPI_Irecv(&word, 1, MPI_INT, MPI_ANY_SOURCE, 0, comm, &request));
+    CHECK_OK(MPI_Request_free(&request));
+  }
+  if (world_rank == 0) {
+    CHECK_OK(MPI_Issend(&one, 1, MPI_INT, 2, 0, comm, &request));
+    CHECK_OK(MPI_Request_free(&request));
+  }
+  CHECK_OK(MPI_Send(&one, 1, MPI_INT, 1, 0, comm));
+  return words;
+}
+
+// The ranks that have nothing to wait for go on to create the next session's communicator.
+void sessions_cancel_only_the_unmatched() {
+  for (int round = 0; round < 20; ++round) {
+    Session session = begin_session();
+    const std::vector<int> words = leave_unmatched(session.comm);
+    if (round % 2 == 1) CHECK_OK(MPI_Comm_free(&session.comm));
+    CHECK_OK(MPI_Session_finalize(&session.handle));
+    if (world_rank == 1) CHECK(std::ranges::count(words, 1) == world_size);
+  }
+}
+
+// Rank 1 asks about a communicator that rank 0 has long forgotten, and that one is creating
+// another.
+void a_session_ends_after_many_frees() {
+  Session session = begin_session();
+  std::vector<MPI_Comm> comms{session.comm};
+  while (comms.size() < 300) comms.push_back(duplicate(session.comm));
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (world_rank == 1) {
+    CHECK_OK(MPI_Irecv(nullptr, 0, MPI_INT, 0, 0, comms[0], &request));
+    CHECK_OK(MPI_Request_free(&request));
+    CHECK_OK(MPI_Irecv(nullptr, 0, MPI_INT, 0, 0, comms[1], &request));
+    CHECK_OK(MPI_Request_free(&request));
+  }
+  for (MPI_Comm& comm : comms) CHECK_OK(MPI_Comm_free(&comm));
+  MPI_Comm next = MPI_COMM_NULL;
+  if (world_rank == 0) {
+    CHECK_OK(MPI_Comm_idup(world, &next, &request));
+    CHECK_OK(MPI_Send(nullptr, 0, MPI_INT, 1, 0, world));
+  } else {
+    CHECK_OK(MPI_Recv(nullptr, 0, MPI_INT, 0, 0, world, MPI_STATUS_IGNORE));
+  }
+  CHECK_OK(MPI_Session_finalize(&session.handle));
+  if (world_rank == 1) CHECK_OK(MPI_Comm_idup(world, &next, &request));
+  CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+}
+
+void finalize_cancels_only_the_unmatched() {
+  MPI_Session session = MPI_SESSION_NULL;
+  if (world_rank < 3) CHECK_OK(MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session));
+  const std::vector<int> words = leave_unmatched(world);
+  CHECK_OK(MPI_Finalize());
+  if (world_rank == 1) CHECK(std::ranges::count(words, 1) == world_size);
+  if (world_rank < 3) CHECK_OK(MPI_Session_finalize(&session));
+  std::printf("passed rank=%d\n", world_rank);
+  std::exit(0);
+}
+
+void disconnect_cancels_after_a_death() {
+  MPI_Comm comm = duplicate();
+  synchronize();
+  die_if(world_rank == 3);
+  for (int acknowledged = 0; acknowledged == 0;)
+    CHECK_OK(MPIX_Comm_ack_failed(comm, 1, &acknowledged));
+  const std::vector<int> words = leave_unmatched(comm, world_size - 1);
+  CHECK_OK(MPI_Comm_disconnect(&comm));
+  if (world_rank == 1) CHECK(std::ranges::count(words, 1) == world_size - 1);
+}
+
 int send_buffered(MPI_Comm comm, int size = length) {
   return MPI_Bsend(message(size, 0).data(), size, MPI_BYTE, 1, 0, comm);
 }
@@ -147,5 +223,7 @@ int main(int argc, char** argv) {
       {SCENARIO(disconnect), SCENARIO(session_finalize), SCENARIO(finalize_with_a_session),
        SCENARIO(another_sessions_request_stays_pending), SCENARIO(each_session_has_its_own_buffer),
        SCENARIO(a_flush_reports_a_revoke_once), SCENARIO(disconnect_reports_a_death),
-       SCENARIO(disconnect_cancels_only_the_unmatched)});
+       SCENARIO(disconnect_cancels_only_the_unmatched),
+       SCENARIO(sessions_cancel_only_the_unmatched), SCENARIO(finalize_cancels_only_the_unmatched),
+       SCENARIO(disconnect_cancels_after_a_death), SCENARIO(a_session_ends_after_many_frees)});
 }

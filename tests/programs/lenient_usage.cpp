@@ -27,6 +27,15 @@ void one_buffer_is_input_and_result() {
   }
 }
 
+void an_empty_message_has_no_datatype() {
+  const MPI_Datatype none = MPI_DATATYPE_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  CHECK_OK(MPI_Irecv(nullptr, 0, none, previous_rank(), 0, world, &request));
+  CHECK_OK(MPI_Ssend(nullptr, 0, none, next_rank(), 0, world));
+  CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  CHECK(MPI_Send(&world_rank, 1, none, next_rank(), 0, world) != MPI_SUCCESS);
+}
+
 void bytes_are_numbers() {
   auto byte = static_cast<std::uint8_t>(125 + world_rank);
   CHECK_OK(MPI_Allreduce(MPI_IN_PLACE, &byte, 1, MPI_BYTE, MPI_MAX, world));
@@ -80,7 +89,8 @@ int main(int argc, char** argv) {
   return run_scenario(
       argc, argv,
       {SCENARIO(null_ignores_a_status), SCENARIO(one_buffer_is_input_and_result),
-       SCENARIO(bytes_are_numbers), SCENARIO(an_inactive_request_is_cancelled),
+       SCENARIO(an_empty_message_has_no_datatype), SCENARIO(bytes_are_numbers),
+       SCENARIO(an_inactive_request_is_cancelled),
        SCENARIO(one_test_settles_a_cancelled_send_to_oneself), SCENARIO(a_grid_is_read_in_part),
        SCENARIO(a_duplicate_gets_its_handler_before_it_is_made)});
 }

@@ -1,12 +1,15 @@
 // The main thread leaves by pthread_exit, and another does the work. The argument says which of the
 // two calls MPI_Init. Nobody calls exit.
+#include <errno.h>
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 static pthread_t main_thread;
+static pthread_mutex_t held_by_main;
 static char message[1 << 20];
 
 static void initialize(void) {
@@ -18,6 +21,7 @@ static void initialize(void) {
 static void* work(void* unused) {
   void* result = NULL;
   pthread_join(main_thread, &result);
+  if (pthread_mutex_trylock(&held_by_main) != EOWNERDEAD) result = NULL;
   initialize();
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -35,6 +39,16 @@ static void* work(void* unused) {
 int main(int argc, char** argv) {
   if (argc > 1 && strcmp(argv[1], "main") == 0) initialize();
   main_thread = pthread_self();
+  pthread_mutexattr_t robust;
+  pthread_mutexattr_init(&robust);
+  pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_t* unmapped =
+      mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  pthread_mutex_init(unmapped, &robust);
+  pthread_mutex_lock(unmapped);
+  pthread_mutex_init(&held_by_main, &robust);
+  pthread_mutex_lock(&held_by_main);
+  mprotect(unmapped, 1, PROT_NONE);
   pthread_t worker;
   pthread_create(&worker, NULL, work, NULL);
   pthread_detach(worker);

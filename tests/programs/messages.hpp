@@ -83,4 +83,10 @@ inline long memory_use(const std::string& field) {
   return 0;
 }
 
+inline bool anybody_sees(const std::string& name, MPI_Comm comm = world) {
+  int exists = file_exists(name) ? 1 : 0;
+  CHECK_OK(MPI_Allreduce(MPI_IN_PLACE, &exists, 1, MPI_INT, MPI_MAX, comm));
+  return exists != 0;
+}
+
 }  // namespace scenario

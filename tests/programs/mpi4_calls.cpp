@@ -132,6 +132,75 @@ void partitions() {
   }
 }
 
+void aligned_memory() {
+  MPI_Info info = MPI_INFO_NULL;
+  MPI_Info_create(&info);
+  MPI_Info_set(info, "mpi_minimum_memory_alignment", "65536");
+  void* blocks[3] = {};
+  for (void*& block : blocks) CHECK_OK(MPI_Alloc_mem(100, info, &block));
+  for (void* block : blocks) {
+    CHECK_EQ(reinterpret_cast<std::uintptr_t>(block) % 65536, 0U);
+    MPI_Free_mem(block);
+  }
+  MPI_Info_free(&info);
+}
+
+void null_handles_have_names() {
+  char name[MPI_MAX_OBJECT_NAME] = "";
+  int length = 0;
+  CHECK_OK(MPI_Comm_get_name(MPI_COMM_NULL, name, &length));
+  CHECK(name == std::string("MPI_COMM_NULL"));
+  CHECK_OK(MPI_Type_get_name(MPI_DATATYPE_NULL, name, &length));
+  CHECK(name == std::string("MPI_DATATYPE_NULL"));
+  CHECK_OK(MPI_Win_get_name(MPI_WIN_NULL, name, &length));
+  CHECK(name == std::string("MPI_WIN_NULL"));
+}
+
+void an_unguided_split_names_its_resource() {
+  MPI_Info info = MPI_INFO_NULL;
+  MPI_Info_create(&info);
+  MPI_Comm found = MPI_COMM_NULL;
+  MPI_Comm again = MPI_COMM_NULL;
+  CHECK_OK(MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_HW_UNGUIDED, 0, info, &found));
+  CHECK_OK(MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_HW_GUIDED, 0, info, &again));
+  int likeness = MPI_UNEQUAL;
+  CHECK_OK(MPI_Comm_compare(found, again, &likeness));
+  CHECK_EQ(likeness, MPI_CONGRUENT);
+  MPI_Info_free(&info);
+}
+
+void an_exchange_is_not_half_cancelled() {
+  int received = -1;
+  int is_cancelled = 1;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Status status;
+  CHECK_OK(MPI_Isendrecv(&world_rank, 1, MPI_INT, world_rank, 0, &received, 1, MPI_INT, world_rank,
+                         1, MPI_COMM_WORLD, &request));
+  CHECK_EQ(MPI_Cancel(&request), MPI_ERR_REQUEST);
+  int value = 7;
+  CHECK_OK(MPI_Sendrecv_replace(&value, 1, MPI_INT, world_rank, 1, world_rank, 0, MPI_COMM_WORLD,
+                                &status));
+  CHECK_OK(MPI_Wait(&request, &status));
+  MPI_Test_cancelled(&status, &is_cancelled);
+  CHECK(is_cancelled == 0 && received == 7 && value == world_rank);
+}
+
+void sized_logicals() {
+  int width = 1;
+  for (const MPI_Datatype type :
+       {MPI_LOGICAL1, MPI_LOGICAL2, MPI_LOGICAL4, MPI_LOGICAL8, MPI_LOGICAL16}) {
+    alignas(16) std::array<bool, 32> flags{world_rank != 1};
+    std::array<bool, 32> expected{};
+    flags.at(width) = expected.at(width) = true;
+    CHECK_OK(MPI_Allreduce(MPI_IN_PLACE, flags.data(), 2, type, MPI_LAND, MPI_COMM_WORLD));
+    CHECK(flags == expected);
+    width *= 2;
+  }
+  __int128_t sum = __int128_t{1} << 100;
+  CHECK_OK(MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INTEGER16, MPI_SUM, MPI_COMM_WORLD));
+  CHECK(sum >> 100 == world_size);
+}
+
 void small_additions() {
   int value = world_rank;
   MPI_Request request = MPI_REQUEST_NULL;
@@ -268,6 +337,27 @@ MPI_Group group_of_session(MPI_Session& session) {
   return group;
 }
 
+void a_name_goes_with_its_publisher() {
+  const int victim = 1;
+  if (world_rank == victim) CHECK_OK(MPI_Publish_name("service", MPI_INFO_NULL, "old"));
+  die_if(world_rank == victim);
+  CHECK(is_fault(receive_nothing(MPI_COMM_WORLD, victim)));
+  char port[MPI_MAX_PORT_NAME] = "";
+  CHECK_EQ(MPI_Lookup_name("service", MPI_INFO_NULL, port), MPI_ERR_NAME);
+  CHECK_OK(MPI_Publish_name("service", MPI_INFO_NULL, "new"));
+}
+
+void errors_are_uniform() {
+  MPI_Info info = MPI_INFO_NULL;
+  MPI_Info_create(&info);
+  MPI_Info_set(info, "mpi_error_uniform", "coll");
+  CHECK_OK(MPI_Comm_set_info(MPI_COMM_WORLD, info));
+  MPI_Info_free(&info);
+  int values[2] = {};
+  CHECK_OK(MPI_Bcast(values, 2, MPI_INT, 0, MPI_COMM_WORLD));
+  CHECK(MPI_Bcast(values, 2 - world_rank, MPI_INT, 0, MPI_COMM_WORLD) != MPI_SUCCESS);
+}
+
 void session_outlives_a_death() {
   MPI_Session session = MPI_SESSION_NULL;
   MPI_Group group = group_of_session(session);
@@ -284,6 +374,35 @@ void session_outlives_a_death() {
 }
 
 // Never calls MPI_Init. With `repeats`, it goes on until there is a file `stop`.
+void a_partition_may_follow_the_failure() {
+  const MPI_Comm comm = duplicate();
+  const int word = 0;
+  MPI_Request request = MPI_REQUEST_NULL;
+  CHECK_OK(MPI_Psend_init(&word, 1, 1, MPI_INT, 0, 0, comm, MPI_INFO_NULL, &request));
+  CHECK_OK(MPI_Start(&request));
+  CHECK_OK(MPIX_Comm_revoke(comm));
+  CHECK_EQ(MPI_Wait(&request, MPI_STATUS_IGNORE), MPIX_ERR_REVOKED);
+  CHECK_OK(MPI_Pready(0, request));
+  CHECK_OK(MPI_Request_free(&request));
+}
+
+// It would not end if each removal looked at all the classes that there had ever been.
+void error_classes_come_and_go() {
+  for (int round = 0; round < 1'000'000; ++round) {
+    int added = 0;
+    CHECK_OK(MPI_Add_error_class(&added));
+    CHECK_OK(MPI_Remove_error_class(added));
+  }
+}
+
+int execute_after_a_session() {
+  MPI_Session session = MPI_SESSION_NULL;
+  CHECK_OK(MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session));
+  CHECK_OK(MPI_Session_finalize(&session));
+  execl("/no/such/step", "step", nullptr);
+  return execlp("echo", "echo", "done", nullptr);
+}
+
 int use_only_sessions(bool repeats) {
   int stops = 0;
   for (int round = 0; round < 2 || stops == 0; ++round) {
@@ -324,10 +443,15 @@ int use_only_sessions(bool repeats) {
 
 int main(int argc, char** argv) {
   if (std::strcmp(argv[1], "only_sessions") == 0) return use_only_sessions(argc > 2);
+  if (std::strcmp(argv[1], "executes") == 0) return execute_after_a_session();
   return run_scenario(
       argc, argv,
       {SCENARIO(count_beyond_an_int), SCENARIO(large_forms), SCENARIO(persistent_collectives),
-       SCENARIO(partitions), SCENARIO(small_additions), SCENARIO(ports_and_names),
+       SCENARIO(partitions), SCENARIO(aligned_memory), SCENARIO(null_handles_have_names),
+       SCENARIO(an_unguided_split_names_its_resource), SCENARIO(an_exchange_is_not_half_cancelled),
+       SCENARIO(sized_logicals), SCENARIO(small_additions), SCENARIO(ports_and_names),
        SCENARIO(joins_by_a_socket), SCENARIO(spawns_two_commands), SCENARIO(revoke_ends_waits),
+       SCENARIO(a_name_goes_with_its_publisher), SCENARIO(errors_are_uniform),
+       SCENARIO(a_partition_may_follow_the_failure), SCENARIO(error_classes_come_and_go),
        SCENARIO(session_outlives_a_death)});
 }

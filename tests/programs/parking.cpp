@@ -238,6 +238,21 @@ void ignored_signals() {
   CHECK(received == sent + sent);
 }
 
+void await_two_slow_bytes(int set) {
+  std::array<int, 2> ends{};
+  epoll_event event{.events = EPOLLIN};
+  CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0 &&
+        epoll_ctl(set, EPOLL_CTL_ADD, ends[0], &event) == 0);
+  std::thread sender([&] {
+    for (int count = 0; count < 2; ++count) usleep(10'000), send(ends[1], "", 1, 0);
+  });
+  std::array<char, 2> bytes{};
+  CHECK_EQ(epoll_wait(set, &event, 1, -1), 1);
+  CHECK_EQ(recv(ends[0], bytes.data(), bytes.size(), MSG_WAITALL), 2);
+  sender.join();
+  std::ranges::for_each(ends, close);
+}
+
 // The same signals go to the whole process, and a thread that keeps stopping for the tracer takes
 // some after they have woken the main thread.
 void stolen_signals() {
@@ -261,9 +276,33 @@ void stolen_signals() {
     CHECK_EQ(epoll_wait(set, &event, 1, 10), 0);
     const timespec timeout{.tv_nsec = 10'000'000};
     CHECK(sigtimedwait(&none, nullptr, &timeout) < 0 && errno == EAGAIN);
+    await_two_slow_bytes(set);
   }
   is_done = true;
   close(ends[1]);
+}
+
+// A change of the sender's mask takes the signal away from the thread that it has woken.
+void stolen_signals_in_reads() {
+  const std::jthread thief([](const std::stop_token& stop) {
+    sigset_t other;
+    sigemptyset(&other);
+    sigaddset(&other, SIGUSR1);
+    for (; !stop.stop_requested(); usleep(20)) {
+      kill(getpid(), SIGWINCH);
+      pthread_sigmask(SIG_BLOCK, &other, nullptr);
+      pthread_sigmask(SIG_UNBLOCK, &other, nullptr);
+    }
+  });
+  std::string noise(256 << 10, '\0');
+  const std::array<iovec, 2> pieces{{{noise.data(), 99}, {&noise[99], noise.size() - 99}}};
+  const int source = open("/dev/urandom", O_RDONLY);
+  for (int round = 0; round < 300; ++round) {
+    CHECK_EQ(read(source, noise.data(), noise.size()), std::ssize(noise));
+    CHECK_EQ(readv(source, pieces.data(), pieces.size()), std::ssize(noise));
+    CHECK_EQ(preadv2(source, pieces.data(), pieces.size(), -1, 0), std::ssize(noise));
+    CHECK_EQ(getrandom(noise.data(), noise.size(), 0), std::ssize(noise));
+  }
 }
 
 // The same for the other transfers that only a signal can cut short.
@@ -525,6 +564,7 @@ int main(int argc, char** argv) {
                        SCENARIO(timed_waits),
                        SCENARIO(ignored_signals),
                        SCENARIO(stolen_signals),
+                       SCENARIO(stolen_signals_in_reads),
                        SCENARIO(polls_for_sigterm),
                        SCENARIO(reads_sigterm),
                        SCENARIO(small_stack),

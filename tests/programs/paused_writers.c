@@ -30,6 +30,7 @@ static void* change(void* argument) {
   if (strcmp(way, "pwrite") == 0) result = pwrite(file, "new", 3, 0);
   if (strcmp(way, "writev") == 0) result = writev(file, &(struct iovec){"new", 3}, 1);
   if (strcmp(way, "stdio") == 0) result = fputs("new", stream) + fflush(stream);
+  if (strcmp(way, "dprintf") == 0) result = dprintf(file, "new");
   if (strcmp(way, "ftruncate") == 0) result = ftruncate(file, 0);
   if (strcmp(way, "open") == 0) result = open(way, O_WRONLY | O_TRUNC);
   if (strcmp(way, "rename") == 0) result = rename(way, "renamed");

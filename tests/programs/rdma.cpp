@@ -18,12 +18,6 @@ constexpr std::uint8_t sent_byte = 0x11;
 constexpr std::uint8_t senders_mark = 0xee;
 constexpr std::uint8_t receivers_mark = 0x55;
 
-bool anybody_sees(const std::string& name, MPI_Comm comm = world) {
-  int exists = file_exists(name) ? 1 : 0;
-  CHECK_OK(MPI_Allreduce(MPI_IN_PLACE, &exists, 1, MPI_INT, MPI_MAX, comm));
-  return exists != 0;
-}
-
 // Exchanges short messages until the test makes the file `name`. Links connect meanwhile.
 void talk_until(const std::string& name, MPI_Comm comm = world) {
   std::printf("awaiting %s\n", name.c_str());
@@ -44,6 +38,13 @@ void reused_buffers() {
   Buffer outgoing(length), incoming(length);
   for (int round = 0; round < numbers.at(0); ++round)
     pass_round(outgoing.data(), incoming.data(), round);
+}
+
+void idle_after_sending() {
+  talk_until("go");
+  Buffer outgoing(length), incoming(length);
+  pass_round(outgoing.data(), incoming.data(), 0);
+  talk_until("check");
 }
 
 void reused_until_stopped() {
@@ -181,9 +182,8 @@ void revoked_beside_another() {
   if (world_rank == 1) CHECK(is_all(second, sent_byte));
 }
 
-// A revoke closes a region that another send has been offered from. A third buffer is then
-// registered, and may get the same key. Rank 1 takes up the old offer before it can hear that it is
-// void.
+// A revoke withdraws a buffer that another send has been offered from. A third send may then get
+// the withdrawn key. Rank 1 takes up the old offer before it can hear of any of that.
 void key_reused() {
   const MPI_Comm doomed = duplicate();
   const Buffer first = message(length, 1), second = message(length, 2);
@@ -253,8 +253,8 @@ void peer_dies() {
 int main(int argc, char** argv) {
   return run_scenario(
       argc, argv,
-      {SCENARIO(reused_buffers), SCENARIO(reused_until_stopped), SCENARIO(replaced_pages),
-       SCENARIO(one_sided), SCENARIO(revoked_midway), SCENARIO(revoked_beside_another),
-       SCENARIO(key_reused), SCENARIO(sender_computes), SCENARIO(finalize_after_send),
-       SCENARIO(peer_dies)});
+      {SCENARIO(reused_buffers), SCENARIO(idle_after_sending), SCENARIO(reused_until_stopped),
+       SCENARIO(replaced_pages), SCENARIO(one_sided), SCENARIO(revoked_midway),
+       SCENARIO(revoked_beside_another), SCENARIO(key_reused), SCENARIO(sender_computes),
+       SCENARIO(finalize_after_send), SCENARIO(peer_dies)});
 }

@@ -148,6 +148,34 @@ void settles_keys_that_differ() {
   });
 }
 
+// Each even rank waits for the victim, and its partner waits for it: in a pair that names no
+// parent, in one that descends from MPI_COMM_SELF, and then while a pair is being made.
+void frees_pairs_without_a_parent() {
+  loop(start(), [](MPI_Comm comm) {
+    const int rank = rank_in(comm);
+    const int ranks[] = {rank & ~1, rank | 1};
+    MPI_Group all = MPI_GROUP_NULL;
+    MPI_Group two = MPI_GROUP_NULL;
+    MPI_Comm_group(comm, &all);
+    MPI_Group_incl(all, 2, ranks, &two);
+    MPI_Comm pairs[2] = {};
+    const auto make_pair = [&] {
+      return MPI_Comm_create_from_group(two, "pair", MPI_INFO_NULL, MPI_ERRORS_RETURN, &pairs[0]);
+    };
+    CHECK_OK(make_pair());
+    CHECK_OK(MPI_Intercomm_create(MPI_COMM_SELF, 0, comm, rank ^ 1, 0, &pairs[1]));
+    MPI_Comm_set_errhandler(pairs[1], MPI_ERRORS_RETURN);
+    if (recoveries() == 3) return MPI_Barrier(pairs[0]);
+
+    lose_victim(comm);
+    const int error = rank % 2 == 0      ? receive_nothing(comm, victim)
+                      : recoveries() < 2 ? MPI_Barrier(pairs[recoveries()])
+                                         : make_pair();
+    CHECK(is_fault(error));
+    return error;
+  });
+}
+
 // The first number is how many context ids rank 0's node has. It is left with none, which the
 // repair finds out only after it has started the replacement.
 void runs_out_of_groups_halfway() {
@@ -163,9 +191,9 @@ void runs_out_of_groups_halfway() {
 int main(int argc, char** argv) {
   std::printf("started\n");
   std::fflush(stdout);
-  return run_scenario(
-      argc, argv,
-      {SCENARIO(frees_a_fence), SCENARIO(frees_ranks_whose_partners_live),
-       SCENARIO(under_a_fatal_window), SCENARIO(keys_turn_it_off), SCENARIO(keeps_its_keys),
-       SCENARIO(settles_keys_that_differ), SCENARIO(runs_out_of_groups_halfway)});
+  return run_scenario(argc, argv,
+                      {SCENARIO(frees_a_fence), SCENARIO(frees_ranks_whose_partners_live),
+                       SCENARIO(frees_pairs_without_a_parent), SCENARIO(under_a_fatal_window),
+                       SCENARIO(keys_turn_it_off), SCENARIO(keeps_its_keys),
+                       SCENARIO(settles_keys_that_differ), SCENARIO(runs_out_of_groups_halfway)});
 }

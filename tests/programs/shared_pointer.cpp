@@ -74,10 +74,47 @@ void uses_a_scratch_folder() {
   stop_at("closed");
 }
 
+void reads_in_order() {
+  MPI_File file = open_file("inputs/letters", MPI_MODE_RDONLY);
+  for (int round = 0; round < 2; ++round) {
+    char letter = 0;
+    CHECK_OK(MPI_File_read_ordered(file, &letter, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    CHECK_EQ(letter, 'a' + round * world_size + world_rank);
+  }
+  MPI_Offset position = 0;
+  CHECK_OK(MPI_File_get_position_shared(file, &position));
+  CHECK_EQ(position, 2 * world_size);
+  CHECK_OK(MPI_File_close(&file));
+}
+
+void appends_by_a_link() {
+  MPI_File file = open_file("own/log", MPI_MODE_WRONLY);
+  const char letter = static_cast<char>('a' + world_rank);
+  CHECK_OK(MPI_File_write_shared(file, &letter, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  stop_at("saved");
+  CHECK_OK(MPI_File_write_shared(file, &letter, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK_OK(MPI_File_write_ordered(file, &letter, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK_OK(MPI_File_close(&file));
+}
+
+void tidies_up_after_a_death() {
+  MPI_File file =
+      open_file("scratch/data", MPI_MODE_CREATE | MPI_MODE_WRONLY | MPI_MODE_DELETE_ON_CLOSE);
+  if (world_rank > 0) CHECK_OK(MPI_File_write_shared(file, "a", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  synchronize();
+  die_if(world_rank == 2);
+  CHECK(MPI_File_close(&file) != MPI_SUCCESS);
+  MPI_Comm survivors = MPI_COMM_NULL;
+  CHECK_OK(MPIX_Comm_shrink(MPI_COMM_WORLD, &survivors));
+  if (world_rank == 0) CHECK_EQ(rmdir("scratch"), 0);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv,
-                      {SCENARIO(appends_in_turn), SCENARIO(removes_its_folder),
-                       SCENARIO(reads_letters), SCENARIO(uses_a_scratch_folder)});
+  return run_scenario(
+      argc, argv,
+      {SCENARIO(appends_in_turn), SCENARIO(removes_its_folder), SCENARIO(reads_letters),
+       SCENARIO(reads_in_order), SCENARIO(appends_by_a_link), SCENARIO(tidies_up_after_a_death),
+       SCENARIO(uses_a_scratch_folder)});
 }

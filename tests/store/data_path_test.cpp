@@ -1,5 +1,8 @@
 // What a checkpoint puts on the wire, and that parity which was made from differences is right.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <thread>
 
 #include "server_cluster.hpp"
 #include "store/column.hpp"
@@ -12,8 +15,10 @@ class DataPathTest : public testing::Test {
  protected:
   static constexpr std::size_t blocks_per_node = 24;
 
-  void start(std::uint32_t node_count) {
-    servers_.emplace(node_count, "", [](std::size_t node) {
+  void start(std::uint32_t node_count, std::optional<std::size_t> spilling_node = {}) {
+    servers_.emplace(node_count, "", [=](std::size_t node) {
+      if (node == spilling_node)
+        return RoomSettings{.memory_max = 8192, .spill_folder = testing::TempDir()};
       return RoomSettings{.spill_folder = "", .core_count = 1 + node % 3};
     });
     version_ = {.stamp = 1000, .label = 0, .shard_count = node_count};
@@ -106,6 +111,34 @@ TEST_F(DataPathTest, DamageToTheOlderShardsDoesNotReachTheNewParity) {
   write_at(files_[2].get(), 0, states_[2], "damage a shard");
   save();
   EXPECT_TRUE(survives_loss_of({1, 2}));
+}
+
+TEST_F(DataPathTest, AShardThatTheSpillDiskHasDamagedDoesNotReplaceTheVersionBefore) {
+  for (const std::uint32_t nodes : {2, 6}) {
+    start(nodes, 1);
+    save();
+    const Version next{version_.stamp + 1, version_.label + 1, nodes};
+    const auto keep = [&](std::uint32_t node) {
+      return servers_->keep(node, {next, node}, blocks_per_node * block_size);
+    };
+    const Descriptor file = keep(1);
+    const auto is_hashed = [&] {
+      const std::vector<ShardInfo> held = servers_->ask(1, List{.node = NodeId{1}}).response.shards;
+      return std::ranges::count(held, ShardKey{next, 1}, &ShardInfo::key) > 0;
+    };
+    while (!is_hashed()) std::this_thread::yield();
+    write_at(file.get(), 2 * block_size, Bytes(100), "damage a shard");
+    for (std::uint32_t node = 0; node < nodes; ++node) {
+      if (node != 1) keep(node);
+    }
+    ASSERT_NE(servers_->await(0, next, StorageLevel::memory), VersionState::confirmed);
+    EXPECT_THAT(servers_->status(0).failure_of(next), testing::HasSubstr("has damaged it"));
+    EXPECT_TRUE(servers_->fetch(0, {version_, 1}) == states_[1]);
+
+    version_ = next;
+    save();
+    EXPECT_TRUE(survives_loss_of({1}));
+  }
 }
 
 TEST_F(DataPathTest, DamageToTheOlderParityDoesNotReachTheNew) {

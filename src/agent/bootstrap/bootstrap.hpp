@@ -37,6 +37,10 @@ class Bootstrap {
   // Returns once every node has joined, and until then reports which are missing. Throws Error if
   // the job cannot form, or has formed without this node.
   [[nodiscard]] JobId gather(const Resources& resources, Duration timeout, const Report& report);
+  // Whether it threw because the nodes have turned the job down, and not for lack of time.
+  [[nodiscard]] bool has_failed() const { return protocol_.failed() != nullptr; }
+  // In place of that, for a node that has joined a running job.
+  void on_joined() { protocol_.on_joined(settings_.job); }
 
   // Replies to a hello, if it needs a reply. False if the datagram is not an authentic hello.
   bool answer(int socket, const SocketAddress& sender, ByteView datagram);

@@ -54,6 +54,8 @@ class BootstrapProtocol {
 
   // Takes an authenticated hello, and may return a reply for its source address.
   [[nodiscard]] std::optional<BootstrapHello> receive(Instant now, const BootstrapHello& hello);
+  // For a node that has joined the job later, and so took no part in forming it.
+  void on_joined(JobId job) { state_ = Started{job}; }
   // These report datagrams that could not be authenticated, so they are only hints.
   void on_wrong_key(Instant now, NodeId sender);
   void on_traffic_of_a_job(Instant now, NodeId sender);

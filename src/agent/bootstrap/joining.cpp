@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -51,9 +52,11 @@ struct Answer {
   JobParameter differing;  // With a refusal: the member's own value of the first that differs.
   bool was_stale = false;
   Ticket ticket;
+  std::string journal_name;  // Of the member's undo records, if the job has a checkpoint folder.
 
   static auto fields(auto& self) {
-    return std::tie(self.reply, self.refusal, self.differing, self.was_stale, self.ticket);
+    return std::tie(self.reply, self.refusal, self.differing, self.was_stale, self.ticket,
+                    self.journal_name);
   }
 };
 
@@ -119,6 +122,7 @@ class JoinClient {
            "are the job's own.";
   }
   [[nodiscard]] const protocol::Applicant& applicant() const { return applicant_; }
+  [[nodiscard]] const std::string& journal_name() const { return journal_name_; }
   [[nodiscard]] Duration job_age() const {
     return std::chrono::milliseconds(members_ticket_.job_age_ms);
   }
@@ -154,6 +158,7 @@ class JoinClient {
     }
     member_ = sender;
     members_ticket_ = answer->ticket;
+    journal_name_ = answer->journal_name;
     if (applicant_.on_reply(answer->reply) && !applicant_.seat())
       send_request(sender, answer->ticket);
     return !applicant_.seat();
@@ -166,15 +171,16 @@ class JoinClient {
   protocol::Applicant applicant_;
   std::optional<SocketAddress> member_;
   Ticket members_ticket_;
+  std::string journal_name_;
   std::string refusal_;
   std::optional<Instant> refused_at_;
 };
 
 }  // namespace
 
-void join_running_job(AgentSettings& settings, const NodeAddress& own,
-                      std::span<const NodeAddress> contacts, const Resources& resources,
-                      Duration timeout, const Bootstrap::Report& report) {
+std::string join_running_job(AgentSettings& settings, const NodeAddress& own,
+                             std::span<const NodeAddress> contacts, const Resources& resources,
+                             Duration timeout, const Bootstrap::Report& report) {
   JoinClient client(settings, own, resources);
   const protocol::Applicant& applicant = client.applicant();
   const Instant begin = Clock::now();
@@ -196,6 +202,7 @@ void join_running_job(AgentSettings& settings, const NodeAddress& own,
   settings.job_age_at_start = client.job_age();
   settings.history = applicant.log().changes();
   settings.set_newcomers(settings.history);
+  return client.journal_name();
 }
 
 JoinServer::JoinServer(const AgentContext& context, const std::vector<JobParameter>& parameters)
@@ -226,6 +233,8 @@ bool JoinServer::answer(int socket, const SocketAddress& sender, ByteView datagr
         node_with(SocketAddress::from_bytes(request.claim.address), settings.nodes);
     request.has_caught_up &= !old_self || context_.node.is_evicted(*old_self);
     answer.reply = context_.node.on_join_request(now, request);
+    if (settings.protect)
+      answer.journal_name = std::filesystem::path(settings.protect->journal).filename();
   }
   send_to(socket, sender, seal(authenticator_, answer));
   return true;

@@ -13,10 +13,11 @@ namespace tocsin::agent {
 
 // Asks the nodes at `contacts` to admit the machine `own`, and returns once they have. `settings`
 // then has the job's id, its views so far, the nodes that have joined, and this one's seat. Throws
-// Error if the job refuses, or after `timeout`.
-void join_running_job(AgentSettings& settings, const NodeAddress& own,
-                      std::span<const NodeAddress> contacts, const Resources& resources,
-                      Duration timeout, const Bootstrap::Report& report);
+// Error if the job refuses, or after `timeout`. Returns the name of the job's undo records, if it
+// has a checkpoint folder.
+std::string join_running_job(AgentSettings& settings, const NodeAddress& own,
+                             std::span<const NodeAddress> contacts, const Resources& resources,
+                             Duration timeout, const Bootstrap::Report& report);
 
 // A member's side of `join_running_job`.
 class JoinServer {

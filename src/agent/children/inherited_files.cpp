@@ -29,7 +29,8 @@ bool have_same_description(int first, int second) {
   return has_changed;
 }
 
-// The kernel's lines on them, such as "lock: 1: FLOCK ADVISORY WRITE ...".
+}  // namespace
+
 std::vector<std::string> locks_held_by(int descriptor) {
   std::vector<std::string> locks;
   std::ifstream lines(fmt::format("/proc/self/fdinfo/{}", descriptor));
@@ -38,8 +39,6 @@ std::vector<std::string> locks_held_by(int descriptor) {
   }
   return locks;
 }
-
-}  // namespace
 
 bool InheritedFiles::File::is_read_only() const { return (flags & O_ACCMODE) == O_RDONLY; }
 

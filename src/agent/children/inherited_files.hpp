@@ -11,6 +11,9 @@
 
 namespace tocsin::agent {
 
+// The kernel's lines on them, such as "lock: 1: FLOCK ADVISORY WRITE ...".
+[[nodiscard]] std::vector<std::string> locks_held_by(int descriptor);
+
 // The regular files that mpiexec was started with, as by `3<input`. The ranks of a machine have one
 // offset in each, which has to go back with them. But it is also that of mpiexec's caller, who may
 // be the only one to use it. So the job may get a *substitute*: the same file, opened anew.

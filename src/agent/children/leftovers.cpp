@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <sstream>
 
 #include "board/channel_broker.hpp"
 
@@ -16,10 +17,27 @@ constexpr Duration waiting_interval = 250ms;
 // In one interval. A copy to another machine is seldom caught running.
 constexpr std::uint64_t busy_written_min = 64 << 10;
 
+// As in `-p 412`, `-p412`, `--pid=412` or /proc/412/status. In `scratch.412` the number names other
+// work than the replacement's.
+std::string without_pid(std::string word, const std::string& pid) {
+  for (const std::string start : {"", "-p", "--pid="}) {
+    if (word == start + pid) return start + "$$";
+  }
+  const std::string folder = "/proc/" + pid + "/";
+  for (std::size_t at = 0; (at = word.find(folder)) != word.npos;)
+    word.replace(at, folder.size(), "/proc/$$/");
+  return word;
+}
+
 }  // namespace
 
-Leftovers::Task Leftovers::task_of(pid_t pid) {
-  return {variable_of(pid, "TOCSIN_RANK"), arguments_of(pid)};
+Leftovers::Task Leftovers::task_of(pid_t pid, std::span<const pid_t> watched) {
+  std::string command;
+  std::istringstream words(arguments_of(pid));
+  for (std::string word; std::getline(words, word, '\0'); command += word + '\0') {
+    for (const pid_t each : watched) word = without_pid(std::move(word), std::to_string(each));
+  }
+  return {variable_of(pid, "TOCSIN_RANK"), command};
 }
 
 Leftovers::Leftovers(const AgentContext& context, Handler on_work_killed)
@@ -44,12 +62,13 @@ void Leftovers::note_init(pid_t group, Instant time) {
 
 void Leftovers::on_finalizing() {
   ended_pipes_ = ended_inputs_below(::getpid());
-  if (dead_inits_.empty()) return;
+  if (deaths_.empty()) return;
   for (const auto& [child, offspring] : offspring_of_children()) {
     for (const pid_t pid : offspring.pids) {
       const std::string locator = variable_of(pid, board::channel_variable);
-      if (locator.empty() || dead_inits_.contains(locator)) continue;
-      if (Task task = task_of(pid); !task.first.empty()) live_tasks_.insert(std::move(task));
+      if (locator.empty() || deaths_.contains(locator)) continue;
+      if (const Task task = task_of(pid); !task.first.empty())
+        live_tasks_.insert({task, task_of(pid, offspring.pids)});
     }
   }
 }
@@ -85,9 +104,10 @@ void Leftovers::abandon() {
 // shows that nothing is lost with it: a script may begin some work just once.
 bool Leftovers::is_stray(pid_t pid) const {
   if (live_tasks_.empty()) return false;
-  const auto dead = dead_inits_.find(variable_of(pid, board::channel_variable));
-  return dead != dead_inits_.end() && start_time_of(pid) <= dead->second &&
-         live_tasks_.contains(task_of(pid));
+  const auto dead = deaths_.find(variable_of(pid, board::channel_variable));
+  return dead != deaths_.end() && start_time_of(pid) <= dead->second.init &&
+         (live_tasks_.contains(task_of(pid)) ||
+          live_tasks_.contains(task_of(pid, dead->second.pids)));
 }
 
 Leftovers::Kind Leftovers::kind_of(pid_t pid) const {

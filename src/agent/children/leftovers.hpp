@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -37,8 +39,10 @@ class Leftovers {
   // A process that has ended had led that group, and had called MPI_Init at that time.
   void note_init(pid_t group, Instant time);
   // A process has died. All that it began has inherited `locator`, the value of its channel's
-  // variable.
-  void note_death(const std::string& locator, Instant init) { dead_inits_[locator] = init; }
+  // variable. `pids` are those of its script and its program.
+  void note_death(const std::string& locator, Instant init, std::array<pid_t, 2> pids) {
+    deaths_[locator] = {init, pids};
+  }
   // The ranks are in MPI_Finalize. A pipe that has no writer even now is a here-document or the
   // like.
   void on_finalizing();
@@ -57,6 +61,10 @@ class Leftovers {
  private:
   enum class Kind : std::uint8_t { filter, sleeper, stray, companion, step };
   using Task = std::pair<std::string, std::string>;  // A rank, and a command line.
+  struct Death {
+    Instant init;
+    std::array<pid_t, 2> pids{};
+  };
   struct Activity {
     Duration idle_for{};
     bool was_busy = false;  // At the last sweep.
@@ -68,7 +76,8 @@ class Leftovers {
   // Whether to wait for it any longer.
   [[nodiscard]] bool spares(pid_t pid, const Offspring& offspring);
   [[nodiscard]] static bool has_written_much(const Offspring& offspring, Activity& activity);
-  [[nodiscard]] static Task task_of(pid_t pid);
+  // With a placeholder for each of `watched` that its command line names as a pid.
+  [[nodiscard]] static Task task_of(pid_t pid, std::span<const pid_t> watched = {});
   [[nodiscard]] bool is_stray(pid_t pid) const;
   [[nodiscard]] Kind kind_of(pid_t pid) const;
 
@@ -82,7 +91,7 @@ class Leftovers {
   bool is_abandoned_ = false;
   std::map<pid_t, Instant> inits_;  // By process group, of those that still have members.
   Instant last_init_;               // For a leftover that has left its group.
-  std::map<std::string, Instant> dead_inits_;
+  std::map<std::string, Death> deaths_;
   std::set<Task> live_tasks_;  // What the live ranks were running at MPI_Finalize.
   // Sums of intervals, so that a pause of the agent adds nothing.
   Duration waited_for_{};

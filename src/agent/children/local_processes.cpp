@@ -79,6 +79,14 @@ LocalProcesses::StartFailure failure_from(const std::string& error) {
   return {error.substr(0, error.find('\n')), error};
 }
 
+std::string initial_errhandler_in(const std::vector<std::string>& environment) {
+  constexpr std::string_view start = "TOCSIN_INITIAL_ERRHANDLER=";
+  for (const std::string& setting : environment | std::views::reverse) {
+    if (setting.starts_with(start)) return setting.substr(start.size());
+  }
+  return "mpi_errors_are_fatal";
+}
+
 }  // namespace
 
 LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
@@ -273,7 +281,8 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .job_start_ns = wall_clock_ns() - context_.job_age(Clock::now()) / 1ns,
       .outage_timeout_ms = settings.outage_timeout / 1ms,
       .program = appnum,
-      .appnum = rank ? appnum : 0};
+      .appnum = rank ? appnum : 0,
+      .initial_errhandler = initial_errhandler_in(settings.environment)};
   return processes_
       .try_emplace(board::Board::slot_of(id), context_, observer_, board_, id, startup_info, rank,
                    std::move(channel))
@@ -295,6 +304,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       program_.scripts().variable(),
       program_.wrappers().variable(),
+      group_guards_.variable(),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
   if (block != nullptr) {
@@ -308,7 +318,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
         fmt::format("{}={}", logical_node_variable, index_of(names_.for_ranks(process.id()).node)));
   }
   if (context_.settings.protect) {
-    variables.push_back(fmt::format("{}=1", board::protect_variable));
+    variables.push_back(fmt::format("{}=1", protect_variable));
     std::string ignored;
     std::error_code unusable;
     for (const std::string& path : context_.settings.protect->ignored_paths)
@@ -331,20 +341,34 @@ Descriptor LocalProcesses::open_input(const Process& process) {
     return Descriptor(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
   }
   if (spool->kind() != InputSpool::Kind::stream) {
-    if (!spool->is_compared()) return spool->reopen();
+    const auto reopen = [&] {
+      input_file_ = spool->reopen();
+      return Descriptor(
+          checked(::fcntl(input_file_.get(), F_DUPFD_CLOEXEC, 0), "pass on standard input"));
+    };
+    if (!spool->is_compared()) return reopen();
     const InputDigest own = spool->digest();
     const bool is_the_jobs =
         expected.length > 0 ? own.length == expected.length && own.checksum == expected.checksum
                             : !spool->is_empty() || !spool->may_be_other();
     if (is_the_jobs) {
       input_handlers_.on_given(own);
-      return spool->reopen();
+      return reopen();
     }
   }
   input_reader_ = process.id();
   input_feed_ = std::make_unique<InputFeed>(context_.loop, *spool, input_handlers_);
   return Descriptor(
       checked(::fcntl(input_feed_->reading_end(), F_DUPFD_CLOEXEC, 0), "pass on standard input"));
+}
+
+bool LocalProcesses::seek_input(std::uint64_t position) {
+  if (input_feed_) input_feed_->seek(position);
+  if (input_feed_ || position == 0) return true;
+  struct stat status {};
+  return ::fstat(input_file_.get(), &status) == 0 &&
+         std::cmp_less_equal(position, status.st_size) &&
+         ::lseek(input_file_.get(), static_cast<off_t>(position), SEEK_CUR) >= 0;
 }
 
 void LocalProcesses::execute(Start& start) {
@@ -497,7 +521,14 @@ void LocalProcesses::abandon_newborn() {
 
 int LocalProcesses::channel_of_descendant(pid_t pid) const {
   const auto child = children_.find(child_above(pid));
-  return child == children_.end() ? -1 : child->second->unclaimed_channel();
+  if (child != children_.end()) return child->second->unclaimed_channel();
+  if (child_above(pid) == 0) return -1;
+  // Its wrapper has exited.
+  const std::string locator = variable_of(pid, board::channel_variable);
+  for (const Process& process : processes_ | std::views::values) {
+    if (!locator.empty() && process.channel_locator == locator) return process.unclaimed_channel();
+  }
+  return -1;
 }
 
 // A process that is spawned gets the cores of one that has ended, or else is not bound.
@@ -551,6 +582,7 @@ void LocalProcesses::on_other_change(const ChildChange& change) {
     orphans_failure_ = exit;
   }
   for (Process& process : processes_ | std::views::values) {
+    if (change.exit && process.is_orphaned()) process.drop_unwanted_channel();
     if (process.traces(change.pid)) {
       change.exit ? process.on_traced_thread_reaped(change.pid, *change.exit)
                   : pass_on_stop(change.pid);
@@ -602,7 +634,8 @@ void LocalProcesses::remove_exited() {
     if (process.is_gone() && process.is_dead_wrapper()) {
       const bool has_init = process.stage() != ExitRecord::Stage::started;
       leftovers_.note_death(process.channel_locator,
-                            has_init ? process.attached_at() : Clock::now());
+                            has_init ? process.attached_at() : Clock::now(),
+                            {process.group(), process.pid()});
     }
     if (process.is_gone() && process.stage() != ExitRecord::Stage::attached && !terminated_) {
       leftovers_.add_group(process.take_group());

@@ -6,6 +6,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "agent/children/group_guards.hpp"
 #include "agent/children/input_feed.hpp"
 #include "agent/children/leftovers.hpp"
 #include "agent/children/process.hpp"
@@ -77,6 +78,9 @@ class LocalProcesses {
   [[nodiscard]] board::Board& board() { return *board_; }
   // Null unless rank 0 runs here, and reads from a pipe or a socket.
   [[nodiscard]] InputFeed* input_feed() { return input_feed_.get(); }
+  // For a restored rank 0 that had read so much of a stream. The same bytes may now be in a file.
+  // False if this host lacks them.
+  [[nodiscard]] bool seek_input(std::uint64_t position);
 
   // See `board::wakeups::await_woken`.
   void await_woken_ranks();
@@ -156,6 +160,7 @@ class LocalProcesses {
   board::ChannelBroker channel_broker_;
   std::map<std::uint32_t, ProcessId> share_owners_;  // By index into the settings' shares.
   std::unique_ptr<InputFeed> input_feed_;
+  Descriptor input_file_;  // Rank 0's standard input, if that is not fed.
   WaitRegistry::Registration input_wait_;
   Duration launcher_silent_for_{};  // A sum of intervals, so that a pause adds nothing.
   ProcessId input_reader_;
@@ -179,6 +184,7 @@ class LocalProcesses {
   bool terminated_ = false;
 
   Leftovers leftovers_;
+  GroupGuards group_guards_{context_, [this] { return processes_.size(); }};
 };
 
 }  // namespace tocsin::agent

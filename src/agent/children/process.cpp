@@ -9,6 +9,7 @@
 
 #include "agent/limits.hpp"
 #include "base/overloaded.hpp"
+#include "board/channel_broker.hpp"
 #include "board/wakeups.hpp"
 #include "snapshot/tracer/watcher.hpp"
 
@@ -80,6 +81,7 @@ bool Process::await_init() {
 void Process::on_tick(Duration interval) {
   read_deferred();
   if (is_orphaned()) {
+    drop_unwanted_channel();
     if (awaits_init_) orphaned_for_ += interval;
     if (orphaned_for_ > orphan_grace || !has_children()) end();
   }
@@ -130,7 +132,7 @@ void Process::on_stalled() {
 
 void Process::on_child_reaped(ExitStatus status) {
   const bool may_go_on = status.as_number() == 0 && !terminated_ && !is_doomed_ && !exit_wait_;
-  if (may_go_on) own_end_.reset();  // The channel now closes, unless it has been inherited.
+  if (may_go_on) drop_unwanted_channel();
   drain();
   child_stall_.stop();
   const bool is_running = (!has_ended() || stage() == Stage::finalized) && child_ != pid();
@@ -167,6 +169,14 @@ void Process::on_child_reaped(ExitStatus status) {
   } else if (!may_go_on || !is_orphaned() || is_restoring()) {
     end();
   }
+}
+
+// The channel then closes, unless it has been inherited.
+void Process::drop_unwanted_channel() {
+  if (own_end_ &&
+      (is_restoring() ||
+       !(group_.has_target() || has_child_with_variable(board::channel_variable, channel_locator))))
+    own_end_.reset();
 }
 
 bool Process::adopt(pid_t program) {
@@ -264,6 +274,8 @@ void Process::read(std::size_t requests_max) {
     read_deferred();  // After the channel, so that all which were made before its message are seen.
     if (!channel_message) break;
     if (auto request = wire::decode<board::AgentRequest>(channel_message->message)) {
+      board::DeferredRequests* deferred = board_->deferred_requests(slot_);
+      if (deferred != nullptr && board::is_deferrable(*request)) deferred->end_bypass();
       on_request(std::move(*request), std::move(channel_message->descriptors));
     }
   }

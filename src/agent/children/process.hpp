@@ -73,6 +73,8 @@ class Process {
   void on_program_found(pid_t pid);
   // Under --protect, for any process on this host that is not the agent's child.
   void on_descendant_exit(const snapshot::files::Exit& exit);
+  // Once the wrapper has exited: keeps the channel only while an orphan may yet ask for it.
+  void drop_unwanted_channel();
   // Waits are timed by these calls, so that a pause of the agent adds nothing to them.
   void on_tick(Duration interval);
   // It begins as a restorer, and not as the job's command.

@@ -305,6 +305,14 @@ std::string variable_of(pid_t pid, const std::string& name) {
   return "";
 }
 
+bool has_child_with_variable(const std::string& name, const std::string& value) {
+  return std::ranges::any_of(children_of_thread(::getpid()), [&](pid_t child) {
+    return ::getsid(child) != ::getsid(0) && has_memory(child) && !is_keeper(child) &&
+           (arguments_of(child).empty() || variable_of(child, name) == value ||
+            arguments_of(child).empty());
+  });
+}
+
 std::string name_of_process(pid_t pid) { return fmt::format("{} (pid {})", command_of(pid), pid); }
 
 std::vector<pid_t> threads_of(pid_t process) {
@@ -409,5 +417,14 @@ Duration processor_time_below(pid_t pid) {
 }
 
 std::uint64_t private_memory(pid_t pid) { return read_status(pid).private_kib << 10; }
+
+std::uint64_t private_memory_below(pid_t pid) {
+  std::uint64_t sum = 0;
+  for (const pid_t thread : threads_of(pid)) {
+    for (const pid_t child : children_of_thread(thread))
+      sum += private_memory(child) + private_memory_below(child);
+  }
+  return sum;
+}
 
 }  // namespace tocsin::agent

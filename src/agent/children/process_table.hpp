@@ -78,6 +78,8 @@ struct Offspring {
 [[nodiscard]] std::string arguments_of(pid_t pid);
 // In the environment with which its program began. Empty if it is not there.
 [[nodiscard]] std::string variable_of(pid_t pid, const std::string& name);
+// Only among those in a session of their own. One that is in the middle of execve counts.
+[[nodiscard]] bool has_child_with_variable(const std::string& name, const std::string& value);
 struct Activity {
   bool is_busy = false;  // Some thread is running, or waiting for a core or a disk.
   Duration processor_time{};
@@ -120,5 +122,7 @@ struct Activity {
 [[nodiscard]] Duration processor_time_below(pid_t pid);
 // The bytes that it has written to its private mappings.
 [[nodiscard]] std::uint64_t private_memory(pid_t pid);
+// The sum of that over its descendants.
+[[nodiscard]] std::uint64_t private_memory_below(pid_t pid);
 
 }  // namespace tocsin::agent

@@ -18,6 +18,9 @@ namespace {
 constexpr std::string_view action = "share an inherited file among the nodes";
 constexpr Duration resend_interval = 10ms;
 constexpr Duration resend_time_max = 5min;
+constexpr std::size_t bundle_size = 24;  // So many fit in a socket, even with the longest names.
+constexpr std::size_t bundle_count_max = 256;
+constexpr const char* too_many = "cannot pass on so many inherited files";
 
 // The lock belongs to the process, so it goes when that is killed.
 class Turn {
@@ -39,6 +42,17 @@ class Turn {
 
 board::Channel channel_on(const Descriptor& socket) {
   return board::Channel(Descriptor(checked(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0), action)));
+}
+
+// This user may have too many descriptors in flight for a while.
+void send_patiently(board::Channel& channel, const SharedDescriptions::Name& name,
+                    const Descriptor& file) {
+  channel.send(wire::encode(name), std::array{file.get()});
+  for (const Instant deadline = Clock::now() + resend_time_max; channel.has_backlog();
+       channel.flush()) {
+    if (Clock::now() > deadline) throw Error(too_many);
+    std::this_thread::sleep_for(resend_interval);
+  }
 }
 
 }  // namespace
@@ -69,23 +83,29 @@ void SharedDescriptions::forget_before(Generation generation) const {
 
 std::vector<SharedDescriptions::Entry> SharedDescriptions::take_all() const {
   std::vector<Entry> entries;
-  board::Channel channel = channel_on(exit_);
-  while (auto received = channel.receive()) {
-    entries.push_back(
-        {wire::decode<Name>(received->message).value(), std::move(received->descriptors.at(0))});
+  board::Channel bundles = channel_on(exit_);
+  while (auto next = bundles.receive()) {
+    board::Channel bundle(std::move(next->descriptors.at(0)));
+    while (auto received = bundle.receive()) {
+      entries.push_back(
+          {wire::decode<Name>(received->message).value(), std::move(received->descriptors.at(0))});
+    }
   }
   return entries;
 }
 
-// This user may have too many descriptors in flight for a while.
+// A socket's buffer holds only about 270 short messages. So each message is another socket, in
+// which a bundle of entries waits.
 void SharedDescriptions::put_back(const std::vector<Entry>& entries) const {
-  board::Channel channel = channel_on(entrance_);
-  for (const Entry& entry : entries)
-    channel.send(wire::encode(entry.name), std::array{entry.file.get()});
-  for (const Instant deadline = Clock::now() + resend_time_max; channel.has_backlog();
-       channel.flush()) {
-    if (Clock::now() > deadline) throw Error("cannot pass on so many inherited files");
-    std::this_thread::sleep_for(resend_interval);
+  if (entries.size() > bundle_size * bundle_count_max) throw Error(too_many);
+  board::Channel bundles = channel_on(entrance_);
+  for (std::size_t first = 0; first < entries.size(); first += bundle_size) {
+    auto [entrance, exit] = board::Channel::make_pair();
+    board::Channel bundle(std::move(entrance));
+    for (const Entry& entry :
+         std::span(entries).subspan(first, std::min(bundle_size, entries.size() - first)))
+      send_patiently(bundle, entry.name, entry.file);
+    send_patiently(bundles, {}, exit);
   }
 }
 

@@ -18,14 +18,18 @@ constexpr int reports_per_turn = 1024;
 }  // namespace
 
 ReportSocket::ReportSocket(EventLoop& loop, std::size_t size_max,
-                           std::function<void(std::string_view)> on_report)
+                           std::function<void(std::string_view)> on_report,
+                           const std::string& wanted_name)
     : size_max_(size_max), on_report_(std::move(on_report)) {
   constexpr std::string_view action = "open a socket for the ranks' reports";
   Descriptor socket(
       checked(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), action));
   const int on = 1;
   checked(::setsockopt(socket.get(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on), action);
-  name_ = bind_to_free_name(socket.get(), action);
+  const AbstractAddress wanted(wanted_name);
+  const bool is_bound =
+      !wanted_name.empty() && ::bind(socket.get(), wanted.get(), wanted.size) == 0;
+  name_ = is_bound ? wanted_name : bind_to_free_name(socket.get(), action);
   socket_ = IoWatcher(loop, std::move(socket), EPOLLIN, [this](std::uint32_t) { receive(); });
 }
 
@@ -45,6 +49,7 @@ void ReportSocket::receive() {
     if (header == nullptr || header->cmsg_type != SCM_CREDENTIALS) continue;
     ucred sender{};
     std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
+    sender_ = sender.pid;
     if (sender.uid == ::getuid()) on_report_({buffer.get(), static_cast<std::size_t>(size)});
   }
 }

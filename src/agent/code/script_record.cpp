@@ -75,13 +75,19 @@ void ScriptRecord::on_datagram(std::string_view datagram) {
 }
 
 void ScriptRecord::on_report(const ScriptReport& report, const std::string& path) {
+  if (report.use == ScriptReport::Use::placed) return release_files_at(path, report.use);
   if (report.use == ScriptReport::Use::written) {
-    if (written_.size() < written_max) add_and_announce({Kind::generated, path});
-    return;
+    const bool is_script = has_script_ending(path) || is_held(path);
+    if (is_script && written_.size() < written_max) add_and_announce({Kind::generated, path});
+    release_same_file(report.edition.inode, path);
+    return release_files_at(path, report.use);
   }
-  // Writes are reported only for names that end as a script's. For other names, the time must tell.
+  // Of other names than a script's, only later writes are noted. Of earlier ones the time must
+  // tell.
   const bool may_be_generated = !has_script_ending(path) && report.edition.modified_ns >= start_ns_;
   if (may_be_generated || written_.contains(path) || !read_here_.insert(path).second) return;
+  note_way_to(path);
+  if (!has_script_ending(path)) sourced_here_.emplace(report.edition.inode, path);
   if (on_shadowing_ && report.searcher != 0) check_for_shadowing(report, path);
   thread_.submit(
       "read a script", [=, this, files = files_](const store::DiskThread::Context& task) {
@@ -91,6 +97,63 @@ void ScriptRecord::on_report(const ScriptReport& report, const std::string& path
         files->add(script);  // A check of the files may already be queued behind this task.
         task.post([=, this] { add_and_announce(script); });
       });
+}
+
+// A job that links a folder of scripts into its working folder has not written those scripts.
+void ScriptRecord::note_way_to(const std::string& path) {
+  if (has_script_ending(path)) return;
+  for (fs::path entry = path; entry.has_relative_path(); entry = entry.parent_path())
+    ways_[entry.filename()].emplace(entry.parent_path(), path);
+}
+
+// The job has written, linked or renamed something to `entry`, which may be a held file or on the
+// way to one, under another path. Say, a new folder `restart`, where a wrapper has sourced
+// ~/scratch/restart/state.
+void ScriptRecord::release_files_at(const fs::path& entry, ScriptReport::Use use) {
+  const auto ways = ways_.find(entry.filename());
+  if (ways == ways_.end()) return;
+  for (const Way& way : ways->second) {
+    if (written_.contains(way.second)) continue;
+    thread_.submit("compare paths",
+                   [=, this, files = files_](const store::DiskThread::Context& task) {
+                     std::error_code ignored;
+                     const bool is_placed = use == ScriptReport::Use::placed;
+                     const bool is_link = is_placed && fs::is_symlink(entry, ignored);
+                     if (!is_link && entry.filename() == fs::path(way.second).filename())
+                       files->forget_folder(way.second);
+                     if (!fs::equivalent(entry.parent_path(), way.first, ignored)) return;
+                     // Each rank's wrapper may make the same link again, even after a user's edit.
+                     if (is_placed && !files->has_other_file(way.second)) return;
+                     if (is_link && files->has_same_folder(way.second)) return;
+                     release(way.second, *files, task);
+                   });
+  }
+}
+
+// The job has written a file that may be a held one under another name, as through a hard link.
+void ScriptRecord::release_same_file(std::uint64_t inode, const std::string& written) {
+  const auto [first, last] = sourced_here_.equal_range(inode);
+  for (auto each = first; each != last; ++each) {
+    if (written_.contains(each->second)) continue;
+    thread_.submit("compare files", [this, written, held = each->second,
+                                     files = files_](const store::DiskThread::Context& task) {
+      std::error_code ignored;
+      if (fs::equivalent(written, held, ignored)) release(held, *files, task);
+    });
+  }
+}
+
+void ScriptRecord::release(const std::string& path, PinnedFiles& files,
+                           const store::DiskThread::Context& task) {
+  const CodeFile file{Kind::generated, path};
+  files.add(file);  // As in `on_report`.
+  task.post([=, this] { add_and_announce(file); });
+}
+
+bool ScriptRecord::is_held(const std::string& path) const {
+  const auto [first, last] = known_by_module_.equal_range(module_name(path));
+  return read_here_.contains(path) ||
+         std::any_of(first, last, [&](const auto& known) { return known.second->path == path; });
 }
 
 void ScriptRecord::check_for_shadowing(const ScriptReport& report, const std::string& path) {
@@ -135,8 +198,10 @@ bool ScriptRecord::add(const CodeFile& script) {
   const bool is_new = script.kind == Kind::generated
                           ? written_.insert(script.path).second
                           : !written_.contains(script.path) && known_.insert(script).second;
-  if (is_new && script.kind == Kind::script)
+  if (is_new && script.kind == Kind::script) {
     known_by_module_.emplace(module_name(script.path), &*known_.find(script));
+    note_way_to(script.path);
+  }
   if (is_new) {
     thread_.submit("note a script", [script, files = files_](const store::DiskThread::Context&) {
       files->add(script);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
@@ -41,8 +42,16 @@ class ScriptRecord {
   [[nodiscard]] bool is_judging() const { return unjudged_count_ > 0; }
 
  private:
+  using Way = std::pair<std::string, std::string>;  // A folder, and a held file at or below it.
+
+  void note_way_to(const std::string& path);
+  void release_files_at(const std::filesystem::path& entry, ScriptReport::Use use);
+  void release_same_file(std::uint64_t inode, const std::string& written);
+  // Runs on `thread_`.
+  void release(const std::string& path, PinnedFiles& files, const store::DiskThread::Context& task);
   void on_datagram(std::string_view datagram);
   void on_report(const ScriptReport& report, const std::string& path);
+  [[nodiscard]] bool is_held(const std::string& path) const;
   void check_for_shadowing(const ScriptReport& report, const std::string& path);
   void add_and_announce(const board::CodeFile& script);
   // False if this is nothing new.
@@ -58,6 +67,8 @@ class ScriptRecord {
   std::set<std::string> written_;  // On any host.
   std::set<board::CodeFile> known_;
   std::multimap<std::string, const board::CodeFile*> known_by_module_;
+  std::map<std::string, std::set<Way>> ways_;  // By the name in the folder that leads to the file.
+  std::multimap<std::uint64_t, std::string> sourced_here_;  // By inode number.
   std::function<void(const std::string&)> on_shadowing_;
   std::size_t unjudged_count_ = 0;
 };

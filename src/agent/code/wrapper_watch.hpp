@@ -14,10 +14,12 @@
 namespace tocsin::agent {
 
 // Until some rank has called MPI_Init, collects evidence that an OpaqueWrapper has cut an MPI
-// program off from the job. There are two sources:
+// program off from the job. There are three sources:
 //   - the commands that the agent and the ranks' scripts execute, which may name the program;
 //   - once one of those is opaque, the processes themselves. That finds a program which the wrapper
-//     chooses itself, or which opens its MPI late as Python does, unless it ends between two looks.
+//     chooses itself, or which opens its MPI late as Python does. The looks grow rarer with time,
+//     and begin anew whenever any program starts on this machine;
+//   - a program that runs on our library, which says so itself, however short it is.
 class WrapperWatch {
  public:
   WrapperWatch(const AgentContext& context, store::DiskThread& thread);
@@ -41,6 +43,9 @@ class WrapperWatch {
   };
 
   void on_report(std::string_view report);
+  // Runs on `thread_`.
+  void watch_program_starts(const store::DiskThread::Context& task);
+  void on_program_start();
   void look_at_processes_soon();
   void look_at_processes();
 
@@ -48,7 +53,10 @@ class WrapperWatch {
   store::DiskThread& thread_;
   std::shared_ptr<Evidence> evidence_ = std::make_shared<Evidence>();  // Used only on `thread_`.
   std::optional<ReportSocket> socket_;                                 // Empty once stopped.
-  Instant last_opaque_command_;
+  std::optional<ReportSocket> lone_programs_;                          // Likewise.
+  std::string lone_program_;  // One that has said that it runs alone.
+  IoWatcher program_starts_;
+  Instant last_program_start_;
   Timer look_timer_;
 };
 

@@ -145,7 +145,9 @@ bool Attempt::has_delivered_output() {
 ConnectReply Attempt::admit(ProcessId local, std::uint32_t dial_number) {
   if (local.attempt > number_) return ConnectReply::later;
   const Process* process = local_processes_.find(local);
-  if (process == nullptr) return ConnectReply::gone;
+  // Other hosts may have heard before this one that the ranks are to start.
+  const bool may_yet_start = local.attempt == number_ && recovery_.phase() < protocol::Phase::run;
+  if (process == nullptr) return may_yet_start ? ConnectReply::later : ConnectReply::gone;
   // There are only so many first connections, but a fault that repeats makes others without end.
   const bool must_wait = dial_number > board::Dial::first_number_max ? process->has_backlog()
                                                                      : process->is_congested();
@@ -495,9 +497,12 @@ void Attempt::stop_if_crash_looping(const ExitRecord& record) {
     if (pardons <= CrashLoopDetector::pardons_max && host_health.exclude_beyond_limit(cause, ranks))
       return;
   }
-  attribution_.abort_for_good(
-      {.reason = verdict->reason + (was_moved ? " Moving it to another node did not help." : ""),
-       .victim = record.process});
+  std::string reason = verdict->reason;
+  if (was_moved) reason += " Moving it to another node did not help.";
+  if (has_checkpoint_folder(context_.settings))
+    reason +=
+        "\nIf the last checkpoint itself is doomed, `tocsin rewind` goes back to an older one.";
+  attribution_.abort_for_good({.reason = reason, .victim = record.process});
 }
 
 }  // namespace tocsin::agent

@@ -118,12 +118,12 @@ HostHealth::Victims& HostHealth::current_victims() {
 }
 
 bool HostHealth::refuses_spawn(std::optional<ContextId> repairs) {
-  if (!repairs || std::exchange(last_repair_, repairs) != repairs) weigh_deaths();
+  const bool is_new_round = !repairs || std::exchange(last_repair_, repairs) != repairs;
+  if (is_new_round && weigh_deaths()) exclude_for_deaths();
   return is_excluded(context_.settings.self);
 }
 
-std::optional<Exclusion> HostHealth::statement() {
-  weigh_deaths();
+std::optional<Exclusion> HostHealth::statement() const {
   const Exclusion* own = exclusions_.stated_by(context_.settings.self);
   return own != nullptr ? std::optional(*own) : std::nullopt;
 }
@@ -149,11 +149,17 @@ double HostHealth::other_hosts() const {
   return std::min(by_hosts, settings.rank_count / static_cast<double>(ranks_here_) - 1);
 }
 
-void HostHealth::weigh_deaths() {
+bool HostHealth::weigh_deaths() {
   next_halvings_ = exclusions_.halvings() + (is_full() ? 1 : 0);
-  if (is_excluded(context_.settings.self)) return deaths_here_.clear();
+  if (is_excluded(context_.settings.self)) {
+    deaths_here_.clear();
+    return false;
+  }
   if (!deaths_here_.empty()) end_round();
-  if (!score_.is_over_threshold()) return;
+  return score_.is_over_threshold();
+}
+
+void HostHealth::exclude_for_deaths() {
   const std::string cause =
       fmt::format("{} processes have died there, far more than on other nodes{}", death_count_,
                   last_cause_.empty() ? "" : "; one " + last_cause_);

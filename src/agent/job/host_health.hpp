@@ -55,10 +55,13 @@ class HostHealth {
   [[nodiscard]] bool exclude_beyond_limit(const std::string& cause,
                                           const std::vector<std::uint32_t>& ranks);
 
-  // Call these when a process is about to be placed. They weigh the deaths since the last such
-  // call.
+  // Call one of these two when a process is about to be placed. They weigh the deaths since the
+  // last such call. The second tells whether there have been so many here that the ranks should
+  // move.
   [[nodiscard]] bool refuses_spawn(std::optional<ContextId> repairs);
-  [[nodiscard]] std::optional<protocol::Exclusion> statement();
+  [[nodiscard]] bool weigh_deaths();
+  void exclude_for_deaths();
+  [[nodiscard]] std::optional<protocol::Exclusion> statement() const;
 
   [[nodiscard]] const protocol::Exclusions& exclusions() const { return exclusions_; }
   // How many hosts are excluded for what may have been this rank's own fault.
@@ -83,7 +86,6 @@ class HostHealth {
   }
   [[nodiscard]] bool may_most_hosts_be_sick();
   [[nodiscard]] Victims& current_victims();
-  void weigh_deaths();
   void end_round();
   void exclude_self(const std::string& cause, const std::vector<std::uint32_t>& ranks,
                     std::uint8_t halvings);

@@ -77,7 +77,8 @@ void Job::on_welcome(const Welcome& welcome) {
 }
 
 void Job::on_spawn_request(const SpawnRequest& request) {
-  if (!recovery_.knows_plan() || request.parent.attempt > attempt_->number())
+  if (!recovery_.knows_plan() || request.parent.attempt > attempt_->number() ||
+      recovery_.phase() < Phase::run)
     return early_spawns_.push_back(request);
   attempt_->spawner().on_spawn_request(request);
 }
@@ -176,8 +177,7 @@ void Job::mark_earlier_run(Phase phase) {
   if (attempt_->number() == 0 && phase == Phase::prepare) {
     first_mark_.emplace(context_, services_.resources);
   } else if (first_mark_ && phase == Phase::restore) {
-    if (attempt_->number() == 0)
-      first_mark_->print_for_earlier_run(label_of(recovery_.plan().version));
+    if (attempt_->number() == 0) first_mark_->print_for_earlier_run(recovery_.plan().version);
     first_mark_.reset();
   }
 }
@@ -230,14 +230,23 @@ void Job::begin_rollback_phase(Phase phase) {
 }
 
 void Job::freeze() {
-  const auto done = [this, generation = attempt_->number()](std::uint64_t newest_version) {
-    protocol::Recovery::Frozen frozen{newest_version, services_.host_health.statement()};
-    if (rollback_ != nullptr && rollback_->hands_over_ranks())
-      frozen.crowded = context_.settings.self;
-    if (rollback_ != nullptr) frozen.room = rollback_->room();
-    recovery_.on_frozen(generation, std::move(frozen));
-  };
-  rollback_ != nullptr ? rollback_->freeze(attempt_->number(), done) : done(0);
+  const Generation generation = attempt_->number();
+  HostHealth& health = services_.host_health;
+  if (rollback_ == nullptr) {
+    if (health.weigh_deaths()) health.exclude_for_deaths();
+    return recovery_.on_frozen(generation, {0, health.statement()});
+  }
+  rollback_->freeze(generation, [this, generation, &health](std::uint64_t newest_version) {
+    const auto finish = [=, this, &health](bool moves_ranks) {
+      if (moves_ranks) health.exclude_for_deaths();
+      protocol::Recovery::Frozen frozen{newest_version, health.statement()};
+      if (rollback_->hands_over_ranks()) frozen.crowded = context_.settings.self;
+      frozen.room = rollback_->room();
+      frozen.passed_over = rollback_->passed_over();
+      recovery_.on_frozen(generation, std::move(frozen));
+    };
+    health.weigh_deaths() ? rollback_->check_departure(finish) : finish(false);
+  });
 }
 
 }  // namespace tocsin::agent

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <csignal>
 #include <utility>
 
 namespace tocsin::agent {
@@ -11,18 +10,52 @@ namespace {
 
 // How long the flush may stand still. What has ended the job may have stopped the flush too.
 constexpr Duration stall_patience = 30s;
+// How long a silent node is waited for, if nothing shows that a version is on its way.
+constexpr Duration closing_patience = 1s;
 
 }  // namespace
 
 bool LastFlush::may_end(const JobResult& result) {
-  if (is_skipped_ || (context_.settings.protect && result.is_success()) ||
-      result.status == 128 + SIGINT)
-    return true;
+  const bool is_protected = context_.settings.protect.has_value();
   const store::Confirmed confirmed = store_.confirmed();
-  const store::Version& newest = confirmed.in_memory.version;
-  if (!confirmed.has_folder) return true;
-  // The ranks of recovery.h have waited for it themselves, if their work has succeeded.
-  if (std::min(confirmed.last, confirmed.newest_flushed_or_failed()) >= newest) return true;
+  if (is_skipped_ || !confirmed.has_folder || (is_protected && result.is_success())) return true;
+  if (is_protected) return has_flushed_newest(confirmed);
+
+  // The ranks have waited for it themselves, if their work has succeeded.
+  if (confirmed.last && confirmed.last >= confirmed.published &&
+      confirmed.newest_flushed_or_failed() >= confirmed.committed)
+    return true;
+  if (!has_last_version(confirmed) || !has_flushed_newest(confirmed)) return false;
+  if (result.is_success() && !confirmed.has_finished && confirmed.published > confirmed.committed)
+    warn(confirmed.published, "it was not complete when the job ended");
+  return true;
+}
+
+bool LastFlush::may_leave() {
+  const store::Confirmed confirmed = store_.confirmed();
+  if (!newest_at_leave_) newest_at_leave_ = confirmed.committed;
+  return is_skipped_ || !confirmed.has_folder || context_.settings.protect ||
+         confirmed.newest_flushed_or_failed() >= newest_at_leave_ || has_flushed_newest(confirmed);
+}
+
+// tocsin_checkpoint returns before its version is confirmed, and a program may end right after it.
+bool LastFlush::has_last_version(const store::Confirmed& confirmed) {
+  if (!closed_at_) {
+    closed_at_ = Clock::now();
+    wait_ = context_.waits.add_indirect(WaitKind::link, "the last checkpoint to be copied");
+    store_.close();
+  }
+  if (confirmed.is_closed) return true;
+  poll_timer_.start(2ms);
+  return confirmed.published > confirmed.committed
+             ? Clock::now() - std::max(*closed_at_, confirmed.pace.last_progress()) >=
+                   stall_patience
+             : Clock::now() - *closed_at_ >= closing_patience;
+}
+
+// A commit ends the wait for any older version, so it is the committed one that is asked for.
+bool LastFlush::has_flushed_newest(const store::Confirmed& confirmed) {
+  const store::Version& newest = confirmed.committed;
   // An earlier job's version has come from the disk. A resume that is refused must not flush it.
   const bool is_only_loaded =
       newest.job != context_.settings.job && newest > confirmed.newest_flushed_or_failed();
@@ -39,9 +72,12 @@ bool LastFlush::may_end(const JobResult& result) {
       if (!failure.empty() && !context_.settings.protect) warn(newest, failure);
     });
   }
-  if (Clock::now() - std::max(requested_at_, confirmed.pace.last_progress()) < stall_patience)
+  // A frozen node holds the flush up until it is evicted.
+  const Duration patience =
+      std::max(stall_patience, context_.settings.stall_timeout.value_or(0s) + 10s);
+  if (Clock::now() - std::max(requested_at_, confirmed.pace.last_progress()) < patience)
     return false;
-  warn(newest, fmt::format("nothing was written for {} s", stall_patience / 1s));
+  warn(newest, fmt::format("nothing was written for {} s", patience / 1s));
   return is_skipped_ = true;
 }
 

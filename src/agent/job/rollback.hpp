@@ -46,6 +46,10 @@ class Rollback {
   // Whether this host has ended the generation in order to hand logical nodes to idle hosts.
   [[nodiscard]] virtual bool hands_over_ranks() const = 0;
   [[nodiscard]] virtual std::optional<protocol::Recovery::Room> room() const = 0;
+  // Follows `freeze`. Tells whether other hosts could take over all of this one's ranks.
+  virtual void check_departure(std::function<void(bool may_move)> done) = 0;
+  // As in Recovery::Frozen.
+  [[nodiscard]] virtual std::vector<NodeId> passed_over() const = 0;
   // False if the processes have been parked ever since that version, as for a drain.
   [[nodiscard]] virtual bool repeats_work(std::uint64_t version) const = 0;
   // The local processes have ended by themselves. False until what they wrote is as safe as a

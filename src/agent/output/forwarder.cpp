@@ -153,6 +153,7 @@ void OutputForwarder::forward() {
     }
     sinks_.report_failure();
   }
+  sinks_.release_copies();
 }
 
 }  // namespace tocsin::agent

@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "agent/output/unprinted_lines.hpp"
+
 namespace tocsin::agent {
 
 void LineSink::write(std::uint64_t writer_id, std::string_view text) {
@@ -28,10 +30,11 @@ void LineSink::write_all(std::string_view text) {
     } else if (errno == EAGAIN) {  // Another program that shares the stream made it nonblocking.
       pollfd writable{.fd = descriptor_, .events = POLLOUT};
       ::poll(&writable, 1, -1);
-    } else if (errno != EINTR) {
+    } else if (const int error = errno; error != EINTR) {
+      if (error == EPIPE && divert_if_stopping(descriptor_)) continue;
       // A full disk loses this text, but is no reason to break the pipes of a healthy job.
-      broken_ = errno == EPIPE;
-      if (error_ == 0) error_ = errno;
+      broken_ = error == EPIPE;
+      if (error_ == 0) error_ = error;
       return;
     }
   }

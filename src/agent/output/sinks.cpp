@@ -1,14 +1,10 @@
 #include "agent/output/sinks.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <system_error>
-
-#include "base/trusted_links.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -27,14 +23,6 @@ bool is_file(int descriptor) {
   return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
 }
 
-// A job that is started twice by mistake must not empty the copy of the one that runs, so each
-// keeps a shared lock on its own. Where locks do not work, a copy passes for unused.
-bool claim(int file, bool empties) {
-  const bool is_unused = ::flock(file, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
-  ::flock(file, LOCK_SH | LOCK_NB);
-  return !empties || !is_unused || !is_file(file) || ::ftruncate(file, 0) == 0;
-}
-
 }  // namespace
 
 Sinks::Sinks(int output, int errors)
@@ -48,10 +36,13 @@ void Sinks::open_copies(const std::string& stem, bool appends) {
   copies_[0].path = stem + ".out";
   copies_[1].path = stem + ".err";
   for (Copy& copy : copies_) {
-    copy.file = open_file_by_trusted_links(copy.path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC);
-    copy.open_error = copy.file && claim(copy.file.get(), !appends) ? 0 : errno;
-    copy.sink = LineSink(copy.file.get());
+    copy.open_error = copy.file.open(copy.path, appends) ? 0 : errno;
+    copy.sink = LineSink(copy.file.descriptor());
   }
+}
+
+void Sinks::release_copies() {
+  for (const Copy& copy : copies_) copy.file.release();
 }
 
 void Sinks::print(std::string_view lines) {

@@ -5,6 +5,7 @@
 
 #include "agent/output/flush.hpp"
 #include "agent/output/lines.hpp"
+#include "agent/output/output_copy.hpp"
 
 namespace tocsin::agent {
 
@@ -21,6 +22,7 @@ class Sinks {
   [[nodiscard]] bool writes_files() const { return writes_files_; }
 
   void open_copies(const std::string& stem, bool appends);
+  void release_copies();
   void flush_through(FlushSocket next) { next_ = std::move(next); }
   void print(std::string_view lines);
   // Says so once, if a write has failed. That a reader has gone is no news to the user.
@@ -31,7 +33,7 @@ class Sinks {
  private:
   struct Copy {
     std::string path;
-    Descriptor file;
+    OutputCopy file;
     int open_error = 0;
     LineSink sink{-1};
   };

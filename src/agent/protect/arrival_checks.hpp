@@ -1,46 +1,56 @@
 #pragma once
 
-#include <cstdint>
 #include <functional>
+#include <map>
 #include <set>
-#include <span>
 #include <string>
-#include <vector>
 
+#include "agent/children/program.hpp"
 #include "agent/messages.hpp"
 #include "agent/protect/file_rollback.hpp"
 #include "agent/protect/image_store.hpp"
+#include "agent/protect/room_for_ranks.hpp"
 
 namespace tocsin::agent {
 
-// Checks, before a host gives up its ranks, that the other hosts see the same files as they do.
-//
-// The hosts that take the checkpoint each check for themselves, and tell in a vote. One that has
-// joined since the last rollback has no such vote, so the host that has the ranks asks it.
+// Why a host may not leave, if a trial of the room or the store's own estimate says so.
+inline constexpr const char* no_room_excuse =
+    "the others would have no room for checkpoints (see --checkpoint-memory and "
+    "--checkpoint-spill)";
+
+// Answers the questions of a host that wants to give up its ranks (departure_check.hpp).
 class ArrivalChecks {
  public:
-  // The objection is empty if the ranks may move.
-  using Handler = std::function<void(const std::string& objection)>;
+  ArrivalChecks(const AgentContext& context, ImageStore& store, FileRollback& files,
+                const RoomForRanks& room)
+      : context_(context), store_(store), files_(files), room_(room) {}
 
-  ArrivalChecks(const AgentContext& context, ImageStore& store, FileRollback& files)
-      : context_(context), store_(store), files_(files) {}
+  void on_query(NodeId from, const ArrivalQuery& query, Program& program);
+  void on_query(NodeId from, const MoveQuery& query);
+  void answer(NodeId asker, const MoveVerdict& verdict);
+  // That host has finished its check, or has been evicted.
+  void on_checked(NodeId host);
 
-  void check_here(const ArrivalQuery& query, const Lifetime& caller, const Handler& done);
-  // Asks each live host that is not among the sorted `voters`. This replaces any earlier question.
-  void ask_newcomers(const ArrivalQuery& query, std::span<const NodeId> voters, Handler done);
-
-  void on_query(NodeId from, const ArrivalQuery& query);
-  void on_verdict(NodeId from, const ArrivalVerdict& verdict);
-  void on_eviction(NodeId node) { on_verdict(node, {stamp_}); }
+  // The hosts whose ranks this one could not take, when they last asked.
+  [[nodiscard]] const std::set<NodeId>& declined() const { return declined_; }
+  void forget_refusals(auto is_stale) { std::erase_if(declined_, is_stale); }
 
  private:
+  using Handler = std::function<void(const std::string& objection)>;
+
+  void check_image(const ArrivalQuery& query, const Handler& done);
+  void check_files(const ArrivalQuery& query, const Handler& done);
+  void check_code(NodeId from, std::uint64_t number, Program& program);
+
   const AgentContext& context_;
   ImageStore& store_;
   FileRollback& files_;
+  const RoomForRanks& room_;
 
-  store::Stamp stamp_ = 0;  // Of the version that this host has last asked about.
-  std::set<NodeId> awaited_;
-  Handler done_;
+  std::set<NodeId> declined_;
+  std::map<NodeId, Timer> code_deadlines_;  // By the host that has asked.
+  ImageStore::RoomTrial trial_;
+  NodeId trial_asker_{};
   Lifetime lifetime_;
 };
 

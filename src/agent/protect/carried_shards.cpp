@@ -9,20 +9,23 @@ namespace tocsin::agent {
 namespace files = snapshot::files;
 using Action = files::Carry::Action;
 
-// A code that works out of core may fill a disk of terabytes. To copy that in each pause would cost
-// it far more than the loss of a host does.
 void CarriedShards::cut(const files::Cut& cut, std::uint64_t image_bytes,
                         std::uint64_t fullest_host_bytes, AnswerHandler done) {
-  const std::uint64_t bytes_max = std::max<std::uint64_t>(image_bytes, 1 << 30);
   fullest_host_bytes_ = fullest_host_bytes;
   done_ = std::move(done);
-  services_.files.cut(cut, lifetime_, [this, bytes_max](const files::Answer& answer) {
-    answer_ = answer;
-    std::uint64_t bytes = 0;
-    for (const files::CarriedSize& shard : answer.carried) bytes += shard.bytes;
-    services_.files.set_carried_bytes(bytes);
-    bytes <= bytes_max ? fill_next() : cancel();
-  });
+  services_.files.cut(
+      cut, lifetime_, [this, image_bytes, stamp = cut.version](const files::Answer& answer) {
+        answer_ = answer;
+        std::uint64_t bytes = 0;
+        for (const files::CarriedSize& shard : answer.carried) bytes += shard.bytes;
+        services_.files.set_carried_bytes(bytes);
+        const CarryLimit::Candidate candidate{.stamp = stamp,
+                                              .carried_bytes = bytes,
+                                              .image_bytes = image_bytes,
+                                              .is_only_host = services_.attempt.hosts().size() == 1,
+                                              .precedes_stop = services_.demands.is_stopping()};
+        services_.carry_limit.admits(candidate) ? fill_next() : cancel();
+      });
 }
 
 void CarriedShards::fill_next() {

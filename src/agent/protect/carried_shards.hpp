@@ -20,7 +20,7 @@ class CarriedShards {
   explicit CarriedShards(const ProtectServices& services) : services_(services) {}
 
   // Makes the cut, and fills the shards. Nothing is carried if the store has no room, or if the
-  // files outweigh both the host's images, of `image_bytes`, and 1 GiB.
+  // CarryLimit forbids it. `image_bytes` is the size of this host's images.
   void cut(const snapshot::files::Cut& cut, std::uint64_t image_bytes,
            std::uint64_t fullest_host_bytes, AnswerHandler done);
   [[nodiscard]] bool has(NodeId node) const { return filled_.contains(node); }

@@ -15,5 +15,8 @@ namespace tocsin::agent {
 
 // For store::FolderUser::on_held.
 [[nodiscard]] std::string mark_case(const ProtectSettings& settings, JobId job);
+// For store::FolderUser::before_write. A checkpoint is of no use without what the run has left in
+// the folder at its start, so this keeps that from a purge, and puts back what has gone.
+void renew_case(const ProtectSettings& settings, JobId job);
 
 }  // namespace tocsin::agent

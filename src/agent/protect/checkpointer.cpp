@@ -5,12 +5,9 @@
 #include <iterator>
 #include <ranges>
 
-#include "agent/limits.hpp"
 #include "agent/protect/host_vote.hpp"
-#include "agent/protect/room_for_ranks.hpp"
 #include "agent/protect/stamps.hpp"
 #include "base/processor_time.hpp"
-#include "protocol/checkpoints/crowding.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -19,14 +16,12 @@ constexpr Duration readiness_interval = 10ms;
 // Each try pauses the whole job. So after an obstacle, tries become both rarer and more patient.
 constexpr Duration retry_delay_min = 20ms;
 constexpr Duration retry_delay_max = 2s;
+constexpr Duration parity_wait_max = 10min;
 
 // A process that has departed may wait for one that is held, or leave a helper that never exits. So
 // the rest are held for only a part of each period.
 constexpr Duration departure_hold_max = 5s;
 constexpr Duration departure_hold_period = 1min;
-
-// A host whose file server has stalled must not keep the job parked, since it may be only a spare.
-constexpr Duration code_check_patience = 10s;
 
 // The flags of the votes. Each holds for the job if it holds on every host.
 constexpr std::uint64_t has_saved = 1;
@@ -69,57 +64,11 @@ struct Population {
 
 // A host's note when it has saved. Most hosts have none of these to tell, and add no note.
 struct Remark {
-  std::optional<NodeId> leaver;
   std::optional<snapshot::files::SharedNamelessFile> shared;
   std::uint64_t pause_max_us = 0;  // For a hold. The host of rank 0 decides that for all.
 
-  static auto fields(auto& self) { return std::tie(self.leaver, self.shared, self.pause_max_us); }
+  static auto fields(auto& self) { return std::tie(self.shared, self.pause_max_us); }
 };
-
-// Where the ranks will be once the hosts whose turn it is have left.
-protocol::Placement placement_after_departure(const ProtectServices& services) {
-  const AgentContext& context = services.context;
-  std::set<NodeId> unavailable;
-  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index) {
-    const NodeId node = node_at(index);
-    if (node != context.settings.self &&
-        (context.node.is_evicted(node) ||
-         (services.demands.has_turn(node) && services.demands.is_any_leaving())))
-      unavailable.insert(node);
-  }
-  return services.attempt.placement().without(unavailable, {}, shared_machines(context.settings));
-}
-
-// The estimate is generous, so it is not held against as many ranks as some host runs already.
-bool lacks_descriptors_as_heir(const ProtectServices& services) {
-  const AgentContext& context = services.context;
-  std::size_t most_now = 0;
-  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index)
-    most_now = std::max(most_now, services.attempt.placement().ranks_on(node_at(index)).size());
-  const std::size_t ranks =
-      placement_after_departure(services).ranks_on(context.settings.self).size();
-  return ranks > most_now &&
-         descriptor_limit() < descriptors_needed(ranks) + descriptors_for_checkpoints(ranks);
-}
-
-// `bytes_of_host` is what each host saves now. A host's ranks are taken to be of one size.
-checkpoints::Load load_after_departure(const ProtectServices& services,
-                                       const std::map<NodeId, std::uint64_t>& bytes_of_host) {
-  const protocol::Placement after = placement_after_departure(services);
-  const NodeId self = services.context.settings.self;
-  std::map<NodeId, std::uint64_t> bytes_after;
-  for (const auto& [host, bytes] : bytes_of_host) {
-    const auto ranks = services.attempt.placement().ranks_on(host);
-    for (const std::uint32_t rank : ranks)
-      bytes_after[after.block_of_rank(rank)->host] += bytes / ranks.size();
-  }
-  checkpoints::Load load{bytes_after[self], after.ranks_on(self).size()};
-  if (bytes_of_host.contains(self)) load.bytes_before = bytes_of_host.at(self);
-  for (const auto& [host, bytes] : bytes_after) {
-    if (host != self) load.others_bytes_max = std::max(load.others_bytes_max, bytes);
-  }
-  return load;
-}
 
 }  // namespace
 
@@ -144,13 +93,17 @@ void Checkpointer::on_demand() {
                           services_.demands.refusal_count() != refusals_at_halt_ &&
                           !has_lost_ranks();
   if (is_refused) parked_since_.reset();  // Other hosts may go on before this one can.
-  if (halted_at_ && is_refused) {
-    halted_at_.reset();
-    resume();
-    is_resting_ = true;
-    timer_.start(interval_.next_due(Clock::now()));
-  }
-  if (is_resting_ && is_wanted()) timer_.start(Duration::zero());
+  if (halted_at_ && is_refused) end_halt();
+  if (!is_resting_ || !is_wanted()) return;
+  losses_.on_try("");  // The room may be back, so a command must not fail by what is old.
+  timer_.start(Duration::zero());
+}
+
+void Checkpointer::end_halt() {
+  halted_at_.reset();
+  resume();
+  is_resting_ = true;
+  timer_.start(is_wanted() ? Clock::now() : interval_.next_due(Clock::now()));
 }
 
 bool Checkpointer::is_wanted() const {
@@ -227,13 +180,12 @@ bool Checkpointer::is_ready() const {
 }
 
 bool Checkpointer::is_obstructed() const {
-  return retry_delay_ != Duration::zero() || readiness_wait_ ||
+  return retry_delay_ != Duration::zero() || readiness_wait_ || lacks_room_for_parity_ ||
          (is_past_finalize() && !services_.attempt.local_processes().is_gone());
 }
 
 std::optional<Instant> Checkpointer::step_began() const {
-  const bool has_parked_all =
-      question_ == Question::saved || question_ == Question::movable || awaits_copies_;
+  const bool has_parked_all = question_ == Question::saved || awaits_copies_;
   if (is_resting_ || halted_at_ || (is_obstructed() && !has_parked_all)) return std::nullopt;
   return step_began_;
 }
@@ -299,12 +251,6 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
       return on_saving_decided(decided.decision);
     case Question::copied:
       return on_all_copied();
-    case Question::movable:
-      on_moving_decided(decided.decision);
-      return on_all_saved();
-    case Question::reachable:
-      on_moving_decided(decided.decision);
-      return on_confirmed(version(), "");
   }
 }
 
@@ -330,6 +276,10 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   std::ranges::sort(roster_.spawned);
   services_.sizes.record_hosts(bytes_of_host_);
   shortage_.on_try(refusal);
+  // No host awaits that version any more, and its buffers would be in the way of the next.
+  if (std::exchange(has_failed_version_, false))
+    services_.store.abandon_uncommitted(next_stamp(), confirmed_stamp_);
+  if (!refusal.empty()) services_.store.give_up_aged();
 
   outlived_.on_agreed({.all_have_advanced = (decision.flags & all_have_advanced) != 0,
                        .none_has_advanced = (decision.flags & none_has_advanced) != 0});
@@ -417,11 +367,9 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   parked_since_ = stamp_;
   const bool halts = must_halt() && (precedes_departure_ || services_.demands.is_stopping());
   Remark remark{.shared = snapshot_->shared_nameless_file()};
-  if (is_leaving() && services_.attempt.placement().has_ranks(context_.settings.self))
-    remark.leaver = context_.settings.self;
   if (services_.attempt.placement().block_of_rank(0)->host == context_.settings.self)
     remark.pause_max_us = interval_.pause_max(Clock::now()) / 1us;
-  const bool is_news = remark.leaver || remark.shared || remark.pause_max_us > 0;
+  const bool is_news = remark.shared || remark.pause_max_us > 0;
   vote({.flags = (is_saved ? has_saved : 0) | (halts ? knows_why_to_halt : 0) |
                  (snapshot_->must_stay_parked() ? 0 : has_copied),
         .notes = std::vector<Bytes>(is_news ? 1 : 0, wire::encode(remark))});
@@ -429,12 +377,10 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
 
 void Checkpointer::on_saving_decided(const Decision& decision) {
   cost_.pause = end_stretch().length;
-  leavers_.clear();
   std::uint64_t pause_max_us = 0;
   std::optional<snapshot::files::SharedNamelessFile> shared;
   for (const Bytes& note : decision.notes) {
     const Remark remark = wire::decode<Remark>(note).value_or(Remark{});
-    if (remark.leaver) leavers_.push_back(*remark.leaver);
     if (!shared) shared = remark.shared;
     pause_max_us = std::max(pause_max_us, remark.pause_max_us);
   }
@@ -451,51 +397,11 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
   if (is_held_) hold_.start(parked_at_ + std::chrono::microseconds(pause_max_us));
   if (!halts_ && !awaits_copies_ && !is_held_) resume();
   if (!all_saved) return postpone();
-  stranded_.clear();
-  halts_ && !leavers_.empty() ? check_departure() : on_all_saved();
+  on_all_saved();
 }
 
 bool Checkpointer::is_leaving() const {
   return precedes_departure_ && services_.demands.has_turn(context_.settings.self);
-}
-
-void Checkpointer::check_departure() {
-  question_ = Question::movable;
-  const snapshot::files::CheckDeparture check{.is_leaving = is_leaving()};
-  // Only now can a full disk do no harm: all ranks are parked, and no parity is being made.
-  const auto load = check.is_leaving || !services_.demands.is_any_leaving()
-                        ? checkpoints::Load{}
-                        : load_after_departure(services_, bytes_of_host_);
-  room_trial_ = services_.store.try_room(load, lifetime_, [this, check](bool fits) {
-    if (!fits) return vote_on_moving(no_room_excuse);
-    services_.files.check_departure(check, lifetime_, [this, check](const std::string& error) {
-      error.empty() && !check.is_leaving ? check_start() : vote_on_moving(error);
-    });
-  });
-}
-
-// After a departure all ranks start again, which none does where the job's code has changed.
-void Checkpointer::check_start() {
-  if (lacks_descriptors_as_heir(services_))
-    return vote_on_moving(
-        "the node that would take over its ranks has too few file descriptors (see `ulimit -n`)");
-  code_check_timer_.start(code_check_patience);
-  services_.attempt.local_processes().program().plan_start(
-      lifetime_.guard([this, round = round_](const StartPlan& plan) {
-        if (round != round_ || !code_check_timer_.running()) return;
-        code_check_timer_.stop();
-        vote_on_moving(plan.refusal.empty() ? ""
-                                            : "no rank could start again, since " + plan.refusal);
-      }));
-}
-
-void Checkpointer::vote_on_moving(const std::string& objection) {
-  vote({.notes = std::vector<Bytes>(objection.empty() ? 0 : 1, wire::encode(objection))});
-}
-
-void Checkpointer::on_moving_decided(const Decision& decision) {
-  room_trial_.reset();
-  for (const Bytes& note : decision.notes) stranded_ = wire::decode<std::string>(note).value_or("");
 }
 
 store::Version Checkpointer::version() const {
@@ -508,6 +414,7 @@ void Checkpointer::on_all_saved() {
   counts_when_due_.reset();
   spawn_hold_.on_taken();
   processor_time_before_ = processor_time();
+  uses_folder_ = snapshot_->uses_folder();
   snapshot_->publish(version(), roster_, [this](const std::optional<Obstacle>& obstacle) {
     if (obstacle) return note(*obstacle);
     services_.store.await(version(), store::StorageLevel::memory, lifetime_,
@@ -522,8 +429,7 @@ void Checkpointer::on_stored(const std::string& error) {
     question_ = Question::copied;
     return vote({});
   }
-  const bool may_leave = halts_ && !leavers_.empty() && stranded_.empty();
-  error.empty() && may_leave ? check_leavers_files() : on_confirmed(version(), error);
+  on_confirmed(version(), error);
 }
 
 void Checkpointer::end_hold() {
@@ -542,35 +448,35 @@ void Checkpointer::on_lost_shard(const std::string& reason) {
   // The version may be committed all the same, and then needs the other processes' memory as it
   // is. Only a rollback settles that.
   if (awaits_copies_) return services_.attempt.attribution().interrupt({1, reason});
+  if (losses_.has_lasted(context_.settings.outage_timeout)) return note({false, reason});
+  if (!losses_.refusal().empty()) retry_delay_ = retry_delay_max;
+  losses_.on_try(reason);
   if (halts_ || hold_.running()) resume();
   postpone();
 }
 
-// A leaving host's list of files can be fetched only once the store has confirmed it.
-void Checkpointer::check_leavers_files(std::size_t first) {
-  question_ = Question::reachable;
-  const auto query_for = [this](NodeId host) {
-    return ArrivalQuery{version(), roster_.notes_shards_on(host, services_.attempt.placement())};
-  };
-  if (std::ranges::count(leavers_, context_.settings.self) > 0) {
-    return services_.arrivals.ask_newcomers(
-        query_for(context_.settings.self), services_.attempt.hosts(),
-        lifetime_.guard(std::bind_front(&Checkpointer::vote_on_moving, this)));
-  }
-  if (first == leavers_.size() || is_leaving()) return vote_on_moving("");
-  services_.arrivals.check_here(
-      query_for(leavers_[first]), lifetime_, [this, first](const std::string& objection) {
-        objection.empty() ? check_leavers_files(first + 1) : vote_on_moving(objection);
-      });
+// Each try pauses the ranks, so the waits grow with the shortage, unless a checkpoint is asked for.
+void Checkpointer::wait_for_room_for_parity(const std::string& reason) {
+  losses_.on_try(reason);
+  has_failed_version_ = lacks_room_for_parity_ = true;
+  if (halts_ || hold_.running()) resume();
+  retry_delay_ = retry_delay_max;
+  is_resting_ = !is_wanted();
+  timer_.start(is_resting_ ? std::clamp(losses_.length(), retry_delay_max, parity_wait_max)
+                           : retry_delay_max);
 }
 
 void Checkpointer::on_confirmed(const store::Version& version, const std::string& error) {
   if (!error.empty()) {
     const bool may_use_folder = has_checkpoint_folder(context_.settings) && !awaits_copies_ &&
                                 !std::exchange(has_parity_failed_, true);
-    return may_use_folder ? on_lost_shard(error) : note({false, error});
+    if (may_use_folder) return on_lost_shard(error);
+    return awaits_copies_ || confirmed_stamp_ == 0 ? note({false, error})
+                                                   : wait_for_room_for_parity(error);
   }
   confirmed_stamp_ = version.stamp;
+  lacks_room_for_parity_ = false;
+  losses_.on_try("");
   latency_ = Clock::now() - *std::exchange(first_try_, std::nullopt);
   const bool is_within_hold = hold_.running();
   if (is_within_hold) end_hold();
@@ -646,6 +552,7 @@ void Checkpointer::postpone() {
 }
 
 void Checkpointer::note(const Obstacle& obstacle) {
+  if (obstacle.lack == Obstacle::Lack::folder) services_.store.give_up_aged();
   if (can_wait_for_room(obstacle)) return;  // The next try tells all hosts.
   if (!obstacles_.add(obstacle, Clock::now()) || std::exchange(has_given_up_, true)) return;
   services_.attempt.attribution().stop({1, "--protect cannot save this job: " + obstacle.text});

@@ -22,11 +22,6 @@ inline constexpr const char* deadlock_excuse =
     "all its ranks wait in MPI with no data moving, and a checkpoint of that would replace the "
     "last good one";
 
-// Why a host may not leave, if a trial of the room or the store's own estimate says so.
-inline constexpr const char* no_room_excuse =
-    "the others would have no room for checkpoints (see --checkpoint-memory and "
-    "--checkpoint-spill)";
-
 // Takes one generation's checkpoints, together with every other host. It is a blocking coordinated
 // checkpoint, as in MPICH-Pcl, but no channel is drained (messaging/engine/safe_point.hpp).
 //
@@ -59,6 +54,8 @@ class Checkpointer {
 
   // Takes a checkpoint sooner if one is demanded, and ends a halt whose demand was refused.
   void on_demand();
+  // Lets the processes of a halted checkpoint run. If a demand still stands, this halts again.
+  void end_halt();
   // What the processes are doing must not be saved, since a rollback is to undo it.
   void take_no_more() { is_spoilt_ = true; }
   void on_decided(const protocol::Decided& decided);
@@ -70,19 +67,22 @@ class Checkpointer {
   }
   // Whether some host had room for only one copy, at the newest checkpoint.
   [[nodiscard]] bool keeps_one_copy() const { return keeps_one_copy_; }
+  // Whether this host's images of that checkpoint went straight to the folder.
+  [[nodiscard]] bool uses_folder() const { return uses_folder_; }
   [[nodiscard]] std::uint64_t next_stamp() const { return stamp_ + 1; }
   // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
   [[nodiscard]] const std::optional<store::Version>& halted_at() const { return halted_at_; }
   // The version since which no process has run. This is known before its confirmation, which a host
   // that leaves may be the first to hear of.
   [[nodiscard]] const std::optional<store::Stamp>& parked_since() const { return parked_since_; }
-  // Why the ranks of the host that is to leave could not be restored elsewhere, or nothing.
-  [[nodiscard]] const std::string& stranded() const { return stranded_; }
   // Whether the last try met an obstacle, on any host.
   [[nodiscard]] bool is_obstructed() const;
   // Whether the tries have long been put off by the DeadlockCheck.
   [[nodiscard]] bool is_deadlocked() const;
-  [[nodiscard]] const RoomShortage& shortage() const { return shortage_; }
+  [[nodiscard]] const RoomShortage& shortage() const {
+    return lacks_room_for_parity_ ? losses_ : shortage_;
+  }
+  [[nodiscard]] bool lacks_room_for_parity() const { return lacks_room_for_parity_; }
   // If a checkpoint is under way and may well succeed: when it entered its present step.
   [[nodiscard]] std::optional<Instant> step_began() const;
   // From the first try at the newest checkpoint until its confirmation.
@@ -92,7 +92,7 @@ class Checkpointer {
 
  private:
   // What the agreement that comes next is about.
-  enum class Question : std::uint8_t { ready, parked, saved, copied, movable, reachable };
+  enum class Question : std::uint8_t { ready, parked, saved, copied };
 
   [[nodiscard]] bool extends_rest();
   void begin();
@@ -111,17 +111,13 @@ class Checkpointer {
   void on_saved(const std::optional<Obstacle>& obstacle);
   void on_saving_decided(const Decision& decision);
   [[nodiscard]] bool is_leaving() const;
-  void check_departure();
-  void check_start();
-  void vote_on_moving(const std::string& objection);
-  void on_moving_decided(const Decision& decision);
   [[nodiscard]] store::Version version() const;
   void on_all_saved();
   void end_hold();
   void on_stored(const std::string& error);
   void on_lost_shard(const std::string& reason);
+  void wait_for_room_for_parity(const std::string& reason);
   void on_all_copied();
-  void check_leavers_files(std::size_t first = 0);
   void on_confirmed(const store::Version& version, const std::string& error);
   [[nodiscard]] std::uint64_t mean_operations() const;
   // These return what the processes have done since the last call of the second.
@@ -146,14 +142,14 @@ class Checkpointer {
   bool has_given_up_ = false;
   bool precedes_departure_ = false;  // As was known at the cut.
   bool halts_ = false;
-  bool has_parity_failed_ = false;  // For lack of room. All images then go to the folder.
+  bool lacks_room_for_parity_ = false;  // From such a failure until the next confirmation.
+  bool has_failed_version_ = false;     // The last try has left one in the store.
+  bool has_parity_failed_ = false;      // For lack of room. All images then go to the folder.
   bool keeps_one_copy_ = false;
-  bool awaits_copies_ = false;   // Some host's processes hold the only copy of their images.
-  std::vector<NodeId> leavers_;  // Their ranks are to move once this checkpoint is confirmed.
-  std::string stranded_;
+  bool uses_folder_ = false;
+  bool awaits_copies_ = false;  // Some host's processes hold the only copy of their images.
   std::map<NodeId, std::uint64_t> bytes_of_host_;  // Of its images, as predicted.
-  std::int64_t note_count_ = 0;       // In the last agreement that all hosts were ready.
-  ImageStore::RoomTrial room_trial_;  // Held until every host has made its own.
+  std::int64_t note_count_ = 0;  // In the last agreement that all hosts were ready.
   std::uint64_t refusals_at_halt_ = 0;
   std::optional<store::Version> halted_at_;
   std::optional<store::Stamp> parked_since_;
@@ -163,7 +159,6 @@ class Checkpointer {
   Timer timer_;
   bool is_held_ = false;  // The newest checkpoint was given a hold (hold_policy.hpp).
   Timer hold_{context_.loop, [this] { end_hold(); }};
-  Timer code_check_timer_{context_.loop, [this] { vote_on_moving(""); }};
 
   std::optional<Instant> first_try_;  // Of the checkpoint that is under way.
   Duration latency_{};
@@ -185,7 +180,8 @@ class Checkpointer {
   WaitRegistry::Registration deadlock_wait_;
   SpawnHold spawn_hold_{context_.loop, services_.attempt.spawner()};
   ObstacleHistory obstacles_{context_.waits};
-  RoomShortage shortage_{context_};
+  RoomShortage shortage_{context_, "room for a checkpoint"};
+  RoomShortage losses_{context_, "a checkpoint that can be kept"};  // Of images, once written.
   Lifetime lifetime_;
 };
 

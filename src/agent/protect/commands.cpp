@@ -26,7 +26,7 @@ CommandResult Commands::obey(const Command& command, const Checkpointer* checkpo
   }
   clients_.insert(command.client);
   silence_.start(silence_max);
-  if (command.ticket) {
+  if (command.ticket && (end != nullptr || has_heard_of(command))) {
     CommandResult result = outcome_of(command, end);
     if (!result.failure.empty() || !result.outcome.empty() ||
         command.kind == Command::Kind::drain || checkpointer == nullptr)
@@ -37,6 +37,13 @@ CommandResult Commands::obey(const Command& command, const Checkpointer* checkpo
     return {fmt::format("the job is not saved until it gets on: {}", deadlock_excuse)};
   }
   return end != nullptr ? CommandResult{"the job has ended"} : accept(command, checkpointer);
+}
+
+// The host that gave the ticket may have been lost before it told any other.
+bool Commands::has_heard_of(const Command& command) const {
+  if (command.kind == Command::Kind::checkpoint) return demands_.wanted_stamp() >= command.ticket;
+  if (command.kind == Command::Kind::stop) return demands_.stop().attempt >= command.ticket;
+  return demands_.departure_of(command.node).attempt >= command.ticket;
 }
 
 CommandResult Commands::accept(const Command& command, const Checkpointer* checkpointer) {
@@ -51,7 +58,8 @@ CommandResult Commands::accept(const Command& command, const Checkpointer* check
       return {"the job has no --checkpoint-dir to save itself in"};
     return {.ticket = demands_.ask_to_stop("`tocsin checkpoint --stop` asked it to")};
   }
-  if (checkpointer == nullptr) return {};
+  if (command.ticket) demands_.ask_for_checkpoint(*command.ticket);
+  if (command.ticket || checkpointer == nullptr) return {};
   demands_.ask_for_checkpoint(checkpointer->next_stamp());
   return {.ticket = checkpointer->next_stamp()};
 }
@@ -67,6 +75,10 @@ CommandResult Commands::outcome_of(const Command& command, const JobResult* end)
                                      uses_disk ? "on disk" : "in memory")};
     }
     if (const auto& [flush, reason] = confirmed.flush_failure; flush.version.stamp >= ticket) {
+      if (end == nullptr && carry_limit_.blame(flush.version.stamp, reason)) {
+        demands_.ask_for_checkpoint(flush.version.stamp + 1);
+        return {};
+      }
       return {fmt::format("checkpoint {} is in memory, but did not reach the disk: {}",
                           flush.version.label, reason)};
     }
@@ -79,7 +91,7 @@ CommandResult Commands::outcome_of(const Command& command, const JobResult* end)
   if (drains && context_.node.is_evicted(command.node)) return {.outcome = CommandResult::has_left};
   if (end != nullptr) {
     if (end->status == saved_status && demands_.is_stopping())
-      return {.outcome = "The job has stopped."};
+      return {.outcome = CommandResult::has_stopped};
     return end->status == 0 ? CommandResult{.outcome = "The job has finished."}
                             : CommandResult{describe_failure(*end)};
   }

@@ -20,6 +20,13 @@ std::string error_of(const files::Answer& answer) {
   return answer.error.empty() ? "" : "--protect cannot roll back the files: " + answer.error;
 }
 
+files::Quiesce describe_plan(const protocol::Plan& plan, std::uint64_t version) {
+  files::Quiesce described{.version = version, .hosts = plan.hosts};
+  for (const protocol::Placement::Block& block : plan.placement.blocks())
+    described.blocks.push_back({block.node, block.first_rank, block.host});
+  return described;
+}
+
 files::Settings files_settings(const AgentSettings& settings) {
   std::error_code error;
   const std::filesystem::path folder = std::filesystem::current_path(error);
@@ -107,26 +114,20 @@ void FileRollback::sync(const Lifetime& caller, Handler done) {
   ask(files::Sync{}, caller, std::move(done));
 }
 
-std::vector<NodeId> FileRollback::other_live_hosts() const {
-  std::vector<NodeId> hosts;
-  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
-    const NodeId node = node_at(index);
-    if (node != context_.settings.self && !context_.node.is_evicted(node)) hosts.push_back(node);
-  }
-  return hosts;
-}
-
-void FileRollback::check_departure(files::CheckDeparture check, const Lifetime& caller,
-                                   Handler done) {
-  if (check.is_leaving) check.staying = other_live_hosts();
+void FileRollback::check_parting(const files::CheckParting& check, const Lifetime& caller,
+                                 Handler done) {
   ask(check,
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
 }
 
 void FileRollback::check_arrival(const std::vector<NodeNotes>& notes, const Lifetime& caller,
                                  Handler done) {
-  files::CheckArrival check{{}, notes.front().held_paths, other_live_hosts()};
-  for (const NodeNotes& each : notes) check.records.push_back(each.record);
+  files::CheckArrival check{.held_paths = notes.front().held_paths};
+  for (const NodeNotes& each : notes) {
+    check.records.push_back(each.record);
+    if (each.job == context_.settings.job && !each.manifest.empty())
+      check.manifests.push_back(each.manifest);
+  }
   ask(check,
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
 }
@@ -137,18 +138,20 @@ void FileRollback::sync_last(const Lifetime& caller, Handler done) {
 }
 
 // What cannot be removed now is removed with the journal.
-void FileRollback::forget_before(std::uint64_t version) {
-  if (std::exchange(forgotten_before_, version) == version) return;
-  ask(files::Forget{version}, [](const files::Answer&) {});
+void FileRollback::forget(const files::Forget& forget, const Lifetime& caller,
+                          std::function<void(std::uint64_t)> done) {
+  if (std::exchange(last_forget_, forget) == forget) return;
+  ask(forget, [done = caller.guard(std::move(done))](const files::Answer& answer) {
+    done(answer.affordable_from);
+  });
 }
 
 void FileRollback::quiesce(const protocol::Plan& plan, const Lifetime& caller, Handler done) {
   hosts_ = plan.hosts;
   shared_.reset();
   if (plan.generation > 0 && plan.hosts.size() > 1) shared_.emplace(context_, plan);
-  files::Quiesce quiesce{.version = plan.version, .hosts = plan.hosts};
-  for (const protocol::Placement::Block& block : plan.placement.blocks())
-    quiesce.blocks.push_back({block.node, block.first_rank, block.host});
+  files::Quiesce quiesce = describe_plan(plan, plan.version);
+  quiesce.rereads = rereads_.take(plan.generation);
   ask(quiesce, [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
     if (shared_) shared_->vote_on_size(answer.log_bytes);
     if (answer.entries.empty()) return done(error_of(answer));
@@ -158,6 +161,7 @@ void FileRollback::quiesce(const protocol::Plan& plan, const Lifetime& caller, H
 
 void FileRollback::on_ranks_running() {
   is_starting_ = false;
+  ask(files::Running{}, [](const files::Answer&) {});
   for (const files::LostHost& lost : lost_) {
     if (!hosts_.empty() && !std::ranges::binary_search(hosts_, lost.host))
       lost_and_undone_.insert(lost.host);
@@ -172,10 +176,16 @@ void FileRollback::expect(const std::vector<NodeNotes>& notes, const protocol::P
   }
   files::Expect expect;
   std::set<NodeId> hosts_taken_over;
+  std::set<std::string> listed;
   for (const NodeNotes& each : notes) {
     std::ranges::copy(each.record.made_names, std::back_inserter(expect.made_names));
     if (!refresh_.runs_any_of({each.record.node})) {
       expect.of_other_nodes.push_back(each.record.local);
+      for (const files::InputListing& listing : each.record.listings) {
+        if (!listing.is_polled && !listing.is_repeated && listed.insert(listing.folder).second)
+          expect.listed_elsewhere.push_back(
+              {.first_disks = each.record.first_disks, .listings = {listing}});
+      }
       continue;
     }
     hosts_taken_over.insert(each.host);
@@ -259,10 +269,13 @@ void FileRollback::refresh(const Lifetime& caller, std::function<void(PhaseResul
       });
 }
 
-void FileRollback::join(bool shares_home) {
+void FileRollback::join(bool shares_home, const protocol::Plan* running,
+                        std::uint64_t first_stamp) {
   shares_home_ = shares_home;
   on_ranks_running();
-  ask(files::Join{shares_home}, [](const files::Answer&) {});
+  files::Join join{shares_home};
+  if (running != nullptr) join.running = describe_plan(*running, first_stamp);
+  ask(join, [](const files::Answer&) {});
 }
 
 void FileRollback::on_eviction(const protocol::Eviction& eviction) {

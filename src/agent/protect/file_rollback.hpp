@@ -6,6 +6,7 @@
 #include "agent/job/rollback.hpp"
 #include "agent/protect/journal_exchange.hpp"
 #include "agent/protect/node_notes.hpp"
+#include "agent/protect/rereads.hpp"
 #include "agent/protect/shared_undo.hpp"
 #include "base/lifetime.hpp"
 #include "protocol/recovery/placement.hpp"
@@ -43,10 +44,13 @@ class FileRollback {
   void sync(const Lifetime& caller, Handler done);
   // The same for all that has been written, once the processes are gone.
   void sync_last(const Lifetime& caller, Handler done);
-  void check_departure(snapshot::files::CheckDeparture check, const Lifetime& caller, Handler done);
+  void check_parting(const snapshot::files::CheckParting& check, const Lifetime& caller,
+                     Handler done);
   // Whether this host could take over the logical nodes of one that is about to leave.
   void check_arrival(const std::vector<NodeNotes>& notes, const Lifetime& caller, Handler done);
-  void forget_before(std::uint64_t version);
+  // `done` gets Answer::affordable_from. It is not called if this only repeats the last request.
+  void forget(const snapshot::files::Forget& forget, const Lifetime& caller,
+              std::function<void(std::uint64_t)> done);
   // The size of the files that this host's last checkpoint carried (carried_shards.hpp).
   [[nodiscard]] std::uint64_t carried_bytes() const { return carried_bytes_; }
   void set_carried_bytes(std::uint64_t bytes) { carried_bytes_ = bytes; }
@@ -68,9 +72,11 @@ class FileRollback {
 
   // What a node that joins is told, and does with that. See snapshot::files::Join.
   [[nodiscard]] bool shares_home() const { return shares_home_; }
-  void join(bool shares_home);
+  // `running` is null unless its ranks run. Their checkpoints come after `first_stamp`.
+  void join(bool shares_home, const protocol::Plan* running, std::uint64_t first_stamp);
 
   [[nodiscard]] JournalExchange& journals() { return journals_; }
+  [[nodiscard]] Rereads& rereads() { return rereads_; }
   void on_new_journal(const snapshot::files::NewJournal& made);
   // This host is leaving, so the errors that are still to come must not end the job.
   void ignore_answers() { ignores_answers_ = true; }
@@ -81,7 +87,6 @@ class FileRollback {
   void on_receipt(NodeId from, const UndoReceipt& receipt);
 
  private:
-  [[nodiscard]] std::vector<NodeId> other_live_hosts() const;
   [[nodiscard]] snapshot::files::Undo describe_undo(const protocol::Plan& plan, JobId saver);
   void ask(const snapshot::files::Request& request, const Lifetime& caller, Handler done);
   void ask(const snapshot::files::Request& request,
@@ -93,8 +98,9 @@ class FileRollback {
   std::set<NodeId> lost_and_undone_;  // Those of `lost_` that have no logs left.
   std::optional<SharedUndo> shared_;  // For a rollback of a job with several hosts.
   JournalExchange journals_;
+  Rereads rereads_{context_};
   snapshot::files::Refresh refresh_;
-  std::uint64_t forgotten_before_ = 0;
+  snapshot::files::Forget last_forget_;
   std::uint64_t carried_bytes_ = 0;
   bool ignores_answers_ = false;
   bool shares_home_ = false;

@@ -54,14 +54,14 @@ void HostRestore::start(const Roster& roster) {
 void HostRestore::fetch_notes_of(const Roster& roster) {
   const AgentSettings& settings = services_.context.settings;
   std::vector<std::uint32_t> shards;
-  if (version_.job == settings.job) {
-    shards = roster.notes_shards_on(settings.self, placement());
+  if (!is_resuming()) {
+    shards = Roster::notes_shards_on(settings.self, placement(), roster.shard_count());
   } else {
     for (const NodeId node : roster.nodes) shards.push_back(roster.notes_shard_of(node));
   }
   const auto on_expected = [this, roster](const snapshot::files::Answer& answer) {
     if (!answer.error.empty()) return give_up_version(answer.error);
-    may_lack_files_ = answer.has_other_disks && version_.job == services_.context.settings.job;
+    may_lack_files_ = answer.has_other_disks && !is_resuming();
     carried_.fetch(answer.carried, version_, roster, [this](const std::string& error) {
       error.empty() ? count_down() : give_up_version(error);
     });
@@ -78,10 +78,22 @@ void HostRestore::fetch_image(ProcessId process, std::function<void()> next) {
   services_.store.fetch(
       {version_, part.shard_number}, part.was_damaged, lifetime_,
       [this, &part, next = std::move(next)](ImageStore::Shard image, const std::string& error) {
-        if (!error.empty()) return give_up_version(error);
+        part.is_in_folder = image.is_in_folder;
+        if (!error.empty() && !part.is_in_folder) return give_up_version(error);
+        if (!error.empty() && is_resuming()) return give_up_version(error + advice_to_rewind());
+        // This job has written it, so some host has the folder, though this one may lack the mount.
+        if (!error.empty()) return fail({PhaseResult::Kind::unfit_for_files, error});
         part.image = std::move(image);
         next();
       });
+}
+
+bool HostRestore::is_resuming() const { return version_.job != services_.context.settings.job; }
+
+std::string HostRestore::advice_to_rewind() const {
+  return fmt::format(
+      "\nIf no backup has that file, `tocsin rewind {}` goes back to an older checkpoint.",
+      services_.context.settings.protect->folder);
 }
 
 void HostRestore::on_held() { count_down(); }
@@ -145,7 +157,8 @@ void HostRestore::send_image(ProcessId process) {
                                .number = image.size,
                                .checksum = image.checksum,
                                .has_moved = has_moved,
-                               .is_parted = is_parted},
+                               .is_parted = is_parted,
+                               .replaced_outputs = settings.protect->replaced_outputs},
                               std::array{image.file.get(), regions.get()})) {
     if (order_ == Kind::restore) image = {};
     return;
@@ -204,6 +217,11 @@ void HostRestore::on_report(ProcessId process, const CheckpointMessage& report, 
     count_down();
   } else if (report.kind == Kind::damaged && !std::exchange(parts_.at(process).was_damaged, true)) {
     fetch_image(process, [this, process] { send_image(process); });
+  } else if (report.kind == Kind::damaged && parts_.at(process).is_in_folder && is_resuming()) {
+    // Every other host would read the same file.
+    fail({PhaseResult::Kind::fatal,
+          fmt::format("{} cannot be restored: its image in checkpoint {} is damaged{}",
+                      name_process(process, placement()), version_.label, advice_to_rewind())});
   } else {
     using enum PhaseResult::Kind;
     fail({report.kind != Kind::refused ? unfit
@@ -225,9 +243,7 @@ void HostRestore::on_started(ProcessId id, pid_t pid) {
 }
 
 void HostRestore::rewind_input(std::uint64_t position) {
-  InputFeed* input = services_.attempt.local_processes().input_feed();
-  if (input != nullptr) return input->seek(position);
-  if (position == 0) return;
+  if (services_.attempt.local_processes().seek_input(position)) return;
   fail({PhaseResult::Kind::unfit,
         "rank 0 cannot be restored: it was reading standard input, which this host was not given"});
 }

@@ -36,12 +36,16 @@ class HostRestore {
   struct Part {
     std::uint32_t shard_number = 0;
     ImageStore::Shard image;
+    bool is_in_folder = false;
     bool was_damaged = false;
   };
 
   void start(const Roster& roster);
   void fetch_notes_of(const Roster& roster);
   void fetch_image(ProcessId process, std::function<void()> next);
+  // Whether an earlier job has written the version.
+  [[nodiscard]] bool is_resuming() const;
+  [[nodiscard]] std::string advice_to_rewind() const;
   void start_verifying(Handler done);
   void send_images(board::CheckpointMessage::Kind order, Handler done);
   void send_image(ProcessId process);

@@ -28,19 +28,21 @@ HostSnapshot::HostSnapshot(const ProtectServices& services)
       parking_timeout_(services.context.loop, [this] { on_parking_timeout(); }) {
   for (const auto& [slot, process] : services.attempt.local_processes().processes()) {
     give_way_to_store(process, services.attempt.local_processes(), services.context.settings);
-    parts_[process.id()].memory = private_memory(process.pid());
+    parts_[process.id()].memory = {private_memory(process.pid()),
+                                   private_memory_below(process.pid())};
   }
 }
 
 void HostSnapshot::reserve(Handler done) {
   // The step awaits every answer, even after a refusal, or a late one would count in the next step.
   const auto refusal = std::make_shared<std::optional<Obstacle>>();
-  begin_step(parts_.size() + 1, [refusal, done = std::move(done)](const auto& obstacle) {
+  begin_step(parts_.size() + 1, [this, refusal, done = std::move(done)](const auto& obstacle) {
+    if (!obstacle && *refusal && leave_out_new_workers()) return reserve(done);
     done(obstacle ? obstacle : *refusal);
   });
   fullest_host_bytes_ = std::max(predicted_bytes(), services_.sizes.of_fullest_host());
   for (auto& [id, part] : parts_) {
-    services_.store.reserve({.size = services_.sizes.predict(placement().logical(id), part.memory),
+    services_.store.reserve({.size = predict(id, part),
                              .node_image_bytes = fullest_host_bytes_,
                              .may_lend = true,
                              .prefers_folder = prefers_folder_},
@@ -55,6 +57,20 @@ void HostSnapshot::reserve(Handler done) {
                             });
   }
   count_down();
+}
+
+// To refuse the first checkpoint ends the job, though its workers may be about to exit. So they
+// only choose its tier.
+bool HostSnapshot::leave_out_new_workers() {
+  const std::uint64_t with_them = predicted_bytes();
+  counts_new_workers_ = false;
+  if (predicted_bytes() == with_them) return false;
+  for (Part& part : parts_ | std::views::values) part.buffer = {};
+  return true;
+}
+
+std::uint64_t HostSnapshot::predict(ProcessId id, const Part& part) const {
+  return services_.sizes.predict(placement().logical(id), part.memory, counts_new_workers_);
 }
 
 void HostSnapshot::move_to_folder(Handler done) {
@@ -73,8 +89,11 @@ bool HostSnapshot::uses_folder() const {
 void HostSnapshot::reserve_again_if_grown(Handler done) {
   const std::uint64_t reserved = predicted_bytes();
   for (auto& [id, part] : parts_) {
-    if (const Process* process = services_.attempt.local_processes().find(id))
-      part.memory = private_memory(process->pid());
+    const Process* process = services_.attempt.local_processes().find(id);
+    if (process == nullptr) continue;
+    part.memory.own = private_memory(process->pid());
+    // The pause of a rank without workers is spared the search for them.
+    if (part.memory.of_workers > 0) part.memory.of_workers = private_memory_below(process->pid());
   }
   // The fullest host decides where images go, and was known only as of the last checkpoint.
   const auto [less, more] = std::minmax({services_.sizes.of_fullest_host(), fullest_host_bytes_});
@@ -314,8 +333,7 @@ std::uint64_t HostSnapshot::bytes() const {
 
 std::uint64_t HostSnapshot::predicted_bytes() const {
   std::uint64_t bytes = services_.files.carried_bytes();
-  for (const auto& [id, part] : parts_)
-    bytes += services_.sizes.predict(placement().logical(id), part.memory);
+  for (const auto& [id, part] : parts_) bytes += predict(id, part);
   return bytes;
 }
 

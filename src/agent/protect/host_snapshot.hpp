@@ -65,11 +65,14 @@ class HostSnapshot {
     Stage stage = Stage::running;
     ImageStore::Buffer buffer;
     bool lends_memory = false;
-    std::uint64_t memory = 0;  // The process's, when the buffer was reserved.
-    std::uint64_t size = 0;    // Of the image.
+    ImageSizes::Memory memory;
+    std::uint64_t size = 0;  // Of the image.
   };
 
   void reserve_again_if_grown(Handler done);
+  // Returns whether that lowers the prediction. If so, it frees the buffers.
+  [[nodiscard]] bool leave_out_new_workers();
+  [[nodiscard]] std::uint64_t predict(ProcessId id, const Part& part) const;
   void borrow(const Part& part);
   void on_parking_timeout();
   void flush_output();
@@ -94,6 +97,7 @@ class HostSnapshot {
   NodeNotes notes_;                         // What all logical nodes of this host have in common.
   std::optional<snapshot::files::SharedNamelessFile> shared_nameless_file_;
   std::uint64_t fullest_host_bytes_ = 0;  // As was known when the buffers were reserved.
+  bool counts_new_workers_ = true;
   bool prefers_folder_ = false;
   bool has_resumed_ = false;
   bool must_stay_parked_ = false;

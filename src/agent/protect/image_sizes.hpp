@@ -8,19 +8,28 @@
 
 namespace tocsin::agent {
 
-// Predicts the size of each process's image from its private memory, which /proc tells at once. An
+// Predicts the size of each process's image from its own and its workers' private memory. An
 // image also has shared regions, and lacks pages of zeros. A buffer that is too small grows while
 // the job is parked, and one that is too large wastes memory.
 class ImageSizes {
  public:
-  // `process` is a logical id.
-  [[nodiscard]] std::uint64_t predict(ProcessId process, std::uint64_t memory) const {
+  struct Memory {
+    std::uint64_t own = 0;
+    std::uint64_t of_workers = 0;
+
+    [[nodiscard]] std::uint64_t total() const { return own + of_workers; }
+  };
+
+  // `process` is a logical id. Without `counts_new_workers`, its first image is taken to have none.
+  [[nodiscard]] std::uint64_t predict(ProcessId process, Memory memory,
+                                      bool counts_new_workers) const {
     const auto known = excesses_.find(process);
-    const std::int64_t excess = known != excesses_.end() ? known->second : 0;
-    return std::max<std::int64_t>(static_cast<std::int64_t>(memory) + excess, 0) + slack;
+    if (known == excesses_.end()) return (counts_new_workers ? memory.total() : memory.own) + slack;
+    return std::max<std::int64_t>(static_cast<std::int64_t>(memory.total()) + known->second, 0) +
+           slack;
   }
-  void record(ProcessId process, std::uint64_t memory, std::uint64_t size) {
-    excesses_[process] = static_cast<std::int64_t>(size - memory);
+  void record(ProcessId process, Memory memory, std::uint64_t size) {
+    excesses_[process] = static_cast<std::int64_t>(size - memory.total());
   }
 
   // All hosts choose where images go by the fullest one. Otherwise a host with small ranks would

@@ -65,6 +65,11 @@ void ImageStore::settle(store::Stamp next, const Lifetime& caller, VersionHandle
   });
 }
 
+void ImageStore::abandon_uncommitted(store::Stamp next, store::Stamp needed) {
+  if (const store::Version committed = confirmed().committed; committed.stamp >= needed)
+    submit(store::Abandon{{next, committed}}, nullptr);
+}
+
 void ImageStore::load(const store::LoadFromDisk& search, const Lifetime& caller,
                       std::function<void(const store::Response&)> done) {
   submit(search, [done = caller.guard(std::move(done))](Reply& reply) { done(reply.response); });
@@ -88,7 +93,8 @@ void ImageStore::fetch(const store::ShardKey& key, bool recheck, const Lifetime&
                        std::function<void(Shard, const std::string&)> done) {
   submit(store::Fetch{key, recheck}, [done = caller.guard(std::move(done))](Reply& reply) {
     const store::Response& response = reply.response;
-    done(Shard{std::move(reply.file), response.size, response.checksum}, response.failure_text);
+    done(Shard{std::move(reply.file), response.size, response.checksum, response.is_for_folder},
+         response.failure_text);
   });
 }
 

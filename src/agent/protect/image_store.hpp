@@ -33,6 +33,7 @@ class ImageStore {
     Descriptor file;
     std::uint64_t size = 0;
     std::uint64_t checksum = 0;
+    bool is_in_folder = false;  // It was written there. Set even if this host cannot find it.
   };
   using Handler = std::function<void(const std::string& error)>;
   using VersionHandler = std::function<void(const store::Version&, const std::string& error)>;
@@ -55,6 +56,9 @@ class ImageStore {
   void flush(const store::Version& version, const Lifetime& caller, Handler done);
   // Abandons what is not committed, on every host, and gives the newest version that is.
   void settle(store::Stamp next, const Lifetime& caller, VersionHandler done);
+  // Frees the versions below `next` that have not been committed, while the ranks run on. It does
+  // nothing if the version with the stamp `needed` is among them, as one from the disk may be.
+  void abandon_uncommitted(store::Stamp next, store::Stamp needed);
   void use_folder(const std::string& folder) { host_.server().use_folder(folder); }
   // Brings the newest version on disk into memory, if there is one.
   void load(const store::LoadFromDisk& search, const Lifetime& caller,
@@ -62,6 +66,8 @@ class ImageStore {
   // Makes the versions after the one that was loaded void, for every later job.
   void record_history(const Lifetime& caller, Handler done);
   void note_outlived(const store::NoteOutlived& note) { submit(note); }
+  void close() { host_.server().close(); }
+  void give_up_aged(store::Stamp below = UINT64_MAX) { submit(store::GiveUpAged{below}); }
   [[nodiscard]] store::Confirmed confirmed() const { return host_.confirmed(); }
   [[nodiscard]] bool is_fully_redundant() const { return host_.server().is_fully_redundant(); }
   [[nodiscard]] bool retire(const checkpoints::NodePredicate& is_gone) {

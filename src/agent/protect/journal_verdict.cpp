@@ -5,12 +5,13 @@
 namespace tocsin::agent {
 
 JournalFinding JournalFinding::of(const ProtectSettings& settings, std::uint64_t version) {
-  return {.has_begun = settings.has_begun,
-          .has_journal = !settings.journal_state.versions.empty(),
-          .reaches_version = settings.journal_state.versions.contains(version),
-          .is_unclean_copy = settings.journal_state.is_unclean_copy,
-          .is_folder_renamed = settings.journal_state.is_folder_renamed,
-          .has_later_file = !settings.journal_state.later_file.empty()};
+  return {
+      .has_begun = settings.has_begun,
+      .has_journal = !settings.journal_state.versions.empty(),
+      .reaches_version = settings.journal_state.versions.contains(version),
+      .is_unclean_copy = settings.journal_state.is_unclean_copy,
+      .is_folder_renamed = settings.journal_state.is_folder_renamed || !settings.renamed_to.empty(),
+      .has_later_file = !settings.journal_state.later_file.empty()};
 }
 
 void JournalFinding::add(const JournalFinding& other) {
@@ -26,10 +27,10 @@ JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t ver
                               const ProtectSettings& settings) {
   if (version == 0 && !all_hosts.has_begun) {
     if (!all_hosts.is_folder_renamed || settings.adopts_files) return {.drops_records = true};
-    return {
-        fmt::format("{} was renamed while the job ran, and its checkpoints with it\n"
-                    "Give its new name to --checkpoint-dir. To start afresh, add --adopt-files.",
-                    settings.folder)};
+    return {fmt::format(
+        "{} was renamed while the job ran, or after it had crashed\n"
+        "Give its new name{} to --checkpoint-dir. To start afresh, add --adopt-files.",
+        settings.folder, settings.renamed_to.empty() ? "" : ", " + settings.renamed_to + ",")};
   }
   const bool has_gone_on = all_hosts.has_journal && !all_hosts.reaches_version;
   if (settings.adopts_files) return {.drops_records = has_gone_on};
@@ -39,6 +40,13 @@ JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t ver
         "its undo records, in {}, {}\n{} If the files are as they were at {}, add --adopt-files.",
         settings.journal, state, cure, version != 0 ? "the checkpoint" : "the run's start")};
   };
+  if (has_gone_on && version == 0) {
+    return {
+        fmt::format("{} has lost the run's checkpoints, and its files cannot go back to the start\n"
+                    "To start afresh with the files as they are, add --adopt-files, or remove "
+                    "`.tocsin-*` from that folder too.",
+                    settings.folder)};
+  }
   if (has_gone_on) {
     return refuse("no longer reach back that far, since the run has gone on or has begun afresh",
                   "Use the --checkpoint-dir that it last ran with.");

@@ -14,7 +14,7 @@
 namespace tocsin::agent {
 
 struct NodeNotes {
-  static constexpr std::uint32_t current_format = 5;
+  static constexpr std::uint32_t current_format = 6;
 
   std::uint32_t format = current_format;
   JobId job{};

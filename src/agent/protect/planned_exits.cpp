@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "agent/allocation_end.hpp"
+
 namespace tocsin::agent {
 namespace {
 
@@ -16,24 +18,21 @@ constexpr Duration halt_grace = 100ms;
 constexpr Duration departure_patience = 30s;
 // The same for a job that has got SIGTERM, while every try at a checkpoint meets an obstacle.
 constexpr Duration termination_patience = 40s;
-// A disk that hangs may be the very reason for a departure.
-constexpr Duration file_check_patience = 10s;
 constexpr Duration poll_interval = 20ms;
+constexpr Duration time_limit_interval = 5s;  // Between two looks at a limit that may be lowered.
 
 }  // namespace
 
-PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, FileRollback& files,
-                           Handlers handlers, const std::function<void()>& on_change)
+PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, CarryLimit& carry_limit,
+                           DepartureCheck& check, Handlers handlers,
+                           const std::function<void()>& on_change)
     : context_(context),
       store_(store),
-      files_(files),
+      carry_limit_(carry_limit),
+      check_(check),
       handlers_(std::move(handlers)),
       demands_(context, on_change),
-      time_limit_(context.loop,
-                  [this] {
-                    is_out_of_time_ = true;
-                    demands_.ask_to_stop("its time limit is near");
-                  }),
+      time_limit_(context.loop, [this] { check_time_limit(); }),
       poll_(context.loop, on_change) {
   plan_stop_before_time_limit();
 }
@@ -47,10 +46,19 @@ Duration PlannedExits::patience(Duration least) const { return std::max(least, 2
 
 void PlannedExits::plan_stop_before_time_limit() {
   const ProtectSettings& settings = *context_.settings.protect;
-  if (!settings.time_limit || settings.folder.empty() || is_out_of_time_) return;
+  if (settings.allocation_end && !settings.folder.empty()) time_limit_.start(Duration());
+}
+
+void PlannedExits::check_time_limit() {
+  const Instant end = context_.settings.protect->allocation_end->get();
+  time_limit_.start(time_limit_interval);
+  if (end == AllocationEnd::never || end == end_stopped_for_) return;
+  const Duration time_limit = std::max(end - context_.started, Duration());
   const Duration saving_time = latency_max_ + store_.confirmed().pace.flush_time();
-  time_limit_.start(context_.started + *settings.time_limit -
-                    margin_before_time_limit(*settings.time_limit, saving_time));
+  const Duration wait = end - margin_before_time_limit(time_limit, saving_time) - Clock::now();
+  if (wait > Duration()) return time_limit_.start(std::min(wait, time_limit_interval));
+  end_stopped_for_ = end;
+  demands_.ask_to_stop("its time limit is near");
 }
 
 void PlannedExits::advance(const protocol::Placement* placement, const Checkpointer* checkpointer) {
@@ -59,19 +67,7 @@ void PlannedExits::advance(const protocol::Placement* placement, const Checkpoin
     return stop(checkpointer);
   }
   stop_wait_.reset();
-  sign_journals();
   if (demands_.has_turn(context_.settings.self)) leave_in_turn(placement, checkpointer);
-}
-
-// The host that is to leave learns from that which disks are its own, even if no checkpoint comes.
-void PlannedExits::sign_journals() {
-  bool is_due = false;
-  for (const NodeId host : demands_.hosts_in_turn()) {
-    const std::uint64_t attempt = demands_.departure_of(host).attempt;
-    is_due |=
-        host != context_.settings.self && std::exchange(signed_for_[host], attempt) != attempt;
-  }
-  if (is_due) files_.check_departure({}, lifetime_, [](const std::string&) {});
 }
 
 void PlannedExits::leave_in_turn(const protocol::Placement* placement,
@@ -82,6 +78,7 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
   if (!demand.is_to_leave() || demand.attempt <= ended_attempt_) return;
   if (!turn_) {
     turn_ = {demand.attempt, Clock::now(), demands_.hosts_in_turn().size() > 1};
+    check_.forget();
     turn_wait_ =
         context_.waits.add_indirect(WaitKind::program, "a safe checkpoint, in order to leave");
   }
@@ -92,24 +89,23 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
   }
 
   if (checkpointer != nullptr) follow_checkpoint(*placement, *checkpointer);
-  const bool is_saved = (checkpointer != nullptr || holds_rollback()) && has_last_checkpoint();
+  const store::Version newest = store_.confirmed().in_memory.version;
+  if (is_onlooker_ && !turn_->wanted)
+    demands_.ask_for_checkpoint(turn_->wanted.emplace(newest.stamp + 1));
+  const bool is_saved =
+      (checkpointer != nullptr || holds_rollback() || is_onlooker_) && has_last_checkpoint();
   const bool has_ranks = placement != nullptr && placement->has_ranks(self);
-  if (is_saved ? Clock::now() - turn_->began < departure_grace
-               : may_yet_be_saved(has_ranks ? checkpointer : nullptr)) {
-    return;
-  }
-  const bool is_halted = checkpointer != nullptr && checkpointer->halted_at();
-  if (turn_->is_shared && (!is_saved || (is_halted && !checkpointer->stranded().empty()))) {
-    demands_.ask_to_leave_alone();
-    return end_turn();
-  }
+  if (!is_saved && may_yet_be_saved(has_ranks ? checkpointer : nullptr)) return;
+  if (!is_saved && turn_->is_shared) return leave_alone();
+  if (!is_saved && has_ranks && !demand.is_signalled() && checkpointer != nullptr &&
+      checkpointer->lacks_room_for_parity())
+    return refuse_to_leave("the job has no room for a checkpoint");
+
+  const std::optional<std::string> refusal =
+      check_.refusal_of({newest, demands_.hosts_in_turn(), is_saved && turn_->halted});
+  if (!refusal || Clock::now() - turn_->began < departure_grace) return;
+  if (!refusal->empty()) return turn_->is_shared ? leave_alone() : refuse_to_leave(*refusal);
   if (holds_rollback() && Clock::now() - *turn_->halted < halt_grace) return;
-  if (has_ranks) {
-    const auto stranded = is_halted ? checkpointer->stranded() : find_stranded();
-    if (!stranded) return;
-    if (!stranded->empty()) return refuse_to_leave(*stranded);
-  }
-  if (store_.is_indispensable()) return refuse_to_leave(no_room_excuse);
   if (retire_from_store()) {
     // With a disk in each host, several may take more of the version on disk than its parity
     // covers.
@@ -158,7 +154,7 @@ void PlannedExits::follow_checkpoint(const protocol::Placement& placement,
   } else if (!turn_->wanted) {
     demands_.ask_for_checkpoint(turn_->wanted.emplace(checkpointer.next_stamp()));
   }
-  if (!halted_at || !checkpointer.stranded().empty()) {
+  if (!halted_at) {
     turn_->halted.reset();
   } else if (!turn_->halted && turn_->wanted == halted_at->stamp) {
     turn_->halted = Clock::now();
@@ -174,17 +170,9 @@ bool PlannedExits::has_last_checkpoint() const {
          *turn_->wanted;
 }
 
-std::optional<std::string> PlannedExits::find_stranded() {
-  const store::Stamp stamp = store_.confirmed().in_memory.version.stamp;
-  if (stamp == 0) return "";  // The program will start afresh.
-  std::shared_ptr<FileCheck>& check = turn_->check;
-  if (!check || check->stamp != stamp) {
-    check = std::make_shared<FileCheck>(FileCheck{stamp, Clock::now()});
-    files_.check_departure({.is_leaving = true, .version = stamp}, lifetime_,
-                           [check](const std::string& error) { check->stranded = error; });
-  }
-  if (!check->stranded && Clock::now() - check->began > file_check_patience) return "";
-  return check->stranded;
+void PlannedExits::leave_alone() {
+  demands_.ask_to_leave_alone();
+  end_turn();
 }
 
 void PlannedExits::refuse_to_leave(const std::string& reason) {
@@ -230,6 +218,7 @@ void PlannedExits::stop(const Checkpointer* checkpointer) {
                   stopped, halted_at->label, folder);
   store_.await(*halted_at, store::StorageLevel::disk, lifetime_,
                [=, this, attempt = demands_.stop().attempt](const std::string& error) {
+                 if (carry_limit_.blame(halted_at->stamp, error)) return;  // Another is taken.
                  if (!error.empty()) return on_unsaved(attempt, error);
                  // Another host may have seen an earlier try fail, and let the job run on.
                  if (demands_.is_stopping()) handlers_.stop_job(saved_status, saved);

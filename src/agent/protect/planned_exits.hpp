@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <functional>
-#include <map>
-#include <memory>
 #include <optional>
 #include <string>
 
 #include "agent/protect/checkpointer.hpp"
+#include "agent/protect/departure_check.hpp"
 
 namespace tocsin::agent {
 
@@ -32,40 +31,35 @@ class PlannedExits {
   };
 
   // `on_change` is to call `advance`.
-  PlannedExits(const AgentContext& context, ImageStore& store, FileRollback& files,
-               Handlers handlers, const std::function<void()>& on_change);
+  PlannedExits(const AgentContext& context, ImageStore& store, CarryLimit& carry_limit,
+               DepartureCheck& check, Handlers handlers, const std::function<void()>& on_change);
 
   [[nodiscard]] Demands& demands() { return demands_; }
+  [[nodiscard]] const Demands& demands() const { return demands_; }
   void fail(const std::string& text) const { handlers_.stop_job(1, text); }
   // Call it after each checkpoint, with Checkpointer::latency.
   void on_checkpoint(Duration latency);
   // Whether a rollback should wait, since this host is about to leave and would cause another.
   [[nodiscard]] bool holds_rollback() const { return turn_ && turn_->is_shared && turn_->halted; }
+  // A host that has joined takes no part in checkpoints until the next rollback.
+  void set_is_onlooker(bool is_onlooker) { is_onlooker_ = is_onlooker; }
   // Takes whatever step has become possible. The checkpointer is null during a rollback.
   void advance(const protocol::Placement* placement, const Checkpointer* checkpointer);
 
  private:
-  // Whether the other hosts can reach the files that this one has in a version.
-  struct FileCheck {
-    store::Stamp stamp = 0;
-    Instant began;
-    std::optional<std::string> stranded;  // The answer.
-  };
-
   // This host's turn to leave.
   struct Turn {
     std::uint64_t attempt = 0;
     Instant began;
     bool is_shared = false;
-    std::optional<Instant> halted;  // Since when the ranks are parked for it, with no objection.
+    std::optional<Instant> halted;       // Since when the ranks are parked for it.
     std::optional<store::Stamp> wanted;  // The checkpoint after which the host may leave.
-    std::shared_ptr<FileCheck> check;
   };
 
   void plan_stop_before_time_limit();
+  void check_time_limit();
   // `least`, or more if this job's checkpoints have been seen to take long.
   [[nodiscard]] Duration patience(Duration least) const;
-  void sign_journals();
   void leave_in_turn(const protocol::Placement* placement, const Checkpointer* checkpointer);
   // Since this host's turn began, or the store last moved bytes.
   [[nodiscard]] Duration time_without_progress() const;
@@ -76,8 +70,7 @@ class PlannedExits {
   // Whether the store can do without this host now. If so, the host must leave.
   [[nodiscard]] bool retire_from_store();
   void end_turn();
-  // As Checkpointer::stranded, for the newest confirmed checkpoint. Null until it is known.
-  [[nodiscard]] std::optional<std::string> find_stranded();
+  void leave_alone();
   void refuse_to_leave(const std::string& reason);
   void stop(const Checkpointer* checkpointer);
   void on_unsaved(std::uint64_t attempt, const std::string& error);
@@ -85,17 +78,18 @@ class PlannedExits {
 
   const AgentContext& context_;
   ImageStore& store_;
-  FileRollback& files_;
+  CarryLimit& carry_limit_;
+  DepartureCheck& check_;
   Handlers handlers_;
   Demands demands_;
   Duration latency_max_{};  // Of this run's checkpoints.
   Timer time_limit_;
-  bool is_out_of_time_ = false;  // That timer has fired.
-  Timer poll_;                   // The store tells nobody when a version is whole again.
+  std::optional<Instant> end_stopped_for_;  // One stop is asked for at each time limit.
+  Timer poll_;                              // The store tells nobody when a version is whole again.
 
+  bool is_onlooker_ = false;
   std::optional<Turn> turn_;
   std::uint64_t ended_attempt_ = 0;
-  std::map<NodeId, std::uint64_t> signed_for_;  // The last attempt of each host to leave.
   WaitRegistry::Registration turn_wait_;
 
   WaitRegistry::Registration stop_wait_;

@@ -4,6 +4,7 @@
 
 #include "agent/job/wording.hpp"
 #include "agent/protect/stamps.hpp"
+#include "base/context_id_ranges.hpp"
 #include "base/overloaded.hpp"
 
 namespace tocsin::agent {
@@ -23,28 +24,17 @@ FileRollback::Handler finishing(const PhaseHandler& done) {
   return unless_failed(done, [done] { done({}); });
 }
 
-// Nothing is revoked under protection, so an id need never be reclaimed. Made from what the image
-// holds, it stays unique across rollbacks, and the agents keep no state that belongs in a version.
-std::optional<ContextId> context_id_for(ProcessId process, const protocol::Placement& placement,
-                                        std::uint64_t request_id) {
-  const ProcessId logical = placement.logical(process);
-  const std::size_t node_count = placement.blocks().size();
-  const std::size_t id =
-      first_dynamic_context_id + logical.serial * node_count + index_of(logical.node);
-  if (id >= context_id_limit(node_count) || request_id >= std::numeric_limits<std::uint32_t>::max())
-    return std::nullopt;
-  return ContextId{static_cast<std::uint32_t>(id), static_cast<std::uint32_t>(request_id + 1)};
-}
-
 }  // namespace
 
 Protection::Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server,
-                       PlannedExits::Handlers exits)
+                       const protocol::Exclusions& exclusions, PlannedExits::Handlers exits)
     : context_(context),
       store_(context.loop, checkpoint_server),
       files_(context),
+      departure_(context, store_, room_, exclusions, [this] { on_demand(); }),
       interval_(context.settings.protect->interval, Clock::now()),
-      exits_(context, store_, files_, std::move(exits), [this] { on_demand(); }) {}
+      exits_(context, store_, carry_limit_, departure_, std::move(exits), [this] { on_demand(); }) {
+}
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
   store_.expect_ranks(0);  // How many is known only with the plan.
@@ -52,6 +42,7 @@ void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> don
   if (current_ && current_->checkpointer && current_->checkpointer->parked_since())
     parked_since_ = current_->checkpointer->parked_since();
   room_.stop_waiting();
+  exits_.set_is_onlooker(false);
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
   // An undo that was cut short must end before the next generation begins.
@@ -65,6 +56,39 @@ void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> don
 
 void Protection::try_to_finish_freeze() {
   if (finish_freeze_ && !exits_.holds_rollback()) std::exchange(finish_freeze_, nullptr)();
+}
+
+void Protection::check_departure(std::function<void(bool)> done) {
+  on_departure_checked_ = std::move(done);
+  departure_.forget();
+  try_to_finish_check();
+}
+
+void Protection::try_to_finish_check() {
+  if (const auto refusal = departure_.refusal_of({settled_, {context_.settings.self}}))
+    std::exchange(on_departure_checked_, nullptr)(refusal->empty());
+}
+
+void Protection::on_query(NodeId from, const ArrivalQuery& query, Program& program) {
+  // A refusal in an earlier turn was for the load of that turn's hosts together.
+  const Demands& demands = exits_.demands();
+  arrivals_.forget_refusals([&](NodeId host) {
+    return demands.has_turn(from) && !demands.has_turn(host) && !context_.node.is_evicted(host);
+  });
+  if (run_) return arrivals_.on_query(from, query, program);
+  arrivals_.answer(from, {query.number, "a node that has just joined has yet to catch up"});
+}
+
+// A host that has left cannot tell whom it has passed over, so those tell for themselves.
+std::vector<NodeId> Protection::passed_over() const {
+  std::vector<NodeId> hosts = departure_.passed_over();
+  const auto is_leaving = [this](NodeId host) {
+    return exits_.demands().departure_of(host).is_to_leave() &&
+           (has_just_joined_ || room_.placement().has_ranks(host));
+  };
+  if (std::ranges::any_of(arrivals_.declined(), is_leaving))
+    hosts.push_back(context_.settings.self);
+  return hosts;
 }
 
 // An older version on disk serves if the newest is lost.
@@ -108,11 +132,13 @@ void Protection::join_run(const Welcome& welcome) {
   run_ = welcome.run;
   has_just_joined_ = has_undone_ = true;
   interval_.on_joined();
-  files_.join(welcome.shares_home);
-  // This signs the journals, by which a host that is to give up ranks sees that we reach its files.
-  files_.check_departure({}, lifetime_, [this](const std::string&) { demands().begin_voting(); });
+  const protocol::Plan& plan = welcome.briefing.plan;
+  files_.join(welcome.shares_home, welcome.briefing.agreed_phase == Phase::run ? &plan : nullptr,
+              first_stamp_of(*run_, plan.generation));
+  exits_.set_is_onlooker(true);
   if (has_checkpoint_folder(context_.settings))
     store_.use_folder(context_.settings.protect->folder);
+  demands().begin_voting();
 }
 
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
@@ -139,10 +165,12 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
   store_.expect_ranks(plan.placement.ranks_on(context_.settings.self).size());
   const std::uint64_t stamp = plan.version;
+  older_.on_generation(stamp);
   if (stamp != settled_.stamp) return on_unavailable("the nodes disagree on the newest checkpoint");
   if (plan.generation > 0 || stamp != 0)
     attempt.local_processes().program().renew_inherited_files(plan.generation);
   const auto on_held = [this, plan, done](const PhaseResult& result) {
+    if (result.kind == PhaseResult::Kind::unfit_for_files) return done(result);
     result.kind == PhaseResult::Kind::ok ? inspect(plan, done) : on_unavailable(result.reason);
   };
   files_.quiesce(plan, current_->lifetime, unless_failed(done, [=, this] {
@@ -182,15 +210,8 @@ void Protection::on_unavailable(const std::string& reason) {
 }
 
 ProtectServices Protection::services() {
-  return {context_,
-          current_->attempt,
-          current_->channels,
-          exits_.demands(),
-          store_,
-          files_,
-          arrivals_,
-          sizes_,
-          first_nodes_per_mpiexec_};
+  return {context_, current_->attempt, current_->channels,      exits_.demands(), store_, files_,
+          sizes_,   carry_limit_,      first_nodes_per_mpiexec_};
 }
 
 void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
@@ -207,6 +228,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   view_of_last_retry_.reset();
   has_just_joined_ = false;
   room_.on_measured(plan.placement, {});
+  departure_.forget();
   parked_since_.reset();
   current_->checkpointer.emplace(
       services(), interval_,
@@ -239,7 +261,7 @@ bool Protection::secure_results() {
     current_->has_synced_results = false;
     files_.sync_last(current_->lifetime, [this](const std::string& error) {
       current_->has_synced_results = error.empty();
-      if (!error.empty()) exits_.fail("the job's results may not be on disk: " + error);
+      if (!error.empty()) exits_.fail("the job's results cannot be relied on: " + error);
     });
   }
   return current_->has_synced_results == true;
@@ -272,21 +294,21 @@ void Protection::on_confirmed(const store::Version& version, Instant taken, Dura
   room_.on_measured(current_->attempt.placement(), current_->checkpointer->bytes_of_host());
   room_.set_keeps_one_copy_in_memory(current_->checkpointer->keeps_one_copy() &&
                                      !store_.has_spilled());
+  if (current_->checkpointer->uses_folder()) departure_.note_images_in_folder(version);
   const bool uses_disk = has_checkpoint_folder(context_.settings);
-  // The records of the checkpoint before this one stay even if this one's flush has already
-  // finished, so that how far back a backup or a stale disk can resume does not depend on timing.
-  const store::Stamp previous =
-      std::max(std::exchange(last_confirmed_, version.stamp), settled_.stamp);
+  older_.on_confirmed(version.stamp);
   const store::Confirmed confirmed = store_.confirmed();
-  const store::Version& oldest_on_disk =
-      confirmed.fallbacks.empty() ? confirmed.on_disk.version : confirmed.fallbacks.front().version;
-  const store::Stamp oldest = uses_disk ? std::min(oldest_on_disk.stamp, previous) : version.stamp;
-  if (oldest != 0) files_.forget_before(oldest);
   // Flushes skip versions and pause, unless one is awaited.
   const bool is_awaited = current_->checkpointer->halted_at() ||
                           demands().wanted_stamp() > confirmed.newest_flushed_or_failed().stamp;
-  if (uses_disk && is_awaited)
-    store_.await(version, store::StorageLevel::disk, lifetime_, [](const std::string&) {});
+  if (uses_disk && is_awaited) {
+    store_.await(version, store::StorageLevel::disk, current_->lifetime,
+                 [this, version](const std::string& error) {
+                   if (carry_limit_.blame(version.stamp, error) &&
+                       current_->checkpointer->halted_at() == version)
+                     current_->checkpointer->end_halt();
+                 });
+  }
   announce_interval();
   if (context_.settings.protect->replaces_slow_hosts && !current_->checkpointer->halted_at())
     slow_hosts_.on_checkpoint(current_->checkpointer->busy_percents(),
@@ -296,6 +318,7 @@ void Protection::on_confirmed(const store::Version& version, Instant taken, Dura
 }
 
 void Protection::on_out_of_room(const snapshot::files::OutOfRoom& news) {
+  if (!news.is_stale) older_.on_out_of_room();
   const store::Stamp newest = std::max(store_.confirmed().in_memory.version, settled_).stamp;
   const std::optional<FullDisks::Verdict> verdict = full_disks_.on_news(news, newest);
   if (!verdict || !current_) return;
@@ -306,6 +329,9 @@ void Protection::on_out_of_room(const snapshot::files::OutOfRoom& news) {
 }
 
 void Protection::on_demand() {
+  if (on_departure_checked_) try_to_finish_check();
+  // A drain would begin a check of its own, in place of that one.
+  if (on_departure_checked_ && !demands().is_stopping()) return;
   Checkpointer* checkpointer =
       current_ && current_->checkpointer ? &*current_->checkpointer : nullptr;
   if (checkpointer != nullptr) checkpointer->on_demand();
@@ -349,9 +375,10 @@ bool Protection::on_request(Process& process, board::AgentRequest& request,
         if (current_->checkpointer) current_->checkpointer->on_place_regions(process, regions);
       },
       [&](const board::AllocateContextId& wanted) {
+        const protocol::Placement& placement = current_->attempt.placement();
         process.send(board::ContextIdAllocated{
-            wanted.request_id,
-            context_id_for(process.id(), current_->attempt.placement(), wanted.request_id)});
+            wanted.request_id, protected_context_id(placement.logical(process.id()),
+                                                    placement.blocks().size(), wanted.request_id)});
       },
       [&](const board::Revoke&) { refuse(process, "MPIX_Comm_revoke"); },
       [&](const board::Agree&) { refuse(process, "MPIX_Comm_agree or MPIX_Comm_shrink"); },

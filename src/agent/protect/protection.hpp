@@ -9,6 +9,7 @@
 #include "agent/protect/disk_resumption.hpp"
 #include "agent/protect/full_disks.hpp"
 #include "agent/protect/host_restore.hpp"
+#include "agent/protect/older_versions.hpp"
 #include "agent/protect/planned_exits.hpp"
 #include "agent/protect/rebalancer.hpp"
 #include "agent/protect/room_for_ranks.hpp"
@@ -22,7 +23,7 @@ namespace tocsin::agent {
 class Protection final : public Rollback {
  public:
   Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server,
-             PlannedExits::Handlers exits);
+             const protocol::Exclusions& exclusions, PlannedExits::Handlers exits);
 
   void freeze(Generation ended, std::function<void(std::uint64_t)> done) override;
   void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
@@ -34,6 +35,8 @@ class Protection final : public Rollback {
   [[nodiscard]] std::optional<protocol::Recovery::Room> room() const override {
     return room_.statement();
   }
+  void check_departure(std::function<void(bool)> done) override;
+  [[nodiscard]] std::vector<NodeId> passed_over() const override;
   [[nodiscard]] bool is_waiting_for_host() const { return room_.is_waiting(); }
   [[nodiscard]] bool hands_over_ranks() const override {
     return rebalancer_.has_ended_generation();
@@ -44,9 +47,11 @@ class Protection final : public Rollback {
 
   [[nodiscard]] FileRollback& files() { return files_; }
   [[nodiscard]] ArrivalChecks& arrivals() { return arrivals_; }
+  [[nodiscard]] DepartureCheck& departure() { return departure_; }
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
   [[nodiscard]] status::CommandResult obey(const status::Command& command, const JobResult* end);
   [[nodiscard]] bool has_waiting_command() const { return commands_.is_any_waiting(); }
+  void on_query(NodeId from, const ArrivalQuery& query, Program& program);
   // A call of the program has found a disk full.
   void on_out_of_room(const snapshot::files::OutOfRoom& news);
   // For an agreement in `checkpoint_group` or `departures_group`.
@@ -66,6 +71,7 @@ class Protection final : public Rollback {
 
   void settle(store::Stamp next, const std::function<void(std::uint64_t)>& done);
   void try_to_finish_freeze();
+  void try_to_finish_check();
   void on_unavailable(const std::string& reason);
   void begin_run(const std::function<void(std::uint64_t)>& done);
   void prepare(const protocol::Plan& plan, Attempt& attempt,
@@ -88,21 +94,24 @@ class Protection final : public Rollback {
   const AgentContext& context_;
   ImageStore store_;
   FileRollback files_;
-  ArrivalChecks arrivals_{context_, store_, files_};
+  RoomForRanks room_{context_, [this] { return demands().is_stopping(); }};
+  ArrivalChecks arrivals_{context_, store_, files_, room_};
+  DepartureCheck departure_;
+  OlderVersions older_{context_, store_, files_};
   ImageSizes sizes_;
+  CarryLimit carry_limit_{store_};
   std::uint32_t first_nodes_per_mpiexec_ = context_.settings.nodes_per_mpiexec;
   CheckpointInterval interval_;
   std::optional<Duration> announced_interval_;
   PlannedExits exits_;
-  Commands commands_{context_, store_, exits_.demands()};
-  Rebalancer rebalancer_{context_, exits_.demands()};
+  Commands commands_{context_, store_, carry_limit_, exits_.demands()};
+  Rebalancer rebalancer_{context_, exits_.demands(), departure_};
   SlowHostReplacer slow_hosts_{context_, exits_.demands()};
-  RoomForRanks room_{context_, exits_.demands()};
   std::optional<DiskResumption> resumption_;
-  store::Stamp last_confirmed_ = 0;
   std::optional<std::uint64_t> run_;     // Set at the first freeze.
   store::Version settled_;               // What the store gave at the last freeze.
   std::function<void()> finish_freeze_;  // Set while this host's departure holds a rollback up.
+  std::function<void(bool)> on_departure_checked_;
   std::optional<std::uint32_t> view_of_last_retry_;
   std::optional<store::Stamp> parked_since_;  // If no process has run since that version.
   FullDisks full_disks_{context_};

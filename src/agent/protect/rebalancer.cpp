@@ -24,12 +24,13 @@ void Rebalancer::advance(Attempt& attempt, const Checkpointer* checkpointer) {
     return;
   }
   if (!demands_.has_turn(self) || !checkpointer->halted_at()) return;
+  const std::optional<std::string> refusal = check_.refusal_of({*checkpointer->halted_at()});
+  if (!refusal) return;
 
   first_untried_seat_ = context_.settings.nodes.size();
-  if (!checkpointer->stranded().empty()) {
+  if (!refusal->empty()) {
     context_.print(fmt::format("{} stays a spare, since no ranks can move to it from {}: {}",
-                               context_.describe(*newcomer), context_.describe(self),
-                               checkpointer->stranded()));
+                               context_.describe(*newcomer), context_.describe(self), *refusal));
     return demands_.withdraw(self);
   }
   ended_generation_ = attempt.number();

@@ -1,6 +1,7 @@
 #include "agent/protect/rollback_mark.hpp"
 
 #include "agent/job/wording.hpp"
+#include "agent/protect/stamps.hpp"
 #include "base/pipe.hpp"
 
 namespace tocsin::agent {
@@ -16,10 +17,12 @@ RollbackMark::RollbackMark(const AgentContext& context, const Resources& resourc
 // The first host explains the rollback on standard error.
 void RollbackMark::print(std::uint32_t label) const { print(label, !is_first_); }
 
-void RollbackMark::print_for_earlier_run(std::uint32_t label) const {
+void RollbackMark::print_for_earlier_run(std::uint64_t stamp) const {
   const ProtectSettings& settings = *context_.settings.protect;
-  if (!settings.was_stopped && (label != 0 || !settings.markers_at_launch.empty()))
-    print(label, true);
+  const std::set<std::uint64_t>& saved = settings.journal_state.versions;
+  const bool has_stopped_there = settings.was_stopped && saved.upper_bound(stamp) == saved.end();
+  if (!has_stopped_there && (stamp != 0 || !settings.markers_at_launch.empty()))
+    print(label_of(stamp), true);
 }
 
 void RollbackMark::print(std::uint32_t label, bool marks_errors) const {

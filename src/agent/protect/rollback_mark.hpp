@@ -15,8 +15,8 @@ class RollbackMark {
 
   // `label` is that of the checkpoint.
   void print(std::uint32_t label) const;
-  // The same as a run begins, if its checkpoint folder is that of a run which was cut short.
-  void print_for_earlier_run(std::uint32_t label) const;
+  // The same as a job begins from the checkpoint `stamp`, if an earlier job has run past that.
+  void print_for_earlier_run(std::uint64_t stamp) const;
 
  private:
   void print(std::uint32_t label, bool marks_errors) const;

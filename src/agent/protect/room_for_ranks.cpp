@@ -15,23 +15,8 @@ constexpr Duration check_interval = 100ms;
 
 }  // namespace
 
-protocol::SharedMachines shared_machines(const AgentSettings& settings) {
-  protocol::SharedMachines machines;
-  const std::size_t each = settings.nodes_per_mpiexec;
-  if (each == 1 || each == settings.nodes.size()) return machines;
-  // The nodes of a machine that has joined need not have consecutive seats.
-  std::map<std::string, NodeId> joined;
-  for (std::size_t seat = 0; seat < settings.nodes.size(); ++seat) {
-    machines[node_at(seat)] =
-        seat < settings.founder_count()
-            ? node_at(seat / each * each)
-            : joined.emplace(settings.nodes[seat].name, node_at(seat)).first->second;
-  }
-  return machines;
-}
-
-RoomForRanks::RoomForRanks(const AgentContext& context, const Demands& demands)
-    : context_(context), demands_(demands) {}
+RoomForRanks::RoomForRanks(const AgentContext& context, std::function<bool()> is_stopping)
+    : context_(context), is_stopping_(std::move(is_stopping)) {}
 
 void RoomForRanks::on_measured(const protocol::Placement& placement,
                                const std::map<NodeId, std::uint64_t>& bytes_of_host) {
@@ -40,6 +25,14 @@ void RoomForRanks::on_measured(const protocol::Placement& placement,
     for (const protocol::Placement::Block& block : placement.blocks_on(host))
       bytes_per_rank_[block.node] = bytes / placement.ranks_on(host).size();
   }
+}
+
+std::uint64_t RoomForRanks::bytes_on(NodeId host, const protocol::Placement& placement) const {
+  std::uint64_t bytes = 0;
+  for (const protocol::Placement::Block& block : placement.blocks_on(host)) {
+    if (bytes_per_rank_.contains(block.node)) bytes += block.count * bytes_per_rank_.at(block.node);
+  }
+  return bytes;
 }
 
 std::optional<protocol::Recovery::Room> RoomForRanks::statement() const {
@@ -76,22 +69,28 @@ std::optional<std::uint32_t> RoomForRanks::ranks_max(
   return own.ranks + std::max<std::int64_t>(room, 0) * lost.ranks / lost.bytes;
 }
 
-void RoomForRanks::set_keeps_one_copy_in_memory(bool keeps) {
+std::size_t RoomForRanks::live_count() const {
   std::size_t live = 0;
   for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index)
     live += context_.node.is_evicted(node_at(index)) ? 0 : 1;
-  one_copy_node_count_ = keeps ? std::optional(live) : std::nullopt;
+  return live;
+}
+
+void RoomForRanks::set_keeps_one_copy_in_memory(bool keeps) {
+  one_copy_node_count_ = keeps ? std::optional(live_count()) : std::nullopt;
 }
 
 // Fewer nodes need more room for the parity of the next checkpoint. That must not stop a restore.
+// The last node holds no parity at all.
 std::int64_t RoomForRanks::memory_for_ranks() const {
   const std::int64_t limit = store::memory_limit();
   if (!one_copy_node_count_) return limit;
   const AgentSettings& settings = context_.settings;
+  const std::size_t node_count = live_count() == 1 ? 1 : *one_copy_node_count_;
   constexpr std::uint64_t sample = 1 << 30;
-  const double states = static_cast<double>(checkpoints::room_for_one_copy(
-                            {sample, 0, sample}, *one_copy_node_count_, {})) /
-                        sample;
+  const double states =
+      static_cast<double>(checkpoints::room_for_one_copy({sample, 0, sample}, node_count, {})) /
+      sample;
   const double allowed =
       static_cast<double>(settings.checkpoint_room.memory_max) * settings.nodes_per_mpiexec;
   return static_cast<std::int64_t>(
@@ -119,7 +118,7 @@ void RoomForRanks::stop_waiting() {
 
 // The newest checkpoint goes to disk before the job ends (last_flush.hpp).
 void RoomForRanks::check_wait() {
-  if (Clock::now() < waiting_until_ && !demands_.is_stopping()) return timer_.start(check_interval);
+  if (Clock::now() < waiting_until_ && !is_stopping_()) return timer_.start(check_interval);
   const bool is_saved = has_checkpoint_folder(context_.settings);
   waiting_attempt_->attribution().stop(
       {static_cast<std::uint8_t>(is_saved ? saved_status : 1),

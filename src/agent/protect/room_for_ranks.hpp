@@ -1,16 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 
 #include "agent/job/attempt.hpp"
-#include "agent/protect/demands.hpp"
+#include "agent/machines.hpp"
 
 namespace tocsin::agent {
-
-// The nodes that one mpiexec runs share a machine. Empty if that is so of all nodes, or of none.
-[[nodiscard]] protocol::SharedMachines shared_machines(const AgentSettings& settings);
 
 // Keeps a rollback from giving this machine more ranks than fit in its memory. The OOM killer would
 // end them, and they would then move on to overfill the next host.
@@ -19,11 +17,15 @@ namespace tocsin::agent {
 // the job waits for one to join, and stops after --outage-timeout.
 class RoomForRanks {
  public:
-  RoomForRanks(const AgentContext& context, const Demands& demands);
+  RoomForRanks(const AgentContext& context, std::function<bool()> is_stopping);
 
   // The ranks have run in `placement`. `bytes_of_host` is the size of each host's images, if known.
   void on_measured(const protocol::Placement& placement,
                    const std::map<NodeId, std::uint64_t>& bytes_of_host);
+  // Where the ranks have last run. It has none until they first have, in this host's time.
+  [[nodiscard]] const protocol::Placement& placement() const { return placement_; }
+  // What that host would save in `placement`, as far as the sizes are known.
+  [[nodiscard]] std::uint64_t bytes_on(NodeId host, const protocol::Placement& placement) const;
   // If so, the store cannot give way to more ranks, and needs more room for them itself.
   void set_keeps_one_copy_in_memory(bool keeps);
   // For this host's vote on a plan. Empty if it has nothing to say.
@@ -38,11 +40,12 @@ class RoomForRanks {
   // Sizes that are unknown set no limit.
   [[nodiscard]] std::optional<std::uint32_t> ranks_max(
       const protocol::SharedMachines& machines) const;
+  [[nodiscard]] std::size_t live_count() const;
   [[nodiscard]] std::int64_t memory_for_ranks() const;
   void check_wait();
 
   const AgentContext& context_;
-  const Demands& demands_;
+  std::function<bool()> is_stopping_;
   protocol::Placement placement_;
   std::map<NodeId, std::uint64_t> bytes_per_rank_;  // By logical node.
   // How many nodes shared the parity of the newest checkpoint, if that is one copy in memory.

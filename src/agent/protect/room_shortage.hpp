@@ -7,11 +7,13 @@
 
 namespace tocsin::agent {
 
-// A time in which checkpoints are put off, because some host has no room for its images. The job
-// runs on meanwhile. Every host hears of each try in the same vote.
+// A time in which checkpoints are put off, because some host has no room for its images, or
+// none that keeps them. The job runs on meanwhile. Every host hears of each try.
 class RoomShortage {
  public:
-  explicit RoomShortage(const AgentContext& context) : context_(context) {}
+  // `awaited` completes "Node 0 has waited 10 s for ...".
+  RoomShortage(const AgentContext& context, std::string awaited)
+      : context_(context), awaited_(std::move(awaited)) {}
 
   // `refusal` is empty if every host has found room.
   void on_try(std::string refusal) {
@@ -20,16 +22,19 @@ class RoomShortage {
     if (!is_new) return;
     since_ = Clock::now();
     if (context_.first_live_node() == context_.settings.self)
-      wait_ = context_.waits.add(WaitKind::disk, "room for a checkpoint: " + refusal_);
+      wait_ = context_.waits.add(WaitKind::disk, awaited_ + ": " + refusal_);
   }
 
   [[nodiscard]] bool has_lasted(Duration time) const {
     return !refusal_.empty() && Clock::now() - since_ >= time;
   }
+  // Only while there is a refusal.
+  [[nodiscard]] Duration length() const { return Clock::now() - since_; }
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
 
  private:
   const AgentContext& context_;
+  std::string awaited_;
   std::string refusal_;
   Instant since_;
   WaitRegistry::Registration wait_;

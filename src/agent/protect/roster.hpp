@@ -38,12 +38,14 @@ struct Roster {
   [[nodiscard]] std::uint32_t carried_shard_of(NodeId node) const {
     return notes_shard_of(node) - static_cast<std::uint32_t>(nodes.size());
   }
-  // The shards with the notes of the logical nodes that run on `host`.
-  [[nodiscard]] std::vector<std::uint32_t> notes_shards_on(
-      NodeId host, const protocol::Placement& placement) const {
+  // Of a version with that many shards: those with the notes of the nodes that run on `host`.
+  [[nodiscard]] static std::vector<std::uint32_t> notes_shards_on(
+      NodeId host, const protocol::Placement& placement, std::uint32_t shard_count) {
     std::vector<std::uint32_t> shards;
-    for (const NodeId node : nodes) {
-      if (placement.host_of(node) == host) shards.push_back(notes_shard_of(node));
+    auto shard = static_cast<std::uint32_t>(shard_count - placement.blocks().size());
+    for (const protocol::Placement::Block& block : placement.blocks()) {
+      if (block.host == host) shards.push_back(shard);
+      ++shard;
     }
     return shards;
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/job/attempt.hpp"
-#include "agent/protect/arrival_checks.hpp"
+#include "agent/protect/carry_limit.hpp"
 #include "agent/protect/checkpoint_channels.hpp"
 #include "agent/protect/demands.hpp"
 #include "agent/protect/file_rollback.hpp"
@@ -18,8 +18,8 @@ struct ProtectServices {
   const Demands& demands;
   ImageStore& store;
   FileRollback& files;
-  ArrivalChecks& arrivals;
   ImageSizes& sizes;
+  CarryLimit& carry_limit;
   std::uint32_t& first_nodes_per_mpiexec;  // As in the Roster, from which a restore sets it.
 };
 

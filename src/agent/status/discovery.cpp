@@ -66,6 +66,10 @@ DiscoveryServer::DiscoveryServer(EventLoop& loop, const AgentSettings& settings)
   socket_ = IoWatcher(loop, std::move(socket), EPOLLIN, [this](std::uint32_t) { serve(); });
 }
 
+void DiscoveryServer::set_nodes(const AgentSettings& settings) {
+  discovery_info_ = wire::encode(make_discovery_info(settings));
+}
+
 void DiscoveryServer::serve() {
   for (int taken = 0; taken < queue_length; ++taken) {
     const Descriptor caller(
@@ -84,9 +88,9 @@ std::map<std::string, std::set<std::string>> find_discovery_sockets(const std::s
   std::map<std::string, std::set<std::string>> by_job;
   std::map<std::string, std::set<std::string>> in_allocation;
   for (const std::string& name : abstract_sockets_named(name_prefix())) {
-    const std::string job = name.substr(0, name.rfind('.'));
-    if (name.starts_with(name_prefix() + id)) by_job[job].insert(name);
-    if (name.ends_with(slurm_suffix(id)) && !id.empty()) in_allocation[job].insert(name);
+    const bool is_in_allocation = !id.empty() && name.ends_with(slurm_suffix(id));
+    if ((is_in_allocation || name.starts_with(name_prefix() + id)) && find_own_listener(name))
+      (is_in_allocation ? in_allocation : by_job)[name.substr(0, name.rfind('.'))].insert(name);
   }
   return in_allocation.empty() ? by_job : in_allocation;
 }

@@ -15,7 +15,7 @@
 
 namespace tocsin::agent::status {
 
-inline constexpr std::size_t contact_nodes_max = 16;
+inline constexpr std::size_t contact_nodes_max = 128;
 
 struct DiscoveryInfo {
   Bytes key;                                // The status key.
@@ -30,6 +30,8 @@ struct DiscoveryInfo {
 class DiscoveryServer {
  public:
   DiscoveryServer(EventLoop& loop, const AgentSettings& settings);
+
+  void set_nodes(const AgentSettings& settings);
 
  private:
   void serve();

@@ -129,6 +129,7 @@ struct Command {
 // If all is empty, the command is to ask again.
 struct CommandResult {
   static constexpr const char* has_left = "The node has left.";  // The outcome of a drain.
+  static constexpr const char* has_stopped = "The job has stopped.";
 
   std::string failure;
   std::string outcome;                  // For the user, once it has succeeded.

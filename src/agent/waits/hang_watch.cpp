@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/children/process_table.hpp"
 #include "agent/job/wording.hpp"
 #include "agent/waits/progress_monitor.hpp"
 
@@ -30,12 +31,22 @@ void HangWatch::check() {
   timer_.start(*context_.settings.hang_timeout / checks_per_timeout);
   if (is_parked_) return;
   const OperationCounts before = std::exchange(counts_, count_operations(processes_));
+  for (const Process& process : processes_.processes() | std::views::values) {
+    if (counts_.contains(process.id()) && process.slot().is_outside_mpi)
+      counts_.erase(process.id());
+  }
   // A rank may take long to reach MPI_Init, and nothing is asked of it once MPI_Finalize returns.
   const bool is_exempt =
       processes_.is_released() || is_runtime_waiting(context_, processes_) ||
       std::ranges::any_of(processes_.processes() | std::views::values, &Process::is_starting);
-  idle_checks_ =
-      is_exempt || counts_ != before ? 0 : std::min(idle_checks_ + 1, checks_per_timeout);
+  // A stopped rank has --stall-timeout instead.
+  const auto is_stopped = [this](const Process& process) {
+    return stop_signature(process.pid(), context_.watcher).has_value();
+  };
+  const bool is_idle =
+      !is_exempt && counts_ == before &&
+      std::ranges::none_of(processes_.processes() | std::views::values, is_stopped);
+  idle_checks_ = is_idle ? std::min(idle_checks_ + 1, checks_per_timeout) : 0;
 
   State state = State::running;
   if (idle_checks_ == checks_per_timeout) state = counts_.empty() ? State::empty : State::stuck;

@@ -9,6 +9,7 @@
 
 #include "agent/limits.hpp"
 #include "base/error.hpp"
+#include "launch/checkpoint_folder.hpp"
 #include "launch/checks/checkpoint_room.hpp"
 #include "launch/checks/kernel_features.hpp"
 #include "launch/checks/protection.hpp"
@@ -119,7 +120,10 @@ CheckResult check_kernel(std::string_view name, std::size_t wanted, std::string_
 std::string check_writable(const std::string& path, std::string_view flag) {
   std::filesystem::path existing = std::filesystem::absolute(path);
   while (::access(existing.c_str(), F_OK) < 0 && errno == ENOENT) existing = existing.parent_path();
-  if (::access(existing.c_str(), W_OK) == 0) return path + " can be written";
+  const bool must_be_folder = flag.ends_with("-dir") || existing != std::filesystem::absolute(path);
+  std::error_code ignored;
+  if (::access(existing.c_str(), W_OK) == 0 && is_directory(existing, ignored) == must_be_folder)
+    return path + " can be written";
   throw Error(fmt::format("{} cannot be written\n  Choose another {}.", path, flag));
 }
 
@@ -157,6 +161,12 @@ std::vector<CheckResult> run_host_checks(const RunOptions& options) {
   for (const auto& [path, flag] : {std::pair(options.job.events_path, "--events"),
                                    std::pair(options.output_folder, "--output-dir")}) {
     if (!path.empty()) results.push_back(run_check(std::bind_front(check_writable, path, flag)));
+  }
+  if (has_checkpoint_folder(options.job)) {
+    results.push_back(run_check([&] {
+      check_owner_of_checkpoint_folder(options.job.protect->folder);
+      return check_writable(options.job.protect->folder, "--checkpoint-dir");
+    }));
   }
   if (options.job.command.empty()) return results;
   results.push_back(run_check([&] {

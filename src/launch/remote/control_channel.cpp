@@ -22,6 +22,8 @@ void ControlChannel::on_message(ByteView message) {
   silence_.start(silence_max);
   // A message that cannot be decoded comes from another version, and ends the start-up.
   LauncherMessage next = wire::decode<LauncherMessage>(message).value_or(Stop{});
+  if (const auto* left = std::get_if<TimeLeft>(&next)) return allocation_end_->set(left->end());
+  if (const auto* go = std::get_if<Go>(&next)) allocation_end_->set(go->time_left.end());
   if (!std::holds_alternative<LauncherHeartbeat>(next)) queue_.push_back(std::move(next));
 }
 

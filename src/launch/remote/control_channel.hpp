@@ -35,6 +35,10 @@ class ControlChannel {
   }
   // The launcher is gone, or has not been heard for so long that nothing should wait for it.
   [[nodiscard]] bool is_launcher_gone() const { return has_ended() || !silence_.running(); }
+  // As the launcher has last given it.
+  [[nodiscard]] std::shared_ptr<const agent::AllocationEnd> allocation_end() const {
+    return allocation_end_;
+  }
 
  private:
   void on_message(ByteView message);
@@ -42,6 +46,7 @@ class ControlChannel {
   EventLoop& loop_;
   HostIndex host_ = 0;
   Timer silence_;
+  std::shared_ptr<agent::AllocationEnd> allocation_end_ = std::make_shared<agent::AllocationEnd>();
   std::deque<LauncherMessage> queue_;
   LineFrameReader reader_;
   PipeReader from_launcher_;

@@ -17,24 +17,37 @@
 #include "launch/remote/late_hosts.hpp"
 #include "launch/remote/launcher_input.hpp"
 #include "launch/remote/preflight.hpp"
+#include "launch/remote/time_limit_watch.hpp"
 #include "launch/run.hpp"
 
 namespace tocsin::launch {
 namespace {
 
 constexpr std::size_t problems_shown_max = 3;
+constexpr std::size_t contact_hosts_max = 16;
+// A job of recovery.h that has been told to stop prints little while it writes its last version.
+constexpr Duration last_flush_silence_max = 30s;
 
 // The settings that `tocsin status` needs to find the job from the launcher's machine, which may
 // not be one of its nodes.
 agent::AgentSettings contact_nodes_of(const ProxySet& proxies, const JobSpec& job_spec) {
   agent::AgentSettings job{.job = job_spec.job, .key = job_spec.key};
   const std::vector<ProxySet::Host>& hosts = proxies.hosts();
-  const std::size_t stride = hosts.size() / agent::status::contact_nodes_max + 1;
-  for (std::size_t host = 0; host < hosts.size(); host += stride) {
+  std::vector<HostIndex> live;
+  for (HostIndex host = 0; host < hosts.size(); ++host) {
+    if (hosts[host].ready && !hosts[host].exit) live.push_back(host);
+  }
+  const std::size_t stride = live.size() / contact_hosts_max + 1;
+  for (std::size_t step = 0; step < live.size(); step += stride) {
+    const HostIndex host = live[step];
     const ListenAddress first = hosts[host].ready.value().nodes.at(0);
     const std::string& name = first.address.empty() ? hosts[host].name : first.address;
     try {
-      job.nodes.push_back(locate_nodes({name}, 1, first.port).front());
+      agent::NodeAddress node = locate_nodes({name}, 1, first.port).front();
+      for (const ListenAddress& each : hosts[host].nodes) {
+        node.address.set_port(each.port);
+        job.nodes.push_back(node);
+      }
     } catch (const Error&) {
       // Only ssh or Slurm knows it by that name.
     }
@@ -111,7 +124,8 @@ bool has_ended(const ProxySet& proxies, const RunOptions& options) {
 // Once the job has ended or was told to stop, this gives up when no host has sent anything for
 // longer than a pause. A host whose last output may only be held up is given the outage timeout,
 // since after a cut TCP takes as long again to resend.
-void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& options) {
+void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& options,
+                  const std::function<void()>& on_host_gone) {
   const agent::AgentSettings& job = options.job;
   const Duration silence_max = job.pause_tolerance + 2s;
   bool has_named_wait = false;
@@ -124,11 +138,15 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
   bool input_ended = false;
   bool is_ending = false;
   std::optional<Instant> stopped;
+  bool is_saving = false;
+  std::size_t exit_count = 0;
   while (!proxies.is_gone() || proxies.is_printing()) {
     proxies.run_once();
     if (proxies.outcome() && proxies.outcome()->job_is_over && !std::exchange(is_ending, true))
       dismiss_hosts_without_seats(proxies, options);
     if (!is_ending && !stopped) late_hosts.advance();
+    if (!is_ending && std::exchange(exit_count, proxies.exit_count()) != proxies.exit_count())
+      on_host_gone();
     if (proxies.signal()) end_of_input.on_stop_signal();
     if (input.has_ended() && end_of_input.is_certain(Clock::now()) &&
         !std::exchange(input_ended, true)) {
@@ -148,13 +166,13 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
     }
     if (proxies.signal() && !stopped) {
       stopped = Clock::now();
-      if (proxies.signal() == SIGTERM)
-        proxies.print_message("got SIGTERM, and is sending SIGINT to every host");
-      proxies.send(Stop{});
+      is_saving = proxies.signal() != SIGINT && !job.protect;
+      proxies.send(Stop{.saves = is_saving});
     }
     const Duration silence =
         Clock::now() - std::max(proxies.last_heard(), stopped.value_or(Instant{}));
     if (silence <= silence_max) continue;
+    if (is_saving && !proxies.outcome() && silence <= last_flush_silence_max) continue;
     if (stopped) return;
     if (!has_ended(proxies, options)) continue;
     std::vector<HostIndex> awaited = unreported_hosts(proxies, options);
@@ -202,8 +220,12 @@ std::vector<HostIndex> hosts_lost_from_allocation(const RunOptions& options) {
   return lost;
 }
 
+bool stops_before_time_limit(const RunOptions& options) {
+  return options.through_slurm && has_checkpoint_folder(options.job);
+}
+
 std::optional<Instant> end_of_allocation(const RunOptions& options) {
-  if (!options.through_slurm || !has_checkpoint_folder(options.job)) return std::nullopt;
+  if (!stops_before_time_limit(options)) return std::nullopt;
   try {
     if (const auto seconds = seconds_left_in_allocation()) return Clock::now() + *seconds * 1s;
   } catch (const Error& error) {
@@ -232,20 +254,32 @@ int pass_on_loss_of_output(int status, bool is_lost, ProxySet& proxies, const Ru
   return EXIT_FAILURE;
 }
 
+// Leaves `job_spec` as a host that joins later is to get it.
+Preflight make_hosts_ready(ProxySet& proxies, RunOptions& options, JobSpec& job_spec) {
+  if (std::exchange(job_spec.asks_for_recorded_run, false)) {
+    Preflight result = take_blocks_from_hosts(proxies, options);
+    if (proxies.signal() || !result.problems.empty()) return result;
+    job_spec.layout = layout_of(options);
+  }
+  return run_preflight(proxies, options, PreflightMode::launch);
+}
+
 // Every host is ready.
 int run_to_end(ProxySet& proxies, const RunOptions& options, Words words, const JobSpec& job_spec,
                std::optional<Instant> time_limit) {
   if (const auto warning = compare_processors(proxies, options)) proxies.print_message(*warning);
 
-  const agent::status::DiscoveryServer discovery(proxies.loop(),
-                                                 contact_nodes_of(proxies, job_spec));
-  const auto make_go = [time_limit] {
-    if (!time_limit) return Go{};
-    return Go{static_cast<std::uint32_t>(std::max(*time_limit - Clock::now(), Duration()) / 1s)};
+  agent::status::DiscoveryServer discovery(proxies.loop(), contact_nodes_of(proxies, job_spec));
+  TimeLimitWatch watch(proxies, time_limit);
+  if (stops_before_time_limit(options)) watch.plan_question();
+  const auto renew_contacts = [&] { discovery.set_nodes(contact_nodes_of(proxies, job_spec)); };
+  const auto on_joining = [&] {
+    renew_contacts();
+    return Go{watch.time_left()};
   };
-  LateHosts late_hosts(proxies, options, words, job_spec, make_go);
-  proxies.send(make_go());
-  wait_for_job(proxies, late_hosts, options);
+  LateHosts late_hosts(proxies, options, words, job_spec, on_joining);
+  proxies.send(Go{watch.time_left()});
+  wait_for_job(proxies, late_hosts, options, renew_contacts);
   agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
   bool is_output_lost = false;
   if (!outcome.job_is_over) {
@@ -288,9 +322,12 @@ int launch_job(RunOptions options, Words words) {
       ::sigprocmask(SIG_SETMASK, &first_mask, nullptr);
       compare_with_recorded_input(options, hosts_input);
     }
-    const JobSpec job_spec = make_job_spec(options);
+    JobSpec job_spec = make_job_spec(options);
+    job_spec.asks_for_recorded_run = has_checkpoint_folder(options.job) &&
+                                     options.may_resume_elsewhere &&
+                                     describe_recorded_run(options).empty();
     ProxySet proxies(plan_launch_commands(options, words), job_spec);
-    auto [problems, unreachable] = run_preflight(proxies, options, PreflightMode::launch);
+    auto [problems, unreachable] = make_hosts_ready(proxies, options, job_spec);
     if (!proxies.signal() && problems.empty()) {
       hosts_input = longest_recorded_input(proxies);
       if (!options.input_comparison.is_due(hosts_input))

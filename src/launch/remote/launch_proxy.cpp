@@ -1,6 +1,8 @@
 #include "launch/remote/launch_proxy.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -28,6 +30,11 @@ RunOptions adopt_options(const JobSpec& job_spec, Words words) {
     if (equals == std::string::npos) continue;
     ::setenv(variable.substr(0, equals).c_str(), &variable[equals + 1], 1);
   }
+  ::umask(job_spec.umask);
+  rlimit stack{};
+  ::getrlimit(RLIMIT_STACK, &stack);
+  stack.rlim_cur = std::clamp<rlim_t>(job_spec.stack_limit, stack.rlim_cur, stack.rlim_max);
+  ::setrlimit(RLIMIT_STACK, &stack);
   return parse_run_options("tocsin run", words,
                            {.layout = job_spec.layout, .needs_program = !job_spec.is_check_only});
 }
@@ -40,6 +47,7 @@ class LaunchProxy {
         options_(adopt_options(job_spec, words)),
         first_(std::size_t{control.host()} * options_.local_nodes),
         start_(job_spec.late_start.value_or(LateStart{options_.hosts})) {
+    options_.is_launched = true;
     options_.joins = job_spec.late_start.has_value();
     options_.job.job = job_spec.job;
     options_.job.key = job_spec.key;
@@ -48,6 +56,8 @@ class LaunchProxy {
     if (!options_.job.protect) return;
     options_.job.protect->folder = job_spec.checkpoint_folder;
     options_.inherited = job_spec.inherited;
+    if (job_spec.layout.through_slurm)
+      options_.job.protect->allocation_end = control.allocation_end();
   }
 
   void confirm_finish(const std::vector<std::string>& finished_runs) {
@@ -55,7 +65,14 @@ class LaunchProxy {
     control_.send(Ready{});
   }
 
-  // False if the launcher cancels the job.
+  // These two return false if the launcher cancels the job.
+  bool agree_on_blocks() {
+    control_.send(RecordedRun{describe_recorded_run(options_)});
+    const std::optional<RecordedRun> run = control_.await<RecordedRun>(options_.start_timeout);
+    if (run) take_blocks_from(run->description, options_.job);
+    return run.has_value();
+  }
+
   bool make_ready(bool is_check_only) {
     Ready ready{.nodes = open_ports(), .processor = image::this_processor()};
     if (is_check_only) {
@@ -76,10 +93,7 @@ class LaunchProxy {
     locate(*table);
     if (!is_check_only) shares_ = plan_cores(options_, first_);
     control_.send(try_others(check, *table));
-    const std::optional<Go> go = control_.await<Go>(options_.start_timeout);
-    if (go && go->seconds_left && options_.job.protect)
-      options_.job.protect->time_limit = *go->seconds_left * 1s;
-    return go.has_value();
+    return control_.await<Go>(options_.start_timeout).has_value();
   }
 
   int run() {
@@ -185,7 +199,8 @@ int run_launch_proxy(std::string_view index, Words words) {
     LaunchProxy proxy(loop, control, *job_spec, unescape_words(words));
     if (job_spec->finished_runs) {
       proxy.confirm_finish(*job_spec->finished_runs);
-    } else if (proxy.make_ready(job_spec->is_check_only)) {
+    } else if ((!job_spec->asks_for_recorded_run || proxy.agree_on_blocks()) &&
+               proxy.make_ready(job_spec->is_check_only)) {
       status = proxy.run();
     }
   } catch (const std::exception& error) {

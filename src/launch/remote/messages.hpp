@@ -3,6 +3,8 @@
 //   launcher   JobSpec       AddressTable         Go  LauncherHeartbeat, StdinData, Stop ...
 //   proxy              Ready              Checked     OutputData, StdinAck ...  Ended
 //
+// If the JobSpec asks for it, a RecordedRun goes each way before Ready.
+//
 // No rank starts until every host is ready and has reached its neighbors, so a failed launch has
 // nothing to undo. After Go, the job does not need the launcher.
 #pragma once
@@ -14,6 +16,7 @@
 #include <vector>
 
 #include "agent/agent.hpp"
+#include "agent/allocation_end.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/checks/check_result.hpp"
 #include "launch/layout.hpp"
@@ -55,12 +58,25 @@ struct JobSpec {
   // whether its own agrees.
   std::optional<std::vector<std::string>> finished_runs;
   std::optional<LateStart> late_start;
+  // The launcher's, which a login would not pass on.
+  std::uint32_t umask = 0;
+  std::uint64_t stack_limit = 0;
+  bool asks_for_recorded_run = false;
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.layout, self.folder, self.environment,
                     self.checkpoint_folder, self.inherited, self.is_check_only, self.finished_runs,
-                    self.late_start);
+                    self.late_start, self.umask, self.stack_limit, self.asks_for_recorded_run);
   }
+};
+
+// A resumed run keeps its blocks of ranks. With a checkpoint folder on each host, neither the
+// launcher nor a new host has a record of those. So each host tells what its folder says, and gets
+// the first answer of any, before it makes a record of its own.
+struct RecordedRun {
+  std::string description;  // See `describe_recorded_run`.
+
+  static auto fields(auto& self) { return std::tie(self.description); }
 };
 
 struct AddressTable {
@@ -70,9 +86,19 @@ struct AddressTable {
   static auto fields(auto& self) { return std::tie(self.nodes, self.hosts_to_try); }
 };
 
+// What is left of the allocation. It is sent by itself when the site has changed the limit.
+struct TimeLeft {
+  std::optional<std::uint32_t> seconds;  // Empty if no limit is known.
+
+  [[nodiscard]] Instant end() const {
+    return seconds ? Clock::now() + *seconds * 1s : agent::AllocationEnd::never;
+  }
+  static auto fields(auto& self) { return std::tie(self.seconds); }
+};
+
 struct Go {
-  std::optional<std::uint32_t> seconds_left;  // Of the allocation.
-  static auto fields(auto& self) { return std::tie(self.seconds_left); }
+  TimeLeft time_left;
+  static auto fields(auto& self) { return std::tie(self.time_left); }
 };
 
 struct LauncherHeartbeat {};  // Lets a proxy tell a slow launcher from a dead one.
@@ -100,8 +126,8 @@ struct FlushAck {
   static auto fields(auto& self) { return std::tie(self.number, self.reply); }
 };
 
-using LauncherMessage =
-    std::variant<JobSpec, AddressTable, Go, LauncherHeartbeat, Stop, StdinData, Released, FlushAck>;
+using LauncherMessage = std::variant<JobSpec, AddressTable, Go, LauncherHeartbeat, Stop, StdinData,
+                                     Released, FlushAck, RecordedRun, TimeLeft>;
 
 struct Ready {
   std::vector<ListenAddress> nodes;
@@ -162,6 +188,7 @@ struct Ended {
   static auto fields(auto& self) { return std::tie(self.outcome, self.has_dropped_output); }
 };
 
-using ProxyMessage = std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended, Flush>;
+using ProxyMessage =
+    std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended, Flush, RecordedRun>;
 
 }  // namespace tocsin::launch

@@ -130,6 +130,19 @@ std::vector<std::string> explain_blocked_ports(const ProxySet& proxies,
 
 }  // namespace
 
+Preflight take_blocks_from_hosts(ProxySet& proxies, RunOptions& options) {
+  const auto has_told = [](const Host& host) { return host.recorded_run.has_value(); };
+  Preflight result = sum_up(proxies, await(proxies, has_told, options, PreflightMode::launch));
+  if (proxies.signal() || !result.problems.empty()) return result;
+  RecordedRun first;
+  for (const Host& host : proxies.hosts()) {
+    if (first.description.empty()) first = host.recorded_run.value();
+  }
+  take_blocks_from(first.description, options.job);
+  proxies.send(first);
+  return result;
+}
+
 Preflight run_preflight(ProxySet& proxies, const RunOptions& options, PreflightMode mode) {
   const bool launching = mode == PreflightMode::launch;
   const auto is_ready = [](const Host& host) { return host.ready.has_value(); };

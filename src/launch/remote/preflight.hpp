@@ -19,6 +19,9 @@ struct Preflight {
   std::vector<HostIndex> unreachable;  // The hosts whose login has failed, or that did not answer.
 };
 
+// Exchanges the RecordedRun messages, and gives `options` the blocks of ranks that they name.
+[[nodiscard]] Preflight take_blocks_from_hosts(ProxySet& proxies, RunOptions& options);
+
 // Has every host prepare itself and then try to reach other hosts. A signal ends the checks early.
 [[nodiscard]] Preflight run_preflight(ProxySet& proxies, const RunOptions& options,
                                       PreflightMode mode);

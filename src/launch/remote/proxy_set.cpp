@@ -1,6 +1,8 @@
 #include "launch/remote/proxy_set.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -28,6 +30,10 @@ JobSpec make_job_spec(const RunOptions& options) {
   agent::AgentSettings identity;
   if (!options.key_path.empty()) identity.key = read_key_file(options.key_path);
   generate_identity(identity);
+  const mode_t mask = ::umask(S_IRWXG | S_IRWXO);
+  ::umask(mask);
+  rlimit stack{};
+  ::getrlimit(RLIMIT_STACK, &stack);
   return {.version = version_line(),
           .job = identity.job,
           .key = identity.key,
@@ -35,7 +41,9 @@ JobSpec make_job_spec(const RunOptions& options) {
           .folder = working_folder(),
           .environment = variables_to_send(options),
           .checkpoint_folder = options.job.protect ? options.job.protect->folder : "",
-          .inherited = options.inherited};
+          .inherited = options.inherited,
+          .umask = mask,
+          .stack_limit = stack.rlim_cur};
 }
 
 ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& job_spec)
@@ -68,8 +76,8 @@ void ProxySet::run_once() {
 
 void ProxySet::start_logins() {
   if (commands_.empty()) return;
-  const auto answered = static_cast<std::size_t>(
-      std::ranges::count_if(hosts_, [](const Host& host) { return host.ready || host.problem; }));
+  const auto answered = static_cast<std::size_t>(std::ranges::count_if(
+      hosts_, [](const Host& host) { return host.recorded_run || host.ready || host.problem; }));
   for (; !commands_.empty() && processes_.size() < answered + logins_at_once;
        commands_.pop_front()) {
     other_output_.emplace_back();
@@ -203,6 +211,7 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
                      print_message(fmt::format("on {}, {}", host.name, refusal.reason));
                    host.problem = std::move(refusal.reason);
                  },
+                 [&](RecordedRun& run) { host.recorded_run = std::move(run); },
                  [&](Checked& checked) { host.checked = std::move(checked); },
                  [&](const OutputData& output) { on_output(index, output); },
                  [&](Flush flush) { waiting_flushes_[index] = flush; },
@@ -212,6 +221,7 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
                  },
                  [&](const Ended& ended) {
                    host.exit = ended.outcome;
+                   ++exit_count_;
                    host.has_dropped_output = ended.has_dropped_output;
                    if (!outcome_ || ended.outcome.knows_more_than(*outcome_))
                      outcome_ = ended.outcome;

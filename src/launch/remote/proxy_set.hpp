@@ -25,6 +25,7 @@ class ProxySet {
 
   struct Host {
     std::string name;
+    std::optional<RecordedRun> recorded_run;
     std::optional<Ready> ready;
     std::optional<Checked> checked;
     std::optional<std::string> problem;   // Why it cannot take part.
@@ -66,6 +67,8 @@ class ProxySet {
   [[nodiscard]] const std::vector<Host>& hosts() const { return hosts_; }
   // The exit of the node that knew most of the job's end.
   [[nodiscard]] const std::optional<agent::NodeExit>& outcome() const { return outcome_; }
+  // How often a host has reported its exit.
+  [[nodiscard]] std::size_t exit_count() const { return exit_count_; }
   // The first signal received. SIGPIPE means that the reader of the launcher's output has exited.
   [[nodiscard]] std::optional<int> signal() const { return signal_; }
   void forget_signal() { signal_.reset(); }
@@ -125,6 +128,7 @@ class ProxySet {
   std::uint64_t input_size_ = 0;
   InputLog input_log_;
   std::optional<agent::NodeExit> outcome_;
+  std::size_t exit_count_ = 0;
   std::optional<int> signal_;
   Instant last_heard_ = Clock::now();
 };

@@ -31,6 +31,10 @@ class SharedAgentState {
   void set_held(bool is_held) { header_->is_held = is_held; }
   [[nodiscard]] bool is_held() const { return header_->is_held; }
 
+  // See Resources::note_saving.
+  void note_saving() { header_->last_saving = Clock::now(); }
+  [[nodiscard]] Instant last_saving() const { return header_->last_saving; }
+
   // The agent's exit status carries less information, and may be delayed by a slow reader of its
   // output.
   void write_outcome(const agent::NodeExit& outcome);
@@ -39,6 +43,7 @@ class SharedAgentState {
  private:
   struct Header {
     std::atomic<Instant> lease = Instant::max();
+    std::atomic<Instant> last_saving;
     std::atomic<bool> is_held;
     std::atomic<std::size_t> outcome_size;
     std::atomic<std::size_t> current_page;

@@ -141,6 +141,7 @@ class Supervisor {
       if (state.is_held() && ::getppid() == supervisor) ::kill(supervisor, SIGCONT);
     };
     own.resources.publish_lease = publish_lease;
+    own.resources.note_saving = std::bind_front(&SharedAgentState::note_saving, &own.shared_state);
     agent::OutputForwarder output;
     output.flush_through(std::move(next_flush_));
     const agent::NodeExit outcome = run_node_(own.index, std::move(own.resources), output);
@@ -155,7 +156,7 @@ class Supervisor {
   void supervise(agent::OutputForwarder& output) {
     EventLoop loop;
     // After a signal, every agent must exit by this deadline, even one that only has output left.
-    Timer deadline(loop, [] {});
+    Timer deadline(loop, [&] { extend_for_saving(deadline); });
     const IoWatcher signals = agent::watch_signals(loop, [&](int number) {
       if (number == SIGCHLD) return reap(output);
       const bool saves = number == SIGTERM
@@ -167,7 +168,9 @@ class Supervisor {
       }
       for (const auto& [pid, child] : agents_) ::kill(pid, number);
     });
-    Timer straggler_timer(loop, [this] { kill_stragglers(); });
+    Timer straggler_timer(loop, [&] {
+      if (!extend_for_saving(straggler_timer)) kill_stragglers();
+    });
     bool all_are_stuck = false;
     Timer stuck_check(loop, [&] { all_are_stuck = are_all_stuck_in_exit(); });
     std::list<LeaveProxyRunner> leave_proxies;
@@ -187,6 +190,16 @@ class Supervisor {
                                               !(pending_leaves_.empty() && leave_proxies.empty());
       if ((agents_.empty() || all_are_stuck) && !must_notify_other_machines) return;
     }
+  }
+
+  // The time that an agent has to exit counts from the end of its last flush.
+  bool extend_for_saving(Timer& timer) const {
+    Instant last;
+    for (const SupervisedAgent& child : children_)
+      last = std::max(last, child.shared_state.last_saving());
+    const Instant end = last + job_.pause_tolerance + 2s;
+    if (Clock::now() < end) timer.start(end);
+    return timer.running();
   }
 
   // A reader or a disk may block forever. False if a signal ended the wait.

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "launch/files.hpp"
 #include "launch/library_variables.hpp"
 #include "launch/messages.hpp"
 #include "launch/options.hpp"
@@ -52,6 +53,16 @@ bool is_safe_to_run_in(const fs::path& runtime, const RuntimeLabel& label) {
   return label.release != "0.3.0" || !is_misread_by_linker(fs::canonical(runtime, ignored));
 }
 
+// Release 0.3.0 now and then recorded one of its own libraries as an input of the run, and would
+// refuse the run because the upgrade has replaced that.
+std::vector<std::string> vouching_for_libraries(std::vector<std::string> words,
+                                                const fs::path& copy, const RuntimeLabel& label) {
+  if (label.release != "0.3.0" || label.installation.empty()) return words;
+  for (const fs::path& file : files_of_runtime(copy))
+    words.insert(words.begin(), {"--same-files", label.installation / file});
+  return words;
+}
+
 // Returns only if that fails, with the reason.
 std::string execute(const fs::path& runtime, const std::vector<std::string>& words) {
   std::error_code ignored;
@@ -59,6 +70,7 @@ std::string execute(const fs::path& runtime, const std::vector<std::string>& wor
       stderr, "{}",
       as_message("this run was begun by another build of Tocsin, and goes on under that one, in " +
                  fs::canonical(runtime, ignored).string()));
+  refill_pipes();
   std::string name = "mpiexec";
   std::vector<char*> arguments{name.data()};
   for (const std::string& word : words) arguments.push_back(const_cast<char*>(word.c_str()));
@@ -70,7 +82,10 @@ std::string execute(const fs::path& runtime, const std::vector<std::string>& wor
 }  // namespace
 
 void hand_over(const fs::path& folder, RuntimeLabel label, const RunOptions& options, Words words) {
-  if (label.build == RuntimeLabel::own().build) return;
+  const fs::path copy = folder / runtime_copy_name;
+  const bool has_copy = build_of(copy) == label.build;
+  const RuntimeLabel& own = RuntimeLabel::own();
+  if (label.build == own.build && (!has_copy || have_same_sizes(copy, own.installation))) return;
   const std::string& name = options.job.protect->folder;
   std::vector<std::string> command(words.begin(), words.end());
   if (label.build.empty()) {
@@ -84,20 +99,21 @@ void hand_over(const fs::path& folder, RuntimeLabel label, const RunOptions& opt
   }
 
   std::string obstacle;
-  if (const fs::path copy = folder / runtime_copy_name; build_of(copy) == label.build) {
+  if (has_copy) {
     if (!is_trusted(copy, false)) {
       throw Error(
           fmt::format("{0}/{1} must be yours, and writable by nobody else, since it is to be run\n"
                       "  If nobody else can have changed it, run `chmod -R go-w {0}/{1}`.",
                       name, runtime_copy_name));
     }
-    obstacle = is_safe_to_run_in(copy, label)
-                   ? fmt::format("\n  The copy of it in {}/{} cannot be run: {}.", name,
-                                 runtime_copy_name, execute(copy, command))
-                   : "\n  Or move that folder to a path with no `:`, `;` or `$`, and name it so. "
-                     "The copy of that release in it can then find its libraries.";
+    obstacle =
+        is_safe_to_run_in(copy, label)
+            ? fmt::format("\n  The copy of it in {}/{} cannot be run: {}.", name, runtime_copy_name,
+                          execute(copy, vouching_for_libraries(command, copy, label)))
+            : "\n  Or move that folder to a path with no `:`, `;` or `$`, and name it so. "
+              "The copy of that release in it can then find its libraries.";
   }
-  if (is_installed(label))
+  if (label.build != own.build && is_installed(label))
     obstacle += "\n  It is there, but cannot be run: " + execute(label.installation, command) + ".";
   if (!label.has_own_formats()) throw Error(describe_other_release(name, label) + obstacle);
 }

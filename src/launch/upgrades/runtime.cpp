@@ -27,22 +27,6 @@ constexpr std::string_view label_start = "Tocsin checkpoint folder, format ";
 // The copy may take this share of the room that is left on its disk. The checkpoints matter more.
 constexpr std::uint64_t room_divisor = 16;
 
-// Relative to the installation, which may be a prefix such as /usr/local that holds much else.
-std::set<fs::path> files_of_runtime(const fs::path& installation) {
-  std::set<fs::path> files{"bin/tocsin", "bin/mpiexec"};
-  for (const fs::path folder : {"lib", "lib/tocsin", "lib/tocsin/names"}) {
-    std::error_code error;
-    for (fs::directory_iterator entry(installation / folder, error), end; !error && entry != end;
-         entry.increment(error)) {
-      const std::string name = entry->path().filename();
-      const bool is_ours =
-          folder != "lib" || name.starts_with("libmpi") || name.starts_with("libtocsin");
-      if (is_ours && name.find(".so") != name.npos) files.insert(folder / name);
-    }
-  }
-  return files;
-}
-
 Descriptor open_to_read(const fs::path& path) {
   return Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
 }
@@ -112,10 +96,31 @@ bool is_copy_wanted() {
 
 }  // namespace
 
+std::set<fs::path> files_of_runtime(const fs::path& installation) {
+  std::set<fs::path> files{"bin/tocsin", "bin/mpiexec"};
+  for (const fs::path folder : {"lib", "lib/tocsin", "lib/tocsin/names"}) {
+    std::error_code error;
+    for (fs::directory_iterator entry(installation / folder, error), end; !error && entry != end;
+         entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      const bool is_ours =
+          folder != "lib" || name.starts_with("libmpi") || name.starts_with("libtocsin");
+      if (is_ours && name.find(".so") != name.npos) files.insert(folder / name);
+    }
+  }
+  return files;
+}
+
 const RuntimeLabel& RuntimeLabel::own() {
   static const RuntimeLabel label{current_format, TOCSIN_VERSION, build_of(installation_folder()),
                                   installation_folder()};
   return label;
+}
+
+RuntimeLabel RuntimeLabel::of_bare_copy(const fs::path& copy) {
+  const std::string build = build_of(copy);
+  if (build == own().build) return own();
+  return {current_format, "0.3.0", build, own().installation};
 }
 
 RuntimeLabel RuntimeLabel::take_from(std::string& record) {
@@ -147,10 +152,20 @@ std::string build_of(const fs::path& installation) {
   return fmt::format("{:016x}", hash.value());
 }
 
+bool have_same_sizes(const fs::path& one, const fs::path& other) {
+  return std::ranges::all_of(files_of_runtime(one), [&](const fs::path& file) {
+    std::error_code ignored;
+    return file.parent_path() == "bin" ||
+           fs::file_size(one / file, ignored) == fs::file_size(other / file, ignored);
+  });
+}
+
 void keep_runtime_in(const fs::path& folder) {
   const RuntimeLabel& own = RuntimeLabel::own();
+  const fs::path copy = folder / runtime_copy_name;
   std::error_code ignored;
-  if (!is_copy_wanted() || fs::exists(folder / runtime_copy_name, ignored) ||
+  const bool was_there = fs::exists(copy, ignored);
+  if (!is_copy_wanted() || build_of(copy) == own.build ||
       !has_room_for_copy(own.installation, folder)) {
     return;
   }
@@ -159,7 +174,10 @@ void keep_runtime_in(const fs::path& folder) {
   try {
     copy_runtime(own.installation, draft);
     // The installation may have been upgraded meanwhile, and another host may have been quicker.
-    if (build_of(draft) == own.build) fs::rename(draft, folder / runtime_copy_name, ignored);
+    if (build_of(draft) == own.build) {
+      if (was_there) fs::remove_all(copy, ignored);  // What a purge has left of it.
+      fs::rename(draft, copy, ignored);
+    }
   } catch (const std::runtime_error&) {
     // As under a quota. If the disk has failed, the first checkpoint says so.
   }

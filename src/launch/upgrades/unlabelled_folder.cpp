@@ -1,5 +1,7 @@
 #include "launch/upgrades/unlabelled_folder.hpp"
 
+#include <lz4.h>
+
 #include <algorithm>
 #include <array>
 #include <fstream>
@@ -14,17 +16,43 @@ namespace fs = std::filesystem;
 constexpr std::size_t block_size = 4 << 20;
 constexpr std::size_t string_size_max = 128 << 10;  // The kernel's limit for one variable.
 
-// Calls `test` with each C string in the file that begins with `start`, until it returns true.
+// Calls `test` with each C string in `text` that begins with `start`, until it returns true.
+bool any_string_in_text(std::string_view text, std::string_view start, const auto& test) {
+  for (std::size_t at = 0; (at = text.find(start, at)) != text.npos; ++at) {
+    const std::size_t end = text.find('\0', at);
+    if (end != text.npos && test(text.substr(at, end - at))) return true;
+  }
+  return false;
+}
+
+// The same for the compressed shards at the front of a part. That has 8 bytes of format, the size
+// of its index, 8 of checksum, the index, and then LZ4 blocks, each after its length.
+bool any_compressed_string_in(const fs::path& path, std::string_view start, const auto& test) {
+  constexpr int chunk_size = 256 << 10;
+  std::ifstream file(path, std::ios::binary);
+  std::array<std::int64_t, 3> header{};
+  file.read(reinterpret_cast<char*>(header.data()), sizeof header).seekg(header[1], std::ios::cur);
+  std::string block(LZ4_COMPRESSBOUND(chunk_size), '\0');
+  std::string text;
+  for (std::uint32_t length = 0; file.read(reinterpret_cast<char*>(&length), sizeof length) &&
+                                 length <= block.size() && file.read(block.data(), length);) {
+    const std::size_t kept = std::min(text.size(), string_size_max);
+    text.erase(0, text.size() - kept).resize(kept + chunk_size);
+    if (::LZ4_decompress_safe(block.data(), &text[kept], static_cast<int>(length), chunk_size) <= 0)
+      break;
+    if (any_string_in_text(text, start, test)) return true;
+  }
+  return false;
+}
+
+// The same for a file.
 bool any_string_in(const fs::path& path, std::string_view start, const auto& test) {
   std::ifstream file(path, std::ios::binary);
   std::string block(block_size + string_size_max, '\0');
   for (std::streamoff offset = 0; file; offset += block_size) {
     file.seekg(offset).read(block.data(), std::ssize(block));
-    const std::string_view text(block.data(), file.gcount());
-    for (std::size_t at = 0; (at = text.find(start, at)) != text.npos; ++at) {
-      const std::size_t end = text.find('\0', at);
-      if (end != text.npos && test(text.substr(at, end - at))) return true;
-    }
+    if (any_string_in_text({block.data(), static_cast<std::size_t>(file.gcount())}, start, test))
+      return true;
   }
   return false;
 }
@@ -44,7 +72,9 @@ fs::path installation_named_in(const fs::path& part) {
     library_folder = setting.substr(0, setting.find(':'));
     return true;
   };
-  if (!any_string_in(part, "LD_PRELOAD=", names_preload))
+  if (!any_compressed_string_in(part, "LD_PRELOAD=", names_preload) &&
+      !any_compressed_string_in(part, "LD_LIBRARY_PATH=/", take_first) &&
+      !any_string_in(part, "LD_PRELOAD=", names_preload))
     any_string_in(part, "LD_LIBRARY_PATH=/", take_first);
   return library_folder.parent_path();
 }

@@ -69,6 +69,12 @@ class Context {
   void revoke();
   [[nodiscard]] bool revoked() const { return revoked_; }
 
+  // It was made in such a way that no member gets it before every member has constructed its own.
+  void mark_known_to_all() { is_known_to_all_ = true; }
+  [[nodiscard]] bool is_known_to_all() const { return is_known_to_all_; }
+  // This process will start no more point-to-point transfers on it.
+  void mark_finished() { is_finished_ = true; }
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
   // Every member has finished with it, so it connects nobody once it is destroyed.
   void mark_disconnected() { is_disconnected_ = true; }
   [[nodiscard]] bool is_disconnected() const { return is_disconnected_; }
@@ -115,6 +121,8 @@ class Context {
   int rank_;
   int local_offset_ = 0;
   bool revoked_ = false;
+  bool is_known_to_all_ = false;
+  bool is_finished_ = false;
   bool is_disconnected_ = false;
   std::vector<ProcessId> failed_;
   std::size_t acknowledged_ = 0;

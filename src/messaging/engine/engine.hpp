@@ -69,6 +69,7 @@ class Engine {
   [[nodiscard]] Losses& losses() { return losses_; }
   [[nodiscard]] Connections& connections() { return connections_; }
   [[nodiscard]] const auto& contexts() const { return matcher_.contexts(); }
+  [[nodiscard]] bool has_destroyed(ContextId id) const { return matcher_.has_removed(id); }
   // How often the process has been restored from an image.
   [[nodiscard]] std::uint64_t restore_count() const { return restore_count_; }
 

@@ -1,5 +1,6 @@
 #include "messaging/engine/matcher.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
@@ -48,8 +49,14 @@ void Matcher::add(Context& context) {
 
 void Matcher::remove(Context& context) {
   contexts_.erase(context.context_id());
+  last_removed_[removed_count_++ % last_removed_.size()] = context.context_id();
   recent_ = nullptr;
   for (Context::Queues& queues : context.queues_) drop_all(queues.unexpected.all());
+}
+
+bool Matcher::has_removed(ContextId context_id) const {
+  return !contexts_.contains(context_id) &&
+         (creations_.empty() || std::ranges::count(last_removed_, context_id) > 0);
 }
 
 Context* Matcher::context(ContextId context_id) const {

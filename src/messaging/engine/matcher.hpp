@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -29,6 +30,8 @@ class Matcher {
   // A new context receives the messages that arrived before it existed.
   void add(Context& context);
   void remove(Context& context);
+  // For a context that another member has. False if this process may yet be creating it.
+  [[nodiscard]] bool has_removed(ContextId context_id) const;
   [[nodiscard]] Context* context(ContextId context_id) const;
   [[nodiscard]] const std::unordered_map<ContextId, Context*>& contexts() const {
     return contexts_;
@@ -75,6 +78,8 @@ class Matcher {
 
   std::unordered_map<ContextId, Context*> contexts_;
   Context* recent_ = nullptr;  // The last message's context, and probably the next one's.
+  std::array<ContextId, 256> last_removed_{};  // A ring.
+  std::size_t removed_count_ = 0;
   std::set<std::uint64_t> creations_;
   IntrusiveList<UnexpectedMessage> unknown_context_queue_;
   // Unexpected RTSs that offer a single-copy get. The sender may stop waiting for the get and send

@@ -98,6 +98,12 @@ void Receive::cancel() {
   complete({.cancelled = true});
 }
 
+std::vector<ProcessId> Receive::partners() const {
+  if (!is_linked() || matched_) return {};
+  if (from_.rank == any_source) return context_->peers();
+  return {context_->process_at(from_)};
+}
+
 const ProcessId* Receive::stalled_by() const {
   if (done() || from_.rank != any_source) return nullptr;
   return context_->unacknowledged_peer();

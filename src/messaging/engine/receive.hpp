@@ -30,6 +30,7 @@ class Receive : public Request, public ListHook<Receive> {
   void start(Context& context, std::unique_ptr<UnexpectedMessage> message,
              std::span<std::byte> buffer);
   void cancel() override;
+  [[nodiscard]] std::vector<ProcessId> partners() const override;
   [[nodiscard]] const ProcessId* stalled_by() const override;
   [[nodiscard]] const MatchKey& source() const { return from_; }
 

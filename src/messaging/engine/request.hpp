@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "base/ids.hpp"
 
@@ -56,6 +57,8 @@ class Request {
 
   // Tries to cancel the operation, as MPI_Cancel does. The status says whether that succeeded.
   virtual void cancel() {}
+  // For a send or a receive that may still lack its match: the processes that could provide that.
+  [[nodiscard]] virtual std::vector<ProcessId> partners() const { return {}; }
 
   // A long message within a node goes faster if both ends work on it, as a stream through their
   // ring, than if the receiver copies it alone. A caller that will make progress until the request

@@ -58,6 +58,11 @@ void Send::cancel() {
   if (peer_ != nullptr) peer_->cancel(*this);
 }
 
+std::vector<ProcessId> Send::partners() const {
+  if (peer_ == nullptr) return {};
+  return {peer_->process()};
+}
+
 bool send_at_once(Context& context, int rank, int tag, ByteView data) {
   Engine& engine = context.engine();
   const ProcessId receiver = context.peers()[rank];

@@ -36,6 +36,7 @@ class Send : public Request, public ListHook<Send> {
   void start(Context& context, ProcessId receiver, const MatchKey& to, ByteView data,
              SendMode mode = SendMode::standard);
   void cancel() override;
+  [[nodiscard]] std::vector<ProcessId> partners() const override;
   [[nodiscard]] bool may_stream() const override;
   void offer_to_stream() const override;
   // Whether the send is waiting for the agents to open the link to the receiver.

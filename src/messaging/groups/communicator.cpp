@@ -44,6 +44,12 @@ CommunicatorRef Communicator::root_for_derived() {
   return policy_.revokes_derived ? share() : nullptr;
 }
 
+bool Communicator::hands_down_revokes() const {
+  const Communicator* each = this;
+  while (each != nullptr && !each->policy_.revokes_derived) each = each->parent_;
+  return each != nullptr;
+}
+
 void Communicator::adopt(Communicator& child, CommunicatorRef root) {
   child.parent_ = this;
   if (is_inter()) child.merges_first = merges_first;

@@ -96,6 +96,8 @@ class Communicator final : public Context,
   // The `root` for a communicator derived from this one now: the ancestor whose revoke is to revoke
   // the new communicator too, or null.
   [[nodiscard]] std::shared_ptr<Communicator> root_for_derived();
+  // Whether this communicator or an ancestor has `revokes_derived`.
+  [[nodiscard]] bool hands_down_revokes() const;
   // Records that `child` was made from this one. All its members must give the same `root`.
   void adopt(Communicator& child, std::shared_ptr<Communicator> root = nullptr);
   // The death, if any, for which a policy revoked this communicator or an ancestor.

@@ -103,6 +103,7 @@ void Creation::broadcast_table() {
   tree_exchange_.send_to_children(table_tag(), table_bytes());
   tree_exchange_.receive_from_children(outcome_tag(), {});
   if (std::ranges::none_of(table_, lacks_context_id)) built_ = build(*parent_, spec_, table_);
+  if (built_) built_->mark_known_to_all();
 }
 
 void Creation::announce(bool success) {

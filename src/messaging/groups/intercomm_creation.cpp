@@ -121,7 +121,6 @@ Status create_intercomm(Communicator& local, int leader, const LeaderChannel& ch
     engine.homes().record(message.members, message.homes);
     joined = std::make_shared<Communicator>(engine, *message.context_id, local.group(),
                                             make_group(std::move(message.members)));
-    joined->merges_first = !message.merges_first;
   }
   engine.end_creation(request_id, message.context_id);
   if (status.ok()) status = synchronize(local);
@@ -134,7 +133,11 @@ Status create_intercomm(Communicator& local, int leader, const LeaderChannel& ch
   if (status.ok()) status = outcome.status();
 
   if (status.ok()) {
-    local.adopt(*joined);
+    // `local` may be MPI_COMM_SELF, which no revoke reaches. A leader's revoke reaches all members.
+    const bool is_of_channel = channel.comm != nullptr && channel.comm->hands_down_revokes() &&
+                               !local.hands_down_revokes();
+    (is_of_channel ? *channel.comm : local).adopt(*joined);
+    joined->merges_first = !message.merges_first;
     result = std::move(joined);
   } else if (joined) {
     joined->revoke();

@@ -49,6 +49,11 @@ void Locks::guard_data_against_deaths() {
   if (!window_) window_.emplace(comm_, /*is_target=*/comm_.rank() == server);
 }
 
+messaging::Status Locks::access_server(const messaging::one_sided::Access& access) {
+  const auto request = window_->start(access);
+  return window_->flush(server);
+}
+
 messaging::Status Locks::lock_at_server() {
   comm_.engine().wait_until([this] { return !is_busy_; });
   is_busy_ = true;

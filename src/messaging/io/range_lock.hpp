@@ -21,6 +21,8 @@ class Locks {
   // From now on an access to the data takes rank 0's lock as well, which a dead holder keeps. Locks
   // may be held meanwhile, since those that were taken by fcntl still are.
   void guard_data_against_deaths();
+  // Reaches rank 0's memory. Only for the holder of a lock, after `go_by_messages`.
+  [[nodiscard]] messaging::Status access_server(const messaging::one_sided::Access& access);
 
  private:
   friend class RangeLock;

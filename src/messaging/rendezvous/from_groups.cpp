@@ -13,17 +13,27 @@ namespace {
 
 constexpr int fanout = 8;  // The children of rank r are 8r + 1 to 8r + 8.
 
-// Includes the members, so that a retry without the dead ones gets no message of the failed
-// attempt.
-std::string topic_of(const Group& group, std::string_view name) {
+// Nobody can be left waiting in a group of one.
+CommunicatorRef foster_parent_of(const Mailbox& mailbox, const Group& group) {
+  const CommunicatorRef foster = mailbox.foster_parent.lock();
+  const auto is_member = [&](ProcessId process) { return foster->group()->contains(process); };
+  return foster && group.size() > 1 && std::ranges::all_of(group.members(), is_member) ? foster
+                                                                                       : nullptr;
+}
+
+// Includes the members and the foster parent, so that a retry without the dead ones, or after a
+// repair, gets no message of the failed attempt.
+std::string topic_of(const Group& group, const Communicator* foster, std::string_view name) {
   const Bytes members = wire::encode(group.members());
   const std::string_view text(reinterpret_cast<const char*>(members.data()), members.size());
-  return fmt::format("create {:x} {}", std::hash<std::string_view>()(text), name);
+  const ContextId parent = foster != nullptr ? foster->context_id() : ContextId{};
+  return fmt::format("create {:x} {}.{} {}", std::hash<std::string_view>()(text), parent.id,
+                     parent.epoch, name);
 }
 
 // Once all members have entered, rank 0 allocates the id, which then goes down the same tree.
-Status agree_on_context_id(Mailbox& mailbox, const Group& group, const std::string& topic,
-                           std::optional<ContextId>& context_id) {
+Status agree_on_context_id(Mailbox& mailbox, const Group& group, const Communicator* foster,
+                           const std::string& topic, std::optional<ContextId>& context_id) {
   Engine& engine = mailbox.engine();
   std::size_t deaths_seen = 0;
   const auto death_of_member = [&]() -> std::optional<Status> {
@@ -42,6 +52,8 @@ Status agree_on_context_id(Mailbox& mailbox, const Group& group, const std::stri
     mailbox.watch(member);
     return mailbox.receive(member, topic, words, [&]() -> std::optional<Status> {
       if (const std::optional<Status> death = death_of_member()) return death;
+      if (foster != nullptr && foster->revoked() && foster->policy().revokes_derived)
+        return Status::revocation();
       if (mailbox.has_closed(member)) return Status{.failure = FailureKind::member_has_left};
       return std::nullopt;
     });
@@ -84,14 +96,18 @@ Status create_from_group(Mailbox& mailbox, const GroupRef& group, std::string_vi
   engine.check_for_faults();
   const std::uint64_t request_id = engine.begin_creation();
   std::optional<ContextId> context_id;
-  Status status = agree_on_context_id(mailbox, *group, topic_of(*group, name), context_id);
+  const CommunicatorRef foster = foster_parent_of(mailbox, *group);
+  Status status = agree_on_context_id(mailbox, *group, foster.get(),
+                                      topic_of(*group, foster.get(), name), context_id);
   CommunicatorRef made;
   if (context_id) made = std::make_shared<Communicator>(engine, *context_id, group);
   engine.end_creation(request_id, context_id);
   if (!made) return status;
+  if (foster) foster->adopt(*made);
 
   // No member may succeed before all have the communicator. A revoke that ends the barrier without
   // a death comes from a member that has already succeeded, so this one succeeds too.
+  made->mark_known_to_all();
   status = synchronize(*made);
   if (status.failure == FailureKind::revoked)
     status = made->failed().empty() ? Status{} : Status::death_of(made->failed().front());

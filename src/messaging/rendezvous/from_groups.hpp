@@ -1,5 +1,6 @@
 // Creates communicators without a parent, as MPI_Comm_create_from_group does. Only the members'
-// deaths matter, and no revoke does. The result exists at every live member, or is revoked.
+// deaths matter, and a revoke of the mailbox's foster parent. The result exists at every live
+// member, or is revoked.
 #pragma once
 
 #include <string_view>

@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,6 +17,8 @@
 #include "messaging/engine/send.hpp"
 
 namespace tocsin::messaging {
+
+class Communicator;
 
 // One for each process. Construct it before the engine's first progress. It observes the engine
 // only while a transfer is under way, so it costs other communication nothing.
@@ -44,6 +47,9 @@ class Mailbox final : private Context, private Observer {
   [[nodiscard]] bool has_closed(ProcessId watched) const { return closed_.contains(watched); }
   // From now on, every message on `topic` goes to `handler` instead.
   void serve(const std::string& topic, Handler handler) { handlers_[topic] = std::move(handler); }
+
+  // Stands in as the parent of what its members create from a group alone. All must set the same.
+  std::weak_ptr<Communicator> foster_parent;
 
  private:
   template <typename Transfer>

@@ -4,7 +4,7 @@ namespace tocsin::messaging {
 
 NameService::NameService(Mailbox& mailbox) : mailbox_(mailbox) {
   mailbox.serve("names", [this](ProcessId sender, const Mailbox::Words& words) {
-    mailbox_.send(sender, words.at(0), answer(words.at(1), words.at(2), words.at(3)));
+    mailbox_.send(sender, words.at(0), answer(sender, words.at(1), words.at(2), words.at(3)));
   });
 }
 
@@ -30,16 +30,18 @@ NameService::Reply NameService::ask(const char* verb, const std::string& service
   return {status, words.empty() ? std::nullopt : std::optional(words.front())};
 }
 
-Mailbox::Words NameService::answer(const std::string& verb, const std::string& service,
-                                   const std::string& port) {
+Mailbox::Words NameService::answer(ProcessId sender, const std::string& verb,
+                                   const std::string& service, const std::string& port) {
+  std::erase_if(ports_by_service_,
+                [&](const auto& each) { return mailbox_.engine().is_dead(each.second.publisher); });
   if (verb == "publish") {
-    const auto [entry, is_new] = ports_by_service_.try_emplace(service, port);
-    return is_new ? Mailbox::Words{entry->second} : Mailbox::Words();
+    const auto [entry, is_new] = ports_by_service_.try_emplace(service, Entry{port, sender});
+    return is_new ? Mailbox::Words{entry->second.port} : Mailbox::Words();
   }
   const auto entry = ports_by_service_.find(service);
   if (entry == ports_by_service_.end()) return {};
-  if (verb == "look up") return {entry->second};
-  if (entry->second != port) return {};
+  if (verb == "look up") return {entry->second.port};
+  if (entry->second.port != port) return {};
   ports_by_service_.erase(entry);
   return {port};
 }

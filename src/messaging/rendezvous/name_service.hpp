@@ -26,13 +26,18 @@ class NameService {
   [[nodiscard]] Reply look_up(const std::string& service);
 
  private:
+  struct Entry {
+    std::string port;
+    ProcessId publisher;  // The name goes with its death, so that a replacement can take it.
+  };
+
   [[nodiscard]] Reply ask(const char* verb, const std::string& service, const std::string& port);
   // Returns the reply's port, or no words.
-  [[nodiscard]] Mailbox::Words answer(const std::string& verb, const std::string& service,
-                                      const std::string& port);
+  [[nodiscard]] Mailbox::Words answer(ProcessId sender, const std::string& verb,
+                                      const std::string& service, const std::string& port);
 
   Mailbox& mailbox_;
-  std::map<std::string, std::string> ports_by_service_;
+  std::map<std::string, Entry> ports_by_service_;
 };
 
 }  // namespace tocsin::messaging

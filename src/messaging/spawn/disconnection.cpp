@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "messaging/collectives/collective.hpp"
 #include "messaging/groups/plain_collectives.hpp"
 
 namespace tocsin::messaging {
@@ -33,18 +32,6 @@ bool is_connected(Engine& engine) {
 }
 
 }  // namespace
-
-// Only a direct message is sure to arrive behind its sender's earlier ones, so no barrier will do.
-bool await_last_messages(Communicator& comm, bool is_wanted) {
-  std::int64_t is_wanted_anywhere = is_wanted ? 1 : 0;
-  if (!maximum_among_all(comm, is_wanted_anywhere).ok() || is_wanted_anywhere == 0) return false;
-  collectives::BlockingCollective markers(comm.collectives());
-  for (int member = 0; member < std::ssize(comm.members()); ++member) {
-    markers.schedule().receive(member, writable_buffer_of(std::span<std::byte>()));
-    markers.schedule().send(member, buffer_of(ByteView()));
-  }
-  return markers.run().ok();
-}
 
 // A failure is ignored: a death or a revoke has ended the pending communication.
 void disconnect(Communicator& comm, bool is_busy) {

@@ -10,10 +10,6 @@
 
 namespace tocsin::messaging {
 
-// Collective. True if `is_wanted` at some member, and every message that the members sent to this
-// one before their calls has been matched or queued. False too if a fault leaves that unknown.
-[[nodiscard]] bool await_last_messages(Communicator& comm, bool is_wanted);
-
 // Collective. `is_busy` says that some operation on `comm` is unfinished here.
 void disconnect(Communicator& comm, bool is_busy);
 

@@ -99,7 +99,13 @@ std::vector<NodeId> choose_homes(const Communicator& parents, int count) {
 Counts estimate_loads(const Communicator& parents, int count) {
   Engine& engine = parents.engine();
   Counts known;
-  for (const ProcessId process : living(engine, parents.members())) ++known[process.node];
+  std::set<ProcessId> connected;
+  for (const auto& [id, context] : engine.contexts()) {
+    if (id != mailbox_group) connected.insert(context->members().begin(), context->members().end());
+  }
+  for (const ProcessId process : living(engine, {connected.begin(), connected.end()})) {
+    if (!engine.has_departed(process)) ++known[process.node];
+  }
   Counts presumed = initial_ranks(engine);
   for (const NodeId home : vacant_homes(parents, count)) --presumed[home];
 

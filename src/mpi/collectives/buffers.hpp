@@ -31,7 +31,7 @@ template <typename Memory>
 messaging::TypedMemory<Memory> to_buffer(Memory* base, MPI_Count count, MPI_Datatype type,
                                          const BufferNames& names = usual_names<Memory>) {
   checked_count(count, names.count);
-  if (count == 0 && type == MPI_DATATYPE_NULL) type = MPI_BYTE;
+  type = byte_if_empty(count, type);
   if (base == MPI_IN_PLACE && count > 0) {
     reject(MPI_ERR_BUFFER, "{} cannot be MPI_IN_PLACE in this call, at this rank", names.buffer);
   }

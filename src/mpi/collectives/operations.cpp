@@ -7,7 +7,9 @@
 
 #include "mpi/calls/collectives.hpp"
 #include "mpi/datatypes/handles.hpp"
+#include "mpi/entry/adapters.hpp"
 #include "mpi/entry/arguments.hpp"
+#include "mpi/entry/enter.hpp"
 #include "mpi/entry/handle_table.hpp"
 #include "mpi/environment/process.hpp"
 
@@ -48,6 +50,7 @@ bool is_one_sided(MPI_Op op) { return op == MPI_REPLACE || op == MPI_NO_OP; }
 struct UserOperation {
   std::variant<MPI_User_function*, MPI_User_function_c*> function;
   bool commutative;
+  OperationAdapter* adapter = nullptr;
 };
 
 constinit HandleTable<std::unique_ptr<UserOperation>> user_operations(MPI_OP_NULL, MPI_ERR_OP,
@@ -55,21 +58,21 @@ constinit HandleTable<std::unique_ptr<UserOperation>> user_operations(MPI_OP_NUL
 
 Reduction bind(const UserOperation& operation, MPI_Datatype datatype) {
   const TypeObject& type = to_type_object(datatype, "datatype");
-  const auto call = [function = operation.function, datatype, hold = type.hold,
-                     extent = type.layout().extent()](const void* left, void* right,
-                                                      std::size_t count) {
-    MPI_Datatype type_argument = datatype;
-    if (const auto* large = std::get_if<MPI_User_function_c*>(&function)) {
-      auto items = static_cast<MPI_Count>(count);
-      if (items > 0) (*large)(const_cast<void*>(left), right, &items, &type_argument);
+  const auto call = [operation, datatype, hold = type.hold, extent = type.layout().extent()](
+                        const void* left, void* right, std::size_t count) {
+    const auto apply = [&](auto* function, auto items) {
+      auto* const in = const_cast<void*>(left);
+      MPI_Datatype type_argument = datatype;
+      if (operation.adapter == nullptr) return function(in, right, &items, &type_argument);
+      operation.adapter(reinterpret_cast<AnyFunction>(function), in, right, &items, datatype);
+    };
+    if (const auto* large = std::get_if<MPI_User_function_c*>(&operation.function)) {
+      if (count > 0) apply(*large, static_cast<MPI_Count>(count));
       return;
     }
     while (count > 0) {
       const int items = static_cast<int>(std::min<std::size_t>(count, INT_MAX));
-      int count_argument = items;
-      type_argument = datatype;
-      std::get<MPI_User_function*>(function)(const_cast<void*>(left), right, &count_argument,
-                                             &type_argument);
+      apply(std::get<MPI_User_function*>(operation.function), items);
       left = messaging::displaced(left, items * extent);
       right = messaging::displaced(right, items * extent);
       count -= items;
@@ -107,6 +110,13 @@ void op_create(MPI_User_function* function, int commute, MPI_Op& op) {
 void op_create_c(MPI_User_function_c* function, int commute, MPI_Op& op) {
   op = user_operations.add(
       std::make_unique<UserOperation>(UserOperation{not_null(function, "user_fn"), commute != 0}));
+}
+
+int tocsin_adapt_operation(MPI_Op op, OperationAdapter* adapter) {
+  return enter<When::running>("MPI_Op_create", MPI_COMM_NULL, [&] {
+    user_operations.at(op, "op")->adapter = adapter;
+    return Result();
+  });
 }
 
 void op_free(MPI_Op& op) {

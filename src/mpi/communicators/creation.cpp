@@ -64,13 +64,10 @@ Result start_duplicate(Communicator& comm, const FaultPolicy& policy, MPI_Comm& 
   }
 
   newcomm = handle;
-  const auto deliver = [&newcomm, handle, policy,
+  const auto deliver = [variable = &newcomm, handle, policy,
                         topology = comm.topology](const CommunicatorRef& copy) {
-    bind_comm(handle, copy);
-    if (!copy) {
-      newcomm = MPI_COMM_NULL;
-      return;
-    }
+    bind_returned_comm(handle, variable, copy);
+    if (!copy) return;
     copy->topology = topology;
     copy->set_policy(policy);
   };
@@ -135,11 +132,14 @@ Result comm_idup_with_info(Communicator& comm, const Info& info, MPI_Comm& newco
   return start_duplicate(comm, with_hints({}, info), newcomm, request);
 }
 
-Result comm_split_type(Communicator& comm, int split_type, int key, const Info& info,
+Result comm_split_type(Communicator& comm, int split_type, int key, MPI_Info hints,
                        MPI_Comm& newcomm) {
+  const Info& info = to_hints(hints, "info");
   const FaultPolicy policy = with_hints({}, info);
   Result result = comm_split(comm, color_by_type(comm, split_type, info), key, newcomm);
   if (Communicator* made = find_comm(newcomm)) made->set_policy(policy);
+  if (split_type == MPI_COMM_TYPE_HW_UNGUIDED && newcomm != MPI_COMM_NULL && hints != MPI_INFO_NULL)
+    to_info(hints, "info").set("mpi_hw_resource_type", "mpi_shared_memory");
   return result;
 }
 

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "base/lent_variable.hpp"
 #include "mpi/entry/handle_table.hpp"
 
 namespace tocsin::mpi {
@@ -77,6 +78,13 @@ void bind_comm(MPI_Comm handle, messaging::CommunicatorRef comm) {
   const auto reservation = reserved().extract(handle);
   if (comm) comm->binding_state = std::move(reservation.mapped());
   comms.bind_handle(handle, std::move(comm));
+}
+
+// The variable comes last: its memory may now be a frame of ours that holds a copy of the handle.
+void bind_returned_comm(MPI_Comm handle, MPI_Comm* variable, messaging::CommunicatorRef comm) {
+  const bool has_failed = !comm;
+  bind_comm(handle, std::move(comm));
+  if (has_failed) replace_if_unchanged(variable, handle, MPI_COMM_NULL);
 }
 
 CommMetadata& to_metadata(MPI_Comm handle, const char* argument) {

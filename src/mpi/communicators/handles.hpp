@@ -64,6 +64,8 @@ void open_parent(messaging::CommunicatorRef comm);
 // exists. Binding a null communicator releases the handle.
 [[nodiscard]] MPI_Comm reserve_comm(const messaging::Communicator& parent);
 void bind_comm(MPI_Comm handle, messaging::CommunicatorRef comm);
+// The same for a handle that was returned in `*variable`, which is set to null if `comm` is.
+void bind_returned_comm(MPI_Comm handle, MPI_Comm* variable, messaging::CommunicatorRef comm);
 // Also accepts a handle that is reserved but not yet bound.
 [[nodiscard]] CommMetadata& to_metadata(MPI_Comm handle, const char* argument);
 

@@ -33,8 +33,9 @@ void comm_set_name(Communicator& comm, std::string_view comm_name) {
   metadata(comm).name = to_name(comm_name);
 }
 
-void comm_get_name(Communicator& comm, char* comm_name, int& resultlen) {
-  resultlen = copy_text(metadata(comm).name, comm_name, MPI_MAX_OBJECT_NAME);
+void comm_get_name(MPI_Comm comm, char* comm_name, int& resultlen) {
+  resultlen = copy_text(comm == MPI_COMM_NULL ? "MPI_COMM_NULL" : to_metadata(comm, "comm").name,
+                        comm_name, MPI_MAX_OBJECT_NAME);
 }
 
 void comm_test_inter(Communicator& comm, int& flag) { flag = comm.is_inter(); }

@@ -67,7 +67,8 @@ void type_set_name(MPI_Datatype datatype, std::string_view name) {
 }
 
 void type_get_name(MPI_Datatype datatype, char* name, int& length) {
-  length = copy_text(object_of(datatype).name, name, MPI_MAX_OBJECT_NAME);
+  length = copy_text(datatype == MPI_DATATYPE_NULL ? "MPI_DATATYPE_NULL" : object_of(datatype).name,
+                     name, MPI_MAX_OBJECT_NAME);
 }
 
 void get_address(const void* location, MPI_Aint& address) {

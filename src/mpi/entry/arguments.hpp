@@ -63,6 +63,11 @@ inline int checked_root(int rank, const messaging::Communicator& comm, const cha
   return checked_rank(rank, comm, name, MPI_ERR_ROOT);
 }
 
+// MPICH needs no datatype for no items, and its programs rely on that.
+inline MPI_Datatype byte_if_empty(MPI_Count count, MPI_Datatype datatype) {
+  return datatype == MPI_DATATYPE_NULL && count == 0 ? MPI_BYTE : datatype;
+}
+
 // With a derived datatype a null buffer is MPI_BOTTOM, and the datatype holds the addresses.
 template <typename Void>
 Void* checked_buffer(Void* buffer, MPI_Count count, MPI_Datatype datatype, const char* name) {

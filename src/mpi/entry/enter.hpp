@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "mpi/communicators/handles.hpp"
+#include "mpi/entry/inexact_results.hpp"
 #include "mpi/entry/result.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/errors/dispatch.hpp"
@@ -37,6 +38,7 @@ template <When when, typename Body>
 int enter(const char* call, int owner, Body body) {
   HandlerCall handler;
   try {
+    const InexactResults allowed;
     const auto lock = lock_library<when>();
     // A blocking call releases the lock, and another thread may then free the communicator.
     const messaging::Communicator::Use held(

@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "mpi/calls/environment.hpp"
+#include "mpi/entry/inexact_results.hpp"
 #include "mpi/entry/text.hpp"
 #include "mpi/environment/process.hpp"
 
@@ -28,21 +29,31 @@ void get_processor_name(char* name, int& resultlen) {
 // A process is not known to be bound to any part of its node, so there are no keys.
 void get_hw_resource_info(MPI_Info& hw_info) { hw_info = add_info({}); }
 
-double wtime() { return std::chrono::duration<double>(Clock::now().time_since_epoch()).count(); }
+// The results are volatile, or the compiler might compute them after the trap is back.
+double wtime() {
+  const InexactResults allowed;
+  const volatile double seconds =
+      std::chrono::duration<double>(Clock::now().time_since_epoch()).count();
+  return seconds;
+}
 
 double wtick() {
+  const InexactResults allowed;
   timespec resolution{};
   ::clock_getres(CLOCK_MONOTONIC, &resolution);
-  return static_cast<double>(resolution.tv_sec) + 1e-9 * static_cast<double>(resolution.tv_nsec);
+  const volatile double seconds =
+      static_cast<double>(resolution.tv_sec) + 1e-9 * static_cast<double>(resolution.tv_nsec);
+  return seconds;
 }
 
 // A no-op, as the standard requires: it exists for profilers to intercept.
 void pcontrol(int /*level*/) {}
 
-void alloc_mem(MPI_Aint size, const Info& /*info*/, void*& baseptr) {
+void alloc_mem(MPI_Aint size, const Info& info, void*& baseptr) {
   constexpr std::size_t cache_line = 64;
   if (size < 0) reject(MPI_ERR_ARG, "size is {}, but must not be negative", size);
-  if (::posix_memalign(&baseptr, cache_line, std::max<MPI_Aint>(size, 1)) != 0) {
+  if (::posix_memalign(&baseptr, alignment_for(info, cache_line), std::max<MPI_Aint>(size, 1)) !=
+      0) {
     reject(MPI_ERR_NO_MEM, "size is {} bytes", size);
   }
 }

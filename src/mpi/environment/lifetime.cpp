@@ -2,6 +2,7 @@
 #include "mpi/environment/lifetime.hpp"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -14,10 +15,12 @@
 
 #include "base/main_thread.hpp"
 #include "board/agent_client.hpp"
+#include "board/exit_witness.hpp"
 #include "messaging/engine/resender.hpp"
 #include "messaging/spawn/disconnection.hpp"
 #include "mpi/calls/environment.hpp"
 #include "mpi/communicators/handles.hpp"
+#include "mpi/entry/inexact_results.hpp"
 #include "mpi/environment/join_result.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/processes/rendezvous.hpp"
@@ -33,6 +36,7 @@ std::thread::id main_thread;
 constinit std::atomic<Phase> world_phase = Phase::before_init;
 int open_sessions = 0;
 bool is_exiting = false;
+bool is_forked_child = false;
 
 [[gnu::constructor]] void on_library_loaded() { keep_main_thread(); }
 
@@ -74,7 +78,8 @@ void describe_environment(int world_size) {
 // As `mpiexec --initial-errhandler` asks.
 void set_initial_errhandler() {
   const char* given = std::getenv("TOCSIN_INITIAL_ERRHANDLER");
-  const std::string_view name = given != nullptr ? given : "mpi_errors_are_fatal";
+  const std::string name =
+      given != nullptr ? given : engine().agent_client().startup_info().initial_errhandler;
   to_info(MPI_INFO_ENV, "MPI_INFO_ENV").set("mpi_initial_errhandler", name);
   const MPI_Errhandler handler = name == "mpi_errors_return"  ? MPI_ERRORS_RETURN
                                  : name == "mpi_errors_abort" ? MPI_ERRORS_ABORT
@@ -128,20 +133,26 @@ void end_library_if_exiting() {
   if (is_exiting && open_sessions == 0 && world_phase != Phase::running) end_library();
 }
 
-// A program may begin a new session after its last has ended, so the library runs until it exits.
+void leave_job(int status) {
+  if (is_forked_child || phase != Phase::running) return;
+  const InexactResults allowed;
+  const std::unique_lock lock(engine());
+  is_exiting = true;
+  // The other ranks may go on to MPI_Init, and then wait for this one.
+  if (status != 0 && world_phase == Phase::before_init && open_sessions == 0)
+    to_comm(MPI_COMM_WORLD, "comm").revoke();
+  end_library_if_exiting();
+}
+
+// A program may begin a new session after its last has ended, so the library runs until it exits,
+// or executes another.
 void end_library_at_exit() {
-  static bool is_forked_child = false;
   ::pthread_atfork(nullptr, nullptr, [] { is_forked_child = true; });
-  const auto handler = [](int status, void* /*argument*/) {
-    if (is_forked_child || phase != Phase::running) return;
-    const std::unique_lock lock(engine());
-    is_exiting = true;
-    // The other ranks may go on to MPI_Init, and then wait for this one.
-    if (status != 0 && world_phase == Phase::before_init && open_sessions == 0)
-      to_comm(MPI_COMM_WORLD, "comm").revoke();
-    end_library_if_exiting();
-  };
-  ::on_exit(handler, nullptr);
+  ::on_exit([](int status, void* /*argument*/) { leave_job(status); }, nullptr);
+  static const pid_t member = ::getpid();  // vfork runs no handler.
+  board::observe_exit_and_exec(nullptr, [] {
+    if (::getpid() == member && open_sessions == 0 && world_phase != Phase::running) leave_job(0);
+  });
 }
 
 }  // namespace
@@ -161,11 +172,18 @@ std::unique_lock<messaging::Engine> begin_session() {
   static bool ends_at_exit = false;
   if (!std::exchange(ends_at_exit, true)) end_library_at_exit();
   ++open_sessions;
+  publish_use_of_mpi();
   return lock;
+}
+
+void publish_use_of_mpi() {
+  engine().agent_client().slot().is_outside_mpi =
+      open_sessions == 0 && world_phase != Phase::running;
 }
 
 void end_session() {
   --open_sessions;
+  publish_use_of_mpi();
   end_library_if_exiting();
 }
 
@@ -180,6 +198,8 @@ void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
     main_thread = std::this_thread::get_id();
     world_phase = Phase::running;
   });
+  const std::unique_lock lock(engine());
+  publish_use_of_mpi();
   provided = thread_level;
 }
 

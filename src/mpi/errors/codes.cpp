@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <vector>
+#include <map>
 
 #include "mpi/calls/errors.hpp"
 #include "mpi/entry/text.hpp"
@@ -24,10 +24,9 @@ constexpr auto classes = std::to_array<ErrorClass>({
 struct AddedCode {
   int error_class;
   std::string text;
-  bool is_removed = false;
 };
 
-std::vector<AddedCode> added_codes;
+std::map<int, AddedCode> added_codes;
 std::array<std::string, classes.size()> details;
 
 const ErrorClass* find_class(int code) {
@@ -36,9 +35,8 @@ const ErrorClass* find_class(int code) {
 }
 
 AddedCode* find_added(int code) {
-  if (code <= MPI_ERR_LASTCODE || code > last_used_code()) return nullptr;
-  AddedCode& added = added_codes[code - MPI_ERR_LASTCODE - 1];
-  return added.is_removed ? nullptr : &added;
+  const auto found = added_codes.find(code);
+  return found != added_codes.end() ? &found->second : nullptr;
 }
 
 AddedCode& to_added(int code, const char* name) {
@@ -47,9 +45,9 @@ AddedCode& to_added(int code, const char* name) {
   return *added;
 }
 
-void remove(AddedCode& added) {
-  if (!added.text.empty()) reject(MPI_ERR_ARG, "remove its string first");
-  added.is_removed = true;
+void remove(int code) {
+  if (!added_codes.at(code).text.empty()) reject(MPI_ERR_ARG, "remove its string first");
+  added_codes.erase(code);
 }
 
 void check_code(int code, const char* name) {
@@ -92,13 +90,13 @@ void error_string(int errorcode, char* string, int& resultlen) {
 
 void add_error_class(int& errorclass) {
   errorclass = ++last_used_code();
-  added_codes.push_back({errorclass});
+  added_codes[errorclass] = {errorclass};
 }
 
 void add_error_code(int errorclass, int& errorcode) {
   check_code(errorclass, "errorclass");
   errorcode = ++last_used_code();
-  added_codes.push_back({errorclass});
+  added_codes[errorcode] = {errorclass};
 }
 
 void add_error_string(int errorcode, std::string_view string) {
@@ -106,19 +104,17 @@ void add_error_string(int errorcode, std::string_view string) {
 }
 
 void remove_error_class(int errorclass) {
-  AddedCode& added = to_added(errorclass, "errorclass");
-  const auto is_member = [&](const AddedCode& each) {
-    return each.error_class == errorclass && !each.is_removed;
-  };
+  const AddedCode& added = to_added(errorclass, "errorclass");
+  const auto is_member = [&](const auto& each) { return each.second.error_class == errorclass; };
   if (added.error_class != errorclass || std::ranges::count_if(added_codes, is_member) > 1)
     reject(MPI_ERR_ARG, "errorclass {} is not a class, or still has codes", errorclass);
-  remove(added);
+  remove(errorclass);
 }
 
 void remove_error_code(int errorcode) {
-  AddedCode& added = to_added(errorcode, "errorcode");
+  const AddedCode& added = to_added(errorcode, "errorcode");
   if (added.error_class == errorcode) reject(MPI_ERR_ARG, "errorcode {} is a class", errorcode);
-  remove(added);
+  remove(errorcode);
 }
 
 void remove_error_string(int errorcode) { to_added(errorcode, "errorcode").text.clear(); }

@@ -6,12 +6,13 @@
 #include <cstdint>
 
 #include "mpi/entry/result.hpp"
+#include "mpi/errors/errhandler.hpp"
 
 namespace tocsin::mpi {
 
 // An error handler's invocation, deferred until the MPI call has released its lock and resources.
 struct HandlerCall {
-  MPI_Comm_errhandler_function* function = nullptr;  // Null for MPI_ERRORS_RETURN.
+  HandlerFunction function;
   MPI_Comm comm = MPI_COMM_NULL;
   int code = MPI_SUCCESS;
   int returned = MPI_SUCCESS;
@@ -19,8 +20,7 @@ struct HandlerCall {
   [[nodiscard]] int run() const {
     // A file's handler reads a whole pointer here, and any other handler the low half.
     std::uintptr_t given_handle = static_cast<std::uint32_t>(comm);
-    int given_code = code;
-    if (function != nullptr) function(reinterpret_cast<int*>(&given_handle), &given_code);
+    function(reinterpret_cast<int*>(&given_handle), code);
     return returned;
   }
 };

@@ -4,6 +4,7 @@
 
 #include "mpi/calls/errors.hpp"
 #include "mpi/entry/arguments.hpp"
+#include "mpi/entry/enter.hpp"
 #include "mpi/entry/handle_table.hpp"
 #include "mpi/environment/process.hpp"
 
@@ -11,7 +12,7 @@ namespace tocsin::mpi {
 namespace {
 
 struct UserHandler {
-  MPI_Comm_errhandler_function* function;
+  HandlerFunction function;
   int references = 1;
 };
 
@@ -39,9 +40,9 @@ Errhandler::Errhandler(MPI_Errhandler handle) : handle_(retain(handle)) {}
 
 Errhandler::~Errhandler() { release(handle_); }
 
-MPI_Comm_errhandler_function* Errhandler::function() const {
+HandlerFunction Errhandler::function() const {
   const auto* found = handlers.find(handle_);
-  return found != nullptr ? (*found)->function : nullptr;
+  return found != nullptr ? (*found)->function : HandlerFunction{};
 }
 
 MPI_Errhandler Errhandler::new_reference() const { return retain(handle_); }
@@ -61,7 +62,14 @@ void announce_error_handling() {
 void comm_create_errhandler(MPI_Comm_errhandler_function* comm_errhandler_fn,
                             MPI_Errhandler& errhandler) {
   errhandler = handlers.add(std::make_unique<UserHandler>(
-      UserHandler{not_null(comm_errhandler_fn, "comm_errhandler_fn")}));
+      UserHandler{{not_null(comm_errhandler_fn, "comm_errhandler_fn")}}));
+}
+
+int tocsin_adapt_handler(MPI_Errhandler errhandler, HandlerAdapter* adapter) {
+  return enter<When::anytime>("MPI_Comm_create_errhandler", MPI_COMM_NULL, [&] {
+    handlers.at(errhandler, "errhandler")->function.adapter = adapter;
+    return Result();
+  });
 }
 
 // mpi4py does this to the result of MPI_Comm_idup without waiting for it.

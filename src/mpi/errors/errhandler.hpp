@@ -4,7 +4,19 @@
 
 #include <utility>
 
+#include "mpi/entry/adapters.hpp"
+
 namespace tocsin::mpi {
+
+struct HandlerFunction {
+  MPI_Comm_errhandler_function* function = nullptr;  // Null for the predefined handlers.
+  HandlerAdapter* adapter = nullptr;
+
+  void operator()(int* owner, int code) const {
+    if (adapter != nullptr) return adapter(reinterpret_cast<AnyFunction>(function), owner, code);
+    if (function != nullptr) function(owner, &code);
+  }
+};
 
 // A counted reference to an error handler, which lives until it is freed and no longer in use.
 class Errhandler {
@@ -25,8 +37,7 @@ class Errhandler {
   [[nodiscard]] bool is_fatal() const {
     return handle_ == MPI_ERRORS_ARE_FATAL || handle_ == MPI_ERRORS_ABORT;
   }
-  // Null for the predefined handlers.
-  [[nodiscard]] MPI_Comm_errhandler_function* function() const;
+  [[nodiscard]] HandlerFunction function() const;
   // A new reference, which the application must free.
   [[nodiscard]] MPI_Errhandler new_reference() const;
 

@@ -25,10 +25,10 @@ MPI_Group group_of(const Communicator& comm, std::span<const ProcessId> processe
 
 std::unique_ptr<messaging::Request> start_shrink(Communicator& comm, MPI_Comm& newcomm) {
   const MPI_Comm handle = newcomm = reserve_comm(comm);
-  return messaging::shrink(comm, [&newcomm, handle](const messaging::CommunicatorRef& shrunk) {
-    bind_comm(handle, shrunk);
-    if (!shrunk) newcomm = MPI_COMM_NULL;
-  });
+  return messaging::shrink(comm,
+                           [variable = &newcomm, handle](const messaging::CommunicatorRef& shrunk) {
+                             bind_returned_comm(handle, variable, shrunk);
+                           });
 }
 
 }  // namespace

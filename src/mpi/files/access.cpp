@@ -15,10 +15,17 @@ io::Outcome take_in_order(File& file, std::int64_t etype_count) {
   std::vector<std::int64_t> counts;
   const messaging::Status status = allgather_values(comm, etype_count, counts);
   if (!status.ok()) return {.status = status};
-  io::Outcome first;
-  if (comm.rank() == 0)
-    first = file.shared_pointer.fetch_add(std::reduce(counts.begin(), counts.end()));
-  first = io::broadcast_outcome(comm, first);
+  const auto add_at_rank_0 = [&](std::int64_t amount) {
+    return io::broadcast_outcome(
+        comm, comm.rank() == 0 ? file.shared_pointer.fetch_add(amount) : io::Outcome{});
+  };
+  const std::int64_t total = std::reduce(counts.begin(), counts.end());
+  io::Outcome first = add_at_rank_0(total);
+  // Where the pointer can have no file, all ranks note the new value, as in a seek.
+  if (first.error == EACCES || first.error == EROFS || first.error == EPERM) {
+    first = add_at_rank_0(0);
+    if (first.ok()) file.shared_pointer.reset(first.size + total);
+  }
   first.size = std::reduce(counts.begin(), counts.begin() + comm.rank(), first.size);
   return first;
 }
@@ -34,10 +41,12 @@ io::Outcome take_offset(File& file, StartOrOffset start, std::int64_t size) {
 }
 
 io::Outcome read_alone(File& file, std::span<const io::Extent> extents, std::span<std::byte> data) {
+  file.comm->engine().agent_client().slot().count_operation();
   return io::read(file.descriptor.get(), extents, data);
 }
 
 io::Outcome write_alone(File& file, std::span<const io::Extent> extents, ByteView data) {
+  file.comm->engine().agent_client().slot().count_operation();
   return io::write({file.descriptor.get(), file.comm->engine().agent_client()}, extents, data);
 }
 

@@ -147,12 +147,12 @@ void file_create_errhandler(MPI_File_errhandler_function* file_errhandler_fn,
 }
 
 // Returning errors is the default for files, so choosing it does not show that a death is handled.
-void file_set_errhandler(MPI_File fh, MPI_Errhandler errhandler) {
-  errhandler_of(fh) = Errhandler(errhandler);
+void file_set_errhandler(MPI_File file, MPI_Errhandler errhandler) {
+  errhandler_of(file) = Errhandler(errhandler);
 }
 
-void file_get_errhandler(MPI_File fh, MPI_Errhandler& errhandler) {
-  errhandler = errhandler_of(fh).new_reference();
+void file_get_errhandler(MPI_File file, MPI_Errhandler& errhandler) {
+  errhandler = errhandler_of(file).new_reference();
 }
 
 Result file_call_errhandler(MPI_File /*fh*/, int errorcode) {

@@ -1,5 +1,6 @@
 // Opening, closing, resizing and syncing files.
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -67,14 +68,18 @@ int open_here(File& file, bool may_create) {
 
 // Collective. The file system may be mounted differently on each node. `is_restored` says whether
 // this process was restored since it opened the file, and on return whether any was.
-messaging::Status examine_file_system(File& file, std::uint64_t deaths, bool& is_restored) {
+// `doubts_folder` likewise.
+messaging::Status examine_file_system(File& file, std::uint64_t deaths, bool& is_restored,
+                                      bool& doubts_folder) {
   constexpr std::int64_t cached = 1;
   constexpr std::int64_t locks_are_local = 2;
   constexpr std::int64_t restored = 4;
+  constexpr std::int64_t doubting = 8;
   const bool spans_nodes = file.comm->group()->nodes().size() > 1;
   std::int64_t traits = file.is_cached_here ? cached : 0;
   if (spans_nodes && io::may_keep_locks_local(file.descriptor.get())) traits |= locks_are_local;
   if (is_restored) traits |= restored;
+  if (doubts_folder && file.comm->size() > 1) traits |= doubting;
   const messaging::Status status = allreduce_bits(*file.comm, traits);
   if (!status.ok()) return status;
   // A restore may move ranks to hosts that cache it, and this cannot change within a collective.
@@ -82,6 +87,7 @@ messaging::Status examine_file_system(File& file, std::uint64_t deaths, bool& is
   file.is_cached_anywhere = (traits & cached) != 0 || (may_move && spans_nodes);
   file.locks = std::make_unique<io::Locks>(*file.comm, (traits & locks_are_local) != 0, deaths);
   is_restored = (traits & restored) != 0;
+  doubts_folder = (traits & doubting) != 0;
   return status;
 }
 
@@ -94,26 +100,39 @@ std::string home_of_pointer(const std::string& path) {
   return !error && ::access(target.parent_path().c_str(), W_OK) == 0 ? target.string() : path;
 }
 
+// A shared file may be linked or mounted into a folder that each node has for itself.
+bool is_foreign_to_folder(const File& file, const fs::path& name) {
+  struct stat data {};
+  struct stat folder {};
+  return ::fstat(file.descriptor.get(), &data) == 0 && S_ISREG(data.st_mode) &&
+         ::stat(name.parent_path().c_str(), &folder) == 0 && folder.st_dev != data.st_dev;
+}
+
 // Collective. The ranks may know the file by names in different folders, so rank 0's counts
-// wherever it leads to the same file.
-messaging::Status agree_on_home_of_pointer(File& file, std::string& home) {
+// wherever it leads to the same file. `doubts_folder` is set if the folder may not be rank 0's.
+messaging::Status agree_on_home_of_pointer(File& file, std::string& home, bool& doubts_folder) {
   const std::string own = home_of_pointer(file.path);
   home = own;
   const messaging::Status status = broadcast_value(*file.comm, 0, home);
-  if (std::error_code ignored; home != own && !fs::equivalent(home, own, ignored)) home = own;
+  std::error_code ignored;
+  const bool is_elsewhere = home != own && !fs::equivalent(home, own, ignored);
+  if (is_elsewhere) home = own;
+  doubts_folder = is_elsewhere || fs::is_symlink(home, ignored) || is_foreign_to_folder(file, home);
   return status;
 }
 
 // Collective. A restored rank cannot tell the pointer's folder from a new one of the same name,
 // since inode numbers may differ between hosts. So in a protected job the pointer's file exists
-// from the start, and a rank that does not find it fails instead of counting from 0 again.
-messaging::Status create_pointer_if_protected(File& file) {
+// from the start, and a rank that does not find it fails instead of counting from 0 again. The file
+// also shows whether the ranks share its folder.
+messaging::Status create_pointer_if_needed(File& file, bool doubts_folder) {
   messaging::Communicator& comm = *file.comm;
-  if (comm.size() == 1 || !comm.engine().agent_client().startup_info().is_protected) return {};
+  const bool is_protected = comm.engine().agent_client().startup_info().is_protected;
+  if (comm.size() == 1 || (!is_protected && !doubts_folder)) return {};
   const io::Outcome created =
       io::share_error(comm, comm.rank() == 0 ? file.shared_pointer.create_file() : 0);
   file.shared_pointer.note_creation(created.error);
-  return created.status;
+  return created.ok() && doubts_folder ? file.shared_pointer.check_sharing(comm) : created.status;
 }
 
 // What rank 0 tells the others, once it has opened the file.
@@ -209,14 +228,15 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   if (opened.error == other_mode) reject(MPI_ERR_NOT_SAME, "the ranks gave different amodes");
   if (!opened.ok()) return outcome(*file, opened);
   std::string home;
-  status = agree_on_home_of_pointer(*file, home);
+  bool doubts_folder = false;
+  status = agree_on_home_of_pointer(*file, home, doubts_folder);
   bool is_restored = comm.engine().restore_count() != restores;
-  if (status.ok()) status = examine_file_system(*file, opening.deaths, is_restored);
+  if (status.ok()) status = examine_file_system(*file, opening.deaths, is_restored, doubts_folder);
   if (!status.ok()) return outcome(*file->comm, status);
 
   file->shared_pointer = io::SharedPointer(file->comm->engine().agent_client(), *file->locks,
                                            file->descriptor.get(), home, opening.nonce);
-  status = create_pointer_if_protected(*file);
+  status = create_pointer_if_needed(*file, doubts_folder);
   if (!status.ok()) return outcome(*file->comm, status);
   file->individual_pointer = (amode & MPI_MODE_APPEND) != 0 ? opening.size : 0;
   file->shared_pointer.reset(file->individual_pointer);
@@ -244,7 +264,7 @@ Result file_close(MPI_File& fh) {
   if (result.status.ok()) {
     file->shared_pointer.close(removes);
   } else {
-    file->shared_pointer.abandon();
+    file->shared_pointer.abandon(*file->comm);
   }
   if (removes && may_unlink) ::unlink(file->path.c_str());
   if (is_deleted && result.status.ok()) result.status = synchronize(*file->comm);

@@ -33,6 +33,12 @@ def is_span(parameter):
     return parameter.is_array and parameter.length and not parameter.raw
 
 
+def count_of(call: Call, datatype: Parameter) -> str | None:
+    """The parameter that says how many items of this datatype a buffer has."""
+    lengths = (p.length.split(" of ") for p in call.parameters if p.kind_name == "buffer" and p.length)
+    return next((count for count, name in lengths if name == datatype.name), None)
+
+
 def wide_argument(call: Call, parameter: Parameter) -> Argument:
     """For a count or a displacement, which the implementation receives in 64 bits from every form of a call."""
     given = plain_argument(call, parameter)
@@ -85,6 +91,8 @@ def plain_argument(call, parameter):
         return Argument("void*&", f"*static_cast<void**>(not_null({value}, {name}))")
     if not is_input:
         return Argument(f"{kind.c}&", f"*not_null({value}, {name})")
+    if count := count_of(call, parameter):
+        value = f"byte_if_empty(c_{count}, {value})"
     return Argument(kind.cpp or kind.c, convert(call, parameter, value))
 
 

@@ -1,6 +1,7 @@
 """Renders what Fortran programs see: mpif.h, and the parts of the two modules that follow the table."""
 
 import textwrap
+from dataclasses import replace
 
 from c_header import symbols
 from fortran_entry_points import fortran_calls, fortran_parameters, has_ierror
@@ -11,6 +12,9 @@ NOTICE = "! Generated from src/mpi/api. Change the table, not this file.\n"
 PREDEFINED_KEYS = range(0x64400000, 0x67000000)
 # Lets an argument have any type and rank: in gfortran, in Intel's compilers, and in the rest.
 UNCHECKED = ("!GCC$ attributes no_arg_check ::", "!DEC$ attributes no_arg_check ::", "!DIR$ ignore_tkr")
+
+# The standard's names for arguments that have others in the table, since C's library has taken these.
+KEYWORDS = {"assertions": "assert", "indx": "index"}
 
 
 def value_of(constant, constants):
@@ -61,7 +65,7 @@ def declaration(call, parameter, f08):
 
 
 def interface(call, name, f08):
-    parameters = fortran_parameters(call)
+    parameters = [replace(p, name=KEYWORDS.get(p.name, p.name)) for p in fortran_parameters(call)]
     names = [p.name for p in parameters] + ["ierror"] * has_ierror(call)
     body = ["import", *(line for p in parameters for line in declaration(call, p, f08))]
     if has_ierror(call):

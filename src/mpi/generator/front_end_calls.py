@@ -21,7 +21,9 @@ REMOVED_BY_MPI_3 = {"Address", "Errhandler_create", "Errhandler_get", "Errhandle
                     "Type_hvector", "Type_lb", "Type_struct", "Type_ub"}
 # They take a handle by address, but never change it. Another thread may, so they must not store it again.
 KEEP_THEIR_HANDLES = {"Cancel", "Start", "Startall", "Type_commit"}
-HANDLER_OWNERS = {f"{owner}_errhandler_function": owner for owner in ("comm", "win", "file", "session")}
+# For each kind of callback: the function of callbacks.hpp that registers it, and the kind of handle that it is given.
+CALLBACKS = {f"{owner}_errhandler_function": ("create_handler", owner) for owner in ("comm", "win", "file", "session")}
+CALLBACKS |= {kind: ("create_operation", "datatype") for kind in ("user_function", "large_user_function")}
 
 
 def handle_converter(kind_name, is_c):
@@ -72,11 +74,8 @@ def argument(call, parameter, families, is_c):
             return f"{const}{theirs}* {name}", f"Converted<{converter}, {const}{theirs}>({pointer}).data()"
         return (f"{theirs} {name}", f"{converter}::to_core({name})") if is_c else (
             f"const {theirs}* {name}", f"{converter}::to_core(*{name})")
-    if kind in ("user_function", "large_user_function"):
-        count = "int" if kind == "user_function" else "MPI_Count"
-        return f"Function {name}", f"adapt_operation<{handle_converter('datatype', is_c)}, {count}>({name})"
-    if kind in HANDLER_OWNERS:
-        return f"Function {name}", f"adapt_handler<{handle_converter(HANDLER_OWNERS[kind], is_c)}>({name})"
+    if kind in CALLBACKS:
+        return f"Function {name}", name
     declared = declaration(parameter, name)
     if kind == "buffer":
         return declared, f"{'to_location' if name == 'location' else 'to_buffer'}({name})"
@@ -102,6 +101,9 @@ def argument(call, parameter, families, is_c):
 def invocation(call, actuals, is_c):
     if call.name == "Comm_split_type":
         return f"split_by_type({', '.join(actuals)})"
+    if call.parameters and call.parameters[0].kind_name in CALLBACKS:
+        create, handle = CALLBACKS[call.parameters[0].kind_name]
+        return f"{create}<{handle_converter(handle, is_c)}>(core::{call.name}, {', '.join(actuals)})"
     outputs = [p for p in call.parameters if p.direction == "out"]
     if [p.kind_name for p in outputs] != ["comm", "request"]:
         return f"core::{call.name}({', '.join(actuals)})"

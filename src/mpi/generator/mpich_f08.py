@@ -28,10 +28,12 @@ def entry_point(call):
             actuals[p.name] = f"({array}).base"
         elif not keeps_buffers(call):
             actuals[p.name] = f"PackedSection({array}, {str(p.direction != 'in').lower()}).data()"
-        elif p.length and not call.is_large and "partitions" not in actuals and actuals.keys() & {"tag", "message"}:
+        elif p.length and "partitions" not in actuals and actuals.keys() & {"tag", "sendtag", "message"}:
             count, datatype = p.length.split(" of ")
-            body.append(f"TypedSection section({array}, *{count}, *{datatype});")
-            actuals |= {p.name: f"({array}).base", count: "section.count()", datatype: "section.datatype()"}
+            body.append(f"TypedSection {p.name}_section({array}, *{count}, *{datatype});")
+            counter = "large_count" if call.is_large else "count"
+            actuals |= {p.name: f"({array}).base", count: f"{p.name}_section.{counter}()",
+                        datatype: f"{p.name}_section.datatype()"}
         else:
             actuals[p.name] = f"without_gaps({array})"
     formals = formal_parameters(call)

@@ -18,10 +18,11 @@ lists the binary interfaces.
 | Ports, `MPI_Comm_join` | Connect processes of one job. Another job's port gives `MPI_ERR_PORT`, and a join to it `MPI_COMM_NULL`. The root of `MPI_Comm_accept` is the process that opened the port. It fails once deaths have left nobody to connect. A process closes its ports when it leaves the job |
 | Callbacks | With threads, they run without the library's lock, but for those of `MPI_Register_datarep` |
 | Published names | Are known within one job. Its rank 0 keeps them, and answers while it is in an MPI call. Once that rank is dead, these calls report its death |
-| Sessions | Have the process sets `mpi://WORLD` and `mpi://SELF`. None can begin after an `MPI_Finalize` at which none was open. A process with sessions leaves the job in `exit`, so `_exit` counts as a death |
+| Sessions | Have the process sets `mpi://WORLD` and `mpi://SELF`. None can begin after an `MPI_Finalize` at which none was open. A process with sessions leaves the job in `exit` or `exec`, so `_exit` counts as a death |
 | Persistent collectives | Each takes one communicator's id, and its `_init` call waits for the other ranks |
 | Counts that differ between the ranks of a collective | MPI forbids them. Room to spare is accepted where a block arrives whole. Otherwise the ranks whose data would be wrong get `MPI_ERR_TRUNCATE` or `MPI_ERR_COUNT`, or the call hangs if the sizes select different algorithms |
-| Freed requests, buffered sends | `MPI_Comm_disconnect`, `MPI_Session_finalize` and `MPI_Finalize` complete them. Only the first cancels one that has no match. If a fault has dropped one, the disconnect reports that, as does the next flush of its buffer. A detach does not |
+| Freed requests, buffered sends | `MPI_Comm_disconnect`, `MPI_Session_finalize` and `MPI_Finalize` complete them. One that has no match is given up, once its peers have finished with the communicator. If a fault has dropped one, the disconnect reports that, as does the next flush of its buffer. A detach does not |
+| Progress | Within a node, a send of 64 KiB to 2 MiB returns only once its receiver waits or tests |
 | Floating-point modes | A reduction rounds as the thread that started it, and an accumulate as its origin |
 | Partitioned transfers | The buffer is sent whole, when its last partition is ready |
 | Large counts | A window's `disp_unit` must fit in an `int` |
@@ -45,7 +46,7 @@ The extent of an `hvector` or `hindexed` type with unaligned displacements is ro
 
 The members of a window that is allocated within one node map each other's memory. Any other window is served by
 messages, and starts a thread in each member, so that a rank that computes holds up no other. Those windows take the locks
-of `MPI_Win_lock_all` at first access, and do not use RDMA. An access to a dynamic window is not checked against what is
+of `MPI_Win_lock_all` at first access. An access to a dynamic window is not checked against what is
 attached. The memory model is unified, and hints change nothing.
 
 ## Files
@@ -53,8 +54,8 @@ attached. The memory model is unified, and hints change nothing.
 Every rank needs the file at the same path. Where each node caches it, as on NFS or FUSE, writes are synchronous, and
 reads of a writable file go to the server. Atomic mode and the shared pointer use `fcntl` locks. Where those may not
 reach other nodes, as on FUSE or with NFS's `nolock`, rank 0 serves a lock from a thread. So it does for a file that was open when a protected job was restored. Without `--protect`, an access in atomic mode takes that lock on any file system. Any member's death fails that lock. The pointer makes a hidden file beside the data (beside rank 0's symbolic link, if only that folder can be written to), which stays if the
-job is killed before `MPI_File_close`. Under `--protect`, `MPI_File_open` makes it for every file that several ranks open. `MPI_File_close` syncs the file. If it fails for a fault, the hidden file stays until the job ends. A nonblocking call does its work before it returns. The hints are
-`collective_buffering`, `cb_buffer_size` and `cb_nodes`. Lustre, GPFS and NFS are untried.
+job is killed before `MPI_File_close`. If the ranks share the file but not that folder, rank 0 serves the pointer, like that lock. In a folder that cannot be written to, only the ordered calls and seeks can move it. Under `--protect`, `MPI_File_open` makes it for every file that several ranks open. `MPI_File_close` syncs the file. If it fails for a fault, the last survivor to call it removes the hidden file. A nonblocking call does its work before it returns. The hints are
+`collective_buffering`, `cb_buffer_size` and `cb_nodes`. NFS has run only in emulated machines; Lustre and GPFS are untried.
 
 ## Fortran
 

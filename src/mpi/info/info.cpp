@@ -1,6 +1,8 @@
 #include "mpi/info/info.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <charconv>
 #include <memory>
 
 #include "mpi/calls/info.hpp"
@@ -50,6 +52,16 @@ Info& to_info(MPI_Info handle, const char* argument) {
 
 const Info& to_hints(MPI_Info handle, const char* argument) {
   return handle == MPI_INFO_NULL ? no_hints : to_info(handle, argument);
+}
+
+std::size_t alignment_for(const Info& info, std::size_t usual) {
+  const std::string_view text = info.get("mpi_minimum_memory_alignment").value_or("1");
+  std::size_t wanted = 0;
+  if (std::from_chars(text.begin(), text.end(), wanted).ptr != text.end() ||
+      !std::has_single_bit(wanted)) {
+    return usual;  // MPI has a hint ignored if it makes no sense.
+  }
+  return std::max(usual, wanted);
 }
 
 MPI_Info add_info(Info info) { return infos.add(std::make_unique<Info>(std::move(info))); }

@@ -30,5 +30,7 @@ class Info {
 // MPI_INFO_NULL stands for no hints.
 [[nodiscard]] const Info& to_hints(MPI_Info handle, const char* argument);
 [[nodiscard]] MPI_Info add_info(Info info);
+// For a call that hands out memory: `usual`, or more if `mpi_minimum_memory_alignment` asks for it.
+[[nodiscard]] std::size_t alignment_for(const Info& info, std::size_t usual);
 
 }  // namespace tocsin::mpi

@@ -45,10 +45,22 @@ class ExchangeRequest final : public RequestObject {
     return sent.ok() ? std::move(received) : outcome(comm(), sent, dest_, sendtag_);
   }
 
+  // The send may have been delivered, and a request cannot be half cancelled. That does not matter
+  // once a death has stalled the receive.
+  Result cancel() override {
+    if (both_.receiving.done()) return {};
+    if (dest_ != MPI_PROC_NULL && both_.stalled_by() == nullptr) {
+      return Failure{.code = MPI_ERR_REQUEST,
+                     .detail = "an MPI_Isendrecv cannot be cancelled. Use MPI_Isend and MPI_Irecv"};
+    }
+    return RequestObject::cancel();
+  }
+
  private:
   struct Both final : PolledOperation {
     [[nodiscard]] const ProcessId* stalled_by() const override { return receiving.stalled_by(); }
     void cancel() override { receiving.cancel(); }
+    [[nodiscard]] std::vector<ProcessId> partners() const override { return receiving.partners(); }
 
     TypedSend sending;
     TypedReceive receiving;

@@ -128,6 +128,11 @@ class PartitionedSend final : public PartitionedRequest<messaging::Send, const v
     return outcome(comm(), whole_.status(), peer_, tag_);
   }
 
+  // One thread may have been told of the failure while others are still filling their partitions.
+  [[nodiscard]] bool takes_partitions() const {
+    return operation() != nullptr || !whole_.status().ok();
+  }
+
   void mark_ready(int partition) {
     check_partition(partition);
     if (is_ready_[partition]) reject(MPI_ERR_ARG, "partition {} is ready already", partition);
@@ -175,7 +180,7 @@ class PartitionedReceive final : public PartitionedRequest<messaging::Receive, v
 
 PartitionedSend& to_active_send(MPI_Request request) {
   auto* send = dynamic_cast<PartitionedSend*>(requests.at(request, "request").get());
-  if (send == nullptr || send->operation() == nullptr)
+  if (send == nullptr || !send->takes_partitions())
     reject(MPI_ERR_REQUEST, "request is not from MPI_Psend_init, or has not been started");
   return *send;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "messaging/rendezvous/last_messages.hpp"
 #include "messaging/rendezvous/name_service.hpp"
 #include "messaging/rendezvous/ports.hpp"
 
@@ -12,6 +13,7 @@ struct Rendezvous {
   messaging::Mailbox mailbox;
   messaging::Ports ports{mailbox};
   messaging::NameService names{mailbox};
+  messaging::LastMessages last_messages{mailbox};
 };
 
 // Made with the engine, and like it never destroyed.

@@ -1,4 +1,7 @@
+#include <sys/auxv.h>
+
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <filesystem>
 #include <utility>
@@ -13,10 +16,26 @@
 namespace tocsin::mpi {
 namespace {
 
-bool is_own_program(const std::filesystem::path& command) {
+namespace fs = std::filesystem;
+
+// A child runs under the job's name for the program. Another link to the same file may be meant as
+// another program: one that goes by `argv[0]`, or the Python of another environment.
+bool is_own_program(const fs::path& command) {
+  if (command == program_invocation_name || command == program_invocation_short_name) return true;
+  const fs::path self = "/proc/self/exe";
   std::error_code unreadable;
-  return command == program_invocation_name || command == program_invocation_short_name ||
-         std::filesystem::equivalent(command, "/proc/self/exe", unreadable);
+  const auto is_same_name = [&](const fs::path& name) {
+    return name.filename() == command.filename() &&
+           fs::equivalent(name.parent_path() / ".", command.parent_path() / ".", unreadable);
+  };
+  if (!fs::equivalent(command, self, unreadable)) return false;
+  if (is_same_name(self) || is_same_name(fs::read_symlink(self, unreadable))) return true;
+  const auto* executed = std::bit_cast<const char*>(::getauxval(AT_EXECFN));
+  for (const fs::path& name : {fs::path(executed), fs::path(program_invocation_name)}) {
+    if (fs::equivalent(name, self, unreadable)) return is_same_name(name);
+  }
+  // The job's name was relative to a folder that this process has left.
+  return command.filename() == program_invocation_short_name;
 }
 
 // Where every child gets the script anyway, the arguments have to name it too, and lose it here.
@@ -100,8 +119,8 @@ void comm_get_parent(MPI_Comm& parent) { parent = parent_handle(); }
 
 Result comm_disconnect(MPI_Comm& comm) {
   const messaging::CommunicatorRef leaving = to_comm(comm, "comm").share();
-  if (comm != MPI_COMM_WORLD) detached_requests().cancel_unmatched(*leaving);
-  detached_requests().complete([&](const auto& each) { return &each == leaving.get(); });
+  if (comm != MPI_COMM_WORLD && comm != MPI_COMM_SELF)
+    detached_requests().complete([&](const auto& each) { return &each == leaving.get(); });
   // Requests hold a share. So do the handle, `leaving`, and with threads this call.
   const long idle_count = leaving->engine().allows_threads() ? 3 : 2;
   if (comm != MPI_COMM_WORLD) disconnect(*leaving, leaving.use_count() > idle_count);

@@ -21,6 +21,8 @@
 #include "messaging/engine/resender.hpp"
 #include "messaging/engine/safe_point.hpp"
 #include "mpi/environment/abort.hpp"
+#include "mpi/environment/lifetime.hpp"
+#include "mpi/environment/process.hpp"
 #include "mpi/files/file.hpp"
 #include "mpi/protect/descriptor_reserve.hpp"
 #include "snapshot/family/rank.hpp"
@@ -48,7 +50,7 @@ using Kind = CheckpointMessage::Kind;
 constexpr int resend_interval_ms = 5;
 
 [[gnu::constructor]] void on_library_loaded() {
-  if (std::getenv(board::protect_variable) == nullptr) return;
+  if (std::getenv(protect_variable) == nullptr) return;
   image::note_start();
   if (image::can_be_saved) image::hook_writes();
 }
@@ -70,10 +72,15 @@ std::optional<image::Obstacle> park(Duration patience) {
 
 std::atomic<bool> has_forked = false;
 
+void on_forked() {
+  const board::AgentClient* const agent_client = attached_agent_client;
+  family::on_forked_from_rank(agent_client != nullptr ? agent_client->channel_descriptor() : -1);
+}
+
 // A process pool may be made before MPI_Init.
 [[gnu::constructor]] void watch_forks() {
-  if (!image::can_be_saved || std::getenv(board::protect_variable) == nullptr) return;
-  ::pthread_atfork([] { has_forked = true; }, nullptr, family::on_forked_from_rank);
+  if (!image::can_be_saved || std::getenv(protect_variable) == nullptr) return;
+  ::pthread_atfork([] { has_forked = true; }, nullptr, on_forked);
 }
 
 void adapt_files() {
@@ -117,6 +124,7 @@ class Checkpoint {
     image::resume();
     if (new_channel) {
       safe_point_.reattach(std::move(new_channel));
+      publish_use_of_mpi();
       adapt_files();
     }
     safe_point_.leave();

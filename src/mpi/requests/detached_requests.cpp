@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "messaging/spawn/disconnection.hpp"
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/process.hpp"
+#include "mpi/processes/rendezvous.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -41,26 +41,38 @@ void DetachedRequests::sweep() {
   left_by_sweep_ = requests_.size();
 }
 
-void DetachedRequests::complete(
-    const std::function<bool(const messaging::Communicator&)>& is_chosen) {
-  engine().wait_until([&] {
-    return std::ranges::all_of(requests_, [&](const auto& request) {
-      if (request->operation()->done() || !is_chosen(request->comm())) return true;
-      cancel_if_stalled(*request);
-      return request->operation()->done();
-    });
+RequestObject* DetachedRequests::first_pending(const Choice& is_chosen) {
+  const auto found = std::ranges::find_if(requests_, [&](const auto& request) {
+    if (request->operation()->done() || !is_chosen(request->comm())) return false;
+    cancel_if_stalled(*request);
+    return !request->operation()->done();
   });
-  sweep();
+  return found != requests_.end() ? found->get() : nullptr;
 }
 
-void DetachedRequests::cancel_unmatched(messaging::Communicator& comm) {
-  const auto is_pending = [&](const auto& request) {
-    return !request->operation()->done() && &request->comm() == &comm;
-  };
-  if (!await_last_messages(comm, std::ranges::any_of(requests_, is_pending))) return;
-  for (const auto& request : requests_) {
-    if (is_pending(request)) request->operation()->cancel();
+void DetachedRequests::complete(const Choice& is_chosen) {
+  messaging::LastMessages& last_messages = rendezvous->last_messages;
+  std::vector<ContextId> chosen;
+  for (const auto& [id, context] : engine().contexts()) {
+    auto* comm = dynamic_cast<messaging::Communicator*>(context);
+    if (comm == nullptr || !comm->binding_state || !is_chosen(*comm)) continue;
+    last_messages.finish(*comm);
+    chosen.push_back(id);
   }
+  // Any wait may destroy the request, once it is done, and its communicator with it.
+  while (const RequestObject* request = first_pending(is_chosen)) {
+    const auto is_over = [&] { return first_pending(is_chosen) != request; };
+    const ContextId id = request->comm().context_id();
+    const std::vector<ProcessId> partners = request->operation()->partners();
+    for (const ProcessId partner : partners) {
+      if (is_over()) break;
+      last_messages.await(id, partner, is_over);
+    }
+    if (!partners.empty() && !is_over()) request->operation()->cancel();
+    engine().wait_until(is_over);
+  }
+  for (const ContextId id : chosen) last_messages.forget(id);
+  sweep();
 }
 
 void DetachedRequests::advance() {

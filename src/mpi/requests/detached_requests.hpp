@@ -19,13 +19,14 @@ class DetachedRequests final : private messaging::Observer {
   void adopt(std::unique_ptr<RequestObject> request);
   // Frees all completed requests.
   void sweep();
-  // Waits for the requests of the chosen communicators, and frees them.
-  void complete(const std::function<bool(const messaging::Communicator&)>& is_chosen);
-  // Collective, for a communicator on which no member will start anything more. Cancels those of
-  // its requests that have no match.
-  void cancel_unmatched(messaging::Communicator& comm);
+  using Choice = std::function<bool(const messaging::Communicator&)>;
+  // For communicators on which this process will start nothing more. Waits for their requests, and
+  // frees them. One that no process can match any longer is cancelled.
+  void complete(const Choice& is_chosen);
 
  private:
+  // Null if there is none.
+  [[nodiscard]] RequestObject* first_pending(const Choice& is_chosen);
   void advance() override;
 
   std::deque<std::unique_ptr<RequestObject>> requests_;  // Oldest first.

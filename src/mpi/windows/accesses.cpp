@@ -65,6 +65,11 @@ Operation start(Window& win, const Target& target, Access&& access, bool fetches
     check_fits(access.data.size(), access.target.size(), "target");
   if (fetches) check_fits(access.target.size(), access.result.size(), "result");
   if ((fetches ? access.target.size() : access.data.size()) == 0) return nullptr;
+  // To read one place again and again is to poll it.
+  static std::pair<int, const void*> last_place;
+  const std::pair<int, const void*> place(access.rank, access.target.base);
+  if (std::exchange(last_place, place) != place || access.update.kind != Update::Kind::none)
+    win.comm->engine().agent_client().slot().count_operation();
   return win.memory->start(access);
 }
 

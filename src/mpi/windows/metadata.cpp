@@ -67,8 +67,9 @@ Result win_delete_attr(Window& win, int win_keyval) {
 
 void win_set_name(Window& win, std::string_view win_name) { win.name = to_name(win_name); }
 
-void win_get_name(Window& win, char* win_name, int& resultlen) {
-  resultlen = copy_text(win.name, win_name, MPI_MAX_OBJECT_NAME);
+void win_get_name(MPI_Win win, char* win_name, int& resultlen) {
+  resultlen = copy_text(win == MPI_WIN_NULL ? "MPI_WIN_NULL" : to_win(win, "win").name, win_name,
+                        MPI_MAX_OBJECT_NAME);
 }
 
 void win_set_info(Window& win, const Info& info) {

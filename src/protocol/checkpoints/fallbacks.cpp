@@ -6,10 +6,7 @@
 namespace tocsin::checkpoints {
 
 Fallbacks choose_fallbacks(const Watermarks& watermarks) {
-  const History& history = watermarks.history;
-  const bool has_flushed = watermarks.on_disk && !history.voids(watermarks.on_disk.version);
-  const Flush& newest = has_flushed ? watermarks.on_disk : history.source;
-
+  const Flush& newest = watermarks.newest_on_disk();
   std::vector<Flush> kept = watermarks.fallbacks.flushes;
   if (newest && newest.version.stamp <= watermarks.outlived_by_any) {
     // A resumed job writes its first version again, and a flush that failed is tried again.
@@ -20,7 +17,7 @@ Fallbacks choose_fallbacks(const Watermarks& watermarks) {
     if (kept.size() > 3) kept.erase(kept.begin() + 2, kept.end() - 1);
     if (is_lack_of_room(watermarks.flush_failure.reason)) kept = {newest};
   }
-  return {history.revision, watermarks.flushing.flush.begun, std::move(kept)};
+  return {watermarks.history.revision, watermarks.flushing.flush.begun, std::move(kept)};
 }
 
 }  // namespace tocsin::checkpoints

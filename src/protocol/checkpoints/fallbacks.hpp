@@ -15,7 +15,6 @@
 // journal/fallback-checkpoints.md.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <tuple>
 #include <vector>
@@ -31,10 +30,6 @@ struct Fallbacks {
   std::uint32_t revision = 0;
   Stamp decided = 0;
   std::vector<Flush> flushes;  // Oldest first.
-
-  [[nodiscard]] bool contains(const Flush& flush) const {
-    return std::ranges::binary_search(flushes, flush);
-  }
 
   friend auto operator<=>(const Fallbacks&, const Fallbacks&) = default;
   static auto fields(auto& self) { return std::tie(self.revision, self.decided, self.flushes); }

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/checkpoints/lack_of_room.hpp"
 #include "protocol/checkpoints/memory_coordinator.hpp"
 
 namespace tocsin::checkpoints {
@@ -85,6 +86,13 @@ void fail_if_beyond_repair(RootStep& step) {
   }
 }
 
+// Returns whether that frees any room.
+bool give_up_aged(Watermarks& watermarks) {
+  const std::size_t count = watermarks.kept_flushes().size();
+  watermarks.aged_floor = UINT64_MAX;
+  return watermarks.kept_flushes().size() < count;
+}
+
 }  // namespace
 
 void FlushCoordinator::step(RootStep& step) {
@@ -101,6 +109,7 @@ void FlushCoordinator::continue_flush(RootStep& step) {
   const auto [flush, layout] = watermarks.flushing;
   if (layout.view != step.view.number()) return began_.reset();
   if (job.flush != flush) return;
+  if (is_lack_of_room(job.failure) && give_up_aged(watermarks)) return began_.reset();
 
   Duration taken = step.now - *began_;
   if (has_failed(step)) {
@@ -214,6 +223,8 @@ void FlushCoordinator::begin_flush(RootStep& step) {
                 watermarks.flush_failure.flush.begun + 1, watermarks.history.newest().next});
   watermarks.flushing = {{version, begun}, layout.id};
   watermarks.fallbacks = choose_fallbacks(watermarks);
+  if (const Flush& last = watermarks.newest_on_disk(); last && last.version < version)
+    watermarks.aged = choose_aged(watermarks, last, begun);
   began_ = step.now;
   sets_.emplace(layout);
   time_to_cover_.reset();

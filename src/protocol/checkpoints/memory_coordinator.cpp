@@ -158,6 +158,12 @@ void coordinate_memory(RootStep& step) {
 
   std::set<Version, std::greater<>> versions;
   for (const Holding& holding : step.job.held) versions.insert(holding.version);
+  const auto may_be_confirmed = [&](const Version& version) {
+    return watermarks.state_of(version, StorageLevel::memory) == VersionState::open &&
+           is_complete(step.job, version);
+  };
+  if (step.job.is_closed && std::ranges::none_of(versions, may_be_confirmed))
+    watermarks.is_closed = true;
   for (const Version& version : versions) {
     if (version < watermarks.committed.version()) return;
     if (watermarks.is_abandoned(version) || !is_complete(step.job, version)) continue;

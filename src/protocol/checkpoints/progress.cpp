@@ -78,6 +78,7 @@ void Progress::add(const Progress& other) {
   concatenate(disks, other.disks);
   loaded_layout = std::max(loaded_layout, other.loaded_layout);
   work += other.work;
+  is_closed &= other.is_closed;
   concatenate(rooms, other.rooms);
   concatenate(locations, other.locations);
 }

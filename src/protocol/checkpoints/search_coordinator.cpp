@@ -177,8 +177,12 @@ void branch(RootStep& step, History history, const SearchResult& result, const F
       is_first && seems_whole(step, source) ? std::optional(step.view.number()) : std::nullopt;
   history.needs_consent = watermarks.search.undoes_files;
   ++history.revision;
-  if (watermarks.search.undoes_files)
-    watermarks.fallbacks = {history.revision, 0, find_fallbacks(step, history, result.version)};
+  if (watermarks.search.undoes_files) {
+    std::vector<Flush> older = find_fallbacks(step, history, result.version);
+    watermarks.fallbacks = {history.revision, 0, older};
+    older.resize(std::min<std::size_t>(older.size(), 2));
+    if (is_first && !older.empty()) watermarks.aged = {older.back().begun, older};
+  }
   watermarks.history = std::move(history);
 }
 
@@ -353,7 +357,9 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     result.given_up = result.lost;
   else if (!knows_newest && newest_void > result.lost)
     result.given_up = newest_void;
-  result.has_vanished = !result.lost && history.newest().restored != 0;
+  // A resume leaves a folder for its version on every disk. If none is left, the user has removed
+  // them all, as by `rm -r DIR/*`, which spares the hidden branches.
+  result.has_vanished = !result.lost && history.newest().restored != 0 && !listing->flushes.empty();
   result.lost_shards = attempts_.lost_shards.value_or(result.lost.shard_count -
                                                       count_of(step.job.shards_held(result.lost)));
   return true;

@@ -1,5 +1,9 @@
 #include "protocol/checkpoints/watermarks.hpp"
 
+#include <iterator>
+
+#include "protocol/checkpoints/lack_of_room.hpp"
+
 namespace tocsin::checkpoints {
 
 bool Watermarks::is_abandoned(const Version& version) const {
@@ -20,7 +24,7 @@ bool Watermarks::is_obsolete(const DecisionId& layout) const {
 // still be writing or relying on.
 bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
                               const Flush& previous) const {
-  if (fallbacks.contains(flush)) return false;
+  if (std::ranges::count(kept_flushes(), flush) > 0) return false;
   const bool is_settled = history_settled == history.revision;
   if (is_settled && (history.voids(flush.version) || flush < history.source)) return true;
   const bool is_vouched_for = has_commit_record || !flush.version || flush == written ||
@@ -32,11 +36,30 @@ bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
 
 // An earlier job's version counts as abandoned until a search has found it, so that proves nothing.
 bool Watermarks::is_never_restored(const Version& version, JobId job) const {
-  if (std::ranges::count(fallbacks.flushes, version, &Flush::version) > 0) return false;
+  if (std::ranges::count(kept_flushes(), version, &Flush::version) > 0) return false;
   if (is_searching() || history_settled != history.revision) return false;
-  return version < std::max(history.source, flush_to_supersede()).version ||
+  // Its own flush was never written, and now its images keep a newer version's off the disk. While
+  // there is room they stay, since nodes that were cut off may yet salvage it.
+  const bool is_in_the_way = version.job == job && written.version < version &&
+                             version < std::min(in_memory.version, flush_failure.flush.version) &&
+                             is_lack_of_room(flush_failure.reason);
+  return is_in_the_way || version < std::max(history.source, flush_to_supersede()).version ||
          history.voids(version) ||
          (version.job == job && is_rollback_settled() && is_abandoned(version));
+}
+
+std::vector<Flush> Watermarks::aged_flushes() const {
+  std::vector<Flush> flushes = aged.flushes;
+  std::erase_if(flushes, [this](const Flush& flush) {
+    return flush.version.stamp < aged_floor || history.voids(flush.version);
+  });
+  return flushes;
+}
+
+std::vector<Flush> Watermarks::kept_flushes() const {
+  std::vector<Flush> flushes;
+  std::ranges::set_union(aged_flushes(), fallbacks.flushes, std::back_inserter(flushes));
+  return flushes;
 }
 
 Flush Watermarks::flush_to_supersede() const {
@@ -66,7 +89,8 @@ VersionState Watermarks::state_of(const Version& version, StorageLevel level) co
 }
 
 const std::string& Watermarks::failure_of(const Version& version) const {
-  return committed.version() < version ? memory_failure.reason : flush_failure.reason;
+  if (committed.version() >= version) return flush_failure.reason;
+  return memory_failure.flush.version == version ? memory_failure.reason : lost_shard.reason;
 }
 
 bool Watermarks::is_valid() const {

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/checkpoints/aged_versions.hpp"
 #include "protocol/checkpoints/fallbacks.hpp"
 #include "protocol/checkpoints/history.hpp"
 #include "protocol/checkpoints/layout.hpp"
@@ -188,8 +189,8 @@ struct Watermarks {
   // dropped.
   DecisionId in_memory;
   VersionFailure memory_failure;  // Too few nodes have room for its parity.
-  // A node has lost a shard that it held only in a rank's memory, or in pages that the kernel may
-  // take. Nobody is to wait for that version, though it may yet be committed.
+  // A node has lost a shard that it held only in a rank's memory, in pages that the kernel may
+  // take, or on a failing disk. Nobody is to wait for that version, though it may yet be committed.
   VersionFailure lost_shard;
   bool is_short_of_memory = false;  // Some node has had room for only one copy of its shards.
   Crowding crowding;
@@ -210,6 +211,11 @@ struct Watermarks {
   bool folder_takes_images = false;  // Some node has found it shared, and keeps its images there.
   Version flush_requested;           // A rank is waiting for it to reach the disk.
   Version last;                      // The program has finished, and this is its last.
+  Version published;                 // The newest of which some node has been given a shard.
+  // Every node's processes have ended, and all that they saved is confirmed in memory or never will
+  // be.
+  bool is_closed = false;
+  bool has_finished = false;  // The ranks have themselves told what became of their last version.
   StartedFlush flushing;
   Flush written;  // Enough of it was on disk.
   PartCount parts_written;
@@ -224,6 +230,9 @@ struct Watermarks {
   Stamp outlived_by_all = 0;
   Stamp outlived_by_any = 0;
   Fallbacks fallbacks;  // Flushes older than `on_disk` that are not to be removed.
+  bool is_protected = false;
+  AgedVersions aged;
+  Stamp aged_floor = 0;  // Some node has given up the aged versions below this stamp.
 
   Search search;
   LoadOrder loading;
@@ -243,17 +252,18 @@ struct Watermarks {
 
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
-                    self.memory_failure, self.lost_shard, self.is_short_of_memory, self.crowding,
-                    self.adoption, self.damaged, self.without_heirs, self.rollback,
-                    self.rollback_settled, self.claim_requested, self.claim_granted,
-                    self.world_requested, self.world_granted, self.folder, self.folder_takes_images,
-                    self.flush_requested, self.last, self.flushing, self.written,
-                    self.parts_written, self.written_settled, self.on_disk, self.degraded,
-                    self.flush_failure, self.search, self.loading, self.search_result, self.resumed,
-                    self.reload_requested, self.reload_begun, self.history, self.history_settled,
-                    self.history_recorded, self.work_changes, self.outlived_by_all,
-                    self.outlived_by_any, self.fallbacks, self.writers, self.retry_requested);
+    return std::tie(
+        self.is_in_use, self.encoding, self.committed, self.in_memory, self.memory_failure,
+        self.lost_shard, self.is_short_of_memory, self.crowding, self.adoption, self.damaged,
+        self.without_heirs, self.rollback, self.rollback_settled, self.claim_requested,
+        self.claim_granted, self.world_requested, self.world_granted, self.folder,
+        self.folder_takes_images, self.flush_requested, self.last, self.flushing, self.written,
+        self.parts_written, self.written_settled, self.on_disk, self.degraded, self.flush_failure,
+        self.search, self.loading, self.search_result, self.resumed, self.reload_requested,
+        self.reload_begun, self.history, self.history_settled, self.history_recorded,
+        self.work_changes, self.outlived_by_all, self.outlived_by_any, self.fallbacks, self.writers,
+        self.retry_requested, self.is_protected, self.aged, self.aged_floor, self.published,
+        self.is_closed, self.has_finished);
   }
 
   // Such a version is not to be committed.
@@ -272,6 +282,14 @@ struct Watermarks {
   [[nodiscard]] PartCount parts_written_of(const Flush& flush) const {
     return parts_written.flush == flush ? parts_written : PartCount{flush};
   }
+  // The newest flush that is confirmed and not void, or else the one that the job began from.
+  [[nodiscard]] const Flush& newest_on_disk() const {
+    return on_disk && !history.voids(on_disk.version) ? on_disk : history.source;
+  }
+  // Those of `aged` that are neither void nor given up.
+  [[nodiscard]] std::vector<Flush> aged_flushes() const;
+  // Those and the fallbacks, oldest first.
+  [[nodiscard]] std::vector<Flush> kept_flushes() const;
   // The flush that a later job must not take for the newest, once the next is confirmed. Empty if
   // there is none, or if the job has asked for whatever the disks at hand could give.
   [[nodiscard]] Flush flush_to_supersede() const;
@@ -291,7 +309,7 @@ struct Watermarks {
   // Whether neither `job`, which has these watermarks, nor any later one can restore that version.
   [[nodiscard]] bool is_never_restored(const Version& version, JobId job) const;
   [[nodiscard]] VersionState state_of(const Version& version, StorageLevel level) const;
-  // The reason, for a version whose state is `failed`.
+  // The reason, for a version whose state is `failed`, or that has a `lost_shard`.
   [[nodiscard]] const std::string& failure_of(const Version& version) const;
 
   // For those that came from another node.

@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "base/context_id_ranges.hpp"
+
 namespace tocsin::protocol {
 
 ContextIdAllocator::ContextIdAllocator(NodeId self, std::size_t node_count)
@@ -13,8 +15,8 @@ ContextIdAllocator::ContextIdAllocator(NodeId self, std::size_t node_count)
       id_limit_(context_id_limit(node_count)) {
   if (index_of(self) < node_count) return;
   id_stride_ = 1;
-  next_fresh_id_ = id_limit_ + (index_of(self) - node_count) * context_ids_per_newcomer;
-  id_limit_ = next_fresh_id_ + context_ids_per_newcomer;
+  next_fresh_id_ = first_context_id_of_newcomer(node_count, index_of(self) - node_count);
+  id_limit_ = first_context_id_of_newcomer(node_count, index_of(self) - node_count + 1);
 }
 
 std::optional<ContextId> ContextIdAllocator::allocate(std::vector<ProcessId> members) {

@@ -11,6 +11,7 @@ bool is_lost(const Layout& layout, const HealthReports& reports, const NodePredi
   ShardRanges lost = ParitySets(layout).lost_shards(remains);
   for (const auto& [reporter, report] : reports) {
     if (remains(reporter) && report.inventory.committed.version() == layout.version()) {
+      if (report.inventory.is_on_shared_disk) return false;
       lost = subtract(lost, report.inventory.shards);
     }
   }

@@ -52,6 +52,7 @@ void PathMonitor::on_corrupt_record(Instant now, NodeId peer) {
 void PathMonitor::set_workload(Instant now, const Workload& workload) {
   awaited_ = workload.awaited;
   std::erase_if(awaited_, [this](const auto& entry) { return !is_peer(entry.first); });
+  on_same_machine_ = workload.on_same_machine;
   if (workload.is_port_busy) last_busy_ = now;
 }
 
@@ -119,6 +120,8 @@ Instant PathMonitor::next_deadline() const {
 std::vector<PathReport> PathMonitor::reports(Instant now) const {
   std::vector<PathReport> reports;
   for (const auto& [peer, test] : tests_) {
+    // Such a path does not pass the machine's port, and so must not clear it.
+    if (std::ranges::count(on_same_machine_, peer) > 0 && !test.path.is_doubtful(now)) continue;
     if (test.is_active) reports.push_back(test.path.report(now, peer));
   }
   return reports;

@@ -120,7 +120,8 @@ class PathMonitor {
   StalledLinks stalled_links_;
   TrafficHold hold_;
   std::map<NodeId, Instant> awaited_;  // See Workload.
-  bool is_tracing_ = false;            // See Tracing.
+  std::vector<NodeId> on_same_machine_;
+  bool is_tracing_ = false;  // See Tracing.
   Instant last_busy_ = Instant::min();
   PortRate port_rate_;
   Instant last_loaded_ = Instant::min();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
@@ -23,6 +24,7 @@ struct Workload {
   bool is_port_busy = false;  // See `thresholds::busy_port_rate`.
   // The job can lose nodes and go on: it is protected, has restarts left, or handles errors.
   bool survives_evictions = false;
+  std::vector<NodeId> on_same_machine;  // Empty if the job has only one machine.
 };
 
 }  // namespace tocsin::protocol

@@ -79,7 +79,8 @@ Placement::Placement(const JobShape& shape, const std::set<NodeId>& unavailable)
 }
 
 Placement Placement::without(const std::set<NodeId>& unavailable, const RankLimits& limits,
-                             const SharedMachines& machines) const {
+                             const SharedMachines& machines,
+                             const std::set<NodeId>& passed_over) const {
   std::set<std::pair<std::size_t, NodeId>> loads;
   for (std::size_t index = 0; index < by_host_.size(); ++index) {
     const NodeId host = node_at(index);
@@ -97,8 +98,8 @@ Placement Placement::without(const std::set<NodeId>& unavailable, const RankLimi
       const auto unfitness = [&](const std::pair<std::size_t, NodeId>& each) {
         const NodeId machine = machine_of(each.second, machines);
         const std::uint32_t ranks = machine_loads[machine] + blocks_[block].count;
-        return std::tuple(limits.contains(machine) && ranks > limits.at(machine), each.first,
-                          ranks);
+        return std::tuple(limits.contains(machine) && ranks > limits.at(machine),
+                          passed_over.contains(each.second), each.first, ranks);
       };
       const auto [load, host] =
           loads.extract(std::ranges::min_element(loads, {}, unfitness)).value();

@@ -78,10 +78,12 @@ class Placement {
   explicit Placement(const JobShape& shape, const std::set<NodeId>& unavailable = {});
   // Moves each logical node whose host is unavailable to the host with the fewest ranks, which is a
   // spare if there is one, and among equals to the one whose machine has the fewest. Some host must
-  // be available. A machine is taken past its limit only if every machine would be.
+  // be available. A machine is taken past its limit only if every machine would be. Short of
+  // that, a host in `passed_over` is the last choice.
   [[nodiscard]] Placement without(const std::set<NodeId>& unavailable,
                                   const RankLimits& limits = {},
-                                  const SharedMachines& machines = {}) const;
+                                  const SharedMachines& machines = {},
+                                  const std::set<NodeId>& passed_over = {}) const;
   [[nodiscard]] std::map<NodeId, std::uint32_t> ranks_by_machine(
       const SharedMachines& machines) const;
 

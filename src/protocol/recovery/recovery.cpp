@@ -251,6 +251,7 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
   std::vector<NodeId> crowded;
   RankLimits limits;
   SharedMachines machines;
+  std::set<NodeId> passed_over;
   for (const Bytes& note : notes) {
     std::optional<Frozen> frozen = wire::decode<Frozen>(note);
     if (!frozen) continue;
@@ -260,6 +261,7 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
       if (room->ranks_max) limits[room->machine] = *room->ranks_max;
     }
     if (frozen->crowded) crowded.push_back(*frozen->crowded);
+    passed_over.insert(frozen->passed_over.begin(), frozen->passed_over.end());
     if (frozen->exclusion && is_voter(frozen->exclusion->host)) {
       exclusions.add(std::move(*frozen->exclusion));
     }
@@ -273,18 +275,19 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
   std::set<NodeId> unavailable = evicted();
   for (const Exclusion* exclusion : exclusions.in_force()) unavailable.insert(exclusion->host);
   if (policy_.protect) {
-    move_ranks(unavailable, limits, machines);
+    move_ranks(unavailable, limits, machines, passed_over);
   } else {
     plan_.placement = Placement(policy_.shape.with_seats(seat_count_), unavailable);
   }
+  unavailable.merge(passed_over);
   for (const NodeId host : crowded) plan_.placement = plan_.placement.relieving(host, unavailable);
 }
 
 void Recovery::move_ranks(const std::set<NodeId>& unavailable, const RankLimits& limits,
-                          const SharedMachines& machines) {
+                          const SharedMachines& machines, const std::set<NodeId>& passed_over) {
   const Placement before =
       plan_.before_overfilling.value_or(plan_.placement).with_seats(seat_count_);
-  plan_.placement = before.without(unavailable, limits, machines);
+  plan_.placement = before.without(unavailable, limits, machines, passed_over);
   auto ranks = plan_.placement.ranks_by_machine(machines);
   const bool is_overfilled = std::ranges::any_of(
       limits, [&](const auto& limit) { return ranks[limit.first] > limit.second; });

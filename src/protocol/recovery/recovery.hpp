@@ -107,10 +107,12 @@ class Recovery {
 
     // The host itself, if it runs several logical nodes and has checked that they can move.
     std::optional<NodeId> crowded;
-    std::optional<Room> room;  // Only if its machine is shared, or short of memory.
+    std::optional<Room> room;         // Only if its machine is shared, or short of memory.
+    std::vector<NodeId> passed_over;  // Hosts that cannot take the ranks which are to move.
 
     static auto fields(auto& self) {
-      return std::tie(self.newest_version, self.exclusion, self.crowded, self.room);
+      return std::tie(self.newest_version, self.exclusion, self.crowded, self.room,
+                      self.passed_over);
     }
   };
 
@@ -163,7 +165,7 @@ class Recovery {
   void forget_voters(const std::vector<ProcessId>& dead);
   void make_plan(const std::vector<Bytes>& notes);
   void move_ranks(const std::set<NodeId>& unavailable, const RankLimits& limits,
-                  const SharedMachines& machines);
+                  const SharedMachines& machines, const std::set<NodeId>& passed_over);
   void begin_generation();
   void enter_agreed(Phase phase);
   void enter(Phase phase);

@@ -21,11 +21,6 @@ Exchange::Kind Exchange::ask(Kind question) {
   return kind;
 }
 
-std::size_t Exchange::used_size() const {
-  const std::span<const Holding> holdings = briefing.holdings.all();
-  return image::as_argument(holdings.data()) + holdings.size_bytes() - image::as_argument(this);
-}
-
 void Exchange::note_briefing() const {
   image::start.cores = briefing.endowment.cores;
   image::start.relatives.assign(briefing.pids.all().begin(), briefing.pids.all().end());

@@ -49,15 +49,6 @@ struct Endowment {
   cpu_set_t cores{};
 };
 
-// A member's descriptor of a file that another member has open too.
-struct Holding {
-  pid_t pid = 0;
-  int number = 0;
-  std::uint32_t file = 0;  // An index among the briefing's inodes.
-  // The same for all that share one open file description. Negative until that is known.
-  int description = -1;
-};
-
 using HostName = std::array<char, sizeof(utsname::nodename)>;
 
 // What a member needs in order to save itself.
@@ -67,11 +58,9 @@ struct Briefing {
   std::array<char, 64> file{};  // A path to the rank's shard.
   std::uint64_t end = 0;        // Of what the shard holds so far.
   FixedList<pid_t, image::relatives_max> pids;
-  // Of the files that several members have open. A pair of sockets goes by the lower of its two. A
-  // pipe or a pair of which the family has only one end has zeros here.
-  FixedList<image::Inode, 1024> inodes;
-  // Those of pipes are left out: each worker of a pool has the pipes of all workers before it.
-  FixedList<Holding, 4096> holdings;
+  // A path to the tracer's file with the family's holdings (holdings.hpp), and how many it has.
+  std::array<char, 64> holdings_file{};
+  std::size_t holding_count = 0;
 };
 
 struct Exchange {
@@ -85,6 +74,7 @@ struct Exchange {
     inherited,   // The endowment has more descriptors.
     succession,  // It is encoded in the bytes at `payload`.
     // From a relative.
+    arriving,  // It is about to become its image.
     parked,
     saved,
     // From the tracer.
@@ -103,8 +93,6 @@ struct Exchange {
   Kind ask(Kind question);
   // Has the next image know the family's endowment and its pids.
   void note_briefing() const;
-  // How many of its bytes are in use, if it has a briefing. The holdings come last.
-  [[nodiscard]] std::size_t used_size() const;
 
   Kind kind = Kind::go_on;
   int file = -1;

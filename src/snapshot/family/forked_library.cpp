@@ -16,11 +16,12 @@ bool is_library_memory(std::string_view name) { return name.starts_with("/memfd:
 
 }  // namespace
 
-void ForkedLibrary::close_descriptors() {
+void ForkedLibrary::close_descriptors(int channel) {
   const image::raw::File null(image::raw::open("/dev/null", O_RDWR | O_CLOEXEC));
   image::NumberReader numbers("/proc/self/fd");
   std::array<char, PATH_MAX> buffer;
   while (const auto number = numbers.next()) {
+    if (*number == channel) continue;
     const image::ShortText link("/proc/self/fd/{}", *number);
     if (is_library_descriptor(*number) || is_library_memory(image::read_link(link.c_str(), buffer)))
       image::raw::call<SYS_dup3>(null.get(), *number, O_CLOEXEC);

@@ -27,8 +27,9 @@ inline constexpr std::size_t moved_regions_max = 4096;
 // The child calls these while it is parked. They do not allocate.
 class ForkedLibrary {
  public:
-  // Puts /dev/null in place of each.
-  static void close_descriptors();
+  // Puts /dev/null in place of each but the `channel` to the agent. A child may use that one, to
+  // end the job by MPI_Abort.
+  static void close_descriptors(int channel);
 
   [[nodiscard]] image::MaybeObstacle find_mappings();
   [[nodiscard]] std::span<const image::Range> mappings() const {

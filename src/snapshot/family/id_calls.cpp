@@ -22,11 +22,15 @@ enum Id : std::uint8_t {
   none,
   process,  // Or a group, if it is below -1.
   thread,
-  owned_clock,  // That of a thread's or a process's processor time has the id in its number.
-  event,        // It points to a sigevent.
+  owned_clock,   // That of a thread's or a process's processor time has the id in its number.
+  event,         // It points to a sigevent.
+  signal_owner,  // It points to an f_owner_ex.
 };
 
 constexpr long clone3_number = 435;  // Older headers lack it.
+
+constexpr std::uint32_t io_priority_of_thread = 1;  // IOPRIO_WHO_PROCESS.
+constexpr std::uint32_t io_priority_of_group = 2;   // IOPRIO_WHO_PGRP.
 
 struct IdCall {
   image::CallPattern pattern;
@@ -80,8 +84,24 @@ constexpr auto undiverted = std::to_array<IdCall>({
     {unless_zero(SYS_migrate_pages), {process}},
     {unless_zero(SYS_move_pages), {process}},
     {{SYS_perf_event_open}, {none, thread}},
+    {unless_zero(SYS_sched_getattr), {thread}},
+    {unless_zero(SYS_sched_setattr), {thread}},
+    {unless_zero(SYS_sched_rr_get_interval), {thread}},
+    {unless_zero(SYS_get_robust_list), {thread}},
+    {with_argument(SYS_ioprio_get, 0, io_priority_of_thread), {none, thread}},
+    {with_argument(SYS_ioprio_set, 0, io_priority_of_thread), {none, thread}},
+    {with_argument(SYS_ioprio_get, 0, io_priority_of_group), {none, process}},
+    {with_argument(SYS_ioprio_set, 0, io_priority_of_group), {none, process}},
+    {{SYS_kcmp}, {thread, thread}},
+    {{SYS_ptrace}, {none, thread}},
+    {{SYS_process_vm_readv}, {thread}},
+    {{SYS_process_vm_writev}, {thread}},
     {with_argument(SYS_fcntl, 1, F_SETOWN), {none, none, process}},
+    {with_argument(SYS_fcntl, 1, F_SETOWN_EX), {none, none, signal_owner}},
+    {with_argument(SYS_fcntl, 1, F_GETOWN), {}, true},
+    {with_argument(SYS_fcntl, 1, F_GETOWN_EX), {}, true},
     {with_argument(SYS_fcntl, 1, F_GETLK), {}, true},
+    {with_argument(SYS_fcntl, 1, F_OFD_GETLK), {}, true},
 });
 
 const IdCall* find_call(const user_regs_struct& registers) {
@@ -111,10 +131,30 @@ void put_real_id(pid_t caller, const user_regs_struct& call, unsigned long long&
   if (kind == thread && id > 0) argument = view.real_thread_id(id);
   if (kind == owned_clock && image::owner_of_clock(id) > 0)
     argument = image::with_owner(id, view.real_thread_id(image::owner_of_clock(id)));
+  if (kind == signal_owner) {
+    edit_argument<f_owner_ex>(caller, call, argument, [&](f_owner_ex& copy) {
+      if (copy.pid > 0) copy.pid = view.real_thread_id(copy.pid);
+    });
+  }
   if (kind != event) return;
   edit_argument<sigevent>(caller, call, argument, [&](sigevent& copy) {
     if (copy.sigev_notify == SIGEV_THREAD_ID)
       copy._sigev_un._tid = view.real_thread_id(copy._sigev_un._tid);
+  });
+}
+
+// For fcntl(2): the owner of a lock, or the receiver of a file's signals.
+void put_known_owner(pid_t caller, user_regs_struct& call, const IdView& view) {
+  const auto command = static_cast<int>(call.rsi);
+  if (command == F_GETOWN && call.rax > 0) call.rax = view.known_pid(static_cast<pid_t>(call.rax));
+  if (command == F_GETOWN_EX) {
+    edit_result<f_owner_ex>(caller, call.rdx, [&](f_owner_ex& owner) {
+      if (owner.pid > 0) owner.pid = view.known_pid(owner.pid);
+    });
+  }
+  if (command != F_GETLK && command != F_OFD_GETLK) return;
+  edit_result<struct flock>(caller, call.rdx, [&](struct flock& lock) {
+    if (lock.l_type != F_UNLCK && lock.l_pid > 0) lock.l_pid = view.known_pid(lock.l_pid);
   });
 }
 
@@ -171,10 +211,7 @@ void put_known_ids(pid_t caller, user_regs_struct& call, const IdView& view) {
     case SYS_read:
       return put_known_senders(caller, call, view);
     case SYS_fcntl:
-      if (static_cast<int>(call.rsi) != F_GETLK) return;
-      return edit_result<struct flock>(caller, call.rdx, [&](struct flock& lock) {
-        if (lock.l_type != F_UNLCK) lock.l_pid = view.known_pid(lock.l_pid);
-      });
+      return put_known_owner(caller, call, view);
     case SYS_fork:
     case SYS_vfork:
     case SYS_clone:

@@ -11,6 +11,7 @@
 
 #include "snapshot/family/identity.hpp"
 #include "snapshot/image/clocks.hpp"
+#include "snapshot/image/lock_lines.hpp"
 #include "snapshot/image/range.hpp"
 
 namespace tocsin::snapshot::family {
@@ -39,8 +40,16 @@ struct Member {
   }
 };
 
+// Whether it is in a session that another member has founded, and its parent is not.
+[[nodiscard]] bool is_outside_parents_session(const std::vector<Member>& members,
+                                              const Member& member);
+
+// The parent of all such members, which has adopted them as PR_SET_CHILD_SUBREAPER lets it. Empty
+// unless a restore can have it adopt them again, and no others.
+[[nodiscard]] std::optional<std::uint32_t> find_adopter(const std::vector<Member>& members);
+
 // Whether a process that stands in for the session's leader, which has ended, could start all that
-// are in the session. One whose parent is outside it would have to be forked by both.
+// are in the session. One whose parent is outside it has to be adopted by that parent.
 [[nodiscard]] bool can_remake_session(const std::vector<Member>& members, int session);
 
 // A member's descriptor of a file that another member has open too.
@@ -52,6 +61,25 @@ struct SharedDescriptor {
 
   static auto fields(auto& self) {
     return std::tie(self.member, self.number, self.file, self.description);
+  }
+};
+
+// A file that members have mapped through an open file with locks, and so keep locked.
+struct LockedMapping {
+  struct Open {
+    std::uint32_t member = 0;
+    int number = 0;
+
+    static auto fields(auto& self) { return std::tie(self.member, self.number); }
+  };
+
+  std::string path;
+  std::vector<std::uint32_t> members;
+  std::optional<Open> open;        // A descriptor of that open file, if one is left.
+  std::vector<image::Lock> locks;  // If none is.
+
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.members, self.open, self.locks);
   }
 };
 
@@ -67,9 +95,10 @@ struct Manifest {
   std::uint32_t rank = 0;  // An index among them.
   std::vector<SharedDescriptor> shared;
   std::vector<int> retired_ids;  // The known ids of members of earlier restores, which have ended.
+  std::vector<LockedMapping> locked_mappings;
 
   static auto fields(auto& self) {
-    return std::tie(self.members, self.rank, self.shared, self.retired_ids);
+    return std::tie(self.members, self.rank, self.shared, self.retired_ids, self.locked_mappings);
   }
 };
 

@@ -118,18 +118,24 @@ void NamedPids::translate(pid_t thread, user_regs_struct& registers,
   const std::string path =
       read_proc_path(thread, is_at ? static_cast<int>(registers.rdi) : AT_FDCWD, address);
   const bool names_own_thread = path.starts_with("/proc/self/task/");
-  if (path.empty() || (path.starts_with("/proc/self") && !names_own_thread &&
+  const bool reads_link = number == SYS_readlink || number == SYS_readlinkat;
+  const bool asks_for_pid = reads_link && path == "/proc/self";
+  if (path.empty() || (path.starts_with("/proc/self") && !names_own_thread && !asks_for_pid &&
                        path != "/proc/self/stat" && path != "/proc/self/exe"))
     return;
   const std::optional<IdView> view = get_view();
   if (!view) return;
+  if (asks_for_pid || (reads_link && path == "/proc/thread-self")) {
+    const std::string task = asks_for_pid ? "" : fmt::format("/task/{}", view->known_pid(thread));
+    return answer_readlink(thread, registers,
+                           std::to_string(view->known_pid(view->process)) + task);
+  }
   // A restored process translates the ids of its own threads as it opens their files.
   if (names_own_thread && (number == SYS_open || number == SYS_openat) &&
       image::read_mailbox(thread).value_or(image::Mailbox{}).real_pid == view->process)
     return;
   const std::string real = real_path(thread, path, use_of(registers), *view);
-  if ((number == SYS_readlink || number == SYS_readlinkat) && !real.starts_with("/proc/"))
-    return answer_readlink(thread, registers, real);
+  if (reads_link && !real.starts_with("/proc/")) return answer_readlink(thread, registers, real);
   if (real != path && point_to_copy(thread, registers, address, real.c_str(), real.size() + 1))
     ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
 }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "snapshot/family/exchange.hpp"
+#include "snapshot/family/holdings.hpp"
 #include "snapshot/image/raw.hpp"
 
 namespace tocsin::snapshot::family {
@@ -44,7 +45,9 @@ SavedRelatives save_relatives(int shard) {
   exchange.file = shard;
   if (exchange.ask(Kind::save_relatives) != Kind::go_on) return {obstacle_in_answer()};
   exchange.note_briefing();
-  return {.offset = exchange.briefing.end, .shared = exchange.briefing.inodes.all()};
+  SavedRelatives saved{.offset = exchange.briefing.end};
+  saved.obstacle = examine_holdings(exchange.briefing, saved.shared);
+  return saved;
 }
 
 void release_relatives() { exchange.ask(Kind::release_relatives); }

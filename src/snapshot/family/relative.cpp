@@ -1,5 +1,6 @@
 #include "snapshot/family/relative.hpp"
 #include "base/descriptor.hpp"
+#include "snapshot/family/holdings.hpp"
 
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -10,7 +11,6 @@
 #include "snapshot/image/interrupted_call.hpp"
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/proc.hpp"
-#include "snapshot/image/same_description.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
@@ -24,23 +24,9 @@ image::SignalAction previous_action;
 image::ParkStack* armed_stack = nullptr;
 std::array<std::byte, 32 << 10> stack_for_arming;
 bool is_forked_from_rank = false;
+int library_channel = -1;
 ForkedLibrary forked_library;
 std::array<MovedRegion, moved_regions_max + 1> moved_regions;
-
-void find_shared_descriptions(Briefing& briefing) {
-  const std::span<Holding> holdings = briefing.holdings.all();
-  const std::span<const image::Inode> inodes = briefing.inodes.all();
-  for (std::size_t own = 0; own < holdings.size(); ++own) {
-    if (holdings[own].pid != image::start.pid || holdings[own].description >= 0) continue;
-    holdings[own].description = static_cast<int>(own);
-    for (std::size_t other = 0; other < holdings.size(); ++other) {
-      if (holdings[other].description >= 0 || holdings[other].file != holdings[own].file) continue;
-      if (image::have_same_description(inodes[holdings[own].file], holdings[own].number,
-                                       holdings[other].pid, holdings[other].number))
-        holdings[other].description = static_cast<int>(own);
-    }
-  }
-}
 
 Kind report(const image::Obstacle& obstacle) {
   exchange.set_text(obstacle.text);
@@ -62,7 +48,8 @@ void await_rank(std::span<const int> passed) {
 void save() {
   Briefing& briefing = exchange.briefing;
   exchange.note_briefing();
-  find_shared_descriptions(briefing);
+  std::span<const image::Inode> shared;
+  if (const auto obstacle = examine_holdings(briefing, shared)) return void(report(*obstacle));
   if (is_forked_from_rank) {
     if (const auto obstacle = forked_library.find_mappings()) return void(report(*obstacle));
   }
@@ -71,13 +58,14 @@ void save() {
 
   // The channel is the rank's. A relative has it only because it was inherited.
   struct stat status {};
-  const int channel = briefing.endowment.channel;
-  const bool has_channel = ::fstat(channel, &status) == 0 &&
-                           image::start.inherited_as({status.st_dev, status.st_ino}, -1) == channel;
+  const int channel = library_channel >= 0 ? library_channel : briefing.endowment.channel;
+  const bool has_channel =
+      ::fstat(channel, &status) == 0 &&
+      image::start.inherited_as({status.st_dev, status.st_ino}, -1) == briefing.endowment.channel;
   const image::Saved saved = image::save(shard,
                                          {.descriptors = {&channel, has_channel ? 1U : 0U},
                                           .omitted = forked_library.mappings(),
-                                          .shared = briefing.inodes.all()},
+                                          .shared = shared},
                                          briefing.end);
   ::close(shard);
   switch (saved.kind) {
@@ -89,6 +77,9 @@ void save() {
       report(saved.obstacle);
       return;
     case image::Saved::Kind::restored:
+      if (has_channel && channel == library_channel)
+        image::raw::call<SYS_dup3>(saved.passed[passed_ranks_channel], channel, O_CLOEXEC);
+      ::close(saved.passed[passed_ranks_channel]);
       return await_rank(saved.passed);
   }
 }
@@ -103,7 +94,7 @@ void on_park_signal(int, siginfo_t* info, void* context) {
   image::start.pid = image::real_pid();  // It may be a fork of the process that loaded this.
   image::MaybeObstacle obstacle = image::check_own_thread(interrupted, stack.notes().fatal_handler);
   if (!obstacle) obstacle = image::park_threads();
-  if (!obstacle && is_forked_from_rank) ForkedLibrary::close_descriptors();
+  if (!obstacle && is_forked_from_rank) ForkedLibrary::close_descriptors(library_channel);
   if ((obstacle ? report(*obstacle) : exchange.ask(Kind::parked)) == Kind::save) save();
   image::resume();
   errno = saved_errno;
@@ -136,7 +127,8 @@ void put_up_doorplate() {
                                     reinterpret_cast<std::uint64_t>(stack_for_arming.end())};
 }
 
-void on_forked_from_rank() {
+void on_forked_from_rank(int channel) {
+  library_channel = channel;
   is_forked_from_rank = true;
   put_up_doorplate();
 }

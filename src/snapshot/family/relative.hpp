@@ -14,12 +14,14 @@ enum RelativesDescriptor : std::size_t {
   // and one more byte.
   passed_gate,
   passed_moved_regions,  // The file that holds those.
+  passed_ranks_channel,
 };
 
 // Shows the tracer that this process has that handler, by mapping a Doorplate (exchange.hpp).
 void put_up_doorplate();
 
-// The same, in a child that has just been forked from a process with the MPI library.
-void on_forked_from_rank();
+// The same, in a child that has just been forked from a process with the MPI library. `channel` is
+// that library's channel to the agent, or -1 before MPI_Init.
+void on_forked_from_rank(int channel);
 
 }  // namespace tocsin::snapshot::family

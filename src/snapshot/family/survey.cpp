@@ -116,6 +116,14 @@ std::uint32_t index_of_member(const Manifest& manifest, pid_t pid) {
 
 using Holders = std::vector<std::pair<pid_t, OpenDescriptor>>;
 
+// Such a connection is the restorer's to make even if one process has both ends, since it has to be
+// made before its listener, which may be a relative's.
+bool are_connected_by_listener(const Holders& holders, const image::SocketPairs& socket_pairs) {
+  const Inode first = holders.front().second.inode;
+  return !socket_pairs.is_of_pair(first) &&
+         std::ranges::any_of(holders, [&](const auto& each) { return each.second.inode != first; });
+}
+
 // Adds the descriptors of a pipe or a pair of sockets. False if the family has only one end of it,
 // so that a stranger may have the other. A named pipe's holders are searched for separately.
 bool add_stream(Manifest& manifest, std::uint32_t file, const Holders& holders) {
@@ -230,7 +238,8 @@ Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank) {
   return manifest;
 }
 
-void survey_holdings(Manifest& manifest, Briefing& briefing, image::SocketPairs& socket_pairs) {
+std::vector<Holding> survey_holdings(Manifest& manifest, const Endowment& endowment,
+                                     image::SocketPairs& socket_pairs) {
   socket_pairs.forget_closed([&] {
     std::set<Inode> open;
     for (const Member& member : manifest.members) {
@@ -239,39 +248,40 @@ void survey_holdings(Manifest& manifest, Briefing& briefing, image::SocketPairs&
     }
     return open;
   });
-  if (manifest.members.size() == 1) return;
+  if (manifest.members.size() == 1) return {};
   std::map<std::pair<Inode, std::string>, Holders> holders;
   for (const Member& member : manifest.members) {
     for (const OpenDescriptor& descriptor : descriptors_of(member.pid)) {
-      if (!may_be_shared(descriptor, briefing.endowment)) continue;
-      const Inode peer = socket_pairs.peer_of(descriptor.inode);
+      if (!may_be_shared(descriptor, endowment)) continue;
+      const Inode peer =
+          descriptor.type == S_IFSOCK ? socket_pairs.peer_of(descriptor.inode) : Inode{};
       const Inode inode = peer != Inode{} ? std::min(descriptor.inode, peer) : descriptor.inode;
       holders[{inode, descriptor.kernel_object}].emplace_back(member.pid, descriptor);
     }
   }
-  bool has_room = true;
+  std::vector<Holding> holdings;
   for (const auto& [key, list] : holders) {
-    if (list.front().first == list.back().first) continue;
-    const auto file = static_cast<std::uint32_t>(briefing.inodes.count);
-    if (const mode_t type = list.front().second.type; type == S_IFIFO || type == S_IFSOCK) {
-      const bool is_whole = add_stream(manifest, file, list);
-      has_room &= briefing.inodes.add(is_whole ? key.first : Inode{});
+    if (list.front().first == list.back().first && !are_connected_by_listener(list, socket_pairs))
       continue;
-    }
-    has_room &= briefing.inodes.add(key.first);
+    const auto file = static_cast<std::uint32_t>(holdings.size());
+    const bool is_stream =
+        list.front().second.type == S_IFIFO || list.front().second.type == S_IFSOCK;
+    const Inode inode = !is_stream || add_stream(manifest, file, list) ? key.first : Inode{};
     for (const auto& [pid, descriptor] : list)
-      has_room &= briefing.holdings.add({pid, descriptor.number, file});
+      holdings.push_back(
+          {inode, pid, descriptor.number, file, is_stream ? Holding::of_stream : Holding::unknown});
   }
-  if (!has_room)
-    throw Error("shares too many open files with the processes beside it; have them close some");
+  return holdings;
 }
 
-void add_holdings(Manifest& manifest, const Briefing& briefing) {
+void add_holdings(Manifest& manifest, std::span<const Holding> holdings) {
   const auto first = static_cast<std::uint32_t>(manifest.shared.size());
-  for (const Holding& holding : briefing.holdings.all()) {
-    const auto own = static_cast<std::uint32_t>(manifest.shared.size());
-    manifest.shared.push_back({index_of_member(manifest, holding.pid), holding.number, holding.file,
-                               holding.description < 0 ? own : first + holding.description});
+  for (std::uint32_t index = 0; index < holdings.size(); ++index) {
+    const Holding& holding = holdings[index];
+    if (holding.description == Holding::of_stream) continue;
+    manifest.shared.push_back(
+        {index_of_member(manifest, holding.pid), holding.number, holding.file,
+         first + (holding.description == Holding::unknown ? index : holding.description)});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "snapshot/family/exchange.hpp"
+#include "snapshot/family/holdings.hpp"
 #include "snapshot/family/manifest.hpp"
 #include "snapshot/image/socket_pairs.hpp"
 
@@ -29,9 +30,10 @@ namespace tocsin::snapshot::family {
 // Lists `processes`, and their children that have ended. `first` is the agent's child.
 [[nodiscard]] Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank);
 // Finds the descriptors of files that several members have open. Those of pipes and sockets go into
-// the manifest. The others go into `briefing`, for the relatives to find which share a description.
-void survey_holdings(Manifest& manifest, Briefing& briefing, image::SocketPairs& socket_pairs);
+// the manifest at once. Of the others, the relatives have to find which share a description.
+[[nodiscard]] std::vector<Holding> survey_holdings(Manifest& manifest, const Endowment& endowment,
+                                                   image::SocketPairs& socket_pairs);
 // Adds those to the manifest, once the relatives have done so.
-void add_holdings(Manifest& manifest, const Briefing& briefing);
+void add_holdings(Manifest& manifest, std::span<const Holding> holdings);
 
 }  // namespace tocsin::snapshot::family

@@ -380,6 +380,16 @@ int open_undelegated(const std::string& path, int flags) {
                 S_IRUSR | S_IWUSR);
 }
 
+// A client returns its read delegation before it opens the file for writing. A link in /proc has
+// the mode in which its file was opened.
+void return_delegation(const std::string& descriptor, std::uint64_t device) {
+  constexpr mode_t both = S_IRUSR | S_IWUSR;
+  struct stat link {};
+  if (caching_of(descriptor, device) == Caching::nfs && ::lstat(descriptor.c_str(), &link) == 0 &&
+      S_ISLNK(link.st_mode) && (link.st_mode & both) == both)
+    Descriptor(::open(descriptor.c_str(), O_WRONLY | O_DIRECT | O_NONBLOCK | O_CLOEXEC)).reset();
+}
+
 Descriptor open_file(const std::string& path, int flags) {
   Descriptor file;
   with_room(path, [&] {

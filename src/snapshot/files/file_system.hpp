@@ -184,6 +184,9 @@ using FolderStream = std::unique_ptr<DIR, void (*)(DIR*)>;
 // in the client's cache. A cached page may be stale, and it changes what the program's writes do:
 // the client sends all of a page that it has, and so overwrites other hosts' parts of that page.
 [[nodiscard]] int open_undelegated(const std::string& path, int flags);
+// For a program's descriptor, as /proc/TID/fd/NUMBER. If it has O_RDWR, this gives up the
+// delegation that came with it.
+void return_delegation(const std::string& descriptor, std::uint64_t device);
 // These two wait for room (room.hpp). The file is read through the cache. The folder may exist
 // already.
 [[nodiscard]] Descriptor open_file(const std::string& path, int flags);

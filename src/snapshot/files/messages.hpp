@@ -19,6 +19,19 @@
 
 namespace tocsin::snapshot::files {
 
+// A logical node has opened an input again after a checkpoint, and other hosts cannot see its
+// ReadLog. So they are told, in case its host is lost.
+struct Reread {
+  std::uint64_t version = 0;
+  NodeId host{};
+  NodeId node{};
+  Input input;
+
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.host, self.node, self.input);
+  }
+};
+
 // The first message to the tracer.
 struct Settings {
   JobId job{};
@@ -104,26 +117,28 @@ struct Carry {
   static auto fields(auto& self) { return std::tie(self.action, self.node); }
 };
 
-// Follows a cut that precedes a departure, on every node. On the one that is leaving it fails,
-// naming a file, if that node has written where another cannot reach. The others sign each journal
-// that they can reach.
-struct CheckDeparture {
-  bool is_leaving = false;
-  // If set, the one that is leaving goes by its files as this older version has them.
-  std::optional<std::uint64_t> version;
-  std::vector<NodeId> staying;  // For the one that is leaving: any of these may get its ranks.
-
-  static auto fields(auto& self) { return std::tie(self.is_leaving, self.version, self.staying); }
-};
-
-// Follows that on the nodes that stay. It fails, naming a file, if the ranks of the one that is
-// leaving could not go on here.
+// For a host that may take over the ranks of another. It fails, naming a file, if they could not go
+// on here. It also signs each journal that this host can reach.
 struct CheckArrival {
   std::vector<NodeRecord> records;
-  std::vector<std::string> held_paths;  // Its processes' working folders and open files.
-  std::vector<NodeId> others;           // The live hosts, but for this one.
+  std::vector<std::string> held_paths;  // Their working folders and open files.
+  std::vector<Bytes> manifests;
 
-  static auto fields(auto& self) { return std::tie(self.records, self.held_paths, self.others); }
+  static auto fields(auto& self) { return std::tie(self.records, self.held_paths, self.manifests); }
+};
+
+// Follows that on all hosts. It fails, naming a file, if this one has written on a disk that it
+// shares with `leaver`, and that one of `heirs` cannot reach.
+struct CheckParting {
+  NodeId leaver{};
+  std::vector<NodeId> heirs;
+
+  static auto fields(auto& self) { return std::tie(self.leaver, self.heirs); }
+};
+
+// The ranks have been restored on all hosts, and run.
+struct Running {
+  static auto fields(auto&) { return std::tie(); }
 };
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
@@ -156,8 +171,11 @@ struct Quiesce {
   std::uint64_t version = 0;
   std::vector<Block> blocks;  // All logical nodes, in order of rank.
   std::vector<NodeId> hosts;  // All that take part in the rollback.
+  std::vector<Reread> rereads;
 
-  static auto fields(auto& self) { return std::tie(self.version, self.blocks, self.hosts); }
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.blocks, self.hosts, self.rereads);
+  }
 };
 
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the
@@ -251,9 +269,11 @@ struct Expect {
   std::optional<Refresh> resumed;
   std::vector<MadeName> made_names;
   std::vector<LocalEntries> of_other_nodes;  // Only at a resume.
+  std::vector<NodeRecord> listed_elsewhere;  // Of other hosts' nodes: the disks and listings alone.
 
   static auto fields(auto& self) {
-    return std::tie(self.records, self.resumed, self.made_names, self.of_other_nodes);
+    return std::tie(self.records, self.resumed, self.made_names, self.of_other_nodes,
+                    self.listed_elsewhere);
   }
 };
 
@@ -269,8 +289,11 @@ struct CheckInputs {
 // journal and this one has another, a HomeFailed comes before the answer.
 struct Join {
   bool shares_home = false;
+  // Set if the ranks run, and so need nothing of what they have left on this host's disks. Its
+  // version is later than any that they had here.
+  std::optional<Quiesce> running;
 
-  static auto fields(auto& self) { return std::tie(self.shares_home); }
+  static auto fields(auto& self) { return std::tie(self.shares_home, self.running); }
 };
 
 // Adds another host's journals to this one's list.
@@ -290,8 +313,10 @@ struct UseJournal {
 // No rollback will go to a version before this one.
 struct Forget {
   std::uint64_t version = 0;
+  std::uint64_t needed = 0;  // The records from `version` up to this one are wanted only if cheap.
 
-  static auto fields(auto& self) { return std::tie(self.version); }
+  friend bool operator==(const Forget&, const Forget&) = default;
+  static auto fields(auto& self) { return std::tie(self.version, self.needed); }
 };
 
 // This node is leaving a job that may go on.
@@ -316,8 +341,8 @@ struct SampleStacks {
 
 using Request =
     std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave, Finish,
-                 CheckDeparture, CheckArrival, Foresee, ListKept, ReadInputs, TakeRecords, Expect,
-                 CheckInputs, SampleStacks, ShareUndo, Carry, Join>;
+                 CheckParting, Running, CheckArrival, Foresee, ListKept, ReadInputs, TakeRecords,
+                 Expect, CheckInputs, SampleStacks, ShareUndo, Carry, Join>;
 
 // An unlinked file that one host writes and another has open. No checkpoint can hold that.
 struct SharedNamelessFile {
@@ -347,6 +372,7 @@ struct Answer {
   std::vector<NodeRecord> records;
   bool is_host_unfit = false;  // The error is about this host, and another may do.
   bool is_to_forget = false;
+  std::uint64_t affordable_from = 0;  // To a Forget: the records before that version are not cheap.
   std::optional<ExtraTraps> extra_traps;  // To a Refresh.
   bool shares_home = false;               // To a Refresh: all hosts have this home journal.
   bool has_other_disks = false;  // To an Expect: a node had other local disks at the checkpoint.
@@ -358,8 +384,8 @@ struct Answer {
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
                     self.shared_nameless_file, self.held_paths, self.records, self.is_host_unfit,
-                    self.is_to_forget, self.extra_traps, self.shares_home, self.has_other_disks,
-                    self.stacks, self.log_bytes, self.sharing, self.carried);
+                    self.is_to_forget, self.affordable_from, self.extra_traps, self.shares_home,
+                    self.has_other_disks, self.stacks, self.log_bytes, self.sharing, self.carried);
   }
 };
 
@@ -367,8 +393,9 @@ struct Answer {
 struct Refusal {
   int pid = 0;
   std::string reason;
+  bool is_unreadable = false;  // The kernel hides the process's memory, whatever it does.
 
-  static auto fields(auto& self) { return std::tie(self.pid, self.reason); }
+  static auto fields(auto& self) { return std::tie(self.pid, self.reason, self.is_unreadable); }
 };
 
 // A signal has stopped a process, or continued it. /proc does not tell this from a trapped call.
@@ -446,7 +473,7 @@ struct Kept {
   static auto fields(auto& self) { return std::tie(self.files, self.is_at_end); }
 };
 
-using Report =
-    std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, OutOfRoom, Kept>;
+using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, OutOfRoom,
+                            Kept, Reread>;
 
 }  // namespace tocsin::snapshot::files

@@ -108,6 +108,10 @@ void trap_unless_ours(Program& program, const CallPattern& pattern, std::uint32_
   if (pattern.number == SYS_clock_gettime) allow_clocks_of_vdso(program);
   if (pattern.number == SYS_statx) allow_marked_statx(program);
   if (pattern.number == SYS_getrusage) allow_if_marked(program, 1);
+  if (pattern.number == SYS_process_vm_readv) {
+    program.load(argument_offset(0) + sizeof(pid_t));
+    program.allow_if_equal(unwatched_mark);
+  }
   if (pattern.passes_if_marked) allow_if_marked(program, 0);
   program.load(offsetof(seccomp_data, instruction_pointer));
   program.allow_if_equal(as_argument(tocsin_system_call_return));

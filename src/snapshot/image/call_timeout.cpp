@@ -1,6 +1,7 @@
 #include "snapshot/image/call_timeout.hpp"
 
 #include <linux/futex.h>
+#include <sys/socket.h>
 #include <sys/time.h>
 
 #include <algorithm>
@@ -59,6 +60,29 @@ Place place_of_timeout(const SystemCall& call) {
   }
 }
 
+// The socket that the call waits for, if its descriptor is one. No events for any other call.
+pollfd awaited_socket(const SystemCall& call) {
+  const auto descriptor = static_cast<int>(call.arguments[0]);
+  switch (call.number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_recvfrom:
+    case SYS_recvmsg:
+    case SYS_recvmmsg:
+    case SYS_accept:
+    case SYS_accept4:
+      return {descriptor, POLLIN};
+    case SYS_write:
+    case SYS_writev:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+      return {descriptor, POLLOUT};
+    default:
+      return {};
+  }
+}
+
 // Programs write "for ever" as the largest number that they can, which would overflow.
 nanoseconds from_parts(time_t whole, nanoseconds fraction) {
   return seconds(std::min<time_t>(whole, time_t{1} << 32)) + fraction;
@@ -73,7 +97,21 @@ timespec to_timespec(nanoseconds time) { return {time / 1s, (time % 1s).count()}
 
 }  // namespace
 
-CallTimeout::CallTimeout(const SystemCall& call, nanoseconds waited) {
+CallTimeout CallTimeout::of_socket(const SystemCall& call) {
+  CallTimeout timeout;
+  const pollfd socket = timeout.socket_ = awaited_socket(call);
+  if (socket.events == 0) return timeout;
+  timeval limit{};
+  socklen_t size = sizeof limit;
+  system_call(SYS_getsockopt, socket.fd, SOL_SOCKET,
+              socket.events == POLLIN ? SO_RCVTIMEO : SO_SNDTIMEO, &limit, &size);
+  if (limit.tv_sec != 0 || limit.tv_usec != 0) timeout.form_ = Form::socket_option;
+  timeout.deadline_ = running_clock::now() + from_parts(limit.tv_sec, microseconds(limit.tv_usec));
+  return timeout;
+}
+
+CallTimeout::CallTimeout(const SystemCall& call, nanoseconds waited)
+    : CallTimeout(of_socket(call)) {
   const Place place = place_of_timeout(call);
   const std::uint64_t argument = call.arguments[place.index];
   const auto count = static_cast<int>(argument);
@@ -95,11 +133,18 @@ CallTimeout::CallTimeout(const SystemCall& call, nanoseconds waited) {
   }
 }
 
+std::optional<SystemCall> CallTimeout::wait_for_socket() {
+  if (form_ != Form::socket_option) return std::nullopt;
+  shortened_ = to_timespec(std::max(deadline_ - running_clock::now(), 0ns));
+  return SystemCall{SYS_ppoll, {as_argument(&socket_), 1, as_argument(&shortened_)}};
+}
+
 SystemCall CallTimeout::shorten(SystemCall call) {
   std::uint64_t& argument = call.arguments[index_];
   const nanoseconds left = std::max(deadline_ - running_clock::now(), 0ns);
   switch (form_) {
     case Form::none:
+    case Form::socket_option:
       break;
     case Form::milliseconds:
       argument = ceil<milliseconds>(left).count();

@@ -2,7 +2,10 @@
 // checkpoints and restores.
 #pragma once
 
+#include <poll.h>
+
 #include <ctime>
+#include <optional>
 
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/system_call.hpp"
@@ -21,15 +24,21 @@ class CallTimeout {
     countdown,
     countdown_in_microseconds,
     monotonic_instant,
+    socket_option,  // SO_RCVTIMEO or SO_SNDTIMEO.
   };
 
   CallTimeout() = default;
+  // Only the timeout of the call's socket, if it has one, from now on.
+  [[nodiscard]] static CallTimeout of_socket(const SystemCall& call);
   // For a call that has just been interrupted, and had `waited` without counting that.
   CallTimeout(const SystemCall& call, running_clock::Nanoseconds waited);
 
   // The call with the time that it has left. It may point into this object.
   [[nodiscard]] SystemCall shorten(SystemCall call);
 
+  // A socket's timeout cannot be shortened for one call. So this `poll`, with the time that is
+  // left, has to come first. Empty for any other form. It points into this object.
+  [[nodiscard]] std::optional<SystemCall> wait_for_socket();
   [[nodiscard]] bool spans_a_restore() const {
     return restore_count_ != running_clock::restore_count;
   }
@@ -40,6 +49,7 @@ class CallTimeout {
   running_clock::Nanoseconds deadline_{};  // On that clock, unless the call gave an instant.
   unsigned restore_count_ = running_clock::restore_count;
   timespec shortened_{};
+  pollfd socket_{};
 };
 
 }  // namespace tocsin::image

@@ -56,6 +56,7 @@ struct Write {
   std::size_t size = 0;
   std::optional<off_t> offset;
 
+  [[nodiscard]] Write at(off_t place) const { return {descriptor, bytes, size, place}; }
   [[nodiscard]] long run(std::uint32_t mark) const {
     return system_call(offset ? SYS_pwrite64 : SYS_write, descriptor, bytes, size,
                        offset.value_or(0), descriptor, mark);
@@ -66,6 +67,7 @@ struct Write {
 struct Attempt {
   std::optional<long> result;  // Empty if the write has not been made, and so has to stop.
   bool has_grant = false;      // The descriptor has a usable one, so a query would gain nothing.
+  std::optional<off_t> reserved_at;  // The descriptor's offset has been moved on from here.
 };
 
 // It asks no file server. On NFS an `fstat` would first write back all that is cached.
@@ -74,9 +76,11 @@ bool get_cached_status(int descriptor, struct statx& status) {
                      STATX_BASIC_STATS, &status, unwatched_mark) == 0;
 }
 
-long offset_of(int descriptor) {
-  return system_call(SYS_lseek, descriptor, 0, SEEK_CUR, 0, descriptor, unwatched_mark);
+long seek_by(int descriptor, long distance) {
+  return system_call(SYS_lseek, descriptor, distance, SEEK_CUR, 0, descriptor, unwatched_mark);
 }
+
+long offset_of(int descriptor) { return seek_by(descriptor, 0); }
 
 // A bad buffer has to give EFAULT, and no crash in the hash. rt_sigprocmask reads its set before it
 // rejects an unknown request, so it tests one page and changes nothing.
@@ -97,8 +101,11 @@ void unmap(MappedLane& mapped) {
 // In a container with its own pids, the path leads nowhere, or to another process's file.
 void map_lane(const GrantQuery& answer) {
   if (std::ranges::count(state->lanes, answer.lane_number, &MappedLane::number) > 0) return;
-  const auto file = static_cast<int>(
-      system_call(SYS_openat, AT_FDCWD, answer.lane_path.data(), O_RDWR | O_CLOEXEC));
+  // Another thread may have closed the descriptor, and count on getting its number again.
+  if (system_call(SYS_fcntl, answer.descriptor, F_GETFD) < 0) return;
+  const char* path = answer.lane_path.data();
+  const auto file =
+      static_cast<int>(system_call(SYS_open, path, O_RDWR | O_CLOEXEC, 0, 0, path, unwatched_mark));
   if (file < 0) return;
   struct statx status {};
   const long address =
@@ -159,8 +166,19 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write, st
     return {};
   }
 
+  // Another thread could move the offset to bytes that are not saved. See
+  // tracer/reserved_writes.hpp.
+  std::optional<off_t> reserved_at;
+  if (!appends && !write.offset && grant.covered_from > 0) {
+    const long reserved_end = seek_by(write.descriptor, static_cast<long>(write.size));
+    if (reserved_end < 0) return {.has_grant = true};
+    reserved_at = reserved_end - write.size;
+    if (reserved_at != offset) return {.has_grant = true, .reserved_at = reserved_at};
+    planned.may_move = false;
+  }
+
   Note& note = add_note(lane, planned, write.bytes);
-  const long result = write.run(unwatched_mark);
+  const long result = (reserved_at ? write.at(*reserved_at) : write).run(unwatched_mark);
   const bool has_status = get_cached_status(write.descriptor, grant.left);
   const bool is_whole = has_status && std::cmp_equal(result, write.size);
   note.has_grown = is_whole && planned.offset == size && grant.left.stx_size == end;
@@ -172,7 +190,7 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write, st
     add_note(lane, planned, write.bytes);
   }
   lane.returned = lane.noted.load();
-  return {result, true};
+  return {result, true, reserved_at};
 }
 
 Attempt write_under_any_grant(const Write& write, const struct statx& file, bool appends) {
@@ -220,6 +238,17 @@ long complete(const Write& write, long result) {
   return result + count;
 }
 
+// Returns the write's result, with the descriptor's offset behind what it has written.
+long settle_reserved(const Write& write, off_t reserved_at, std::optional<long> covered_result) {
+  const long result = covered_result ? *covered_result : write.at(reserved_at).run(0);
+  const long written = std::max(result, 0L);
+  const long unused = static_cast<long>(write.size) - written;
+  const long end = unused == 0 || result == -EBADF ? -1 : seek_by(write.descriptor, -unused);
+  if (end >= 0 && end != reserved_at + written)
+    ask_tracer({.descriptor = write.descriptor, .trouble = GrantQuery::Trouble::torn});
+  return result;
+}
+
 std::atomic<std::uint32_t>& credit_of(int descriptor) {
   return state->credit[descriptor % state->credit.size()];
 }
@@ -233,6 +262,8 @@ Attempt write_while_locked(const Write& write, bool may_ask) {
   }
   const bool appends = (flags & O_APPEND) != 0;
   Attempt attempt = write_under_any_grant(write, file, appends);
+  if (attempt.reserved_at)
+    attempt.result = settle_reserved(write, *attempt.reserved_at, attempt.result);
   if (attempt.result && std::cmp_not_equal(*attempt.result, write.size))
     attempt.result = complete(write, *attempt.result);
   if (attempt.has_grant || !may_ask) return attempt;

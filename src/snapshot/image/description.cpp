@@ -79,11 +79,16 @@ void check_memory(const Description& image) {
     require(region.kind <= Region::Kind::vdso && region.run_count <= runs.size() &&
                 (region.protection & ~(PROT_READ | PROT_WRITE | PROT_EXEC)) == 0,
             "a region");
+    require((region.flags & (Region::unwritten | Region::covers_file)) == 0 ||
+                region.kind == Region::Kind::file,
+            "a region");
     // Pages are never written through to a file that has a name.
+    const bool fills_file =
+        region.covered_size() > 0 ||
+        ((region.flags & (Region::shared | Region::unwritten)) != 0 && region.run_count > 0);
     require(region.kind != Region::Kind::file ||
                 (region.file < image.mapped_files.size() &&
-                 ((region.flags & Region::shared) == 0 || region.run_count == 0 ||
-                  image.mapped_files[region.file].is_nameless())),
+                 (!fills_file || image.mapped_files[region.file].is_nameless())),
             "a region's file");
     std::uint64_t lowest_run = region.range.start;
     for (const Range& run : runs.first(region.run_count)) check_range(run, lowest_run, lowest);
@@ -103,11 +108,12 @@ void check_open_files(const Description& image) {
   using Kind = OpenFile::Kind;
   int previous = -1;
   for (const OpenFile& file : image.open_files) {
-    require(previous < file.number && file.number < descriptor_limit && file.kind <= Kind::process,
+    require(previous < file.number && file.number < descriptor_limit && file.kind <= Kind::listener,
             "a descriptor");
     previous = file.number;
     check_slice(image, file.path);
     check_slice(image, file.details);
+    check_slice(image, file.packets);
     check_slice(image, file.locks);
   }
   for (const OpenFile& file : image.open_files) {
@@ -119,9 +125,19 @@ void check_open_files(const Description& image) {
       require(other != nullptr && other != &file && other->kind == file.kind, "a pair");
     }
     require(file.kind != Kind::timer || file.details.size == sizeof(itimerspec), "a timer");
-    require(file.kind != Kind::socket_pair || file.details.size >= sizeof(OpenFile::SocketState),
+    require((file.kind != Kind::socket_pair && file.kind != Kind::listener) ||
+                file.details.size >= sizeof(OpenFile::SocketState),
             "a socket");
-    require(file.kind == Kind::unlinked || file.contents_size == 0, "a file's contents");
+    require(file.kind == Kind::unlinked ? file.details.size >= sizeof(OpenFile::UnlinkedState)
+                                        : file.contents_size == 0,
+            "a file's contents");
+    if (file.kind != Kind::unlinked) continue;
+    const Slice attributes = image.array<OpenFile::UnlinkedState>(file.details)[0].attributes;
+    check_slice(image, attributes);
+    for (const auto [name, value] : image.array<OpenFile::ExtendedAttribute>(attributes)) {
+      check_slice(image, name);
+      check_slice(image, value);
+    }
   }
 }
 
@@ -143,6 +159,8 @@ Description Description::read(int file, std::uint64_t offset) {
 
   image.contents_offset = cursor.offset();
   for (const OpenFile& open_file : image.open_files) cursor.skip(open_file.contents_size);
+  image.covered_offset = cursor.offset();
+  for (const Region& region : image.regions) cursor.skip(region.covered_size());
   PageLayout layout(image.runs);
   cursor.skip(layout.padded(cursor.offset()) - cursor.offset());
   image.run_offsets.reserve(image.runs.size());

@@ -38,6 +38,7 @@ struct Description {
   std::vector<OpenFile> open_files;
   Bytes blob;
   std::uint64_t contents_offset = 0;       // Where in the file the first unlinked file's bytes are.
+  std::uint64_t covered_offset = 0;        // The same for the first covered page.
   std::vector<std::uint64_t> run_offsets;  // Where in the file each run's bytes are.
 };
 

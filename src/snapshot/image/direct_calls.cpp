@@ -19,7 +19,7 @@ asm(R"(
     .hidden tocsin_direct_stubs, tocsin_direct_sites, tocsin_translator
     .balign 32
 tocsin_direct_stubs:
-    .irp index, 0, 1, 2, 3, 4
+    .irp index, 0, 1, 2, 3, 4, 5
     .balign 32
     mov tocsin_direct_sites + 16 * \index(%rip), %rax
     mov tocsin_direct_sites + 16 * \index + 8(%rip), %rcx
@@ -37,7 +37,7 @@ struct DirectSite {
 
 extern "C" {
 extern const std::byte tocsin_direct_stubs[][32];
-[[gnu::used]] constinit std::array<DirectSite, 5> tocsin_direct_sites{};
+[[gnu::used]] constinit std::array<DirectSite, 6> tocsin_direct_sites{};
 }
 
 namespace {
@@ -47,7 +47,8 @@ constexpr std::array<std::pair<const char*, std::uint8_t>, tocsin_direct_sites.s
      {"times", SYS_times},
      {"getpid", SYS_getpid},
      {"getppid", SYS_getppid},
-     {"gettid", SYS_gettid}}};
+     {"gettid", SYS_gettid},
+     {"mremap", SYS_mremap}}};
 
 constexpr std::size_t syscall_size = 2;
 

@@ -1,7 +1,7 @@
 // A diverted call (diversion.hpp) takes tens of microseconds, since the tracer has to send the
 // thread to the translator. Programs make a few of those calls in their inner loops: a timing table
-// reads the processor time around each routine, and a logger or a random generator asks for the
-// pid.
+// reads the processor time around each routine, a logger or a random generator asks for the pid,
+// and `realloc` grows a large block by mremap.
 //
 // So a restored process patches its C library to enter the translator directly for these. The
 // seccomp filter stays in place, so a call that is made in any other way is slow, but still right.

@@ -21,6 +21,7 @@
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/processor_time.hpp"
 #include "snapshot/image/renewals.hpp"
+#include "snapshot/image/split_mappings.hpp"
 #include "snapshot/image/timers.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/translator.hpp"
@@ -51,6 +52,7 @@ enum class Use : std::uint8_t {
   makes_signalfd,
   copies_signalfd,
   reads_signalfd,
+  remaps,
 };
 
 struct Rule {
@@ -122,6 +124,7 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::copies_signalfd, 0, {SYS_fcntl, {{{}, {1, UINT32_MAX, F_DUPFD}}}}},
     {Use::copies_signalfd, 0, {SYS_fcntl, {{{}, {1, UINT32_MAX, F_DUPFD_CLOEXEC}}}}},
     {Use::reads_signalfd, 0, {SYS_read}},
+    {Use::remaps, 0, {SYS_mremap}},
 });
 
 // The other calls with a deadline may give it in processor time, which is always behind.
@@ -298,6 +301,8 @@ long translate(SystemCall call, const Rule& rule, Caller caller) {
       return make_signalfd(call);
     case Use::reads_signalfd:
       return read_signalfd(call, caller);
+    case Use::remaps:
+      return remap_as_one(call);
     case Use::lists_folder:
       return list_folder(call);
     case Use::uses_priority_futex:

@@ -6,12 +6,52 @@
 
 namespace tocsin::image {
 
+namespace {
+
+constinit std::array<std::size_t, 6> capacities{1 << 14, 1 << 20, 1 << 12,
+                                                1 << 12, 1 << 12, 1 << 24};
+
+}  // namespace
+
+void Draft::for_each_table(const auto& visit) {
+  auto* capacity = capacities.begin();
+  const auto visit_all = [&](auto&... tables) { (visit(tables, *capacity++), ...); };
+  visit_all(regions, runs, mapped_files, open_files, open_inodes, blob);
+}
+
 std::unique_ptr<Draft, Draft::Unmap> Draft::create() {
-  void* memory = raw::mmap(nullptr, sizeof(Draft), PROT_READ | PROT_WRITE,
+  std::uint64_t size = sizeof(Draft);
+  Draft().for_each_table(
+      [&]<typename T>(Table<T>&, std::size_t capacity) { size += capacity * sizeof(T); });
+  void* memory = raw::mmap(nullptr, size, PROT_READ | PROT_WRITE,
                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) return nullptr;
-  raw::madvise(memory, sizeof(Draft), MADV_NOHUGEPAGE);
-  return std::unique_ptr<Draft, Unmap>(new (memory) Draft);
+  raw::madvise(memory, size, MADV_NOHUGEPAGE);
+  std::unique_ptr<Draft, Unmap> draft(new (memory) Draft);
+  draft->area = Range::of(memory, size);
+  void* next = draft.get() + 1;
+  draft->for_each_table([&]<typename T>(Table<T>& table, std::size_t capacity) {
+    table.room_ = {static_cast<T*>(next), capacity};
+    table.shrink_to(0);
+    next = table.room_.data() + capacity;
+  });
+  return draft;
+}
+
+bool Draft::has_overflowed() {
+  bool has_any = false;
+  for_each_table([&](const auto& table, std::size_t) { has_any |= table.has_overflowed(); });
+  return has_any;
+}
+
+bool Draft::enlarge_successors() {
+  bool fits = true;
+  for_each_table([&](const auto& table, std::size_t& capacity) {
+    fits &= table.wanted_count_ <= UINT32_MAX;
+    if (table.has_overflowed())
+      capacity = std::min<std::size_t>(2 * table.wanted_count_, UINT32_MAX);
+  });
+  return fits;
 }
 
 Slice Draft::add_bytes(std::span<const std::byte> bytes) {
@@ -22,11 +62,7 @@ Slice Draft::add_bytes(std::span<const std::byte> bytes) {
 
 Slice Draft::add_room(std::size_t size) {
   const std::size_t offset = blob.size();
-  if (size <= blob.capacity() - offset) {
-    blob.resize(offset + size);
-  } else {
-    overflowed = true;
-  }
+  blob.extend(size);
   return since(offset);
 }
 

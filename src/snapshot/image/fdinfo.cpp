@@ -11,6 +11,7 @@
 #include <algorithm>
 
 #include "snapshot/image/devices.hpp"
+#include "snapshot/image/lock_lines.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/start.hpp"
@@ -20,22 +21,6 @@ namespace {
 
 ShortText fdinfo_path(const OpenFile& file) {
   return ShortText("/proc/self/fdinfo/{}", file.number);
-}
-
-// Such as "1: POSIX  ADVISORY  WRITE 359 00:13:11691 0 EOF". Empty for a lease.
-std::optional<struct flock> parse_lock(std::string_view line) {
-  struct flock lock {};
-  take_word(line);
-  const std::string_view kind = take_word(line);
-  if (kind != "POSIX" && kind != "OFDLCK" && kind != "FLOCK") return std::nullopt;
-  lock.l_pid = kind == "POSIX" ? F_SETLK : kind == "OFDLCK" ? F_OFD_SETLK : flock_command;
-  take_word(line);
-  lock.l_type = take_word(line) == "WRITE" ? F_WRLCK : F_RDLCK;
-  take_word(line);
-  take_word(line);
-  lock.l_start = static_cast<off_t>(take_number(line));
-  if (line != "EOF") lock.l_len = static_cast<off_t>(take_number(line)) - lock.l_start + 1;
-  return lock;
 }
 
 // Before Linux 6.5, fdinfo does not say. A read takes 1 from a semaphore, and all from any other.
@@ -126,6 +111,20 @@ int find_member(const Draft& draft, const kcmp_epoll_slot& slot, ino_t inode) {
   return found != files.end() ? found->number : -1;
 }
 
+// A file stays in the set for as long as any process has it open.
+void find_member_among_relatives(const kcmp_epoll_slot& slot, OpenFile::Interest& interest) {
+  for (const pid_t relative : start.relatives) {
+    if (relative == start.pid) continue;
+    NumberReader numbers(ShortText("/proc/{}/fd", relative).c_str());
+    while (const auto number = numbers.next()) {
+      if (system_call(SYS_kcmp, relative, start.pid, KCMP_EPOLL_TFD, *number, &slot) != 0) continue;
+      interest.holder = *number;
+      interest.relative = relative;
+      return;
+    }
+  }
+}
+
 // Of the interests that the blob has from `offset` on.
 std::uint32_t count_with_number(const Draft& draft, std::size_t offset, int number) {
   std::uint32_t count = 0;
@@ -154,6 +153,7 @@ MaybeObstacle describe_epoll(Draft& draft, OpenFile& file) {
                                static_cast<std::uint32_t>(interest.number),
                                count_with_number(draft, offset, interest.number)};
     interest.holder = find_member(draft, slot, take_number(inode, 16));
+    if (interest.holder < 0) find_member_among_relatives(slot, interest);
     draft.add_object(interest);
   }
   if (lines.failed()) return cannot("read /proc/self/fdinfo");
@@ -169,7 +169,13 @@ MaybeObstacle describe_locks(Draft& draft, OpenFile& file) {
   LineReader lines(fdinfo_path(file).c_str());
   while (auto line = lines.next()) {
     if (take_word(*line) != "lock:") continue;
-    if (const auto lock = parse_lock(*line)) draft.add_object(*lock);
+    const std::optional<LockLine> held = parse_lock(*line);
+    // A restore has such a file open itself, and so would be refused the lease.
+    if (!held || (held->lock.command == F_SETLEASE && file.kind != OpenFile::Kind::named)) {
+      return passing("has a lease on {} that a rollback could not take again; use a lock",
+                     draft.text(file.path));
+    }
+    draft.add_object(held->lock);
   }
   if (lines.failed()) return cannot("read /proc/self/fdinfo");
   file.locks = draft.since(offset);

@@ -6,9 +6,6 @@
 
 namespace tocsin::image {
 
-// A lock's `l_pid` holds the command that takes it: F_SETLK, F_OFD_SETLK, or this for flock(2).
-inline constexpr pid_t flock_command = -1;
-
 [[nodiscard]] MaybeObstacle describe_locks(Draft& draft, OpenFile& file);
 
 // An eventfd, timerfd, signalfd, pidfd, epoll set or inotify instance. `name` is the target of its

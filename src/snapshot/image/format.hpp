@@ -1,6 +1,6 @@
 // The layout of an image:
 //
-//   Header | regions | runs | mapped files | open files | blob | unlinked files | pages
+//   Header | regions | runs | mapped files | open files | blob | unlinked files | covered | pages
 //
 // page_layout.hpp gives the order of the pages, and the padding around them.
 //
@@ -12,6 +12,7 @@
 // enumeration in them may hold any value until description.hpp has checked it.
 #pragma once
 
+#include <sys/mman.h>
 #include <sys/time.h>
 
 #include <array>
@@ -22,6 +23,7 @@
 #include "snapshot/image/host.hpp"
 #include "snapshot/image/inode.hpp"
 #include "snapshot/image/range.hpp"
+#include "snapshot/image/socket_options.hpp"
 
 namespace tocsin::image {
 
@@ -41,7 +43,7 @@ struct NumaHome {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'F'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'J'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -75,6 +77,11 @@ struct Region {
     guard = 1 << 9,      // A part of a mapping, under MADV_GUARD_INSTALL.
     locked = 1 << 10,
     locked_on_fault = 1 << 11,
+    // A part of a private mapping of a nameless file. Its runs are the file's own bytes.
+    unwritten = 1 << 12,
+    // Another part of such a mapping, which the process has written. The image also has the file's
+    // bytes beneath it (covered_pages.hpp).
+    covers_file = 1 << 13,
   };
 
   Range range;
@@ -91,6 +98,12 @@ struct Region {
   [[nodiscard]] bool writes_to_file() const {
     return kind == Kind::file && (flags & shared) != 0 && (flags & may_write) != 0;
   }
+  [[nodiscard]] std::uint64_t covered_size() const {
+    return (flags & covers_file) != 0 ? range.size() : 0;
+  }
+  [[nodiscard]] std::uint64_t mlock_flags() const {
+    return (flags & locked_on_fault) != 0 ? MLOCK_ONFAULT : 0;
+  }
 };
 
 struct MappedFile {
@@ -103,6 +116,8 @@ struct MappedFile {
   // /proc/self/maps shows, and the end of what the process can read of the file.
   Inode nameless;
   std::uint64_t nameless_size = 0;
+  // It is open or has a shared mapping. Otherwise a restore can do without holding it open.
+  std::uint64_t needs_descriptor = 0;
 
   [[nodiscard]] bool is_nameless() const { return nameless != Inode{}; }
 };
@@ -115,16 +130,18 @@ struct OpenFile {
     inherited,    // The number under which the process was started with it.
     duplicate,    // The lower number that shares its open file description.
     named,        // As `inherited`, or -1; the offset.
-    unlinked,     // A lower number that has the same file open, or -1; the offset.
+    unlinked,     // A lower number with the same file, or -1; the offset; an UnlinkedState.
     pipe,         // The other end, or -1 if the process lacks it; the capacity; the unread bytes.
                   // A named one has its `path`.
     socket_pair,  // As `pipe`; the socket's type; a SocketState, and then the unread bytes.
+                  // One that was made through a listener has that one's `path`.
     event,        // 1 for a semaphore; the count.
     timer,        // The clock; the expirations not yet read; a struct itimerspec.
     signals,      // Nothing; the mask.
     epoll,        // Nothing; nothing; an array of Interest.
     watches,      // Of inotify. Nothing; nothing; an array of Watch.
     process,      // A pidfd. The relative's pid.
+    listener,     // A Unix socket at its `path`. Nothing; the socket's type; a SocketState.
   };
   // On the file that the image has open under `number`, or on that file's folder.
   struct Watch {
@@ -138,13 +155,38 @@ struct OpenFile {
     std::int32_t number = 0;  // Under which it was added.
     std::uint32_t events = 0;
     std::uint64_t data = 0;
-    std::int64_t holder = 0;  // The number under which the process has that open file now, or -1.
+    std::int32_t holder = 0;    // The number under which the process has that open file now, or -1.
+    std::int32_t relative = 0;  // If only a relative has it, under that number: its pid.
+  };
+  struct ExtendedAttribute {
+    Slice name;
+    Slice value;
+  };
+  // An array of Range follows it: the parts of the file that are not holes, and are in the image.
+  struct UnlinkedState {
+    std::array<timespec, 2> times{};  // As for futimens(3).
+    std::uint64_t size = 0;
+    std::int32_t seals = 0;         // Of a memfd.
+    std::uint32_t was_removed = 0;  // Then, unlike an O_TMPFILE, it cannot be given a name.
+    std::uint32_t owner = 0;
+    std::uint32_t group = 0;
+    Slice attributes;  // An array of ExtendedAttribute. An access control list is one.
   };
   struct SocketState {
-    timeval receive_timeout{};
-    timeval send_timeout{};
-    std::int32_t send_buffer_size = 0;
+    SocketOptions options;
     std::uint32_t has_input_ended = 0;  // By shutdown(2), or because the peer is closed.
+    std::uint32_t was_reset = 0;        // The peer was closed with bytes that it had not read.
+    // For a socket with a `path`: that file's mode, and whether the name is this end's own.
+    std::uint32_t file_mode = 0;
+    std::uint32_t is_server = 0;
+  };
+  // Who is signalled under O_ASYNC, or when a lease is broken. See fcntl(2).
+  struct SignalOwner {
+    enum class Kind : std::uint32_t { nobody, main_thread, process, group, own_group };
+
+    Kind kind = Kind::nobody;
+    std::int32_t pid = 0;     // Of a member of the family, which may lead the group.
+    std::int64_t signal = 0;  // Zero means SIGIO.
   };
 
   std::int32_t number = 0;
@@ -157,13 +199,21 @@ struct OpenFile {
   std::uint64_t owner = 0;          // Of a named file.
   // Of an unlinked file, which may yet be given a name.
   // For a named file, 1 if it is open for writing and the offset is at its end.
+  // For a named pipe, 1 if this reader has never had a writer, and so shows no POLLHUP.
   std::uint64_t mode = 0;
   std::uint64_t last_use = 0;  // Of an inherited file's offset. See offset_use.hpp.
   Inode unlinked;              // Of an unlinked file, so that its mappings can be found.
+  SignalOwner signal_owner;
   Slice path;
   Slice details;
-  Slice locks;  // An array of struct flock. See fdinfo.hpp.
+  Slice packets;  // The 32-bit sizes of the packets with which a pipe's unread bytes begin.
+  Slice locks;    // An array of Lock (lock_lines.hpp).
 
+  [[nodiscard]] Slice extents() const {
+    constexpr std::uint32_t skipped = sizeof(UnlinkedState);
+    return {details.offset + skipped, details.size - skipped};
+  }
+  [[nodiscard]] bool awaits_first_writer() const { return kind == Kind::pipe && mode != 0; }
   [[nodiscard]] bool was_written_to_end() const { return kind == Kind::named && mode != 0; }
 };
 

@@ -1,5 +1,7 @@
 #include "snapshot/image/interrupted_call.hpp"
 
+#include <sys/socket.h>
+
 #include <bit>
 #include <cerrno>
 
@@ -26,6 +28,27 @@ bool has_failed(Interruption interruption) {
          interruption.number != SYS_close;
 }
 
+// `poll` calls a Unix socket writable only once it is nearly empty. A send whose time is up takes
+// whatever room there is. Any other call fails.
+long send_without_waiting(SystemCall call) {
+  auto& arguments = call.arguments;
+  const msghdr message{.msg_iov = reinterpret_cast<iovec*>(arguments[1]),
+                       .msg_iovlen = arguments[2]};
+  switch (call.number) {
+    case SYS_write:
+      return system_call(SYS_sendto, arguments[0], arguments[1], arguments[2], MSG_DONTWAIT);
+    case SYS_writev:
+      return system_call(SYS_sendmsg, arguments[0], &message, MSG_DONTWAIT);
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+      arguments[call.number == SYS_sendmsg ? 2 : 3] |= MSG_DONTWAIT;
+      return tocsin_system_call(&call);
+    default:
+      return -EAGAIN;
+  }
+}
+
 }  // namespace
 
 InterruptedCall::InterruptedCall(const siginfo_t& info, ucontext_t& context,
@@ -49,6 +72,7 @@ void InterruptedCall::finish() {
 
   if (has_failed(interruption_)) {
     registers[REG_RAX] = wait();
+    if (has_reached_deadline_) registers[REG_RAX] = transfer_rest();
   } else if (interruption_.kind == Kind::returned) {
     registers[REG_RAX] = transfer_rest();
   } else if (interruption_.kind == Kind::restarted) {
@@ -58,6 +82,16 @@ void InterruptedCall::finish() {
     registers[REG_RAX] = -EINTR;
     registers[REG_RIP] += 2;  // The kernel had stepped back over the `syscall` instruction.
   }
+}
+
+std::optional<long> InterruptedCall::call_in_time(const SystemCall& call, SignalSet blocked) {
+  if (const std::optional<SystemCall> poll = timeout_.wait_for_socket()) {
+    const std::optional<long> ready_count = call_unblocked(*poll, blocked, program_stack_);
+    has_reached_deadline_ = ready_count == 0;
+    if (has_reached_deadline_) return send_without_waiting(call);
+    if (ready_count != 1) return ready_count;
+  }
+  return call_unblocked(call, blocked, program_stack_);
 }
 
 long InterruptedCall::wait() {
@@ -72,8 +106,7 @@ long InterruptedCall::wait() {
     // The kernel ignores the arguments, but /proc shows them, and the agent reads them there.
     const SystemCall call =
         can_resume ? SystemCall{SYS_restart_syscall, call_.arguments} : timeout_.shorten(call_);
-    if (const auto result =
-            call_unblocked(call, unblocks_itself ? all_signals : blocked, program_stack_)) {
+    if (const auto result = call_in_time(call, unblocks_itself ? all_signals : blocked)) {
       return *result;
     }
   }
@@ -81,10 +114,13 @@ long InterruptedCall::wait() {
 
 long InterruptedCall::transfer_rest() {
   long done = context_.uc_mcontext.gregs[REG_RAX];
+  timeout_ = CallTimeout::of_socket(call_);
   while (const auto rest = done > 0 ? rest_of_transfer(call_, done, copy_size_) : std::nullopt) {
-    const auto result = call_unblocked(*rest, blocked_in(context_), program_stack_);
+    const auto result = call_in_time(*rest, blocked_in(context_));
     if (result && *result <= 0) break;
-    done += result.value_or(0);
+    if (!result) continue;
+    done += *result;
+    timeout_ = CallTimeout::of_socket(call_);
   }
   return done;
 }

@@ -10,6 +10,7 @@
 // | epoll_wait, sigtimedwait        | the same, since the tracer has noted when it began         |
 // | usleep, poll, a relative futex  | ends on time, by the  | gets its whole timeout, less the   |
 // |                                 | kernel's restart block| time since its first checkpoint    |
+// | SO_RCVTIMEO, SO_SNDTIMEO        | the timeout counts from the call's first checkpoint        |
 #pragma once
 
 #include <ucontext.h>
@@ -50,6 +51,8 @@ class InterruptedCall {
   void finish();
 
  private:
+  // As call_unblocked, but within what is left of a socket's timeout.
+  std::optional<long> call_in_time(const SystemCall& call, SignalSet blocked);
   long wait();
   long transfer_rest();
   [[nodiscard]] bool has_own_mask() const;
@@ -60,6 +63,7 @@ class InterruptedCall {
   SystemCall call_;
   std::uint64_t copy_size_;
   CallTimeout timeout_;
+  bool has_reached_deadline_ = false;  // That of a socket.
 };
 
 }  // namespace tocsin::image

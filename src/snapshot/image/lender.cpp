@@ -9,8 +9,10 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "base/raw_system_call.hpp"
+#include "base/robust_list.hpp"
 #include "base/unwatched.hpp"
 
 namespace tocsin::image {
@@ -80,8 +82,9 @@ std::optional<Range> find_held_robust_mutex(Range run) {
 
 // Only the pages in use cost memory.
 struct Lender::Tables {
-  Draft::Table<Range, 1 << 20> excluded;  // In order of their starts, once all are there.
-  Draft::Table<LentRun, 1 << 21> runs;
+  boost::container::static_vector<Range, 1 << 20>
+      excluded;  // In order of their starts, once all are there.
+  boost::container::static_vector<LentRun, 1 << 21> runs;
   // The kernel clears it when the keeper's first thread exits.
   std::atomic<std::uint32_t> is_starting = 1;
   std::atomic<pid_t> lasting_thread = -ESRCH;
@@ -115,19 +118,16 @@ void Lender::exclude_pages_of(const Thread& thread) {
   exclude(thread.rseq_pages());
   // When a thread dies, the kernel clears its id and marks each robust mutex that it holds.
   exclude(Range::of(thread.id_address, sizeof(pid_t)));
-  if (thread.robust_list == nullptr) return;
-  const std::uint64_t head = as_argument(thread.robust_list);
-  std::uint64_t entry = head;
-  for (int count = 0; count < ROBUST_LIST_LIMIT; ++count) {
-    entry = read_word(entry) & ~std::uint64_t{1};  // That bit marks priority inheritance.
-    if (entry == head || entry == 0) return;
-    const std::uint64_t lock = entry + thread.robust_list->futex_offset;
+  for_each_robust_lock(as_argument(thread.robust_list), read_word, [this](std::uint64_t lock) {
     exclude(pages_between(lock, lock + sizeof(std::uint32_t)));
-  }
+  });
 }
 
 void Lender::exclude(Range range) {
-  if (tables_->excluded.size() < tables_->excluded.capacity()) tables_->excluded.push_back(range);
+  auto& excluded = tables_->excluded;
+  // Once the table is full, nothing is lent.
+  if (excluded.size() == excluded.capacity()) excluded = {Range{0, address_space_end}};
+  excluded.push_back(range);
 }
 
 bool Lender::is_shared(const Region& region) const {

@@ -49,25 +49,25 @@ Descriptor open_original(const FileEdition& code) {
 // resumes a run is of the build that began it, and puts its libraries first in the search path.
 Descriptor open_in_own_runtime(const std::string& path, const FileEdition& code) {
   const char* variable = std::getenv("LD_LIBRARY_PATH");
-  const std::string folders = variable != nullptr ? variable : "";
-  const std::string own = folders.substr(0, folders.find(':'));
+  std::istringstream folders(variable != nullptr ? variable : "");
   const std::size_t inside = path.rfind("/lib/");
-  if (own.empty() || inside == path.npos) return {};
-  return open_if_same(own + path.substr(inside + std::strlen("/lib")), code);
+  for (std::string own; inside != path.npos && std::getline(folders, own, ':');) {
+    Descriptor file = open_if_same(own + path.substr(inside + std::strlen("/lib")), code);
+    // A kept copy has a second path, for when its folder has been renamed.
+    if (file || code.size == 0) return file;
+  }
+  return {};
 }
 
-int open_nameless(const Description& image, std::size_t index, DescriptorTable& table,
-                  std::span<const std::pair<int, int>> memories) {
-  for (const auto& [shared_index, descriptor] : memories) {
-    if (std::cmp_equal(shared_index, index)) return table.keep(descriptor);
-  }
+int open_nameless(const Description& image, std::size_t index, DescriptorTable& table) {
   const MappedFile& file = image.mapped_files[index];
   if (const OpenFile* open = find_descriptor_of(image, file.nameless, image.text(file.path)))
     return table.keep(open_shared_memory(table.open_one(*open)).get());
   const auto mapping_count = std::ranges::count_if(image.regions, [&](const Region& region) {
     return region.kind == Region::Kind::file && region.file == index;
   });
-  return mapping_count > 1 ? table.keep(make_shared_memory(file.nameless_size).get()) : -1;
+  const bool needs_file = mapping_count > 1 && (file.needs_descriptor != 0 || table.has_room());
+  return needs_file ? table.keep(make_shared_memory(file.nameless_size).get()) : -1;
 }
 
 }  // namespace
@@ -80,6 +80,13 @@ Descriptor open_unchanged(const std::string& path, const FileEdition& code) {
   throw HostMismatch(fmt::format(
       "{}, which the saved process had mapped, {}; put the original back", path,
       ::access(path.c_str(), R_OK) == 0 ? "is not the same file any more" : "cannot be read"));
+}
+
+Descriptor open_mapped_file(const Description& image, const MappedFile& file, int access) {
+  const std::string path = image.text(file.path);
+  if (access == O_RDONLY) return open_unchanged(path, file.code);
+  return Descriptor(checked(open_again(path, O_RDWR | O_CLOEXEC, file.owner),
+                            fmt::format("open {} again", path)));
 }
 
 std::vector<bool> find_written_mappings(const Description& image) {
@@ -96,16 +103,15 @@ std::vector<int> open_mapped_files(const Description& image, DescriptorTable& ta
   std::vector<int> files;
   for (const MappedFile& file : image.mapped_files) {
     const std::string path = image.text(file.path);
-    if (file.is_nameless()) {
-      files.push_back(open_nameless(image, files.size(), table, memories));
+    const auto given = std::ranges::find(memories, std::ssize(files), &std::pair<int, int>::first);
+    if (given != memories.end() || file.is_nameless()) {
+      files.push_back(given != memories.end() ? table.keep(given->second)
+                                              : open_nameless(image, files.size(), table));
       continue;
     }
     // What the process wrote through a mapping is undone like any other output.
     const int access = is_written[files.size()] ? O_RDWR : O_RDONLY;
-    const Descriptor opened =
-        access == O_RDWR ? Descriptor(checked(open_again(path, O_RDWR | O_CLOEXEC, file.owner),
-                                              fmt::format("open {} again", path)))
-                         : open_unchanged(path, file.code);
+    const Descriptor opened = open_mapped_file(image, file, access);
     const bool can_wait = !table.has_room() && leads_to(path, access, opened.get());
     files.push_back(can_wait ? -1 : table.keep(opened.get()));
   }

@@ -11,6 +11,10 @@ namespace tocsin::image {
 // The file at `path`, or else the original that the agent has pinned. Throws HostMismatch.
 [[nodiscard]] Descriptor open_unchanged(const std::string& path, const FileEdition& code);
 
+// One that has a name, with O_RDONLY or O_RDWR. Throws Error.
+[[nodiscard]] Descriptor open_mapped_file(const Description& image, const MappedFile& file,
+                                          int access);
+
 // For each of the image's mapped files, whether the process may write to it.
 [[nodiscard]] std::vector<bool> find_written_mappings(const Description& image);
 

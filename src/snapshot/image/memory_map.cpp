@@ -48,4 +48,9 @@ std::uint32_t parse_flags(std::string_view words) {
   return flags;
 }
 
+// The kernel reads the set before it finds that the request is invalid.
+bool can_read(std::uint64_t address) {
+  return system_call(SYS_rt_sigprocmask, -1, address, 0, sizeof(std::uint64_t)) != -EFAULT;
+}
+
 }  // namespace tocsin::image

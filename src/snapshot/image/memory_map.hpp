@@ -24,4 +24,7 @@ struct MapsLine {
 // The flags of a Region, from what follows "VmFlags:".
 [[nodiscard]] std::uint32_t parse_flags(std::string_view words);
 
+// Whether reading that address would raise no signal.
+[[nodiscard]] bool can_read(std::uint64_t address);
+
 }  // namespace tocsin::image

@@ -98,7 +98,7 @@ void note_numa_homes(Draft& draft) {
   }
   // A process that is not bound may run near another node next time, so one home is best forgotten,
   // unless a policy has chosen it.
-  if (std::popcount(lister.finish()) <= 1 && !has_memory_policy()) draft.blob.resize(offset);
+  if (std::popcount(lister.finish()) <= 1 && !has_memory_policy()) draft.blob.shrink_to(offset);
   draft.header.numa_homes = draft.since(offset);
   draft.header.cores = hash_of(start.cores);
 }

@@ -36,13 +36,19 @@ OffsetQuery ask_about_offset(int descriptor) {
   return query;
 }
 
-void announce_restored_offset(int descriptor, std::uint64_t last_use, bool is_parted) {
+void announce_restored_offset(int descriptor, std::uint64_t last_use, Parting parting) {
   const OffsetQuery query{
-      .descriptor = descriptor, .last_use = last_use, .is_restoring = true, .is_parted = is_parted};
+      .descriptor = descriptor, .last_use = last_use, .is_restoring = true, .parting = parting};
   std::ignore = raw::write(OffsetQuery::address, &query, sizeof query);
 }
 
-std::string explain_parted_offset(const std::string& path) {
+std::string explain_parted_offset(const std::string& path, Parting parting) {
+  if (parting == Parting::from_caller) {
+    return fmt::format(
+        "it writes to {} through a descriptor on which mpiexec now has another file; give it that "
+        "one again, or close the descriptor, as by `3>&-`",
+        path);
+  }
   return fmt::format(
       "it shares an offset in {} with ranks that are on another machine now; name it with "
       "--protect-ignore, or start afresh and do not pass it to mpiexec as a descriptor",

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/robust_list.hpp"
 #include "snapshot/image/id_query.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/old_pids.hpp"
@@ -51,10 +52,15 @@ std::optional<ShortText> real_path(std::string_view path) {
   if (!take_prefix(path, "/proc/")) return std::nullopt;
   const bool names_pid = take_prefix(path, ShortText("{}/", own_known_pid()).c_str());
   if (!names_pid && !take_prefix(path, "self/")) return std::nullopt;
-  if (path != "task/" && take_prefix(path, "task/")) {
-    const pid_t id = real_thread_id(static_cast<pid_t>(take_number(path)));
-    return ShortText("/proc/self/task/{}/{}", id, path);
-  }
+  const bool names_thread = path != "task/" && take_prefix(path, "task/");
+  const auto known_id = static_cast<pid_t>(names_thread ? take_number(path) : 0);
+  const pid_t id = real_thread_id(known_id);
+  // The first attempt has reached such a file, since the tracer translates any path with a pid. It
+  // must not be opened twice.
+  const bool leaves_proc =
+      path.starts_with("cwd/") || path.starts_with("root/") || path.starts_with("fd/");
+  if (leaves_proc && (names_pid || id == known_id)) return std::nullopt;
+  if (names_thread) return ShortText("/proc/self/task/{}/{}", id, path);
   return names_pid ? std::optional(ShortText("/proc/self/{}", path)) : std::nullopt;
 }
 
@@ -74,23 +80,11 @@ void avoid_old_ids() {
 }
 
 void put_real_id_in_robust_mutexes() {
-  robust_list_head* head = nullptr;
-  std::size_t size = 0;
-  system_call(SYS_get_robust_list, 0, &head, &size);
-  if (head == nullptr) return;
-  const auto known = static_cast<std::uint32_t>(own_known_id());
   const auto real = static_cast<std::uint32_t>(system_call(SYS_gettid));
-  // The lowest bit of a link marks a mutex that inherits priority.
-  const auto follow = [](const robust_list& entry) {
-    return reinterpret_cast<robust_list*>(as_argument(entry.next) & ~std::uint64_t{1});
-  };
-  robust_list* entry = follow(head->list);
-  for (int count = 0; entry != &head->list && count < ROBUST_LIST_LIMIT; ++count) {
-    auto& word =
-        *reinterpret_cast<std::atomic<std::uint32_t>*>(as_argument(entry) + head->futex_offset);
+  for_each_own_robust_lock([&](std::atomic<std::uint32_t>& word) {
+    const auto known = static_cast<std::uint32_t>(own_known_id());
     if ((word & FUTEX_TID_MASK) == known) word ^= known ^ real;
-    entry = follow(*entry);
-  }
+  });
 }
 
 }  // namespace tocsin::image

@@ -40,6 +40,11 @@ constinit CachedPid parent_pid;
 
 }  // namespace
 
+pid_t new_pid_of(pid_t saved, std::span<const NewPid> relatives) {
+  const auto relative = std::ranges::find(relatives, saved, &NewPid::saved);
+  return relative != relatives.end() ? relative->restored : real_pid();
+}
+
 void save_known_pid() { saved_known_pid = ::getpid(); }
 
 void renew_pids(NewPid own, std::span<const NewPid> relatives) {

@@ -27,6 +27,9 @@ struct NewPid {
   pid_t restored = 0;
 };
 
+// For a process that is being restored. `relatives` lacks only that process itself.
+[[nodiscard]] pid_t new_pid_of(pid_t saved, std::span<const NewPid> relatives);
+
 // A save calls the first, and a restore the second.
 void save_known_pid();
 void renew_pids(NewPid own, std::span<const NewPid> relatives);

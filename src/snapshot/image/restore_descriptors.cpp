@@ -6,7 +6,6 @@
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
@@ -23,6 +22,8 @@
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/restore_streams.hpp"
+#include "snapshot/image/restore_unlinked.hpp"
+#include "snapshot/image/signal_owner.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -60,6 +61,16 @@ bool must_go_back(int inherited, const OpenFile& file) {
   }
   const bool has_grown = file.was_written_to_end() && offset > saved && status.st_size >= offset;
   return offset != saved && !has_grown;
+}
+
+void set_status_flags(int descriptor, const OpenFile& file) {
+  if (file.kind == Kind::placeholder) return;
+  // The agent makes the pipes of the standard streams for this family alone.
+  const bool is_own_stream = file.other <= STDERR_FILENO && ::fcntl(descriptor, F_GETPIPE_SZ) > 0;
+  if (file.kind == Kind::inherited && !is_own_stream) return;
+  // That flag comes last, in install(), which a relative may have reached already.
+  const int async_flag = ::fcntl(descriptor, F_GETFL) & O_ASYNC;
+  ::fcntl(descriptor, F_SETFL, (file.status_flags & lasting_flags) | async_flag);
 }
 
 void renumber(int descriptor, int number, int flags) {
@@ -148,12 +159,14 @@ int DescriptorTable::open_one(const OpenFile& file) {
 }
 
 void DescriptorTable::open_all() {
+  // A connection is made through a listener of its own, which needs the saved listener's path.
+  for (const OpenFile& file : image_.open_files) {
+    if (file.kind == Kind::socket_pair && file.path.size > 0) std::ignore = open_one(file);
+  }
   for (const OpenFile& file : image_.open_files) {
     if (!held_.contains(file.number)) open(file);
     move_into_place(file.number, held_[file.number]);  // Opening it may have taken the number.
-    if (file.kind != Kind::placeholder && file.kind != Kind::inherited) {
-      ::fcntl(held_[file.number], F_SETFL, file.status_flags & lasting_flags);
-    }
+    set_status_flags(held_[file.number], file);
     // A named file is locked as it is opened.
     if (file.kind != Kind::named) take_locks(image_, file, held_[file.number]);
   }
@@ -200,6 +213,8 @@ void DescriptorTable::open(const OpenFile& file) {
       return open_watches(file);
     case Kind::process:
       return open_process(file);
+    case Kind::listener:
+      return hold(file.number, make_listener({&image_, &file}).release(), "listen again");
   }
 }
 
@@ -224,27 +239,9 @@ void DescriptorTable::open_named(const OpenFile& file) {
 }
 
 void DescriptorTable::open_unlinked(const OpenFile& file) {
-  const std::string path = image_.text(file.path);
-  const std::string action = fmt::format("make a file in place of {}", path);
-  Descriptor created;
-  if (file.other < 0) {
-    // A scratch file may be too large for memory, and copy_file_range needs its old file system. So
-    // it goes back to its folder, or if that has been removed too, to the nearest one above.
-    std::filesystem::path folder = path;
-    while (!created && folder.has_relative_path()) {
-      folder = folder.parent_path();
-      created.reset(::open(folder.c_str(), O_TMPFILE | O_RDWR, 0600));
-      if (!created && errno != ENOENT && errno != ENOTDIR) break;
-    }
-    if (!created) created.reset(checked(::memfd_create("unlinked", 0), action));
-    auto offset = static_cast<off_t>(image_.contents_offset);
-    for (const OpenFile* earlier = image_.open_files.data(); earlier != &file; ++earlier) {
-      offset += static_cast<off_t>(earlier->contents_size);
-    }
-    for (std::uint64_t rest = file.contents_size; rest > 0;) {
-      rest -= checked(::sendfile(created.get(), image_file_, &offset, rest), action);
-    }
-  }
+  const std::string action = fmt::format("make a file in place of {}", image_.text(file.path));
+  const Descriptor created =
+      file.other < 0 ? make_unlinked_file(image_, file, image_file_, action) : Descriptor();
   const ShortText link("/proc/self/fd/{}", created ? created.get() : held_[file.other]);
   hold(file.number, ::open(link.c_str(), file.status_flags & lasting_flags & ~O_DIRECT), action);
   ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
@@ -272,10 +269,8 @@ void DescriptorTable::open_timer(const OpenFile& file) {
   if (file.position > 0) checked(::ioctl(timer, set_timer_ticks, &file.position), "set a timerfd");
 }
 
-// The list of relatives lacks only this process itself.
 void DescriptorTable::open_process(const OpenFile& file) {
-  const auto relative = std::ranges::find(relatives_, file.other, &NewPid::saved);
-  const pid_t pid = relative != relatives_.end() ? relative->restored : start.pid;
+  const pid_t pid = new_pid_of(static_cast<pid_t>(file.other), relatives_);
   hold(file.number, static_cast<int>(::syscall(pidfd_open_number, pid, 0)), "open a pidfd");
 }
 
@@ -314,6 +309,7 @@ void DescriptorTable::install() {
   }
   for (const OpenFile& file : image_.open_files) {
     if (file.kind == Kind::epoll) register_interests(file);
+    if (file.kind != Kind::duplicate) restore_signal_owner(file, relatives_);
   }
 }
 
@@ -322,18 +318,22 @@ void DescriptorTable::register_interests(const OpenFile& file) const {
   for (ByteView rest = image_.bytes(file.details); rest.size() >= sizeof interest;
        rest = rest.subspan(sizeof interest)) {
     std::memcpy(&interest, rest.data(), sizeof interest);
-    epoll_event event{.events = interest.events, .data = {.u64 = interest.data}};
-    // A relative that shares the set adds what only it has, and may have added this already.
-    if (interest.holder < 0) continue;
-    const bool has_moved = interest.holder != interest.number;
-    const int flags = ::fcntl(interest.number, F_GETFD);
-    const Descriptor displaced(has_moved ? unwatched_dup(interest.number) : -1);
-    if (has_moved) renumber(static_cast<int>(interest.holder), interest.number, 0);
-    ::epoll_ctl(file.number == interest.number ? displaced.get() : file.number, EPOLL_CTL_ADD,
-                interest.number, &event);
-    if (displaced) renumber(displaced.get(), interest.number, flags);
-    if (has_moved && !displaced) ::close(interest.number);
+    // A relative that shares the set may have added this already.
+    if (interest.holder >= 0 && interest.relative == 0)
+      add_to_epoll_set(file.number, interest.holder, interest);
   }
+}
+
+void add_to_epoll_set(int set, int member, const OpenFile::Interest& interest) {
+  epoll_event event{.events = interest.events, .data = {.u64 = interest.data}};
+  const bool has_moved = member != interest.number;
+  const int flags = ::fcntl(interest.number, F_GETFD);
+  const Descriptor displaced(has_moved ? unwatched_dup(interest.number) : -1);
+  if (has_moved) renumber(member, interest.number, 0);
+  ::epoll_ctl(set == interest.number ? displaced.get() : set, EPOLL_CTL_ADD, interest.number,
+              &event);
+  if (displaced) renumber(displaced.get(), interest.number, flags);
+  if (has_moved && !displaced) ::close(interest.number);
 }
 
 }  // namespace tocsin::image

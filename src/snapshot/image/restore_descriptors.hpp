@@ -14,6 +14,9 @@ namespace tocsin::image {
 // Whether that descriptor of this process can stand in for `file`.
 [[nodiscard]] bool has_access_for(int inherited, const OpenFile& file);
 
+// Adds `member` under the number that `interest` has, which may be in use for another file.
+void add_to_epoll_set(int set, int member, const OpenFile::Interest& interest);
+
 // Until install(), nothing that the process has open is disturbed. A file gets its own number at
 // once if that is free, so a restore needs few more descriptors than the saved process had.
 class DescriptorTable {

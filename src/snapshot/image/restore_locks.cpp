@@ -9,7 +9,6 @@
 
 #include "base/error.hpp"
 #include "base/time.hpp"
-#include "snapshot/image/fdinfo.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -18,25 +17,26 @@ constexpr Duration retry_interval = 20ms;
 constexpr Duration long_wait = 10s;
 constexpr Duration wait_max = 5min;  // NFS keeps a lost client's locks for 90 s by default.
 
-std::vector<struct flock> locks_of(const Description& image, const OpenFile& file) {
-  return image.array<struct flock>(file.locks);
+struct flock request_for(const Lock& lock) {
+  return {.l_type = static_cast<short>(lock.is_exclusive != 0 ? F_WRLCK : F_RDLCK),
+          .l_start = static_cast<off_t>(lock.start),
+          .l_len = static_cast<off_t>(lock.size)};
 }
 
-int try_lock(int descriptor, struct flock lock) {
-  const pid_t command = std::exchange(lock.l_pid, 0);
-  if (command == flock_command) {
-    return ::flock(descriptor, (lock.l_type == F_WRLCK ? LOCK_EX : LOCK_SH) | LOCK_NB);
-  }
-  return ::fcntl(descriptor, command == F_OFD_SETLK ? F_OFD_SETLK : F_SETLK, &lock);
+int try_lock(int descriptor, const Lock& lock) {
+  if (lock.command == flock_command)
+    return ::flock(descriptor, (lock.is_exclusive != 0 ? LOCK_EX : LOCK_SH) | LOCK_NB);
+  if (lock.command == F_SETLEASE) return ::fcntl(descriptor, F_SETLEASE, F_RDLCK);
+  const struct flock request = request_for(lock);
+  return ::fcntl(descriptor, lock.command == F_OFD_SETLK ? F_OFD_SETLK : F_SETLK, &request);
 }
 
 }  // namespace
 
-void take_locks(const Description& image, const OpenFile& file, int descriptor) {
-  const std::string path = image.text(file.path);
+void take_locks(const std::vector<Lock>& locks, const std::string& path, int descriptor) {
   const Instant began = Clock::now();
   bool has_reported = false;
-  for (const struct flock& lock : locks_of(image, file)) {
+  for (const Lock& lock : locks) {
     while (try_lock(descriptor, lock) < 0) {
       if (errno != EAGAIN && errno != EACCES) throw_system_error("lock " + path);
       const Duration waited = Clock::now() - began;
@@ -50,13 +50,18 @@ void take_locks(const Description& image, const OpenFile& file, int descriptor) 
   }
 }
 
+void take_locks(const Description& image, const OpenFile& file, int descriptor) {
+  take_locks(image.array<Lock>(file.locks), image.text(file.path), descriptor);
+}
+
 void add_lock_steps(Script& script, const Description& image) {
   script.begin("lock a file");
   for (const OpenFile& file : image.open_files) {
-    for (struct flock lock : locks_of(image, file)) {
-      if (std::exchange(lock.l_pid, 0) != F_SETLK) continue;
+    for (const Lock& lock : image.array<Lock>(file.locks)) {
+      if (lock.command != F_SETLK) continue;
+      const struct flock request = request_for(lock);
       script.call(SYS_fcntl, {static_cast<std::uint64_t>(file.number), F_SETLKW,
-                              script.keep(std::as_bytes(std::span(&lock, 1)))});
+                              script.keep(std::as_bytes(std::span(&request, 1)))});
     }
   }
 }
@@ -64,7 +69,7 @@ void add_lock_steps(Script& script, const Description& image) {
 std::uint64_t size_of_lock_steps(const Description& image) {
   std::uint64_t size = page_size;
   for (const OpenFile& file : image.open_files) {
-    size += locks_of(image, file).size() * (sizeof(struct flock) + sizeof(Script::Step));
+    size += file.locks.size / sizeof(Lock) * (sizeof(struct flock) + sizeof(Script::Step));
   }
   return size;
 }

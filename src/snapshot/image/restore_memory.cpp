@@ -12,6 +12,7 @@
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/numa_homes.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/shared_memory.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -49,6 +50,11 @@ class MemorySteps {
   void add_region(const Region& region, std::span<const Range> runs, const std::uint64_t* offsets) {
     const Range range = region.range;
     if ((region.flags & Region::guard) != 0) return add_guard(region);
+    if (is_of_sealed_file(region)) runs = {};
+    if (needs_own_file(region)) make_own_file(region);
+    if ((region.flags & Region::unwritten) != 0)
+      fill_file(region, std::exchange(runs, {}), offsets);
+    if (region.covered_size() > 0) fill_covered_pages(region);
     const std::optional<std::uint64_t> place =
         sources_.staged != nullptr ? sources_.staged->place_of(region) : std::nullopt;
     const bool borrows = borrows_huge_pages(region, runs);
@@ -61,13 +67,13 @@ class MemorySteps {
       map_for_reading(region, runs);
       read_runs(runs, offsets, borrows || (region.flags & Region::huge_pages) != 0);
     }
+    if (needs_own_file(region)) script_.call(SYS_close, {as_argument(sources_.free_number)});
     if (borrows) advise(range, MADV_NOHUGEPAGE);
     if (!runs.empty() && region.protection != (PROT_READ | PROT_WRITE)) {
       script_.call(SYS_mprotect, {range.start, range.size(), region.protection});
     }
     if ((region.flags & Region::locked) != 0) {
-      const std::uint64_t flags = (region.flags & Region::locked_on_fault) != 0 ? MLOCK_ONFAULT : 0;
-      script_.call_and_ignore_result(SYS_mlock2, {range.start, range.size(), flags});
+      script_.call_and_ignore_result(SYS_mlock2, {range.start, range.size(), region.mlock_flags()});
     }
   }
 
@@ -78,6 +84,41 @@ class MemorySteps {
   }
 
  private:
+  // Such a file is open only while its region is being mapped.
+  [[nodiscard]] bool needs_own_file(const Region& region) const {
+    return (region.flags & (Region::unwritten | Region::covers_file)) != 0 &&
+           sources_.mapped_files[region.file] < 0;
+  }
+
+  void make_own_file(const Region& region) {
+    const std::uint64_t file = sources_.free_number;
+    script_.call(SYS_memfd_create, {script_.keep(std::as_bytes(std::span("unlinked")))}, file);
+    script_.call(SYS_ftruncate, {file, region.file_offset + region.range.size()});
+  }
+
+  // Through a shared mapping, which the region's own then replaces.
+  void fill_file(Region region, std::span<const Range> runs, const std::uint64_t* offsets) {
+    if (runs.empty()) return;
+    region.flags |= Region::shared;
+    map(region, PROT_READ | PROT_WRITE);
+    read_runs(runs, offsets, /*has_huge_pages=*/false);
+  }
+
+  // Call it in order of address.
+  void fill_covered_pages(const Region& region) {
+    const std::uint64_t offset = image_.covered_offset + covered_size_;
+    covered_size_ += region.covered_size();
+    if (!is_sealed_against_writes(sources_.mapped_files[region.file]))
+      fill_file(region, {&region.range, 1}, &offset);
+  }
+
+  // A relative has that file open, so it has been filled already.
+  [[nodiscard]] bool is_of_sealed_file(const Region& region) const {
+    return region.kind == Region::Kind::file &&
+           (region.flags & (Region::shared | Region::unwritten)) != 0 && region.run_count > 0 &&
+           is_sealed_against_writes(sources_.mapped_files[region.file]);
+  }
+
   void set_policies(const Region& region) {
     advise_as_saved(region);
     if (region.memory_policy != 0) bind_as_saved(region);
@@ -105,13 +146,15 @@ class MemorySteps {
     flags |= (region.flags & Region::shared) != 0 ? MAP_SHARED : MAP_PRIVATE;
     if ((region.flags & Region::grows_down) != 0) flags |= MAP_GROWSDOWN;
     if ((region.flags & Region::no_reserve) != 0) flags |= MAP_NORESERVE;
-    const bool is_of_file =
-        region.kind == Region::Kind::file && (sources_.mapped_files[region.file] >= 0 ||
-                                              !image_.mapped_files[region.file].is_nameless());
+    const bool is_of_file = region.kind == Region::Kind::file &&
+                            (sources_.mapped_files[region.file] >= 0 || needs_own_file(region) ||
+                             !image_.mapped_files[region.file].is_nameless());
     if (!is_of_file) flags |= MAP_ANONYMOUS;
-    const bool opens = is_of_file && sources_.mapped_files[region.file] < 0;
+    const bool opens =
+        is_of_file && sources_.mapped_files[region.file] < 0 && !needs_own_file(region);
     std::uint64_t file = is_of_file ? sources_.mapped_files[region.file] : -1;
     if (opens) file = open(region);
+    if (needs_own_file(region)) file = sources_.free_number;
     for (std::uint64_t done = 0; done < region.range.size(); done += request_size(region)) {
       const std::uint64_t start = region.range.start + done;
       script_.call(SYS_mmap,
@@ -178,6 +221,7 @@ class MemorySteps {
   const Description& image_;
   const MemorySources& sources_;
   std::optional<NumaHomes> homes_;
+  std::uint64_t covered_size_ = 0;  // Of the regions so far.
 };
 
 }  // namespace
@@ -240,11 +284,13 @@ void add_memory_steps(Script& script, const Description& image, const MemorySour
 
 std::uint64_t size_of_memory_steps(const Description& image) {
   const std::uint64_t read_count = image.runs.size() + total_size(image.runs) / read_size_max +
-                                   2 * (image.header.numa_homes.size / sizeof(NumaHome));
+                                   4 * (image.header.numa_homes.size / sizeof(NumaHome));
   const std::uint64_t steps_per_read = image.header.numa_homes.size > 0 ? 5 : 2;
   std::uint64_t size = page_size + steps_per_read * read_count * sizeof(Script::Step);
   for (const Region& region : image.regions) {
-    size += (14 + region.range.size() / request_size(region)) * sizeof(Script::Step);
+    size += (18 + region.range.size() / request_size(region)) * sizeof(Script::Step);
+    if (region.covered_size() > 0)
+      size += (1 + region.range.size() / read_size_max) * 8 * sizeof(Script::Step);
     if (region.kind == Region::Kind::file) size += image.mapped_files[region.file].path.size + 16;
   }
   return size;

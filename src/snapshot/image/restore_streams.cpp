@@ -4,11 +4,14 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 
 #include <climits>
+#include <filesystem>
 
 #include "base/error.hpp"
 #include "base/pipe.hpp"
+#include "snapshot/image/host.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
 
@@ -36,53 +39,128 @@ void refill(int writer, ByteView bytes) {
     throw Error("cannot put back the unread bytes of a pipe or a socket");
 }
 
+void refill_pipe(int pipe, SavedEnd reader) {
+  ByteView rest = reader.image->bytes(reader.file->details);
+  ::fcntl(pipe, F_SETFL, O_NONBLOCK | O_DIRECT);
+  for (const std::size_t size : reader.image->array<std::uint32_t>(reader.file->packets)) {
+    const ByteView packet = rest.first(std::min(size, rest.size()));
+    refill(pipe, packet);
+    rest = rest.subspan(packet.size());
+  }
+  ::fcntl(pipe, F_SETFL, O_NONBLOCK);
+  refill(pipe, rest);
+}
+
 std::array<int, 2> make_pipe_ends(SavedEnd first, SavedEnd second) {
-  const Descriptor pipe = open_pipe(first.image->text(first.file->path));
+  Descriptor pipe = open_pipe(first.image->text(first.file->path));
   ::fcntl(pipe.get(), F_SETPIPE_SZ, static_cast<int>(first.file->position));
   // Each end that can read has a copy of the same bytes.
   const SavedEnd reader = first.file->details.size > 0 || second.file == nullptr ? first : second;
-  refill(pipe.get(), reader.image->bytes(reader.file->details));
+  refill_pipe(pipe.get(), reader);
   const auto open_end = [&](const OpenFile* end) {
     const int access = end != nullptr ? end->status_flags & O_ACCMODE : O_WRONLY;
     const ShortText link("/proc/self/fd/{}", pipe.get());
     return checked(::open(link.c_str(), access | O_NONBLOCK), "create a pipe");
   };
-  return {open_end(first.file), open_end(second.file)};
+  if (!first.file->awaits_first_writer()) return {open_end(first.file), open_end(second.file)};
+  pipe.reset(open_end(first.file));  // A reader that is opened from now on has seen no writer.
+  return {open_end(first.file), open_end(first.file)};
 }
 
-// `size` is as getsockopt gives it. The kernel doubles what it is asked for, up to its limit.
-void set_send_buffer(int socket, int size) {
-  const int half = size / 2;
-  ::setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &half, sizeof half);
+SocketState state_of(SavedEnd saved) {
+  return saved.image->array<SocketState>({saved.file->details.offset, sizeof(SocketState)})[0];
 }
 
-void set_state(int socket, SavedEnd saved) {
-  SocketState state;
-  std::memcpy(&state, saved.image->bytes(saved.file->details).data(), sizeof state);
-  set_send_buffer(socket, state.send_buffer_size);
-  ::setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &state.receive_timeout, sizeof(timeval));
-  ::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &state.send_timeout, sizeof(timeval));
+void set_state(int socket, const SocketState& state) {
+  state.options.apply_to(socket);
   if (state.has_input_ended != 0) ::shutdown(socket, SHUT_RD);
+}
+
+int type_of(SavedEnd end) {
+  return static_cast<int>(end.file->position) | SOCK_NONBLOCK | SOCK_CLOEXEC;
+}
+
+// For bind(2) or connect(2).
+int call_with_path(const auto& call, const Descriptor& socket, const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof address.sun_path - 1);
+  return call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
+// The saved listener's file outlasts it, and no new socket can be bound to that. The probe is of a
+// type that no listener has, so that a live one does not notice it.
+void remove_dead_socket_file(const std::string& path) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) < 0) return;
+  const Descriptor probe(::socket(AF_UNIX, SOCK_DGRAM, 0));
+  if (!S_ISSOCK(status.st_mode) || status.st_uid != ::geteuid() ||
+      call_with_path(::connect, probe, path) == 0 || errno != ECONNREFUSED)
+    throw HostMismatch(
+        fmt::format("somebody else uses {}, where the saved process listened", path));
+  ::unlink(path.c_str());
+}
+
+Descriptor listen_at_path_of(SavedEnd end) {
+  const std::string path = end.image->text(end.file->path);
+  const std::string action = fmt::format("listen at {} again", path);
+  remove_dead_socket_file(path);
+  Descriptor listener(checked(::socket(AF_UNIX, type_of(end), 0), action));
+  // No checkpoint carries a socket's file to another host, nor a folder that holds nothing else.
+  const mode_t mask = ::umask(S_IRWXG | S_IRWXO);
+  std::error_code ignored;
+  std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
+  ::umask(~state_of(end).file_mode & ACCESSPERMS);
+  checked(call_with_path(::bind, listener, path), action);
+  ::umask(mask);
+  checked(::listen(listener.get(), SOMAXCONN), action);
+  return listener;
+}
+
+// The two ends get their names from a listener that lasts only for this.
+std::array<int, 2> connect_by_path(SavedEnd first) {
+  const std::string path = first.image->text(first.file->path);
+  const std::string action = fmt::format("connect to {} again", path);
+  const Descriptor listener = listen_at_path_of(first);
+  Descriptor client(::socket(AF_UNIX, type_of(first), 0));
+  checked(call_with_path(::connect, client, path), action);
+  std::array ends{
+      client.release(),
+      checked(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC), action)};
+  if (state_of(first).is_server != 0) std::swap(ends[0], ends[1]);
+  return ends;
 }
 
 std::array<int, 2> make_sockets(SavedEnd first, SavedEnd second) {
   std::array<int, 2> sockets{};
-  const int type = static_cast<int>(first.file->position) | SOCK_NONBLOCK | SOCK_CLOEXEC;
-  checked(::socketpair(AF_UNIX, type, 0, sockets.data()), "create a pair of sockets");
+  if (first.file->path.size > 0) {
+    sockets = connect_by_path(first);
+  } else {
+    checked(::socketpair(AF_UNIX, type_of(first), 0, sockets.data()), "create a pair of sockets");
+  }
   const auto send_unread = [](int sender, SavedEnd receiver) {
-    set_send_buffer(sender, INT_MAX);
+    const int size = INT_MAX / 2;
+    ::setsockopt(sender, SOL_SOCKET, SO_SNDBUF, &size, sizeof size);
     refill(sender, receiver.image->bytes(receiver.file->details).subspan(sizeof(SocketState)));
   };
   send_unread(sockets[1], first);
   if (second.file != nullptr) {
     send_unread(sockets[0], second);
-    set_state(sockets[1], second);
+    set_state(sockets[1], state_of(second));
+  } else if (state_of(first).was_reset != 0) {
+    // The caller closes the second end with this byte unread, which resets the first again.
+    refill(sockets[0], std::array{std::byte{}});
   }
-  set_state(sockets[0], first);
+  set_state(sockets[0], state_of(first));
   return sockets;
 }
 
 }  // namespace
+
+Descriptor make_listener(SavedEnd saved) {
+  Descriptor listener = listen_at_path_of(saved);
+  set_state(listener.get(), state_of(saved));
+  return listener;
+}
 
 std::array<int, 2> make_stream(SavedEnd first, SavedEnd second) {
   return first.file->kind == OpenFile::Kind::pipe ? make_pipe_ends(first, second)

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/descriptor.hpp"
 #include "snapshot/image/description.hpp"
 
 namespace tocsin::image {
@@ -15,5 +16,8 @@ struct SavedEnd {
 // Returns a descriptor of each end, which the caller owns. The ends may be in two images, and only
 // the second may be closed. Throws Error.
 [[nodiscard]] std::array<int, 2> make_stream(SavedEnd first, SavedEnd second);
+
+// Make it after the connections that have its path. Throws Error.
+[[nodiscard]] Descriptor make_listener(SavedEnd saved);
 
 }  // namespace tocsin::image

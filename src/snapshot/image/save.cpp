@@ -1,7 +1,9 @@
 // park(), save() and resume() of image.hpp.
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <sys/stat.h>
 
+#include "base/unwatched.hpp"
 #include "snapshot/image/arrival.hpp"
 #include "snapshot/image/children.hpp"
 #include "snapshot/image/image.hpp"
@@ -38,28 +40,51 @@ MaybeObstacle note_working_folder(Draft& draft) {
   return std::nullopt;
 }
 
+// Restored threads have one table of descriptors, and one working folder.
+MaybeObstacle check_shares_all(const Thread& thread) {
+  const auto has_own = [&](int resource) {
+    return system_call(SYS_kcmp, departure.saver->saved_id, thread.saved_id, resource) > 0;
+  };
+  if (!has_own(KCMP_FILES) && !has_own(KCMP_FS)) return std::nullopt;
+  return passing(
+      "has a thread ({}) with descriptors or a working folder of its own, which cannot be saved; "
+      "have the program do without `unshare`",
+      thread.saved_id);
+}
+
+MaybeObstacle fill_tables(Draft& draft, int file, const Exclusions& exclusions) {
+  draft.shared_inodes = exclusions.shared;
+  if (auto obstacle = note_working_folder(draft)) return obstacle;
+  if (auto obstacle = list_descriptors(draft, exclusions.descriptors, file)) return obstacle;
+  if (auto obstacle = list_memory(draft, exclusions)) return obstacle;
+  note_numa_homes(draft);
+  return check_room_for_restore(draft);
+}
+
 // Not inlined, so that the frame of save() holds nothing that a restored process must destroy.
 [[gnu::noinline]] MaybeObstacle write_all(int file, const Exclusions& exclusions, const Loan* loan,
                                           std::uint64_t& end) {
-  const auto draft = Draft::create();
-  if (!draft) return cannot("map memory for saving itself");
-  draft->shared_inodes = exclusions.shared;
-  draft->header.processor = start.processor;
-  draft->header.clocks = ClockReadings::now();
-  draft->header.entry = as_argument(arrive);
+  Header header{
+      .processor = start.processor, .clocks = ClockReadings::now(), .entry = as_argument(arrive)};
   for (const Thread* thread = departure.saver; thread != nullptr; thread = thread->next) {
-    if (thread->saved_id == start.pid) draft->header.thread_pointer = thread->thread_pointer;
+    if (thread->saved_id == start.pid) header.thread_pointer = thread->thread_pointer;
     if (thread->uses_amx) return amx_obstacle();
+    if (auto obstacle = check_shares_all(*thread)) return obstacle;
   }
   running_clock::save();
   if (auto obstacle = departure.state.save(*departure.saver)) return obstacle;
-  if (auto obstacle = note_working_folder(*draft)) return obstacle;
-  if (auto obstacle = list_descriptors(*draft, exclusions.descriptors, file)) return obstacle;
-  if (auto obstacle = list_memory(*draft, exclusions)) return obstacle;
-  note_numa_homes(*draft);
-  if (auto obstacle = check_room_for_restore(*draft)) return obstacle;
-  if (draft->overflowed) {
-    return lasting("has too many mappings, open files or scattered pages to save; use more ranks");
+
+  std::unique_ptr<Draft, Draft::Unmap> draft;
+  for (;; draft.reset()) {
+    draft = Draft::create();
+    if (!draft) return cannot("map memory for saving itself");
+    draft->header = header;
+    const MaybeObstacle obstacle = fill_tables(*draft, file, exclusions);
+    // A full table may itself look like an obstacle.
+    if (obstacle && !draft->has_overflowed()) return obstacle;
+    if (!draft->has_overflowed()) break;
+    if (!draft->enlarge_successors())
+      return passing("has over 4 GiB of unread bytes in its pipes and sockets; have it read some");
   }
   if (loan == nullptr) return write_image(*draft, file, end);
   Lender lender(*draft, *departure.saver, exclusions.as_private);
@@ -83,6 +108,11 @@ Saved return_restored() {
 MaybeObstacle park(NewChildren children) {
   if (!can_be_saved) {
     return lasting("runs under a sanitizer, whose memory cannot be saved; build it without one");
+  }
+  if (unwatched_pid() != real_pid()) {
+    return lasting(
+        "runs in a container whose pids are not those of its /proc; start mpiexec inside the "
+        "container");
   }
   if (children == NewChildren::are_relatives) {
     note_lasting_children();

@@ -20,9 +20,11 @@
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/same_description.hpp"
 #include "snapshot/image/save_streams.hpp"
+#include "snapshot/image/signal_owner.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/thread_files.hpp"
 #include "snapshot/image/true_name.hpp"
+#include "snapshot/image/unlinked_state.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -43,6 +45,24 @@ Slice add_path(Draft& draft, std::string_view path) {
   }
   draft.add_text(path);
   return draft.since(offset);
+}
+
+// Of a file without a name. Holes are looked for only in one that is in memory, where they save
+// memory: several file systems have taken unwritten data for holes. Looking moves the offset.
+void add_extents(Draft& draft, OpenFile& file, const struct stat& status, bool is_own) {
+  const auto size = static_cast<std::uint64_t>(status.st_size);
+  const bool finds_holes = is_own && raw::fcntl(file.number, F_GET_SEALS) >= 0;
+  for (Range data; file.other < 0 && data.end < size;) {
+    data.start = finds_holes ? raw::lseek(file.number, data.end, SEEK_DATA) : 0;
+    if (data.start >= size) break;
+    data.end = finds_holes
+                   ? std::min<std::uint64_t>(raw::lseek(file.number, data.start, SEEK_HOLE), size)
+                   : size;
+    draft.add_object(data);
+    file.contents_size += data.size();
+  }
+  if (finds_holes) raw::lseek(file.number, file.position, SEEK_SET);
+  file.details = draft.since(file.details.offset);
 }
 
 MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& status,
@@ -69,8 +89,10 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
     file.kind = Kind::unlinked;
     file.mode = status.st_mode & ALLPERMS;
     file.unlinked = inode;
-    if (file.other < 0) file.contents_size = status.st_size;
+    file.details =
+        add_unlinked_state(draft, file.number, status, !is_lost && was_removed(file.number, path));
     const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0;
+    add_extents(draft, file, status, is_own);
     return is_own ? check_for_other_holders(file.number, inode, path) : std::nullopt;
   }
   if (status.st_nlink == 0) {
@@ -86,6 +108,11 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
   file.mode = (file.status_flags & O_ACCMODE) != O_RDONLY &&
               std::cmp_greater_equal(file.position, status.st_size);
   return std::nullopt;
+}
+
+// Whether mpiexec's caller has this open file too, and so decides whom it signals.
+bool is_callers(const OpenFile& file) {
+  return (file.kind == Kind::inherited || file.kind == Kind::named) && file.other > STDERR_FILENO;
 }
 
 MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& status) {
@@ -137,12 +164,13 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
       struct stat status {};
       if (raw::fstat(*number, &status) < 0) return cannot("examine an open file");
       const bool is_excluded = *number == image_file || std::ranges::count(excluded, *number) > 0;
-      draft.add(draft.open_inodes, is_excluded ? Inode{} : Inode{status.st_dev, status.st_ino});
-      draft.add(draft.open_files, {.number = *number,
-                                   .status_flags = raw::fcntl(*number, F_GETFL),
-                                   .descriptor_flags = raw::fcntl(*number, F_GETFD)});
+      draft.open_inodes.add(is_excluded ? Inode{} : Inode{status.st_dev, status.st_ino});
+      draft.open_files.add({.number = *number,
+                            .status_flags = raw::fcntl(*number, F_GETFL),
+                            .descriptor_flags = raw::fcntl(*number, F_GETFD)});
     }
     if (numbers.failed()) return cannot("list /proc/self/fd");
+    if (draft.has_overflowed()) return std::nullopt;
   }
   for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
     if (draft.open_inodes[index] == Inode{}) continue;
@@ -156,6 +184,11 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
     OpenFile& file = draft.open_files[index];
     if (file.kind == Kind::duplicate || file.kind == Kind::placeholder) continue;
     if (auto obstacle = describe_locks(draft, file)) return obstacle;
+    if (is_callers(file)) {
+      file.status_flags &= ~O_ASYNC;
+    } else if (auto obstacle = describe_signal_owner(file)) {
+      return obstacle;
+    }
   }
   end_listings();
   note_signal_descriptors(draft);
@@ -172,7 +205,7 @@ MaybeObstacle check_room_for_restore(const Draft& draft) {
   std::size_t needed =
       draft.open_files.size() + std::ranges::count_if(draft.open_inodes, is_shared) + restore_needs;
   if (start.relatives.size() > 1)
-    needed += 2 * std::ranges::count_if(draft.mapped_files, &MappedFile::is_nameless);
+    needed += 2 * std::ranges::count(draft.mapped_files, 1U, &MappedFile::needs_descriptor);
   rlimit limit{};
   system_call(SYS_prlimit64, 0, RLIMIT_NOFILE, 0, &limit);
   if (needed <= limit.rlim_max) return std::nullopt;

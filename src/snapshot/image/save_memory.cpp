@@ -1,12 +1,15 @@
 #include "snapshot/image/save_memory.hpp"
 
+#include <elf.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysinfo.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
+#include "snapshot/image/covered_pages.hpp"
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/host_services.hpp"
 #include "snapshot/image/memory_map.hpp"
@@ -48,11 +51,6 @@ bool is_guard(std::uint64_t page, std::uint64_t entry) {
   if ((entry & page_swapped) == 0) return false;
   return (entry & page_of_guard) != 0 ||
          system_call(SYS_madvise, page, page_size, populate_read) == -EFAULT;
-}
-
-// The kernel reads the set before it finds that the request is invalid.
-bool can_read(std::uint64_t address) {
-  return system_call(SYS_rt_sigprocmask, -1, address, 0, sizeof(std::uint64_t)) != -EFAULT;
 }
 
 // Only the first 64 NUMA nodes are kept, but the kernel may want room for more.
@@ -102,6 +100,7 @@ class MemoryLister {
     name_[size] = '\0';
     mapping_.name = {name_.data(), size};
     has_written_pages_ = false;
+    covers_bytes_ = false;
   }
 
   // The kernel merges neighbours, so a mapping may be excluded only in part.
@@ -111,9 +110,8 @@ class MemoryLister {
     if (whole.end > address_space_end) {
       return lasting("has memory above 128 TiB, which cannot be saved; let the kernel place it");
     }
-    const Range draft_range = Range::of(&draft_, sizeof draft_);
     for (Range piece = whole; piece.start < whole.end; piece = {piece.end, whole.end}) {
-      if (starts_in({&draft_range, 1}, piece)) continue;
+      if (starts_in({&draft_.area, 1}, piece)) continue;
       MaybeObstacle obstacle;
       if (starts_in(exclusions_.omitted, piece)) {
         obstacle = add_region({.range = piece, .flags = Region::no_reserve}, Pages::none);
@@ -165,10 +163,9 @@ class MemoryLister {
       // A file that has been unlinked or replaced cannot be found by its name.
       if (status.st_ino != inode || inode == 0) {
         if (is_shared) return add_unlinked_file(region);
-        return is_open() ? add_nameless(region) : add_copy_of_file(region.range);
+        return is_open() || !is_of_code() ? add_nameless(region) : add_copy_of_file(region.range);
       }
-      draft_.add(draft_.mapped_files,
-                 {draft_.add_text(name), identify_code(status), status.st_uid});
+      draft_.mapped_files.add({draft_.add_text(name), identify_code(status), status.st_uid});
       last_inode_ = inode;
     }
     region.file = draft_.mapped_files.size() - 1;
@@ -188,6 +185,13 @@ class MemoryLister {
           "program keep the file open, or use MPI_Win_allocate_shared",
           name);
     }
+    if (const OpenFile* file = find_descriptor();
+        file != nullptr && is_sealed_against_writes(file->number)) {
+      return passing(
+          "has a writable mapping of {}, whose seal forbids making that again; have the program "
+          "unmap it before it seals the file",
+          name);
+    }
     if (auto obstacle = check_for_strangers_sharing(mapping_.inode, name)) return obstacle;
     return add_nameless(region);
   }
@@ -197,9 +201,10 @@ class MemoryLister {
     auto& files = draft_.mapped_files;
     region.file = std::ranges::find(files, mapping_.inode, &MappedFile::nameless) - files.begin();
     if (region.file == files.size())
-      draft_.add(files, {.path = draft_.add_text(mapping_.name), .nameless = mapping_.inode});
-    if (draft_.overflowed) return std::nullopt;
+      files.add({.path = draft_.add_text(mapping_.name), .nameless = mapping_.inode});
+    if (draft_.has_overflowed()) return std::nullopt;
     last_inode_ = 0;
+    if ((region.flags & Region::shared) != 0 || is_open()) files[region.file].needs_descriptor = 1;
 
     const Range readable = readable_part(region.range);
     std::uint64_t& size = files[region.file].nameless_size;
@@ -216,17 +221,32 @@ class MemoryLister {
     // Closing any descriptor of a file would release the program's locks on it.
     const auto open = std::ranges::find(draft_.open_inodes, Inode{status.st_dev, status.st_ino});
     const bool is_open = open != draft_.open_inodes.end();
-    const raw::File opened(is_open ? -1 : raw::open(name_.data(), O_RDONLY | O_CLOEXEC));
+    constexpr int flags = O_RDONLY | O_CLOEXEC | unwatched_open_flags;
+    const raw::File opened(is_open ? -1 : raw::open(name_.data(), flags));
     const int file =
         is_open ? draft_.open_files[open - draft_.open_inodes.begin()].number : opened.get();
     return FileEdition::of_code(file).value_or(FileEdition{});
   }
 
+  // For a mapping of a removed file. This very code may run from such a library, and write to its
+  // pages after they have been listed. The first segment of a library shows what it is.
+  bool is_of_code() {
+    const Region& region = mapping_.region;
+    const bool has_header = region.file_offset == 0 && !has_protection_key_ &&
+                            can_read(region.range.start) &&
+                            std::memcmp(region.range.pointer(), ELFMAG, SELFMAG) == 0;
+    if (has_header || (region.protection & PROT_EXEC) != 0) last_removed_code_ = mapping_.inode;
+    return mapping_.inode == last_removed_code_;
+  }
+
   // Whether the mapping is of an unlinked file of which this process has a descriptor.
-  bool is_open() {
-    return std::ranges::any_of(draft_.open_files, [&](const OpenFile& file) {
+  bool is_open() { return find_descriptor() != nullptr; }
+
+  const OpenFile* find_descriptor() {
+    const auto found = std::ranges::find_if(draft_.open_files, [&](const OpenFile& file) {
       return is_mapped_as(file, draft_.text(file.path), mapping_.inode, mapping_.name);
     });
+    return found != draft_.open_files.end() ? &*found : nullptr;
   }
 
   // Pages with no access hold the file's bytes too. Those beyond its end cannot be read.
@@ -273,11 +293,13 @@ class MemoryLister {
     const bool needs_pagemap = is_marked_guarded_ || pages == Pages::all ||
                                (pages == Pages::written && has_written_pages_);
     if (!needs_pagemap) {
-      draft_.add(draft_.regions, region);
+      draft_.regions.add(region);
       return std::nullopt;
     }
     const Range whole = region.range;
     region.range.end = whole.start;
+    const bool is_private_view = pages == Pages::all && region.kind == Region::Kind::file &&
+                                 (region.flags & Region::shared) == 0;
     const bool skips_holes = pages == Pages::all && can_find_holes(region);
     for (std::uint64_t page = whole.start; page < whole.end;) {
       const std::size_t count = std::min(entries_.size(), (whole.end - page) / page_size);
@@ -290,14 +312,29 @@ class MemoryLister {
         const bool is_hole = knows_holes && (residency_[index++] & 1) == 0;
         const bool is_written =
             (entry & (page_present | page_swapped)) != 0 && (entry & page_of_file) == 0;
-        add_page(region, is_guard(page, entry),
+        const std::uint32_t nature = is_guard(page, entry) ? Region::guard
+                                     : is_private_view     ? nature_in_view(page, is_written)
+                                                           : 0U;
+        add_page(region, nature,
                  (pages == Pages::all && !is_hole) || (pages == Pages::written && is_written &&
                                                        !was_only_read(region, page, entry)));
         page += page_size;
       }
     }
-    draft_.add(draft_.regions, region);
+    draft_.regions.add(region);
     return std::nullopt;
+  }
+
+  // Of a page in a private mapping of a nameless file. A scratch file that has only zeros beneath
+  // its written pages, as an allocator's has, adds nothing to the image.
+  std::uint32_t nature_in_view(std::uint64_t page, bool is_written) {
+    if (!is_written) return Region::unwritten;
+    const Region& whole = mapping_.region;
+    const bool is_in_use =
+        whole.range.contains(as_argument(this)) || whole.range.contains(as_argument(&errno));
+    if (is_in_use || is_of_hugetlbfs_ || has_protection_key_) return 0;
+    covers_bytes_ = covers_bytes_ || read_covered_page(whole, page) != PageBytes{};
+    return covers_bytes_ ? Region::covers_file : 0U;
   }
 
   // Reading a hole of shared memory would allocate it. mincore(2) takes for a hole also a page that
@@ -322,21 +359,23 @@ class MemoryLister {
   }
 
   // Extends `region` by a page, or adds it to the draft and begins the next with that page.
-  void add_page(Region& region, bool is_guard, bool is_saved) {
+  // `nature` has those of the flags that may differ within a mapping.
+  void add_page(Region& region, std::uint32_t nature, bool is_saved) {
+    constexpr std::uint32_t natures = Region::guard | Region::unwritten;
     const Range page{region.range.end, region.range.end + page_size};
-    if (is_guard != ((region.flags & Region::guard) != 0)) {
-      if (region.range.size() > 0) draft_.add(draft_.regions, region);
-      region.flags ^= Region::guard;
+    if (nature != (region.flags & natures)) {
+      if (region.range.size() > 0) draft_.regions.add(region);
+      region.flags = (region.flags & ~natures) | nature;
       region.file_offset += region.range.size();
       region.range.start = page.start;
       region.run_count = 0;
     }
     region.range.end = page.end;
-    if (is_guard || !is_saved) return;
+    if (nature == Region::guard || !is_saved) return;
     if (region.run_count > 0 && draft_.runs.back().end == page.start) {
       draft_.runs.back().end = page.end;
     } else {
-      draft_.add(draft_.runs, page);
+      draft_.runs.add(page);
       ++region.run_count;
     }
   }
@@ -346,10 +385,12 @@ class MemoryLister {
   raw::File pagemap_{raw::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
   MapsLine mapping_;
   bool has_written_pages_ = false;
+  bool covers_bytes_ = false;  // A written page so far lies over bytes that are not zero.
   bool has_protection_key_ = false;
   bool is_of_hugetlbfs_ = false;
   bool is_marked_guarded_ = false;  // Only newer kernels say so of a mapping.
   std::uint64_t last_inode_ = 0;    // Of the newest mapped file in the draft.
+  Inode last_removed_code_;
   std::array<char, PATH_MAX> name_;
   NameQuery query_;
   std::array<std::uint64_t, 2048> entries_;

@@ -9,6 +9,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "snapshot/image/host_services.hpp"
@@ -44,6 +45,45 @@ int hang_ups_of(int stream) {
 
 bool has_hung_up(int stream) { return hang_ups_of(stream) != 0; }
 
+// Calls `use(reader, writer)` with a new pipe. False if that gives false, or there is no such pipe.
+bool with_pipe(const auto& use) {
+  std::array<int, 2> ends{};
+  if (raw::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return false;
+  const raw::File reader(ends[0]);
+  const raw::File writer(ends[1]);
+  return use(reader.get(), writer.get());
+}
+
+// Whether a read would find the end at once.
+bool has_no_writer(int pipe) {
+  return with_pipe(
+      [&](int, int writer) { return raw::tee(pipe, writer, 1, SPLICE_F_NONBLOCK) == 0; });
+}
+
+// A read stops at the end of each packet, as a writer with O_DIRECT makes them. So one more byte
+// follows the copy, to show whether that ends with a packet.
+bool copy_pipe(Draft& draft, OpenFile& file, int size) {
+  file.details = draft.add_room(size + 1);
+  if (draft.has_overflowed()) return true;
+  file.details.size = size;
+  return with_pipe([&](int reader, int writer) {
+    raw::fcntl(writer, F_SETPIPE_SZ, file.position);
+    if (raw::tee(file.number, writer, size, SPLICE_F_NONBLOCK) != size) return false;
+    const std::size_t offset = draft.blob.size();
+    bool is_followed = false;
+    for (int done = 0; done < size;) {
+      is_followed = is_followed || raw::write(writer, "", 1, 0, writer, unwatched_mark) == 1;
+      const auto count =
+          static_cast<int>(raw::read(reader, draft.at(file.details) + done, size + 1 - done));
+      if (count <= 0) return false;
+      done += count;
+      if (done < size || (done == size && is_followed)) draft.add_object<std::uint32_t>(count);
+    }
+    file.packets = draft.since(offset);
+    return true;
+  });
+}
+
 // The lowest number under which the process has the pipe's other end, or -1.
 int other_end_of_pipe(const Draft& draft, std::size_t index) {
   for (std::size_t other = 0; other < draft.open_files.size(); ++other) {
@@ -56,14 +96,72 @@ int other_end_of_pipe(const Draft& draft, std::size_t index) {
   return -1;
 }
 
+// Under SO_PASSCRED the kernel names a socket that sends a datagram: by a null byte and five
+// digits.
+bool is_nameless(int socket, const auto& get_name) {
+  constexpr socklen_t automatic_size = sizeof(sa_family_t) + 6;
+  sockaddr_un address{};
+  socklen_t size = sizeof address;
+  return get_name(socket, &address, &size) == 0 && address.sun_family == AF_UNIX &&
+         (size == sizeof(sa_family_t) ||
+          (size == automatic_size && address.sun_path[0] == '\0' &&
+           std::strspn(&address.sun_path[1], "0123456789abcdef") == 5));
+}
+
 // False once the program has given either end a name, or has connected the socket elsewhere.
 bool is_of_nameless_pair(int socket) {
-  sockaddr_storage address{};
-  socklen_t own_size = sizeof address;
-  socklen_t peer_size = sizeof address;
-  return raw::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &own_size) == 0 &&
-         raw::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &peer_size) == 0 &&
-         address.ss_family == AF_UNIX && own_size + peer_size == 2 * sizeof(sa_family_t);
+  return is_nameless(socket, raw::getsockname) && is_nameless(socket, raw::getpeername);
+}
+
+// The address of a listener, or of the one through which a connection was made.
+struct ServerName {
+  sockaddr_un address{};
+  mode_t file_mode = 0;
+  bool is_own = false;  // Otherwise it is the peer's.
+};
+
+// A restore has to remove the socket's file from it.
+bool is_in_read_only_folder(sockaddr_un address) {
+  std::strrchr(address.sun_path, '/')[1] = '\0';
+  struct stat status {};
+  return raw::stat(address.sun_path, &status) < 0 || (status.st_mode & S_IWUSR) == 0;
+}
+
+// Empty unless a restore could bind that name again: it is an absolute path to this user's socket.
+std::optional<ServerName> server_name_of(int socket) {
+  ServerName name{.is_own = !is_nameless(socket, raw::getsockname)};
+  socklen_t size = sizeof name.address - 1;  // The path then ends in a null byte.
+  system_call(name.is_own ? SYS_getsockname : SYS_getpeername, socket, &name.address, &size);
+  struct stat status {};
+  if (name.address.sun_family != AF_UNIX || name.address.sun_path[0] != '/' ||
+      raw::stat(name.address.sun_path, &status) < 0 || !S_ISSOCK(status.st_mode) ||
+      status.st_uid != system_call(SYS_geteuid) || (status.st_mode & S_IWUSR) == 0 ||
+      is_in_read_only_folder(name.address))
+    return std::nullopt;
+  name.file_mode = status.st_mode & ACCESSPERMS;
+  return name;
+}
+
+// Of two listeners with one path, only the newer can be reached, and only one could be restored.
+bool has_earlier_listener(const Draft& draft, std::size_t index, std::string_view path) {
+  for (std::size_t other = 0; other < index; ++other) {
+    if (draft.open_files[other].kind != OpenFile::Kind::listener) continue;
+    const std::optional<ServerName> name = server_name_of(draft.open_files[other].number);
+    if (name && name->address.sun_path == path) return true;
+  }
+  return false;
+}
+
+// With a size of zero, the kernel gives the length of a classic filter. It refuses to show any
+// other.
+bool has_filter(int socket) {
+  socklen_t size = 0;
+  return raw::getsockopt(socket, SOL_SOCKET, SO_GET_FILTER, 0, &size) < 0 ? errno == EACCES
+                                                                          : size > 0;
+}
+
+void set_peek_offset(int socket, int offset) {
+  system_call(SYS_setsockopt, socket, SOL_SOCKET, SO_PEEK_OFF, &offset, sizeof offset);
 }
 
 bool is_connected_to_host_service(int socket) {
@@ -77,12 +175,15 @@ bool is_connected_to_host_service(int socket) {
 MaybeObstacle copy_unread_bytes(Draft& draft, int socket) {
   const int size = unread_size(socket);
   const Slice bytes = draft.add_room(size);
-  if (size == 0 || draft.overflowed) return std::nullopt;
+  if (size == 0 || draft.has_overflowed()) return std::nullopt;
   iovec piece{draft.at(bytes), bytes.size};
   msghdr message{.msg_iov = &piece, .msg_iovlen = 1};
-  if (raw::call<SYS_recvmsg>(socket, &message, MSG_PEEK | MSG_DONTWAIT) == size &&
-      (message.msg_flags & MSG_CTRUNC) == 0)
-    return std::nullopt;
+  // Under SO_PEEK_OFF a look would begin at that offset, and move it.
+  const int peek_offset = socket_option<int>(socket, SO_PEEK_OFF);
+  set_peek_offset(socket, -1);
+  const int copied_size = raw::call<SYS_recvmsg>(socket, &message, MSG_PEEK | MSG_DONTWAIT);
+  set_peek_offset(socket, peek_offset);
+  if (copied_size == size && (message.msg_flags & MSG_CTRUNC) == 0) return std::nullopt;
   return passing(
       "has descriptors or credentials waiting in a socket (descriptor {}), which cannot be saved; "
       "have the program receive them",
@@ -127,7 +228,10 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
   file.other = other_end_of_pipe(draft, index);
   const bool is_shared = std::ranges::count(draft.shared_inodes, draft.open_inodes[index]) > 0;
   const int access = file.status_flags & O_ACCMODE;
-  if (file.other < 0 && access != O_RDWR && !is_shared && !has_hung_up(file.number)) {
+  file.mode = file.path.size > 0 && access == O_RDONLY && !has_hung_up(file.number) &&
+              has_no_writer(file.number);
+  if (file.other < 0 && access != O_RDWR && !is_shared && !file.awaits_first_writer() &&
+      !has_hung_up(file.number)) {
     return passing(
         "has a pipe to or from a process outside its rank (descriptor {}), which cannot be saved; "
         "use a file",
@@ -140,19 +244,8 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
   const int capacity = raw::fcntl(file.number, F_GETPIPE_SZ);
   file.position = capacity;
   const int size = unread_size(file.number);
-  if (access == O_WRONLY || size == 0) return std::nullopt;
-
-  std::array<int, 2> ends{};
-  if (raw::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return cannot("copy a pipe");
-  const raw::File reader(ends[0]);
-  const raw::File writer(ends[1]);
-  raw::fcntl(writer.get(), F_SETPIPE_SZ, capacity);
-  file.details = draft.add_room(size);
-  if (raw::tee(file.number, writer.get(), size, SPLICE_F_NONBLOCK) != size ||
-      raw::read(reader.get(), draft.at(file.details), file.details.size) != size) {
-    return cannot("copy a pipe");
-  }
-  return std::nullopt;
+  if (access == O_WRONLY || size == 0 || copy_pipe(draft, file, size)) return std::nullopt;
+  return cannot("copy a pipe");
 }
 
 MaybeObstacle describe_named_pipe(Draft& draft, std::size_t index, std::string_view path) {
@@ -176,17 +269,35 @@ MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   const int type = socket_option<int>(file.number, SO_TYPE);
   file.kind = OpenFile::Kind::socket_pair;
   file.position = type;
+  const bool is_to_service = is_connected_to_host_service(file.number);
+  const std::optional<ServerName> server =
+      is_to_service ? std::nullopt : server_name_of(file.number);
+  if (server) file.path = draft.add_text(server->address.sun_path);
   const std::size_t offset = draft.blob.size();
-  file.details = draft.add_object(
-      OpenFile::SocketState{.receive_timeout = socket_option<timeval>(file.number, SO_RCVTIMEO),
-                            .send_timeout = socket_option<timeval>(file.number, SO_SNDTIMEO),
-                            .send_buffer_size = socket_option<int>(file.number, SO_SNDBUF),
-                            .has_input_ended = (hang_ups_of(file.number) & POLLRDHUP) != 0});
-  if (is_connected_to_host_service(file.number)) return std::nullopt;
+  const int hang_ups = hang_ups_of(file.number);
+  file.details =
+      draft.add_object(OpenFile::SocketState{.options = SocketOptions::of(file.number),
+                                             .has_input_ended = (hang_ups & POLLRDHUP) != 0,
+                                             .was_reset = (hang_ups & POLLERR) != 0,
+                                             .file_mode = server ? server->file_mode : 0,
+                                             .is_server = server && server->is_own});
+  if (is_to_service) return std::nullopt;
+  if (has_filter(file.number)) return socket_obstacle(file.number);
+  if (server && socket_option<int>(file.number, SO_ACCEPTCONN) != 0) {
+    if (has_earlier_listener(draft, index, server->address.sun_path))
+      return passing("has two sockets that listen at {}; have it close the older",
+                     server->address.sun_path);
+    file.kind = OpenFile::Kind::listener;
+    pollfd entry{.fd = file.number, .events = POLLIN};
+    if (raw::poll(&entry, 1, 0) == 0) return std::nullopt;
+    return passing("has yet to accept a connection at {}", server->address.sun_path);
+  }
 
   PeerQuery query{.socket = draft.open_inodes[index]};
   system_call(SYS_write, PeerQuery::address, &query, sizeof query);
-  if (query.peer == Inode{} || !is_of_nameless_pair(file.number))
+  const bool has_nameless_client =
+      server && (!server->is_own || is_nameless(file.number, raw::getpeername));
+  if (query.peer == Inode{} || (!has_nameless_client && !is_of_nameless_pair(file.number)))
     return socket_obstacle(file.number);
   if (const auto peer = std::ranges::find(draft.open_inodes, query.peer);
       peer != draft.open_inodes.end())
@@ -196,6 +307,8 @@ MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   if (file.other < 0 && !is_shared && (hang_ups_of(file.number) & POLLHUP) == 0)
     return socket_obstacle(file.number);
 
+  // The other end is a stranger's, who has shut it down.
+  if (server && file.other < 0 && !is_shared) return socket_obstacle(file.number);
   int unsent_size = 0;
   raw::ioctl(file.number, TIOCOUTQ, &unsent_size);
   // Only the first datagram can be seen without taking it out.

@@ -25,7 +25,10 @@ namespace tocsin::image {
 [[nodiscard]] const OpenFile* find_descriptor_of(const Description& image, Inode inode,
                                                  std::string_view name);
 
-// Each of these gives a descriptor that can be mapped for writing, or throws Error. The first is
+// Whether it is of a memfd that cannot be given a new writable mapping.
+[[nodiscard]] bool is_sealed_against_writes(int descriptor);
+
+// Each of these gives a descriptor for mapping, or throws Error. The first is
 // for memory of which no process had a descriptor, and the second for a restored descriptor.
 [[nodiscard]] Descriptor make_shared_memory(std::uint64_t size);
 [[nodiscard]] Descriptor open_shared_memory(int descriptor);

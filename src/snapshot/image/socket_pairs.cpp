@@ -1,11 +1,49 @@
 #include "snapshot/image/socket_pairs.hpp"
 
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <linux/unix_diag.h>
+#include <sys/socket.h>
+
 #include <array>
 
+#include "base/descriptor.hpp"
 #include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/remote.hpp"
 
 namespace tocsin::image {
+
+namespace {
+
+// See sock_diag(7).
+Inode ask_kernel_for_peer(Inode socket) {
+  struct Request {
+    nlmsghdr header;
+    unix_diag_req body;
+  };
+  struct Reply {
+    nlmsghdr header;
+    unix_diag_msg body;
+    nlattr attribute;
+    std::uint32_t peer;
+  };
+  const Request request{{.nlmsg_len = sizeof request,
+                         .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+                         .nlmsg_flags = NLM_F_REQUEST},
+                        {.sdiag_family = AF_UNIX,
+                         .udiag_ino = static_cast<std::uint32_t>(socket.number),
+                         .udiag_show = UDIAG_SHOW_PEER,
+                         .udiag_cookie = {UINT32_MAX, UINT32_MAX}}};
+  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  Reply reply{};
+  ::send(kernel.get(), &request, sizeof request, MSG_DONTWAIT);
+  ::recv(kernel.get(), &reply, sizeof reply, MSG_DONTWAIT);
+  const bool has_peer = reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
+                        reply.attribute.nla_type == UNIX_DIAG_PEER && reply.peer != 0;
+  return has_peer ? Inode{socket.device, reply.peer} : Inode{};
+}
+
+}  // namespace
 
 void SocketPairs::on_made(pid_t thread, const user_regs_struct& call) {
   const auto ends = read_remote<std::array<int, 2>>(thread, call.r10);
@@ -26,7 +64,7 @@ void SocketPairs::answer(pid_t thread, std::uint64_t address) const {
 
 Inode SocketPairs::peer_of(Inode socket) const {
   const auto found = peers_.find(socket);
-  return found != peers_.end() ? found->second : Inode{};
+  return found != peers_.end() ? found->second : ask_kernel_for_peer(socket);
 }
 
 void SocketPairs::forget_closed(const std::function<std::set<Inode>()>& list_open) {

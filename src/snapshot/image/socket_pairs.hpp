@@ -1,5 +1,6 @@
 // The kernel names a socket's peer only through a module that may be missing. So the tracer notes
 // both ends of each socketpair(2) as the call returns, and a process that is being saved asks it.
+// Only a connection through a listener needs the module.
 #pragma once
 
 #include <sys/types.h>
@@ -31,8 +32,9 @@ class SocketPairs {
   // For a thread that is stopped in a PeerQuery at `address`.
   void answer(pid_t thread, std::uint64_t address) const;
 
-  // All zero for any other file.
+  // All zero if it is not known.
   [[nodiscard]] Inode peer_of(Inode socket) const;
+  [[nodiscard]] bool is_of_pair(Inode socket) const { return peers_.contains(socket); }
 
   // The tracer does not see a socket being closed. Once the notes have grown much, this drops each
   // pair of which `list_open` gives neither end.

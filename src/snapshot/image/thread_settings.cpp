@@ -3,23 +3,58 @@
 #include <asm/prctl.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
+#include <optional>
 
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
 namespace {
 
+// A setting of prctl(2). The getter returns the value. The setter takes it after `selector`, if the
+// setting has one.
 struct Control {
-  int get;  // Returns the value.
+  int get;
   int set;
+  std::optional<int> selector;
+  bool getter_selects = false;
 };
-constexpr std::array<Control, 5> controls{{{PR_GET_TIMERSLACK, PR_SET_TIMERSLACK},
-                                           {PR_GET_THP_DISABLE, PR_SET_THP_DISABLE},
-                                           {PR_GET_DUMPABLE, PR_SET_DUMPABLE},
-                                           {PR_GET_SECUREBITS, PR_SET_SECUREBITS},
-                                           {66, 65}}};  // PR_GET_MDWE and PR_SET_MDWE.
+
+constexpr auto controls = std::to_array<Control>({
+    {PR_GET_TIMERSLACK, PR_SET_TIMERSLACK},
+    {PR_GET_THP_DISABLE, PR_SET_THP_DISABLE},
+    {PR_GET_DUMPABLE, PR_SET_DUMPABLE},
+    {PR_GET_KEEPCAPS, PR_SET_KEEPCAPS},
+    {PR_GET_SECUREBITS, PR_SET_SECUREBITS},
+    {PR_MCE_KILL_GET, PR_MCE_KILL, PR_MCE_KILL_SET},
+    {PR_GET_SPECULATION_CTRL, PR_SET_SPECULATION_CTRL, 0, true},  // Store bypass.
+    {PR_GET_SPECULATION_CTRL, PR_SET_SPECULATION_CTRL, 1, true},  // Indirect branches.
+    {PR_GET_SPECULATION_CTRL, PR_SET_SPECULATION_CTRL, 2, true},  // Flushing the first cache.
+    {58, 57},  // PR_GET_IO_FLUSHER and PR_SET_IO_FLUSHER.
+    {66, 65},  // PR_GET_MDWE and PR_SET_MDWE.
+    {68, 67},  // PR_GET_MEMORY_MERGE and PR_SET_MEMORY_MERGE.
+});
+
+long get(const Control& control) {
+  return system_call(SYS_prctl, control.get, control.getter_selects ? *control.selector : 0);
+}
+
+void set(const Control& control, long value) {
+  if (control.set == PR_SET_SPECULATION_CTRL) {
+    // Without this bit, the value is the old host's own and not the thread's choice.
+    if ((value & PR_SPEC_PRCTL) == 0) return;
+    value -= PR_SPEC_PRCTL;
+  }
+  if (control.selector) {
+    system_call(SYS_prctl, control.set, *control.selector, value);
+  } else if (control.set == PR_SET_THP_DISABLE) {  // Its flags are an argument of their own.
+    system_call(SYS_prctl, control.set, value & 1, value & ~1);
+  } else {
+    system_call(SYS_prctl, control.set, value);
+  }
+}
 
 constexpr int io_priority_of_thread = 1;  // IOPRIO_WHO_PROCESS.
 
@@ -31,8 +66,8 @@ void transfer_capabilities(long call, __user_cap_data_struct* sets) {
 }  // namespace
 
 void ThreadSettings::save() {
-  for (std::size_t index = 0; index < controls.size(); ++index)
-    controls_[index] = system_call(SYS_prctl, controls[index].get);
+  static_assert(controls.size() == std::tuple_size_v<decltype(controls_)>);
+  std::ranges::transform(controls, controls_.begin(), get);
   personality_ = system_call(SYS_personality, UINT32_MAX);
   io_priority_ = system_call(SYS_ioprio_get, io_priority_of_thread, 0);
   policy_ = system_call(SYS_sched_getscheduler, 0);
@@ -51,8 +86,8 @@ void ThreadSettings::save() {
 
 void ThreadSettings::restore() const {
   for (std::size_t index = 0; index < controls.size(); ++index) {
-    if (controls_[index] >= 0 && controls_[index] != system_call(SYS_prctl, controls[index].get))
-      system_call(SYS_prctl, controls[index].set, controls_[index]);
+    if (controls_[index] >= 0 && controls_[index] != get(controls[index]))
+      set(controls[index], controls_[index]);
   }
   if (personality_ > 0) system_call(SYS_personality, personality_);
   if (io_priority_ > 0) system_call(SYS_ioprio_set, io_priority_of_thread, 0, io_priority_);

@@ -21,7 +21,7 @@ class ThreadSettings {
 
   void drop_capabilities() const;
 
-  std::array<long, 5> controls_{};  // Of prctl(2). Negative if the kernel lacks one.
+  std::array<long, 12> controls_{};  // Of prctl(2). Negative if the kernel lacks one.
   long personality_ = 0;
   long io_priority_ = 0;
   long policy_ = 0;

@@ -23,8 +23,19 @@ constexpr long restart_if_asked = -512;      // ERESTARTSYS.
 constexpr long restart_if_unhandled = -514;  // ERESTARTNOHAND.
 constexpr long restart_by_block = -516;      // ERESTART_RESTARTBLOCK.
 
+// The number that the code before the `syscall` instruction has set, as the C library does it.
+long number_in_code(pid_t thread, std::uint64_t return_address) {
+  using Code = std::array<std::uint8_t, 7>;  // mov eax, NUMBER; syscall
+  const auto code = read_remote<Code>(thread, return_address - sizeof(Code));
+  for (const std::uint8_t number : {SYS_poll, SYS_nanosleep, SYS_futex, SYS_clock_nanosleep}) {
+    if (code == Code{0xb8, number, 0, 0, 0, 0x0f, 0x05}) return number;
+  }
+  return SYS_restart_syscall;
+}
+
 // After any other stop, a sleep goes on as restart_syscall(2), which hides what it was. So its
 // number is kept just beyond the stack's red zone, where nothing else writes while the call lasts.
+// A freezer, or a signal that another thread takes, restarts it with no stop, and so with no note.
 long original_number(pid_t thread, const user_regs_struct& registers) {
   const std::uint64_t place = registers.rsp - 136;
   const std::uint64_t seal = registers.rip << 16;
@@ -33,7 +44,7 @@ long original_number(pid_t thread, const user_regs_struct& registers) {
     return static_cast<long>(registers.orig_rax);
   }
   const std::uint64_t number = ::ptrace(PTRACE_PEEKDATA, thread, place, nullptr) ^ seal;
-  return number < 1 << 16 ? static_cast<long>(number) : SYS_restart_syscall;
+  return number < 1 << 16 ? static_cast<long>(number) : number_in_code(thread, registers.rip);
 }
 
 Interruption interruption_of(pid_t thread) {

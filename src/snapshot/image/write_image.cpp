@@ -6,10 +6,12 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <cstring>
 #include <ranges>
 #include <utility>
 
 #include "base/shard_memory.hpp"
+#include "snapshot/image/covered_pages.hpp"
 #include "snapshot/image/page_layout.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
@@ -102,26 +104,37 @@ class Writer {
     pieces_.clear();
   }
 
-  void copy_file(const OpenFile& source) {
+  // `extents` is an array of Range.
+  void copy_file(const OpenFile& source, std::string_view extents) {
     flush();
     if ((source.status_flags & (O_WRONLY | O_PATH | O_DIRECT)) == 0)
-      return copy_from(source.number, source.contents_size);
+      return copy_from(source.number, extents);
+    // Its mode may forbid even its owner to read it.
+    const bool is_unreadable = (source.mode & S_IRUSR) == 0;
+    const auto set_mode = [&](std::uint64_t mode) {
+      if (is_unreadable) system_call(SYS_fchmod, source.number, mode);
+    };
+    set_mode(source.mode | S_IRUSR);
     const bool has_run = with_own_descriptors([&] {
       const raw::File reader(
           raw::open(ShortText("/proc/self/fd/{}", source.number).c_str(), O_RDONLY | O_CLOEXEC));
-      copy_from(reader.get(), source.contents_size);
+      copy_from(reader.get(), extents);
     });
     if (!has_run) error_ = errno;
+    set_mode(source.mode);
   }
 
   [[nodiscard]] off_t size() const { return size_; }
   [[nodiscard]] int error() const { return error_; }
 
  private:
-  void copy_from(int reader, std::uint64_t size) {
+  void copy_from(int reader, std::string_view extents) {
     raw::lseek(file_, size_, SEEK_SET);
-    for (off_t offset = 0; std::cmp_less(offset, size) && error_ == 0;)
-      note(raw::sendfile(file_, reader, &offset, size - offset));
+    for (Range data; !extents.empty(); extents.remove_prefix(sizeof data)) {
+      std::memcpy(&data, extents.data(), sizeof data);
+      while (data.size() > 0 && error_ == 0)
+        note(raw::sendfile(file_, reader, &data.start, data.size()));
+    }
   }
 
   std::size_t note(ssize_t result) {
@@ -151,6 +164,14 @@ bool has_name(int file) {
 // reclaim a page that the file server has yet to take. So a 64th of an image may be in that state.
 std::size_t dirty_limit(const PageLayout& layout) {
   return round_up_to_page(std::max<std::size_t>(layout.size() / 64, 2 << 20));
+}
+
+void write_covered_pages(Writer& writer, const Region& region) {
+  for (std::uint64_t done = 0; done < region.covered_size(); done += page_size) {
+    const PageBytes bytes = read_covered_page(region, region.range.start + done);
+    writer.add(bytes.data(), bytes.size());
+    writer.flush();
+  }
 }
 
 // Writes those of a region's runs that are of one size class.
@@ -199,8 +220,9 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end, Lender* le
   writer.add_table(draft.open_files);
   writer.add_table(draft.blob);
   for (const OpenFile& open_file : draft.open_files) {
-    if (open_file.contents_size > 0) writer.copy_file(open_file);
+    if (open_file.contents_size > 0) writer.copy_file(open_file, draft.text(open_file.extents()));
   }
+  for (const Region& region : draft.regions) write_covered_pages(writer, region);
   writer.flush();
   writer.pad_to(layout.padded(writer.size()));
   // A page fault that waits for a disk would hold the address space, so only memory is mapped.

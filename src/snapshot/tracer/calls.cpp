@@ -17,8 +17,10 @@
 #include <vector>
 
 #include "snapshot/files/file_system.hpp"
+#include "snapshot/files/recording/claims.hpp"
 #include "snapshot/files/recording/sources.hpp"
 #include "snapshot/image/lookup_calls.hpp"
+#include "snapshot/tracer/offset_sharers.hpp"
 #include "snapshot/tracer/removal_rights.hpp"
 #include "snapshot/tracer/tool_wrappers.hpp"
 
@@ -67,9 +69,18 @@ Decoded make(const Path& file, Rest... rest) {
   return Kind{*file, rest...};
 }
 
+Decoded set_mode(const Tracee& t, const Path& file, int mode_index) {
+  return make<SetAttributes>(file, static_cast<mode_t>(t.integer(mode_index)));
+}
+
+Decoded set_owner(const Tracee& t, const Path& file, int owner_index) {
+  return make<SetAttributes>(file, std::nullopt, static_cast<uid_t>(t.integer(owner_index)),
+                             static_cast<gid_t>(t.integer(owner_index + 1)));
+}
+
 // Without an offset, the write goes to the descriptor's own.
-Decoded write_to(const Tracee& t, int file, std::uint64_t size, Source source,
-                 std::optional<std::uint64_t> offset = {}, int flags = 0) {
+Write write_to(const Tracee& t, int file, std::uint64_t size, Source source,
+               std::optional<std::uint64_t> offset = {}, int flags = 0) {
   const auto find_offset = [=] {
     const Tracee::Position position = t.position_of(file);
     const bool appends = (flags & append_flag) != 0 ||
@@ -95,10 +106,18 @@ Decoded write_pieces(const Tracee& t, std::optional<std::uint64_t> offset = {}, 
                   offset == UINT64_MAX ? std::nullopt : offset, flags);
 }
 
+Decoded transfer_to(const Tracee& t, int file, std::uint64_t size, Source source,
+                    std::optional<std::uint64_t> offset = {}) {
+  Write write = write_to(t, file, size, std::move(source), offset);
+  if (offset) return write;
+  write.sharers = [thread = t.thread(), file] { return find_offset_sharers(thread, file); };
+  return write;
+}
+
 // splice and copy_file_range.
 Decoded copy(const Tracee& t) {
-  return write_to(t, t.integer(2), t.argument(4), source_in_file(t, t.integer(0), t.argument(1)),
-                  t.argument(3) == 0 ? std::nullopt : t.read<std::uint64_t>(t.argument(3)));
+  return transfer_to(t, t.integer(2), t.argument(4), source_in_file(t, t.integer(0), t.argument(1)),
+                     t.argument(3) == 0 ? std::nullopt : t.read<std::uint64_t>(t.argument(3)));
 }
 
 Decoded allocate(const Tracee& t) {
@@ -160,9 +179,14 @@ Decoded open_with_options(const Tracee& t) {
   return open(t, t.integer(0), 1, static_cast<int>(flags));
 }
 
-Decoded remove(const Tracee& t, const Path& path, bool needs_folder) {
-  if (path && !needs_folder) check_may_unlink(t, *path);
-  return make<Remove>(path, needs_folder);
+bool ends_with_slash(const Tracee& t, std::size_t index) {
+  return t.read_string(t.argument(index)).value_or("").ends_with('/');
+}
+
+Decoded remove(const Tracee& t, bool at, int flags) {
+  const Path file = at ? path_at(t, 0, keep) : path(t, 0, keep);
+  if (file) check_may_unlink(t, *file);
+  return make<Remove>(file, flags == AT_REMOVEDIR, flags == 0 && !ends_with_slash(t, at ? 1 : 0));
 }
 
 // With `at`, each of the two paths comes after a folder's descriptor.
@@ -171,19 +195,22 @@ Decoded rename(const Tracee& t, bool at, int flags = 0) {
   if (!from) return std::nullopt;
   const Path to = at ? path_at(t, 2, keep) : path(t, 1, keep);
   if (!to) return std::nullopt;
+  check_on_one_mount(t, *from, *to);
   if (flags == 0) check_may_rename_over(t, *from, *to);
-  return Rename{*from, *to, (flags & RENAME_EXCHANGE) != 0, flags != RENAME_NOREPLACE};
+  return Rename{*from, *to, (flags & RENAME_EXCHANGE) != 0, flags != RENAME_NOREPLACE,
+                flags == 0 && !ends_with_slash(t, at ? 1 : 0) && !ends_with_slash(t, at ? 3 : 1)};
 }
 
 Decoded link(const Tracee& t, bool at) {
   const bool follows = at && (t.integer(4) & AT_SYMLINK_FOLLOW) != 0;
   const Path source = at ? file_at(t, follows ? 0 : AT_SYMLINK_NOFOLLOW) : path(t, 0, keep);
-  // The kernel's first complaint would be about the source.
   if (!source) return std::nullopt;
-  if (!source->starts_with("/proc/") && !look_up(*source)) {
-    throw LookupError(*source, ENOENT);
+  try {
+    return make<Create>(at ? path_at(t, 2, keep) : path(t, 1, keep), EEXIST, *source);
+  } catch (const LookupError&) {
+    check_link_source(*source);
+    throw;
   }
-  return make<Create>(at ? path_at(t, 2, keep) : path(t, 1, keep), EEXIST, *source);
 }
 
 Decoded set_extended_attribute(const Tracee& t, const Path& file, std::size_t name_index = 1) {
@@ -275,8 +302,8 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_writev, DECODE(write_pieces(t))},
     {SYS_pwritev, DECODE(write_pieces(t, t.argument(3)))},
     {SYS_pwritev2, DECODE(write_pieces(t, t.argument(3), t.integer(5)))},
-    {SYS_sendfile, DECODE(write_to(t, t.integer(0), t.argument(3),
-                                   source_in_file(t, t.integer(1), t.argument(2))))},
+    {SYS_sendfile, DECODE(transfer_to(t, t.integer(0), t.argument(3),
+                                      source_in_file(t, t.integer(1), t.argument(2))))},
     {SYS_splice, copy},
     {SYS_copy_file_range, copy},
     {SYS_fallocate, allocate},
@@ -302,21 +329,21 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_link, DECODE(link(t, false))},
     {SYS_linkat, DECODE(link(t, true))},
     {SYS_bind, bind},
-    {SYS_unlink, DECODE(remove(t, path(t, 0, keep), false))},
-    {SYS_unlinkat, DECODE(remove(t, path_at(t, 0, keep), t.integer(2) == AT_REMOVEDIR))},
-    {SYS_rmdir, DECODE(remove(t, path(t, 0, keep), true))},
+    {SYS_unlink, DECODE(remove(t, false, 0))},
+    {SYS_unlinkat, DECODE(remove(t, true, t.integer(2)))},
+    {SYS_rmdir, DECODE(remove(t, false, AT_REMOVEDIR))},
     {SYS_rename, DECODE(rename(t, false))},
     {SYS_renameat, DECODE(rename(t, true))},
     {SYS_renameat2, DECODE(rename(t, true, t.integer(4)))},
 
-    {SYS_chmod, DECODE(make<SetAttributes>(path(t, 0, follow)))},
-    {SYS_fchmod, DECODE(make<SetAttributes>(descriptor(t)))},
-    {SYS_fchmodat, DECODE(make<SetAttributes>(file_at(t, 0)))},
-    {fchmodat2, DECODE(make<SetAttributes>(file_at(t, t.integer(3))))},
-    {SYS_chown, DECODE(make<SetAttributes>(path(t, 0, follow)))},
-    {SYS_lchown, DECODE(make<SetAttributes>(path(t, 0, keep)))},
-    {SYS_fchown, DECODE(make<SetAttributes>(descriptor(t)))},
-    {SYS_fchownat, DECODE(make<SetAttributes>(file_at(t, t.integer(4))))},
+    {SYS_chmod, DECODE(set_mode(t, path(t, 0, follow), 1))},
+    {SYS_fchmod, DECODE(set_mode(t, descriptor(t), 1))},
+    {SYS_fchmodat, DECODE(set_mode(t, file_at(t, 0), 2))},
+    {fchmodat2, DECODE(set_mode(t, file_at(t, t.integer(3)), 2))},
+    {SYS_chown, DECODE(set_owner(t, path(t, 0, follow), 1))},
+    {SYS_lchown, DECODE(set_owner(t, path(t, 0, keep), 1))},
+    {SYS_fchown, DECODE(set_owner(t, descriptor(t), 1))},
+    {SYS_fchownat, DECODE(set_owner(t, file_at(t, t.integer(4)), 2))},
     {SYS_utime, DECODE(make<SetTimes>(path(t, 0, follow)))},
     {SYS_utimes, DECODE(make<SetTimes>(path(t, 0, follow)))},
     {SYS_futimesat, DECODE(make<SetTimes>(file_at(t, 0)))},

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <filesystem>
 #include <fstream>
 #include <ranges>
 #include <sstream>
@@ -50,9 +51,15 @@ std::vector<std::string> paths_to_find(std::span<const HeldFile> held) {
 }  // namespace
 
 NodeFiles::Work NodeFiles::on(const Cut& cut) {
+  views_.check();
+  outputs_.states().check_lookups();
   last_cut_ = cut.version;
   if (outputs_.is_durable()) outputs_.states().before_save(contents().changed_ranges());
   const std::multimap<std::uint64_t, Contents::Mapped> mapped = contents().end_all();
+  // A burst that the last cut has carried over began before that cut had read its file.
+  for (const Contents::Mapped& file : mapped | std::views::values) {
+    if (file.is_writable) outputs_.states().on_stores(shown(path_through(file.handle.get())));
+  }
   const std::set<FileId> locked = recorder_.end_version();
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
@@ -69,18 +76,23 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   }
   record_hidden_files(tracer_.processes(), journals_);
   const std::vector<HeldFile> held = held_files();
+  recorder_.note_held(held);
   std::function<bool(const std::string&)> may_have_written;
   if (outputs_.is_durable())
     may_have_written = [this](const auto& path) {
       return outputs_.states().may_have_written(path);
     };
   inputs_.cut(cut.version, held, may_have_written);
+  adopt_empty_folders(held);
   owned_.prune();
+  if (!staged_.has_surveyed() && residents_.knows_other_host()) staged_.survey(false);
+  staged_.adopt_survey(std::bind_front(&OwnedPaths::has_owner, &owned_));
   records_.clear();
   for (const auto& [node, disks] : residents_.first_disks()) {
     NodeRecord& record = records_.emplace_back(NodeRecord{node, disks, residents_.disks()});
     owned_.save(record);
     links_.save(record);
+    staged_.save(record);
   }
   std::vector<CarriedSize> carried = carried_.pack(records_);
   ledger_.on_cut(cut.version, records_);
@@ -95,6 +107,20 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
                          : std::nullopt,
                  .held_paths = cut.is_leaving ? paths_to_find(held) : std::vector<std::string>(),
                  .carried = std::move(carried)}};
+}
+
+// A rank may work in a $TMPDIR that no other host has, and have written nothing there so far.
+void NodeFiles::adopt_empty_folders(std::span<const HeldFile> held) {
+  for (const HeldFile& each : held) {
+    if (each.is_mapped || !residents_.disks().is_local(each.path) ||
+        owned_.belongs_to(each.path, each.node))
+      continue;
+    const Status status = status_of(each.path).value_or(Status{});
+    std::error_code unreadable;
+    if (status.is_folder() && status.attributes.owner == ::geteuid() &&
+        std::filesystem::is_empty(each.path, unreadable) && residents_.is_disk_per_host(each.path))
+      owned_.share(each.path, each.node);
+  }
 }
 
 NodeFiles::Work NodeFiles::on(const Carry& carry) {
@@ -115,34 +141,25 @@ NodeFiles::Work NodeFiles::on(const Carry& carry) {
 Bytes NodeFiles::note_manifest(std::uint64_t version) {
   Bytes manifest = outputs_.manifest(journals_.home().writer());
   outputs_.note_version(version);
-  manifests_.erase(manifests_.lower_bound(version), manifests_.end());
-  if (manifests_.empty() || manifests_.rbegin()->second != manifest) manifests_[version] = manifest;
   return manifest;
 }
 
-NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
-  const std::string& writer = journals_.home().writer();
-  const auto check_reach = [&](ByteView manifest) {
-    if (const auto file = find_out_of_reach(manifest, journals_, job_, check.staying, writer))
-      throw Error(fmt::format("it holds the only copy of {}", *file));
-  };
-  if (!check.is_leaving) {
-    journals_.open_listed();
-  } else if (!check.version) {
-    check_reach(outputs_.manifest(writer));
-  } else if (const auto next = manifests_.upper_bound(*check.version); next != manifests_.begin()) {
-    check_reach(std::prev(next)->second);
+NodeFiles::Work NodeFiles::on(const CheckParting& check) {
+  if (const auto file = find_out_of_reach(outputs_.manifest(journals_.home().writer()), journals_,
+                                          job_, check.heirs, check.leaver)) {
+    throw Error(fmt::format(
+        "its ranks would be parted from {}, which another node has written on their disk", *file));
   }
   return {};
 }
 
 NodeFiles::Work NodeFiles::on(const CheckArrival& check) {
-  std::vector<NodeRecord> records = check.records;
-  if (const auto file = find_out_of_reach(outputs_.manifest(journals_.home().writer()), journals_,
-                                          job_, check.others, records.at(0).local.writer)) {
-    throw Error(fmt::format(
-        "its ranks would be parted from {}, which another node has written on their disk", *file));
+  journals_.open_listed();
+  for (const Bytes& manifest : check.manifests) {
+    if (const std::optional<std::string> file = open_journals_of(manifest, journals_))
+      throw Error(fmt::format("it holds the only copy of {}", *file));
   }
+  std::vector<NodeRecord> records = check.records;
   const std::set<std::string> arriving = reconciler_.check_arrival(records, owned_);
   for (const std::string& path : check.held_paths) {
     if (!arriving.contains(path) && !reachable_status_of(path))
@@ -206,6 +223,16 @@ void NodeFiles::carry_over(pid_t process,
 
 NodeFiles::Work NodeFiles::on(const Sync& sync) {
   if (sync.is_last) {
+    views_.check();
+    outputs_.states().check_lookups();
+    if (const std::optional<std::string> missed = inputs_.find_missed()) {
+      return {.answer = {
+                  .error = fmt::format(
+                      "it has gone on without {}, which somebody added while it was stopped\n"
+                      "  If that is no input, remove it or name it with --same-files, and run the "
+                      "job again.",
+                      *missed)}};
+    }
     read_log_.close();
     contents().end_idle_bursts(Instant::max());
     contents().flush_open_bursts();
@@ -240,21 +267,28 @@ NodeFiles::Work NodeFiles::on(const TakeRecords&) {
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
   outputs_.forget_before(forget.version);
   ledger_.forget_before(forget.version);
-  while (manifests_.size() > 1 && std::next(manifests_.begin())->first <= forget.version)
-    manifests_.erase(manifests_.begin());
   std::vector<std::pair<const Journal*, std::uint64_t>> journals;
   for (const Journal& journal : journals_.opened() | std::views::values) {
     journals.emplace_back(&journal, journal.time());
   }
-  return {.answer = {.is_to_forget = true}, .rest = [this, journals, forget, blocks = blocks_] {
-            for (const Quiesce::Block& block : blocks)
-              read_log_.remove_before(block.node, forget.version);
-            if (outputs_.is_durable()) marks_.forget_before(forget.version);
-            for (const auto& [journal, time] : journals) {
-              journal->forget_before(forget.version, time);
-              KeptFolder(*journal).on_checkpoint(forget.version);
-            }
-          }};
+  return {.answer = {.is_to_forget = true},
+          .rest =
+              [this, journals, forget, blocks = blocks_] {
+                for (const Quiesce::Block& block : blocks)
+                  read_log_.remove_before(block.node, forget.version);
+                if (outputs_.is_durable()) marks_.forget_before(forget.version);
+                for (const auto& [journal, time] : journals) {
+                  journal->forget_before(forget.version, time);
+                  journal->keep_young();
+                  KeptFolder(*journal).on_checkpoint(std::max(forget.version, forget.needed));
+                }
+              },
+          .amend =
+              [this, journals, forget](Answer& answer) {
+                const auto all = journals | std::views::keys;
+                answer.affordable_from = record_budget_.affordable_from(
+                    std::vector(all.begin(), all.end()), forget.version, forget.needed);
+              }};
 }
 
 }  // namespace tocsin::snapshot::files

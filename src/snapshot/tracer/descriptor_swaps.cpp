@@ -1,10 +1,13 @@
 #include "snapshot/tracer/descriptor_swaps.hpp"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 
 #include "snapshot/files/tracee.hpp"
+#include "snapshot/image/lookup_calls.hpp"
+#include "snapshot/tracer/signal_reads.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -37,6 +40,16 @@ int changed_descriptor(const user_regs_struct& call) {
   }
 }
 
+bool may_make_writable_descriptor(const user_regs_struct& call) {
+  if (call.orig_rax == SYS_open) return (call.rsi & O_ACCMODE) != O_RDONLY;
+  if (call.orig_rax == SYS_openat) return (call.rdx & O_ACCMODE) != O_RDONLY;
+  return call.orig_rax == SYS_creat || call.orig_rax == image::openat2_number || duplicates(call);
+}
+
+bool is_closed(pid_t thread, int descriptor) {
+  return !read_link(Tracee(thread, {}).descriptor(descriptor)) && errno == ENOENT;
+}
+
 bool are_siblings(pid_t first, pid_t second) {
   return Tracee(first, {}).is_thread_of(process_of(second));
 }
@@ -55,6 +68,8 @@ bool DescriptorSwaps::admits(pid_t thread, const user_regs_struct& call) {
   } else if (const int descriptor = changed_descriptor(call); descriptor >= 0) {
     must_wait = is_being_swapped(thread, descriptor);
     if (!must_wait) users_[thread] = descriptor;
+  } else if (may_make_writable_descriptor(call)) {
+    must_wait = is_closed_one_in_use(thread);
   }
   if (must_wait) held_.insert(thread);
   return !must_wait;
@@ -66,6 +81,20 @@ bool DescriptorSwaps::is_in_use(pid_t thread, int descriptor) {
   return std::ranges::any_of(users_, [&](const auto& user) {
     return user.second == descriptor && are_siblings(user.first, thread) && !is_asleep(user.first);
   });
+}
+
+bool DescriptorSwaps::is_closed_one_in_use(pid_t thread) {
+  std::set<int> used = grants_.descriptors_of(thread);
+  for (const auto& [user, descriptor] : users_) used.insert(descriptor);
+  return std::ranges::any_of(
+      used, [&](int each) { return is_closed(thread, each) && is_in_use(thread, each); });
+}
+
+bool DescriptorSwaps::uses_closed_descriptor(pid_t thread, const user_regs_struct& call) {
+  constexpr auto writes = std::to_array<long>(
+      {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_ftruncate});
+  return std::ranges::count(writes, static_cast<long>(call.orig_rax)) > 0 &&
+         changed_descriptor(call) >= 0 && is_closed(thread, changed_descriptor(call));
 }
 
 bool DescriptorSwaps::is_being_swapped(pid_t thread, int descriptor) const {

@@ -5,6 +5,9 @@
 // So within one process, such a *swap* and the calls through its descriptor never overlap:
 // whichever comes second stays stopped until the first has returned. The same goes for a covered
 // write.
+//
+// A `close` and an `open` make a swap too. The first does not stop, so the call that could take
+// the free number waits, until the one through the closed descriptor has returned.
 #pragma once
 
 #include <sys/types.h>
@@ -24,6 +27,8 @@ class DescriptorSwaps {
 
   // For any trapped call. False if the thread has to stay stopped for now. Throws Error.
   [[nodiscard]] bool admits(pid_t thread, const user_regs_struct& call);
+  // Such a write has to fail at once, since another thread may be about to get that number.
+  [[nodiscard]] static bool uses_closed_descriptor(pid_t thread, const user_regs_struct& call);
   // Whether the thread's call has been admitted as one of the two kinds. It then has to stop as it
   // returns.
   [[nodiscard]] bool is_in_call(pid_t thread) const {
@@ -40,6 +45,7 @@ class DescriptorSwaps {
 
  private:
   [[nodiscard]] bool is_in_use(pid_t thread, int descriptor);
+  [[nodiscard]] bool is_closed_one_in_use(pid_t thread);
 
   Grants& grants_;
   std::map<pid_t, int> users_;     // The descriptor of each thread's call.

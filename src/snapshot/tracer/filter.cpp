@@ -23,6 +23,7 @@
 #include "snapshot/tracer/families/families.hpp"
 #include "snapshot/tracer/families/sent_signals.hpp"
 #include "snapshot/tracer/families/signal_descriptors.hpp"
+#include "snapshot/tracer/families/unsaved_state.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -79,6 +80,7 @@ Code verdict(WatchedCall::When when) {
               trap};
     case WatchedCall::When::lock_is_set:
       return {load_argument(1),
+              if_equal(F_NOTIFY, 5, 0),  // See families/unsaved_state.hpp.
               if_equal(F_SETLK, 4, 0),
               if_equal(F_SETLKW, 3, 0),
               if_equal(F_OFD_SETLK, 2, 0),
@@ -107,9 +109,8 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
     code.push_back(if_equal(call.number, 0, body.size()));
     code.insert(code.end(), body.begin(), body.end());
   }
-  for (const long number :
-       std::to_array<long>({SYS_uname, SYS_socketpair, SYS_timer_create, SYS_rt_sigtimedwait,
-                            image::epoll_pwait2_number, family::landlock_restrict_self_number})) {
+  for (const long number : std::to_array<long>({SYS_uname, SYS_socketpair, SYS_timer_create,
+                                                SYS_rt_sigtimedwait, image::epoll_pwait2_number})) {
     code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
   // The `statx` of a covered write (image/covered_writes.cpp). It has no argument to spare for
@@ -146,11 +147,10 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
                    BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, AT_EMPTY_PATH, 0, 1), allow, trap});
     }
   }
-  // Only with a timeout that is neither zero nor endless.
+  // Only with a timeout that is not zero.
   for (const long number : {SYS_epoll_wait, SYS_epoll_pwait}) {
-    code.insert(code.end(),
-                {if_equal(number, 0, 4 + unless_marked.size()), load_argument(3),
-                 BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, 1U << 31, 1, 0), if_equal(0, 0, 1), allow});
+    code.insert(code.end(), {if_equal(number, 0, 3 + unless_marked.size()), load_argument(3),
+                             if_equal(0, 0, 1), allow});
     code.insert(code.end(), unless_marked.begin(), unless_marked.end());
   }
   // Only a send that may wait for room in a connection. The library's own never do.
@@ -161,6 +161,11 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
                            load_argument(5), if_equal(0, 0, 1), trap, allow});
   code.insert(code.end(),
               {if_equal(SYS_sendmsg, 0, 4), load_argument(2), if_not_waiting(1), trap, allow});
+  // Only a receive that must not return with a part.
+  for (const auto& [number, flags] : {std::pair{SYS_recvfrom, 3}, std::pair{SYS_recvmsg, 2}}) {
+    code.insert(code.end(), {if_equal(number, 0, 4), load_argument(flags),
+                             BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, MSG_WAITALL, 0, 1), trap, allow});
+  }
   // Nothing else tells who has sent a signal, if it is SIGKILL or its sender has ended.
   for (const long number : std::array<long, 2>{SYS_kill, family::pidfd_send_signal_number}) {
     code.insert(code.end(),
@@ -173,18 +178,19 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   for (const long number : {SYS_tkill, SYS_rt_sigqueueinfo}) trap_if_ending(number, 1);
   for (const long number : {SYS_tgkill, SYS_rt_tgsigqueueinfo}) trap_if_ending(number, 2);
   code.insert(code.end(),
-              {if_equal(SYS_prctl, 0, 5), load_argument(0), if_equal(PR_SET_SECCOMP, 1, 0),
-               if_equal(PR_SET_PDEATHSIG, 0, 1), trap, allow});
+              {if_equal(SYS_prctl, 0, 4), load_argument(0), if_equal(PR_SET_PDEATHSIG, 0, 1), trap,
+               load(offsetof(seccomp_data, nr))});
   // See Tracer::may_have_seen_sigterm, which has to know of a restored signalfd too.
   if (!family::can_hide_sigterm()) {
     for (const long number : {SYS_signalfd4, SYS_exit_group})
       code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
   trap_unless_marked({SYS_signalfd4, SYS_rt_sigpending, SYS_seccomp});
-  for (const long number : {SYS_dup2, SYS_dup3}) {
+  for (const long number : {SYS_dup, SYS_dup2, SYS_dup3}) {
     trap_unless_marked({number});
     code.back().k |= plain_swap;
   }
+  std::ranges::copy(family::unsaved_state_traps(), std::back_inserter(code));
   code.push_back(allow);
   return code;
 }

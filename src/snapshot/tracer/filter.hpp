@@ -11,7 +11,7 @@ namespace tocsin::snapshot::files {
 
 // The data of the trap for any call by a 32-bit interface, whose numbers mean other things.
 inline constexpr std::uint16_t foreign_call = 1;
-// That for a dup2 or dup3 which only descriptor_swaps.hpp has to see.
+// That for a dup, dup2 or dup3 which only descriptor_swaps.hpp has to see.
 inline constexpr std::uint16_t plain_swap = 2;
 
 // The seccomp filter that stops a thread for its tracer: at each of the `watched_calls`, as it

@@ -15,6 +15,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 using image::never_used;
+using image::Parting;
 
 // The descriptors whose offsets a call moves, or -1.
 struct Moved {
@@ -124,10 +125,13 @@ std::optional<std::string> InheritedOffsets::file_first_read_by(pid_t thread,
 
 bool InheritedOffsets::note_use(pid_t thread, int descriptor) {
   const Match match = find(thread, descriptor);
-  const auto is_parted = [this](const auto* entry) { return parted_.contains(entry); };
-  if (std::ranges::any_of(match.entries, is_parted) ||
-      (match.adopted && adopted_.at(*match.adopted).is_parted)) {
-    throw Error(image::explain_parted_offset(read_link(link_of(thread, descriptor)).value_or("")));
+  Parting parting = match.adopted ? adopted_.at(*match.adopted).parting : Parting::none;
+  for (const OffsetTable::Entry* entry : match.entries) {
+    if (parted_.contains(entry)) parting = parted_.at(entry);
+  }
+  if (parting != Parting::none) {
+    throw Error(
+        image::explain_parted_offset(read_link(link_of(thread, descriptor)).value_or(""), parting));
   }
   const std::uint64_t stamp = match.entries.empty() ? never_used : table_.next_stamp();
   for (OffsetTable::Entry* entry : match.entries) entry->last_use = stamp;
@@ -162,12 +166,12 @@ void InheritedOffsets::on_restoring(pid_t thread, const image::OffsetQuery& save
     std::uint64_t unset = never_used;
     if (saved.last_use != never_used)
       entry->earlier_use.compare_exchange_strong(unset, table_.next_stamp());
-    if (saved.is_parted) parted_.insert(entry);
+    if (saved.parting != Parting::none) parted_[entry] = saved.parting;
   }
   const std::optional<FileId> file = file_of(thread, saved.descriptor);
   if (!match.entries.empty() || !file) return;
   adopted_[*file].is_used |= saved.last_use != never_used;
-  adopted_[*file].is_parted |= saved.is_parted;
+  if (saved.parting != Parting::none) adopted_[*file].parting = saved.parting;
 }
 
 void InheritedOffsets::on_ranks_gone() {

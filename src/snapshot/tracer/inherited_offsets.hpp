@@ -43,7 +43,7 @@ class InheritedOffsets {
   // A description that restorers have made, since the agent has none that would do.
   struct Adopted {
     bool is_used = false;
-    bool is_parted = false;
+    image::Parting parting = image::Parting::none;
   };
   struct Match {
     // Several only where kcmp is forbidden, and just the file can be compared.
@@ -59,7 +59,7 @@ class InheritedOffsets {
 
   OffsetTable table_;
   std::vector<int> trapped_;  // In every process.
-  std::set<const OffsetTable::Entry*> parted_;
+  std::map<const OffsetTable::Entry*, image::Parting> parted_;
   std::map<FileId, Adopted> adopted_;
   std::map<pid_t, std::set<std::string>> read_by_;
   std::set<pid_t> writers_;                   // Whose latest trapped call writes at such an offset.

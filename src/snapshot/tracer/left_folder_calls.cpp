@@ -36,6 +36,7 @@ Found for_new_name(const std::string& path, std::optional<mode_t> folder_mode = 
     // If somebody has removed the folder, its note must not hide what the job now makes.
     return look_up(path) ? Found() : LeftFolderCall{needs_way, path};
   }
+  if (::access(parent_of(path).c_str(), W_OK | X_OK) != 0) throw LookupError(path, errno);
   const bool can_serve =
       folder_mode && (folders.is_as_made(path) || !folders.holds_only_hidden(path));
   return LeftFolderCall{can_serve ? reveals : needs_way, path, folder_mode.value_or(0)};

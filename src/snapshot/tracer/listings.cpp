@@ -15,7 +15,8 @@ namespace {
 constexpr int call_instruction_size = 2;
 
 // Empty if the entries are malformed, as when another thread has written over them.
-std::optional<std::string> as_shown(const std::string& folder, std::string_view entries,
+std::optional<std::string> as_shown(const std::function<bool(std::string_view name)>& is_hidden,
+                                    std::string_view entries,
                                     const std::optional<family::IdView>& pids) {
   constexpr std::size_t name_offset = offsetof(dirent64, d_name);
   std::string shown;
@@ -26,8 +27,7 @@ std::optional<std::string> as_shown(const std::string& folder, std::string_view 
     if (size <= name_offset || size > entries.size()) return std::nullopt;
     const std::string_view name = entries.substr(name_offset, size - name_offset);
     if (!pids) {
-      if (!is_hidden_from_job(folder, name.substr(0, name.find('\0'))))
-        shown += entries.substr(0, size);
+      if (!is_hidden(name.substr(0, name.find('\0')))) shown += entries.substr(0, size);
     } else if (const auto other = pids->shown_name(name.substr(0, name.find('\0')))) {
       std::string entry = std::string(entries.substr(0, name_offset)) + *other;
       const decltype(size) new_size =
@@ -50,12 +50,17 @@ void leave_room_for_pids(pid_t thread, user_regs_struct registers) {
 }
 
 void edit_listing(pid_t thread, user_regs_struct registers,
-                  const std::optional<family::IdView>& pids) {
+                  const std::optional<family::IdView>& pids, const IsUnlisted& is_unlisted) {
   if (static_cast<long>(registers.rax) <= 0) return;
   std::string entries(registers.rax, '\0');
   if (!Tracee(thread, {}).read(registers.rsi, std::as_writable_bytes(std::span(entries)))) return;
   const std::string descriptor = Tracee(thread, {}).descriptor(static_cast<int>(registers.rdi));
-  std::optional<std::string> shown = as_shown(read_link(descriptor).value_or(""), entries, pids);
+  const std::string folder = read_link(descriptor).value_or("");
+  const auto is_hidden = [&](std::string_view name) {
+    return is_hidden_from_job(folder, name) ||
+           (is_unlisted && is_unlisted(join(folder, name), thread));
+  };
+  std::optional<std::string> shown = as_shown(is_hidden, entries, pids);
   if (!shown || shown == entries) return;
 
   const iovec local{shown->data(), shown->size()};

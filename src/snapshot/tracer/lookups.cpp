@@ -48,6 +48,8 @@ std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
   Lookup lookup{.path = std::move(path), .call = number, .thread = call.thread()};
   lookup.is_from_working_folder =
       folder == AT_FDCWD && call.read<char>(call.argument(known->path_index)) != '/';
+  lookup.follows = known->follows && (flags_of(*known, call) &
+                                      (known->opens ? O_NOFOLLOW : AT_SYMLINK_NOFOLLOW)) == 0;
   if (removes) lookup.kind = Lookup::Kind::discards;
   if (number == SYS_chdir) lookup.kind = Lookup::Kind::enters;
   if (number == SYS_readlink || number == SYS_readlinkat ||

@@ -8,6 +8,7 @@
 
 #include "base/logical_node.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/recording/shared_renames.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/kept_folder.hpp"
@@ -30,7 +31,11 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
       residents_(journals_.home(), settings.job, settings.host),
       owned_(residents_, exemptions_, std::bind_front(&NodeFiles::held_files, this)),
       read_log_(journals_.home(), settings.job, settings.host),
-      inputs_(journals_, exemptions_, residents_, owned_, read_log_),
+      inputs_(journals_, exemptions_, residents_, owned_, staged_, read_log_,
+              [this](Reread reread) {
+                reread.host = host_;
+                report_(reread);
+              }),
       outputs_(journals_, settings, carried_),
       recorder_(journals_, std::bind_front(&NodeFiles::on_change, this)),
       name_locks_(settings.job),
@@ -46,7 +51,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                                     change, [&] { return tracer_.families().first_of(thread); });
                               },
                           .on_removed = std::bind_front(&Outputs::on_removed, &outputs_),
-                          .on_folder_wanted = std::bind_front(&NodeFiles::on_folder_wanted, this)},
+                          .stands_in_for = std::bind_front(&NodeFiles::stands_in_for, this)},
            .may_be_undone =
                [this](const std::string& path) {
                  return !forecast_ || forecast_->may_change(path);
@@ -59,9 +64,14 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
 void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
   outputs_.before_recording(change);
   if (std::holds_alternative<change::Write>(change)) return;
-  if (const auto* gone = std::get_if<change::Remove>(&change))
+  if (const auto* gone = std::get_if<change::Remove>(&change)) {
     journals_.make_way(gone->path, false);
-  if (const auto* move = std::get_if<change::Rename>(&change)) journals_.make_way(move->path, true);
+    marks_.before_removal(gone->path);
+  }
+  if (const auto* move = std::get_if<change::Rename>(&change)) {
+    journals_.make_way(move->path, true);
+    marks_.before_removal(move->path);
+  }
   if (const std::optional<NodeId> node = node_of(thread)) {
     reconciler_.before(change);
     parted_.before(change, *node);
@@ -69,6 +79,7 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
     links_.before(change, *node);
     owned_.before(change, *node);
     inputs_.before(change, *node);
+    views_.before(change, *node);
     if (const auto* move = std::get_if<change::Rename>(&change)) {
       ledger_.before_rename(move->path, move->to, *node);
       if (move->exchanges) ledger_.before_rename(move->to, move->path, *node);
@@ -92,14 +103,72 @@ void NodeFiles::adopt_contents(const std::string& folder, NodeId node) {
     on_change(*journal, each->path());
 }
 
-void NodeFiles::on_folder_wanted(const std::string& path, pid_t thread) {
-  if (const std::optional<NodeId> node = node_of(thread)) owned_.on_folder_wanted(path, *node);
+bool NodeFiles::stands_in_for(const change::Change& change, pid_t thread) {
+  const std::optional<NodeId> node = node_of(thread);
+  if (!node) return false;
+  remove_again(*node, thread);
+  if (views_.stands_in_for(change, *node)) return true;
+  if (const auto* open = std::get_if<change::Open>(&change)) {
+    if (const std::optional<StagedEntry> missing = views_.find_written(*open, *node))
+      make_hollow(*missing, *open, thread);
+  }
+  const auto* rename = std::get_if<change::Rename>(&change);
+  // A rename of a file that has gone is failed before it is recorded.
+  if (rename != nullptr) outputs_.states().before_using(rename->path);
+  return rename != nullptr &&
+         SharedRename(views_, staged_, residents_, *node,
+                      std::bind_front(&NodeFiles::held_files, this),
+                      std::bind_front(&Turns::perform, &tracer_.turns(), thread))
+             .stands_in_for(*rename);
+}
+
+// A restore could not record these removals, since the disk may have no journal yet. So the files
+// are hidden until the node's first open or change, and removed just before that.
+void NodeFiles::remove_again(NodeId node, pid_t thread) {
+  while (!staged_.back_for(node).empty()) {
+    const std::string path = *staged_.back_for(node).begin();
+    if (status_of(path)) {
+      tracer_.turns().perform(thread, change::Remove{path}, [&] {
+        return ::unlink(path.c_str()) != 0 && errno != ENOENT ? -1 : 0;
+      });
+    }
+    staged_.on_removed_again(path);
+  }
+}
+
+// With its old size, the file gives the right offsets and sizes by every call.
+void NodeFiles::make_hollow(const StagedEntry& missing, const change::Open& open, pid_t thread) {
+  const char* const path = missing.path.c_str();
+  tracer_.turns().perform(thread, open, [&] {
+    return ::mknod(path, (missing.attributes.mode & ACCESSPERMS) | S_IWUSR, 0);
+  });
+  tracer_.turns().perform(thread, change::Truncate{missing.path, missing.size},
+                          [&] { return ::truncate(path, static_cast<off_t>(missing.size)); });
+}
+
+Tracer::Views NodeFiles::views_for(std::span<const NodeRecord> records) {
+  if (!views_.begin(records)) return {};
+  return {.answer =
+              [this](const Lookup& lookup, pid_t thread) {
+                const std::optional<NodeId> node = node_of(thread);
+                LookupAnswer answer = node ? views_.answer(lookup, *node) : LookupAnswer{};
+                // A resume must know that the job had no use for the file.
+                if (answer.result && lookup.kind == Lookup::Kind::discards)
+                  on_lookup(lookup, thread);
+                return answer;
+              },
+          .is_unlisted =
+              [this](const std::string& path, pid_t thread) {
+                const std::optional<NodeId> node = node_of(thread);
+                return node && views_.is_hidden(path, *node);
+              }};
 }
 
 void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
   const std::optional<NodeId> node = node_of(thread);
   if (!node) return;
   if (lookup.kind == Lookup::Kind::enters) links_.before_following(lookup.path, *node);
+  outputs_.states().before_lookup(lookup);
   inputs_.note_links(lookup, *node);
   // Only a resume compares what was missing or listed.
   if (outputs_.is_durable())
@@ -153,8 +222,10 @@ void NodeFiles::start_afresh(std::vector<Quiesce::Block> blocks) {
 std::vector<NodeRecord> NodeFiles::first_records() const {
   std::vector<NodeRecord> records;
   if (quiesced_version_ == 0) {
-    for (const Quiesce::Block& block : blocks_)
+    for (const Quiesce::Block& block : blocks_) {
       records.push_back(residents_.first_record_of(block.node));
+      records.back().staged = staged_.surveyed_by(block.node);
+    }
   }
   return records;
 }
@@ -171,6 +242,7 @@ std::vector<HeldFile> NodeFiles::held_files() {
 void NodeFiles::take_up(std::span<const NodeRecord> records) {
   residents_.reset(records);
   owned_.restore(records);
+  staged_.restore(records);
   links_.restore(records);
   inputs_.restore(quiesced_version_, records);
 }
@@ -210,27 +282,35 @@ NodeFiles::Work NodeFiles::on(const Expect& expect) {
   });
   carried_.restore(records);
   checks_.emplace(journals_, exemptions_, residents_.disks(), std::move(records),
-                  expect.resumed.has_value(), std::move(own));
+                  expect.resumed.has_value(), std::move(own), expect.listed_elsewhere);
   if (expect.resumed) return work;
   // This only learns which of them the job has changed, while the journals still tell.
   Forecast forecast(journals_, job_, quiesced_version_, {});
-  std::ignore = checks_->check_ahead(std::bind_front(&Forecast::may_change, &forecast));
+  std::ignore = checks_->check_ahead(forecast);
   return work;
 }
 
 NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
   if (!checks_) return {};  // A host that gets no ranks has had no Expect.
   const std::optional<InputChecks::Objection> objection =
-      check.is_before_undo
-          ? checks_->check_ahead(std::bind_front(&Forecast::may_change, &*forecast_))
-          : checks_->check(tracer_.renewals());
+      check.is_before_undo ? checks_->check_ahead(*forecast_) : checks_->check(tracer_.renewals());
   if (objection)
     return {.answer = {.error = objection->reason, .is_host_unfit = objection->is_about_host}};
   if (check.is_before_undo) return {};
   held_inodes_.find_again(checks_->records(), quiesced_version_, residents_.disks());
   take_up(checks_->records());
+  staged_.catch_up_on_attributes();
+  Work work;
+  const std::vector<Addition>& additions = checks_->additions();
+  if (!additions.empty() && additions.front().kind != Addition::Kind::in_others_folder) {
+    work.answer.warnings.push_back(fmt::format(
+        "somebody else has added {}, where the run had already looked\n"
+        "  It goes on, but will fail at its end if it turns out to have missed that as an input.",
+        additions.front().path));
+  }
+  if (!additions.empty()) inputs_.watch(additions);
   checks_.reset();
-  return {};
+  return work;
 }
 
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
@@ -249,6 +329,10 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   for (const Quiesce::Block& block : blocks) {
     inputs_.adopt(read_log_.read_foreign(block.node, quiesce.version), block.node);
     read_log_.remove_before(block.node, UINT64_MAX);
+    for (const Reread& reread : quiesce.rereads) {
+      if (reread.node == block.node && reread.host != host_ && reread.version >= quiesce.version)
+        inputs_.adopt(std::array{ReadLog::Note{reread.host, reread.input}}, block.node);
+    }
   }
   Work work;
   if (const std::optional<std::string> path = inputs_.find_changed_since(quiesce.version)) {
@@ -334,11 +418,23 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   } catch (const Error& error) {
     return {.answer = {.error = error.what(), .warnings = warnings, .is_host_unfit = true}};
   }
+  const bool may_resume_elsewhere = outputs_.is_durable() && journals_.home().is_networked();
+  if (journals_.has_other_hosts() || may_resume_elsewhere)
+    staged_.survey(!journals_.has_other_hosts());
+  const std::vector<NodeRecord> first = first_records();
+  if (!checks_) staged_.restore(first);
+  const std::span<const NodeRecord> records =
+      checks_ ? std::span<const NodeRecord>(checks_->records()) : first;
+  tracer_.set_views(views_for(records));
   // Nodes are parted only by a move.
   if (journals_.has_other_hosts() && (undo_round_ != 0 || checks_))
-    parted_.restore(checks_ ? checks_->records() : first_records(), undo_round_);
+    parted_.restore(records, undo_round_);
   std::ranges::move(outputs_.restore(refresh, quiesced_version_, journals_),
                     std::back_inserter(warnings));
+  for (const Ledger::Note& note :
+       refresh.resumes ? ledger_.read_all() : std::vector<Ledger::Note>()) {
+    if (note.origin == Ledger::Origin::removed) outputs_.states().on_taken_away(note.path);
+  }
   Work work{.answer = {.warnings = warnings,
                        .extra_traps = tracer_.extra_traps(),
                        .shares_home = journals_.settle_sharing()}};
@@ -346,11 +442,18 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   if (outputs_.is_durable()) {
     marks_.add_version(quiesced_version_);
     if (!std::exchange(has_refreshed_, true)) {
+      for (const Journal& journal : journals_.opened() | std::views::values) journal.keep_young();
       journals_.copy_list();
       marks_.set_folder_renamed(false);
     }
   }
   name_locks_.suspend(false);
+  return work;
+}
+
+NodeFiles::Work NodeFiles::on(const Running&) {
+  Work work;
+  reconciler_.catch_up(work.answer.warnings);
   return work;
 }
 
@@ -361,10 +464,13 @@ NodeFiles::Work NodeFiles::on(const Join& join) {
         fmt::format("{} is not the working folder that the other nodes share\n"
                     "  Mount the job's working folder on this host, and join from there.",
                     resolve_path("."))});
+    return {};
   }
   // Whatever ran on this host before has gone on elsewhere, without those disks.
   journals_.accept_emptied_disks();
-  return {};
+  Work work;
+  if (join.running) reconciler_.catch_up_with(*join.running, work.answer.warnings);
+  return work;
 }
 
 NodeFiles::Work NodeFiles::on(const Learn& learn) {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include "snapshot/files/journal/record_budget.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
 #include "snapshot/files/recording/held_inodes.hpp"
 #include "snapshot/files/recording/input_checks.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/local_links.hpp"
 #include "snapshot/files/recording/outputs.hpp"
+#include "snapshot/files/recording/own_views.hpp"
 #include "snapshot/files/recording/parted_nodes.hpp"
 #include "snapshot/files/recording/reconciler.hpp"
 #include "snapshot/files/undo/forecast.hpp"
@@ -23,6 +25,7 @@ class NodeFiles {
     // If set, it has to run before the answer is sent. It may take long, and may run on another
     // thread while the tracer goes on. It throws Error.
     std::function<void()> rest;
+    std::function<void(Answer&)> amend;  // If set, it runs after `rest`, on the same thread.
   };
 
   // `report` gets all but answers. Throws Error.
@@ -46,7 +49,7 @@ class NodeFiles {
  private:
   Work on(const Cut& cut);
   Work on(const Carry& carry);
-  Work on(const CheckDeparture& check);
+  Work on(const CheckParting& check);
   Work on(const CheckArrival& check);
   Work on(const Sync& sync);
   Work on(const ReadInputs& request);
@@ -58,6 +61,7 @@ class NodeFiles {
   Work on(const ShareUndo& request);
   Work on(const Undo& request);
   Work on(const Refresh& refresh);
+  Work on(const Running& running);
   Work on(const Join& join);
   Work on(const Learn& learn);
   Work on(const UseJournal& use);
@@ -68,8 +72,12 @@ class NodeFiles {
   Work on(const SampleStacks& wanted);
 
   void before_recording(const change::Change& change, pid_t thread);
+  void adopt_empty_folders(std::span<const HeldFile> held);
+  void remove_again(NodeId node, pid_t thread);
+  void make_hollow(const StagedEntry& missing, const change::Open& open, pid_t thread);
   void adopt_contents(const std::string& folder, NodeId node);
-  void on_folder_wanted(const std::string& path, pid_t thread);
+  [[nodiscard]] bool stands_in_for(const change::Change& change, pid_t thread);
+  [[nodiscard]] Tracer::Views views_for(std::span<const NodeRecord> records);
   void on_lookup(const Lookup& lookup, pid_t thread);
   void on_change(const Journal& journal, const std::string& path);
   // Empty for a process that is still being restored.
@@ -92,12 +100,15 @@ class NodeFiles {
   NamelessFiles nameless_;
   Journals journals_;
   RunMarks marks_;
+  RecordBudget record_budget_;
   std::optional<std::uint64_t> unmarked_version_;  // Of the last cut, until it is synced.
   Exemptions exemptions_;
   Residents residents_;
   Ledger ledger_{journals_};
   OwnedPaths owned_;
-  LocalLinks links_{residents_, exemptions_, owned_};
+  StagedEntries staged_{journals_.home(), residents_, exemptions_, job_};
+  OwnViews views_{residents_, exemptions_, ledger_, owned_, staged_};
+  LocalLinks links_{residents_, exemptions_, owned_, staged_};
   PartedNodes parted_{journals_.home(), residents_, exemptions_, job_, host_};
   CarriedFiles carried_{journals_, residents_, exemptions_};
   Reconciler reconciler_{journals_, ledger_, exemptions_, job_};
@@ -113,10 +124,9 @@ class NodeFiles {
   std::optional<InputChecks> checks_;   // During a restore.
   std::vector<NodeRecord> records_;     // Of the last cut, as yet without their inputs.
   std::vector<InputReading> readings_;  // Only the worker's thread touches them during ReadInputs.
-  std::map<std::uint64_t, Bytes> manifests_;  // Each from that version on.
-  bool is_leaving_ = false;                   // At the last cut.
-  std::set<FileId> marked_mappings_;          // See `mapping_mark`.
-  std::vector<Quiesce::Block> blocks_;        // Those that run here.
+  bool is_leaving_ = false;             // At the last cut.
+  std::set<FileId> marked_mappings_;    // See `mapping_mark`.
+  std::vector<Quiesce::Block> blocks_;  // Those that run here.
   // By first process. They began from the job's start.
   std::map<pid_t, std::optional<NodeId>> new_families_;
   std::optional<std::uint64_t> last_cut_;  // Its version.

@@ -22,7 +22,14 @@ std::uint64_t first_position_for(std::uint64_t position) {
   return position - position % positions_per_snapshot;
 }
 
-std::string encode(const FolderEntry& entry, std::uint64_t next_position) {
+bool can_seek(const std::string& folder, off_t position) {
+  const Descriptor file(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return ::lseek(file.get(), position, SEEK_SET) == position;
+}
+
+}  // namespace
+
+std::string encode_entry(const FolderEntry& entry, std::uint64_t next_position) {
   constexpr std::size_t name_offset = offsetof(dirent64, d_name);
   const std::size_t size =
       ((name_offset + entry.name.size()) / alignof(dirent64) + 1) * alignof(dirent64);
@@ -34,14 +41,8 @@ std::string encode(const FolderEntry& entry, std::uint64_t next_position) {
   return bytes;
 }
 
-bool can_seek(const std::string& folder, off_t position) {
-  const Descriptor file(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return ::lseek(file.get(), position, SEEK_SET) == position;
-}
-
-}  // namespace
-
-bool OrderedListings::on_call(pid_t thread, const user_regs_struct& call) {
+bool OrderedListings::on_call(pid_t thread, const user_regs_struct& call,
+                              const IsUnlisted& is_unlisted) {
   if (orders_.is_empty()) return false;
   const Tracee tracee(thread, {});
   const auto number = static_cast<int>(call.rdi);
@@ -54,10 +55,12 @@ bool OrderedListings::on_call(pid_t thread, const user_regs_struct& call) {
   if (found == snapshots_.end() || found->second.folder != folder->id) return false;
 
   const std::vector<FolderEntry>& entries = found->second.entries;
+  const std::string path = is_unlisted ? read_link(tracee.descriptor(number)).value_or("") : "";
   std::string answer;
   std::size_t index = position - found->first;
   for (; index < entries.size(); ++index) {
-    const std::string next = encode(entries[index], found->first + index + 1);
+    if (is_unlisted && is_unlisted(join(path, entries[index].name), thread)) continue;
+    const std::string next = encode_entry(entries[index], found->first + index + 1);
     if (answer.size() + next.size() > static_cast<unsigned>(call.rdx)) break;
     answer += next;
   }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "snapshot/files/undo/folder_orders.hpp"
+#include "snapshot/tracer/listings.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -22,7 +23,8 @@ class OrderedListings {
 
   // At the start of getdents64. True if it is answered, and must stop again as it returns. Throws
   // Error.
-  [[nodiscard]] bool on_call(pid_t thread, const user_regs_struct& call);
+  [[nodiscard]] bool on_call(pid_t thread, const user_regs_struct& call,
+                             const IsUnlisted& is_unlisted);
   // For any call. True if it was such a one.
   [[nodiscard]] bool on_returned(pid_t thread);
   void on_gone(pid_t thread) { answers_.erase(thread); }
@@ -51,5 +53,8 @@ class OrderedListings {
   std::size_t entries_since_drop_ = 0;
   std::map<pid_t, Reply> answers_;
 };
+
+// As getdents64 gives it.
+[[nodiscard]] std::string encode_entry(const FolderEntry& entry, std::uint64_t next_position);
 
 }  // namespace tocsin::snapshot::files

@@ -5,22 +5,28 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/user.h>
 
+#include <map>
 #include <set>
 
 #include "snapshot/files/recording/changes.hpp"
 
 namespace tocsin::snapshot::files {
 
+// Of the trapped call of `thread`. Empty for `openat2`, whose flags cannot be dropped.
+[[nodiscard]] std::optional<mode_t> mode_in_open(pid_t thread);
+
 class Reopenings {
  public:
   // Whether the trapped call of `thread` can do without O_CREAT. Throws LookupError.
   [[nodiscard]] bool applies_to(pid_t thread, const change::Open& open) const;
-  // The thread must then stop as its call returns.
-  void drop_flag(pid_t thread);
-  // For any call. Gives the thread its flag back, and returns true, if it was dropped. A call that
-  // has failed, as when the file has just been removed, is made again with the flag.
-  [[nodiscard]] bool on_returned(pid_t thread);
+  // Drops O_EXCL and O_TRUNC too. The thread must then stop as its call returns.
+  void drop_flags(pid_t thread);
+  // For any call. If its flags were dropped, this gives them back and returns the result. A call
+  // that has failed, as when the file has just been removed, is made again with the flags.
+  [[nodiscard]] std::optional<long> on_returned(pid_t thread);
+  [[nodiscard]] bool has_failed(pid_t thread) const { return failed_.contains(thread); }
   // Its call has started with the flag, or it has ended.
   void forget(pid_t thread) {
     under_way_.erase(thread);
@@ -28,7 +34,7 @@ class Reopenings {
   }
 
  private:
-  std::set<pid_t> under_way_;
+  std::map<pid_t, user_regs_struct> under_way_;  // As the program has made each.
   std::set<pid_t> failed_;
 };
 

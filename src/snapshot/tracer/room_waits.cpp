@@ -1,18 +1,22 @@
 #include "snapshot/tracer/room_waits.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <csignal>
 #include <utility>
 
 #include "base/overloaded.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/files/recording/lost_writes.hpp"
 #include "snapshot/files/tracee.hpp"
+#include "snapshot/image/memory_map.hpp"
+#include "snapshot/image/proc.hpp"
 #include "snapshot/tracer/detours.hpp"
 
 namespace tocsin::snapshot::files {
@@ -94,6 +98,21 @@ bool aim_at_rest(pid_t thread, user_regs_struct call) {
   }
   set_registers(thread, rewound(call));
   return true;
+}
+
+// Empty if `address` is known to lie beyond the file's end, which is the other cause of SIGBUS.
+std::optional<std::string> file_mapped_at(pid_t thread, std::uint64_t address) {
+  image::LineReader lines(fmt::format("/proc/{}/maps", thread).c_str());
+  while (const auto line = lines.next()) {
+    const auto [region, inode, name] = image::parse_maps_line(*line);
+    if (address < region.range.start || address >= region.range.end) continue;
+    const std::string path(name);
+    if (!path.starts_with('/') || is_kernel_interface(path) || path.starts_with("/memfd:")) break;
+    const std::optional<Status> status = cached_status_of(path);
+    if (!status || region.file_offset + address - region.range.start < status->stamp.size)
+      return path;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -207,7 +226,27 @@ bool RoomWaits::on_rest_written(pid_t thread, const Call& call, long result) {
   return true;
 }
 
+bool RoomWaits::on_bus_error(pid_t thread) {
+  siginfo_t fault{};
+  if (::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &fault) != 0 || fault.si_code != BUS_ADRERR)
+    return false;
+  const std::optional<std::string> path =
+      file_mapped_at(thread, reinterpret_cast<std::uint64_t>(fault.si_addr));
+  if (!path) return false;
+  if (has_room_beside(*path)) {  // It may have come just now.
+    if (std::exchange(last_tries_[thread], fault.si_addr) == fault.si_addr) return false;
+  } else {
+    Wait& wait = stores_[thread];
+    if (wait.file != *path) wait = {.file = *path, .report = std::make_unique<RoomWait>(*path)};
+    if (wait.report->gives_up()) return true;
+  }
+  held_.insert(thread);
+  return true;
+}
+
 void RoomWaits::forget(pid_t thread) {
+  stores_.erase(thread);
+  last_tries_.erase(thread);
   calls_.erase(thread);
   short_writes_.erase(thread);
   waits_.erase(thread);
@@ -215,6 +254,7 @@ void RoomWaits::forget(pid_t thread) {
 }
 
 void RoomWaits::retry() {
+  std::erase_if(stores_, [](const auto& store) { return has_room_beside(store.second.file); });
   for (const pid_t thread : std::exchange(held_, {})) ::ptrace(PTRACE_CONT, thread, nullptr, 0);
 }
 

@@ -6,6 +6,8 @@
 //   Written only a part                             The rest is written so, and the sum returned
 //   Reported that earlier data is lost, as a        The job rolls back once there is room
 //     sync may, or a write on a file server
+//
+// A store into a mapped file that finds no room raises SIGBUS. It is repeated likewise.
 #pragma once
 
 #include <sys/user.h>
@@ -29,11 +31,13 @@ class RoomWaits {
   [[nodiscard]] bool on_call(pid_t thread, const change::Change& change);
   // For any call that has returned. False if the thread has to stay stopped. Throws Error.
   [[nodiscard]] bool on_returned(pid_t thread, const user_regs_struct& registers);
+  // For a thread that is about to get SIGBUS. True if it is held, to try again without the signal.
+  [[nodiscard]] bool on_bus_error(pid_t thread);
   // The thread has ended, or the tracer has failed its call.
   void forget(pid_t thread);
 
   // While this is true, call `retry` at intervals.
-  [[nodiscard]] bool holds_threads() const { return !held_.empty(); }
+  [[nodiscard]] bool holds_threads() const { return !held_.empty() || !stores_.empty(); }
   // Lets the threads that have found no room make their calls again.
   void retry();
 
@@ -67,6 +71,10 @@ class RoomWaits {
   std::map<pid_t, Call> calls_;
   std::map<pid_t, ShortWrite> short_writes_;
   std::map<pid_t, Wait> waits_;
+  std::map<pid_t, Wait>
+      stores_;  // Nothing tells when one has succeeded, so it waits until there is room.
+  std::map<pid_t, void*>
+      last_tries_;  // The address of a store that has failed though there was room.
   std::set<pid_t> held_;
 };
 

@@ -25,11 +25,12 @@ inline void resume_until_return(pid_t thread) {
 }
 
 // The kernel skips a trapped call whose number is -1, and leaves its result as it finds it.
-inline void skip_call(pid_t thread, user_regs_struct registers, long result) {
+inline void skip_call(pid_t thread, user_regs_struct registers, long result,
+                      bool stops_again = false) {
   registers.orig_rax = -1;
   registers.rax = result;
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
-  resume(thread);
+  stops_again ? resume_until_return(thread) : resume(thread);
 }
 
 }  // namespace tocsin::snapshot::files

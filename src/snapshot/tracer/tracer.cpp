@@ -19,8 +19,10 @@
 #include "snapshot/image/true_name.hpp"
 #include "snapshot/tracer/calls.hpp"
 #include "snapshot/tracer/enlistment.hpp"
+#include "snapshot/tracer/families/abandoned_mutexes.hpp"
 #include "snapshot/tracer/families/signal_descriptors.hpp"
 #include "snapshot/tracer/filter.hpp"
+#include "snapshot/tracer/linked_tmpfiles.hpp"
 #include "snapshot/tracer/listings.hpp"
 #include "snapshot/tracer/lookups.hpp"
 #include "snapshot/tracer/name_queries.hpp"
@@ -29,9 +31,6 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-constexpr long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
-                         PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC |
-                         PTRACE_O_EXITKILL;
 constexpr int call_returned = SIGTRAP | 0x80;
 constexpr int stops_per_poll = 64;
 
@@ -39,6 +38,16 @@ std::optional<unsigned long> event_data_of(pid_t thread) {
   unsigned long data = 0;
   if (::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &data) != 0) return std::nullopt;
   return data;
+}
+
+bool is_unreadable(pid_t thread) { return !family::read_remote<char>(thread, 0) && errno == EPERM; }
+
+// A thread may be killed while it is stopped. Once it has dropped its memory, some kernels give its
+// entries in /proc to root, so any look at them fails, though the thread can change nothing more.
+bool comes_of_its_death(pid_t thread, const Error& error) {
+  const std::string entries = "/proc/" + std::to_string(thread) + '/';
+  return std::string_view(error.what()).find(entries) != std::string_view::npos &&
+         !family::read_remote<char>(thread, 0) && errno == ESRCH;
 }
 
 // The first few signals that wait for the whole process.
@@ -53,7 +62,7 @@ std::vector<siginfo_t> waiting_for_process(pid_t thread) {
 }  // namespace
 
 void Tracer::attach(pid_t child) {
-  if (::ptrace(PTRACE_SEIZE, child, nullptr, options) != 0) {
+  if (::ptrace(PTRACE_SEIZE, child, nullptr, family::trace_options) != 0) {
     ::kill(child, Enlistment::refused_signal);
     return;
   }
@@ -123,6 +132,8 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     on_gone(thread);
     processes_.insert(thread);
     families_.on_executed(thread);
+  } else if (event == PTRACE_EVENT_EXIT) {
+    families_.on_exiting(thread);
   } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
     if (families_.on_forked(thread, static_cast<pid_t>(*child))) return resume_until_return(thread);
   }
@@ -130,12 +141,12 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
 }
 
 void Tracer::on_trap(pid_t thread) {
-  if (cut_transfers_.on_call(thread) || signal_reads_.on_call(thread))
+  if (reserved_.on_call(thread) || cut_transfers_.on_call(thread) || signal_reads_.on_call(thread))
     return resume_until_return(thread);
   if (may_have_seen_sigterm(thread)) return void(::kill(thread, SIGKILL));
   const std::optional<unsigned long> data = event_data_of(thread);
   const bool checks_lookups = extra_traps().lookups || has_noted_listings();
-  if (data && *data != foreign_call && checks_lookups && fails_lookup(thread)) return;
+  if (data && *data != foreign_call && checks_lookups && answers_lookup(thread)) return;
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
@@ -161,8 +172,9 @@ void Tracer::on_trap(pid_t thread) {
     // It only looks, or the process has added a filter of its own.
     if (watched == calls.end()) return resume(thread);
     if (watched->number == SYS_getdents64) {
-      recorder_.contents().unrecorded().let_go_of_hidden();
-      if (!ordered_listings_.on_call(thread, r) && families_.view_for_listing(thread, r))
+      recorder_.contents().let_go_of_removed();
+      if (!ordered_listings_.on_call(thread, r, views_.is_unlisted) &&
+          families_.view_for_listing(thread, r))
         leave_room_for_pids(thread, r);
       return resume_until_return(thread);
     }
@@ -214,6 +226,11 @@ void Tracer::note_use_of_inherited(pid_t thread, const user_regs_struct& call) {
 bool Tracer::passes_swaps(pid_t thread, const user_regs_struct& call, bool is_plain_swap) {
   bool is_admitted = false;
   attempt(thread, [&] { is_admitted = swaps_.admits(thread, call); });
+  if (is_admitted && DescriptorSwaps::uses_closed_descriptor(thread, call)) {
+    swaps_.forget(thread);
+    skip_call(thread, call, -EBADF, reserved_.leads(thread));
+    return false;
+  }
   if (!is_admitted || !is_plain_swap) return is_admitted;
   in_plain_swap_.insert(thread);
   resume_until_return(thread);
@@ -226,18 +243,28 @@ void Tracer::retry_swaps() {
 
 ExtraTraps Tracer::extra_traps() const {
   return {.status = !change_times_.is_empty() || !left_folders().is_empty(),
-          .lookups = !left_folders().is_empty() || !missing_names_.is_empty()};
+          .lookups = !left_folders().is_empty() || !missing_names_.is_empty() || views_.answer};
 }
 
 // True if the call must not run.
-bool Tracer::fails_lookup(pid_t thread) {
+bool Tracer::answers_lookup(pid_t thread) {
   const std::optional<user_regs_struct> r = registers_of(thread);
   if (!r) return true;
   const Tracee call(thread, {r->rdi, r->rsi, r->rdx, r->r10, r->r8, r->r9}, &missing_names_);
-  bool is_hidden = false;
-  if (!attempt(thread, [&] { is_hidden = looks_up_hidden_path(r->orig_rax, call); })) return true;
-  if (is_hidden) skip_call(thread, *r, -ENOENT);
-  return is_hidden;
+  std::optional<long> result;
+  const auto look = [&] {
+    if (looks_up_hidden_path(r->orig_rax, call)) result = -ENOENT;
+    if (result || !views_.answer) return;
+    const std::optional<Lookup> lookup = decode_lookup(static_cast<int>(r->orig_rax), call);
+    if (!lookup) return;
+    LookupAnswer answer = views_.answer(*lookup, thread);
+    if (lookup->kind == Lookup::Kind::lists)
+      additions_.begin(thread, lookup->path, std::move(answer.added_files));
+    result = answer.status ? answer_with_status(thread, *r, *answer.status) : answer.result;
+  };
+  if (!attempt(thread, look)) return true;
+  if (result) skip_call(thread, *r, *result);
+  return result.has_value();
 }
 
 void Tracer::answer_renewal_query(pid_t thread, std::uint64_t address) const {
@@ -296,11 +323,27 @@ void Tracer::answer_place_query(pid_t thread, std::uint64_t address) const {
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 
+bool Tracer::ends_reserved_write(pid_t thread) {
+  using enum ReservedWrites::Next;
+  const std::optional<user_regs_struct> registers = registers_of(thread);
+  if (!registers) return false;
+  const auto result = static_cast<long>(registers->rax);
+  ReservedWrites::Next next = stays;
+  if (turns_.on_returned(thread, result))
+    attempt(thread, [&] { next = reserved_.on_returned(thread, result); });
+  if (next == goes_on) resume(thread);
+  return next == returns;
+}
+
 void Tracer::on_call_returned(pid_t thread) {
+  if (reserved_.leads(thread) && !ends_reserved_write(thread)) return;
   if (in_plain_swap_.erase(thread) > 0) return resume(thread);
-  if (turns_.reopenings().on_returned(thread) || signal_reads_.on_returned(thread) ||
-      ordered_listings_.on_returned(thread))
-    return resume(thread);
+  if (turns_.on_reopened(thread)) return;
+  if (signal_reads_.on_returned(thread)) return resume(thread);
+  if (ordered_listings_.on_returned(thread)) {
+    if (attempt(thread, [&] { additions_.on_returned(thread); })) resume(thread);
+    return;
+  }
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (registers && !turns_.is_under_way(thread)) {
     cut_transfers_.on_returned(thread, *registers);
@@ -315,9 +358,12 @@ void Tracer::on_call_returned(pid_t thread) {
   }
   if (registers && registers->orig_rax == SYS_rt_sigpending && registers->rax == 0)
     on_pending_signals_listed(thread, registers->rdi);
+  if (registers && !attempt(thread, [&] { mark_linked_tmpfile(thread, *registers); })) return;
   if (registers) families_.on_returned(thread, *registers);
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
-        edit_listing(thread, *registers, families_.view_for_listing(thread, *registers));
+        edit_listing(thread, *registers, families_.view_for_listing(thread, *registers),
+                     views_.is_unlisted);
+        additions_.on_returned(thread);
       })) {
     return;
   }
@@ -331,6 +377,7 @@ void Tracer::on_call_returned(pid_t thread) {
 // The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls
 // such as epoll_wait, which never restart by themselves, and cuts writes short.
 void Tracer::on_signal(pid_t thread, int received) {
+  if (received == SIGBUS && room_waits_.on_bus_error(thread)) return;
   cut_transfers_.on_signal(thread);
   timed_waits_.before_signal(thread);
   const std::optional<int> passed_on = families_.on_signal(thread, received);
@@ -458,6 +505,7 @@ void Tracer::on_gone(pid_t thread) {
   ordered_listings_.on_gone(thread);
   swaps_.forget(thread);
   in_plain_swap_.erase(thread);
+  reserved_.forget(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   turns_.on_gone(thread);
   attempt(thread, [&] { recorder_.contents().grants().on_process_gone(thread); });
@@ -469,7 +517,8 @@ bool Tracer::attempt(pid_t thread, const std::function<void()>& action) {
   try {
     action();
   } catch (const Error& error) {
-    handlers_.on_refusal({thread, error.what()});
+    if (!comes_of_its_death(thread, error))
+      handlers_.on_refusal({thread, error.what(), is_unreadable(thread)});
     has_succeeded = false;
   }
   caller_ = outer;

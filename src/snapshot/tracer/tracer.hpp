@@ -11,6 +11,7 @@
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/renewals.hpp"
+#include "snapshot/tracer/answered_lookups.hpp"
 #include "snapshot/tracer/change_times.hpp"
 #include "snapshot/tracer/descriptor_swaps.hpp"
 #include "snapshot/tracer/families/families.hpp"
@@ -41,6 +42,12 @@ class Tracer {
     std::function<void(const Lookup&, pid_t thread)> on_lookup;
   };
 
+  // Both are empty unless threads see different entries (recording/own_views.hpp).
+  struct Views {
+    std::function<LookupAnswer(const Lookup&, pid_t thread)> answer;
+    IsUnlisted is_unlisted;
+  };
+
   Tracer(Recorder& recorder, NameLocks& locks, const Settings& settings, OffsetTable offsets,
          Handlers handlers)
       : recorder_(recorder),
@@ -50,8 +57,15 @@ class Tracer {
         families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
                                     : Duration::max()),
         turns_(recorder, locks, handlers_.of_changes,
-               {room_waits_, offsets_, swaps_, std::bind_front(&Tracer::on_trap, this),
-                std::bind_front(&Tracer::attempt, this)}) {}
+               {room_waits_, offsets_, swaps_, reserved_, std::bind_front(&Tracer::on_trap, this),
+                std::bind_front(&Tracer::attempt, this)}) {
+    recorder.contents().removed().look_in(processes_);
+  }
+
+  void set_views(Views views) {
+    views_ = std::move(views);
+    additions_.clear();
+  }
 
   // Answers a child that enlists. If this process dies, the kernel kills all that it watches.
   void attach(pid_t child);
@@ -101,7 +115,9 @@ class Tracer {
   void answer_place_query(pid_t thread, std::uint64_t address) const;
   void answer_change_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
-  bool fails_lookup(pid_t thread);
+  bool answers_lookup(pid_t thread);
+  // False if the program's own call has yet to return.
+  [[nodiscard]] bool ends_reserved_write(pid_t thread);
   void on_call_returned(pid_t thread);
   void on_signal(pid_t thread, int received);
   void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
@@ -117,6 +133,8 @@ class Tracer {
   Recorder& recorder_;
   bool drops_sigterm_;
   Handlers handlers_;
+  Views views_;
+  ListingAdditions additions_;
   pid_t caller_ = 0;
   std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
   std::vector<pid_t> last_round_;
@@ -127,6 +145,7 @@ class Tracer {
   SignalReads signal_reads_;
   DescriptorSwaps swaps_{recorder_.contents().grants()};
   std::set<pid_t> in_plain_swap_;
+  ReservedWrites reserved_;
   RoomWaits room_waits_;
   InheritedOffsets offsets_;
   family::Families families_;

@@ -5,6 +5,7 @@
 #include <sys/signalfd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <deque>
 #include <random>
@@ -63,6 +64,8 @@ class TracerProcess {
       if (files_ && files_->contents().has_bursts() && !burst_timer_.running()) {
         burst_timer_.start(Contents::idle_time);
       }
+      if (files_ && !files_->contents().removed().is_empty() && !removal_timer_.running())
+        removal_timer_.start(RemovedFiles::review_interval);
       if (files_ && files_->tracer().room_waits().holds_threads() && !room_timer_.running())
         room_timer_.start(room_retry_interval);
       if (files_ && !files_->contents().grants().is_empty() && !grant_timer_.running())
@@ -70,6 +73,7 @@ class TracerProcess {
       if (files_ && files_->tracer().holds_swaps() && !swap_timer_.running())
         swap_timer_.start(500us);
       schedule_contention();
+      watch_for_edits();
     }
     if (files_) files_->mark_end();
     // The agent reads on until this process has gone, for the list of kept bytes.
@@ -91,10 +95,12 @@ class TracerProcess {
         (std::holds_alternative<Forget>(request) ? forgets_ : main_).requests.push_back(request);
       }
     }
+    is_ending_ = is_asked_to_end();
   }
 
   void start(const Settings& settings) {
-    set_room_policy({.patience = std::chrono::milliseconds(settings.room_patience_ms),
+    room_patience_ = std::chrono::milliseconds(settings.room_patience_ms);
+    set_room_policy({.patience = room_patience_,
                      .report = std::bind_front(&TracerProcess::report_room, this),
                      .is_ending = std::bind_front(&TracerProcess::is_ending, this)});
     try {
@@ -115,6 +121,10 @@ class TracerProcess {
 
   bool is_ending() {
     receive();
+    return is_ending_;
+  }
+
+  [[nodiscard]] bool is_asked_to_end() const {
     return channel_.closed() || std::ranges::any_of(main_.requests, [](const Request& request) {
              return std::holds_alternative<Leave>(request) ||
                     std::holds_alternative<Finish>(request);
@@ -137,6 +147,18 @@ class TracerProcess {
 
   void end_idle_bursts() {
     refuse_on_error([this] { files_->contents().end_idle_bursts(Clock::now()); });
+  }
+
+  void watch_for_edits() {
+    if (!files_ || edit_watch_ || files_->contents().edits_descriptor() < 0) return;
+    edit_watch_.emplace(loop_, files_->contents().edits_descriptor(), EPOLLIN,
+                        [this](std::uint32_t) {
+                          refuse_on_error([this] { files_->contents().save_edits_of_mapped(); });
+                        });
+  }
+
+  void let_go_of_removed() {
+    refuse_on_error([this] { files_->contents().let_go_of_removed(); });
   }
 
   void collect_covered_writes() {
@@ -199,13 +221,19 @@ class TracerProcess {
   static void run_rest(NodeFiles::Work& work) {
     try {
       work.rest();
+      if (work.amend) work.amend(work.answer);
     } catch (const Error& error) {
       work.answer.error = error.what();
     }
   }
 
-  // Runs on the worker.
+  // Runs on the worker. A `Forget` that fails is made up for by the next, so it waits for no room.
   void complete(Lane& lane, NodeFiles::Work& work) {
+    const auto report = [this](const OutOfRoom& news) {
+      loop_.post([this, news] { report_room(news); });
+    };
+    if (&lane == &main_)
+      set_room_policy({room_patience_, report, [this] { return is_ending_.load(); }});
     run_rest(work);
     loop_.post([this, &lane, answer = work.answer] {
       lane.worker.join();
@@ -231,14 +259,18 @@ class TracerProcess {
                           [this](std::uint32_t) { on_child_signal(); }};
   IoWatcher enlisting_watch_;  // Set once the settings have come.
   Timer burst_timer_{loop_, [this] { end_idle_bursts(); }};
+  Timer removal_timer_{loop_, [this] { let_go_of_removed(); }};
   Timer grant_timer_{loop_, [this] { collect_covered_writes(); }};
   Timer contention_timer_{loop_, [this] { files_->tracer().turns().retry_waiting(); }};
   Timer swap_timer_{loop_, [this] { files_->tracer().retry_swaps(); }};
   Timer room_timer_{loop_, [this] { files_->tracer().room_waits().retry(); }};
   bool has_settings_ = false;
+  Duration room_patience_{};
+  std::atomic<bool> is_ending_ = false;
   Duration contention_delay_{};
   std::minstd_rand dice_{std::random_device()()};
   std::optional<NodeFiles> files_;  // Stays empty if there can be no journal, which ends the job.
+  std::optional<IoWatcher> edit_watch_;
   Lane main_;
   // Apart, since they visit every journal. A disk that has stalled must not hold up the checkpoints
   // of a job that writes nothing there.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/room.hpp"
 #include "snapshot/tracer/stops.hpp"
 
 namespace tocsin::snapshot::files {
@@ -21,8 +22,9 @@ bool can_share_turn(const change::Change& change) {
   return is_any_of<Open, Create, Remove, Rename>(change);
 }
 
-void finish_without_running(pid_t thread, long result) {
-  if (const auto registers = registers_of(thread)) skip_call(thread, *registers, result);
+void finish_without_running(pid_t thread, long result, bool stops_again = false) {
+  if (const auto registers = registers_of(thread))
+    skip_call(thread, *registers, result, stops_again);
 }
 
 }  // namespace
@@ -32,6 +34,9 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
   fail_or_hold_on_error(thread, [&] {
     std::optional<Change> change = decode(tracee);
     if (!change) return run_unrecorded(thread, false);
+    if (const auto* write = std::get_if<Write>(&*change);
+        write != nullptr && reserves(tracee, *write))
+      return resume_until_return(thread);
     if (is_any_of<Write, SyncFile, Unprotect>(*change))
       return run_without_lock(thread, std::move(*change));
     // The recorder looks afresh at the file of any other open.
@@ -42,9 +47,7 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
     if (seems_to_reopen(thread, *change)) return reopen(thread, std::get<Open>(*change));
     if (running_count_ > 0) return wait(thread);
 
-    if (const auto* create = std::get_if<Create>(&*change);
-        create != nullptr && create->folder_mode)
-      handlers_.on_folder_wanted(create->path, thread);
+    if (handlers_.stands_in_for(*change, thread)) return finish_without_running(thread, 0);
     NameLocks::Claim claim = guess_claim(*change);
     if (claim.journal != nullptr)
       return gather({thread, tracee, decode, std::move(claim), !can_share_turn(*change)});
@@ -54,13 +57,25 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
   });
 }
 
+// Every use of an inherited offset stops.
+bool Turns::reserves(const Tracee& tracee, const change::Write& write) const {
+  const pid_t thread = tracee.thread();
+  if (!write.uses_own_offset || write.size == 0 || host_.reserved.leads(thread) ||
+      !recorder_.contents().has_unsaved_bytes(write.file))
+    return false;
+  const int flags = tracee.position_of(tracee.integer(0)).flags;
+  return (flags & O_APPEND) == 0 && (flags & O_ACCMODE) != O_RDONLY &&
+         !host_.offsets.is_inherited(thread, tracee.integer(0)) &&
+         host_.reserved.begin(thread, write.size);
+}
+
 void Turns::fail_or_hold_on_error(pid_t thread, const std::function<void()>& action) {
   try {
     action();
   } catch (const LookupError& error) {
     host_.room_waits.forget(thread);
     host_.swaps.forget(thread);
-    finish_without_running(thread, -error.number());
+    finish_without_running(thread, -error.number(), host_.reserved.leads(thread));
   } catch (const JournalUnknown&) {
     awaiting_journal_.push_back(thread);
   }
@@ -140,8 +155,20 @@ void Turns::reopen(pid_t thread, change::Open open) {
   open.flags &= ~O_CREAT;
   std::ignore = recorder_.before(open);  // It only checks the fence.
   handlers_.after_recording(open, thread);
-  reopenings_.drop_flag(thread);
+  reopenings_.drop_flags(thread);
   resume_until_return(thread);
+}
+
+void Turns::perform(pid_t thread, const change::Change& change, const std::function<int()>& call) {
+  handlers_.before_recording(change, thread);
+  const Recorder::Call recorded = recorder_.before(change);
+  handlers_.after_recording(change, thread);
+  recorder_.commit(std::array{&recorded});
+  const std::string disk = recorded.journal != nullptr ? recorded.journal->folder() : "";
+  with_room(disk, [&] { checked(call(), "make a moved rank's change on this host's disk"); });
+  recorder_.after(recorded, 0);
+  recorder_.end_turn();
+  if (recorded.journal != nullptr) recorded.journal->sync_outcomes();
 }
 
 void Turns::start() {
@@ -201,10 +228,12 @@ std::optional<Turns::Recorded> Turns::record_gathered(const Gathered& call) {
     waiting_.push_front(call.thread);
     return std::nullopt;
   }
+  const bool runs_as_it_is = left || reopenings_.has_failed(call.thread);
   Recorded recorded = record(call.thread, *change);
+  if (!runs_as_it_is)
+    recorded.fenced = FencedCall::plan(*change, recorded.call, call.tracee, recorder_);
   recorded.is_in_turn = true;
   recorded.stand_in = left;
-  if (left) host_.room_waits.forget(call.thread);
   return recorded;
 }
 
@@ -221,13 +250,17 @@ Turns::Recorded Turns::record(pid_t thread, change::Change change) {
 }
 
 void Turns::run_unrecorded(pid_t thread, bool may_need_room) const {
-  may_need_room || host_.swaps.is_in_call(thread) ? resume_until_return(thread) : resume(thread);
+  may_need_room || host_.swaps.is_in_call(thread) || host_.reserved.leads(thread)
+      ? resume_until_return(thread)
+      : resume(thread);
 }
 
 void Turns::run_without_lock(pid_t thread, change::Change change) {
   Recorded recorded = record(thread, std::move(change));
   if (recorded.call.is_empty()) return run_unrecorded(thread, recorded.may_need_room);
-  run({{thread, std::move(recorded)}});
+  std::map<pid_t, Recorded> calls;
+  calls.emplace(thread, std::move(recorded));
+  run(std::move(calls));
 }
 
 bool Turns::run(std::map<pid_t, Recorded> calls) {
@@ -239,22 +272,40 @@ bool Turns::run(std::map<pid_t, Recorded> calls) {
   }
   if (!attempt_for_all(threads, [&] { recorder_.commit(records); })) return false;
 
-  std::map<pid_t, LeftFolderCall> stand_ins;
   for (const auto& [thread, each] : calls) {
     if (each.is_in_turn) ++running_count_;
     if (each.call.journal != nullptr) journals_of_turn_.insert(each.call.journal);
-    if (each.stand_in) {
-      stand_ins.emplace(thread, *each.stand_in);
-    } else {
-      resume_until_return(thread);
-    }
   }
   under_way_.merge(calls);
-  for (const auto& each : stand_ins) {
-    const pid_t thread = each.first;
-    if (host_.attempt(thread, [&] { stand_in_for(each.second, thread); }) && on_returned(thread, 0))
-      finish_without_running(thread, 0);
+  for (const pid_t thread : threads) run_committed(thread);
+  return true;
+}
+
+void Turns::run_committed(pid_t thread) {
+  Recorded& call = under_way_.at(thread);
+  const auto do_own_part = [&] {
+    if (call.stand_in) stand_in_for(*call.stand_in, thread);
+    if (call.fenced && !call.fenced->start()) call.fenced.reset();
+  };
+  if (!host_.attempt(thread, do_own_part)) return;
+  if (call.stand_in || (call.fenced && !call.fenced->opens())) {
+    host_.room_waits.forget(thread);
+    if (on_returned(thread, 0)) finish_without_running(thread, 0);
+    return;
   }
+  if (call.fenced) reopenings_.drop_flags(thread);
+  resume_until_return(thread);
+}
+
+bool Turns::on_reopened(pid_t thread) {
+  const std::optional<long> result = reopenings_.on_returned(thread);
+  if (!result) return false;
+  if (const auto call = under_way_.find(thread); call != under_way_.end()) {
+    host_.room_waits.forget(thread);
+    const auto finish = [&] { call->second.fenced.value().after_open(result >= 0); };
+    if (!host_.attempt(thread, finish) || !on_returned(thread, result)) return true;
+  }
+  resume(thread);
   return true;
 }
 

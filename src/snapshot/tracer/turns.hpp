@@ -20,9 +20,11 @@
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/tracer/calls.hpp"
 #include "snapshot/tracer/descriptor_swaps.hpp"
+#include "snapshot/tracer/fenced_calls.hpp"
 #include "snapshot/tracer/inherited_offsets.hpp"
 #include "snapshot/tracer/left_folder_calls.hpp"
 #include "snapshot/tracer/reopenings.hpp"
+#include "snapshot/tracer/reserved_writes.hpp"
 #include "snapshot/tracer/room_waits.hpp"
 
 namespace tocsin::snapshot::files {
@@ -35,8 +37,9 @@ class Turns {
     std::function<void(const change::Change&, pid_t thread)> before_recording;
     std::function<std::optional<FileId>(const change::Change&, pid_t thread)> after_recording;
     std::function<void(FileId)> on_removed;
-    // For each `mkdir`, even one that is to fail.
-    std::function<void(const std::string& path, pid_t thread)> on_folder_wanted;
+    // For each change of a name, even one that is to fail. True if it has succeeded without
+    // running.
+    std::function<bool(const change::Change&, pid_t thread)> stands_in_for;
   };
 
   // What this class needs of the tracer.
@@ -44,6 +47,7 @@ class Turns {
     RoomWaits& room_waits;
     InheritedOffsets& offsets;
     DescriptorSwaps& swaps;
+    ReservedWrites& reserved;
     // Handles the trap of a thread that has waited, from its start.
     std::function<void(pid_t thread)> retry;
     // Runs the action. If that throws Error, it refuses the thread and returns false.
@@ -60,7 +64,10 @@ class Turns {
   void on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder decode);
   // Starts the turn that has gathered. Call it once the stops that are at hand have been handled.
   void start();
-  // For any call. There is no result if the thread has died. False if the thread is refused.
+  // For any call that has returned. True if it is an open whose flags were dropped, and needs no
+  // more.
+  [[nodiscard]] bool on_reopened(pid_t thread);
+  // For any other. There is no result if the thread has died. False if the thread is refused.
   bool on_returned(pid_t thread, std::optional<long> result);
   void on_gone(pid_t thread);
 
@@ -68,10 +75,12 @@ class Turns {
   [[nodiscard]] bool is_contending() const { return is_contending_; }
   // Looks again at the calls that wait, as when a journal has become usable, and starts them.
   void retry_waiting();
+  // For Handlers::stands_in_for, which runs between turns. Records a change on this host's own disk
+  // as that of `thread`, and makes it by `call`. Throws Error if that fails.
+  void perform(pid_t thread, const change::Change& change, const std::function<int()>& call);
 
   [[nodiscard]] bool is_under_way(pid_t thread) const { return under_way_.contains(thread); }
   [[nodiscard]] bool is_idle() const { return under_way_.empty(); }
-  [[nodiscard]] Reopenings& reopenings() { return reopenings_; }
 
  private:
   struct Gathered {
@@ -88,9 +97,11 @@ class Turns {
     bool may_need_room = false;
     std::optional<FileId> removes;
     std::optional<LeftFolderCall> stand_in;
+    std::optional<FencedCall> fenced;
   };
 
   void fail_or_hold_on_error(pid_t thread, const std::function<void()>& action);
+  [[nodiscard]] bool reserves(const Tracee& tracee, const change::Write& write) const;
   void gather(Gathered call);
   [[nodiscard]] NameLocks::Claim claim_of(const change::Change& change);
   [[nodiscard]] NameLocks::Claim guess_claim(const change::Change& change);
@@ -108,6 +119,7 @@ class Turns {
   bool attempt_for_all(std::span<const pid_t> threads, const std::function<void()>& action) const;
   // False if their commit has failed, and none has started.
   bool run(std::map<pid_t, Recorded> calls);
+  void run_committed(pid_t thread);
   // `thread` is the one that is refused if this fails.
   bool end_turn(pid_t thread);
 

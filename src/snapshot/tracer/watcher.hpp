@@ -30,6 +30,7 @@ class Watcher {
     std::function<void(const HomeFailed&)> on_home_failed = [](const HomeFailed&) {};
     std::function<void(const OutOfRoom&)> on_out_of_room = [](const OutOfRoom&) {};
     std::function<void(const Kept&)> on_kept = [](const Kept&) {};
+    std::function<void(const Reread&)> on_reread = [](const Reread&) {};
   };
 
   // Starts the tracer. Throws Error.

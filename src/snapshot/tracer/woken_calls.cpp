@@ -38,7 +38,9 @@ unsigned long long* timeout_argument(user_regs_struct& registers) {
 std::uint64_t shorten(pid_t thread, const user_regs_struct& registers, std::uint64_t timeout,
                       Duration waited) {
   if (registers.orig_rax == SYS_epoll_wait || registers.orig_rax == SYS_epoll_pwait)
-    return std::max<long>(static_cast<int>(timeout) - waited / 1ms, 0);
+    return static_cast<int>(timeout) < 0
+               ? timeout
+               : std::max<long>(static_cast<int>(timeout) - waited / 1ms, 0);
   const std::optional<timespec> whole = family::read_remote<timespec>(thread, timeout);
   if (!whole || whole->tv_sec > INT_MAX) return timeout;
   const Duration left = std::max(whole->tv_sec * 1s + whole->tv_nsec * 1ns - waited, 0ns);
@@ -146,6 +148,7 @@ Duration TimedWaits::on_signal(pid_t thread, bool is_ignored) {
 // A write of up to PIPE_BUF bytes to a pipe is done whole or not at all.
 bool CutTransfers::is_exposed(pid_t thread, const user_regs_struct& call) {
   if (call.orig_rax == SYS_sendto || call.orig_rax == SYS_sendmsg) return true;
+  if (call.orig_rax == SYS_recvfrom || call.orig_rax == SYS_recvmsg) return true;
   const bool may_be_long =
       call.orig_rax == SYS_writev || (call.orig_rax == SYS_write && call.rdx > PIPE_BUF);
   return may_be_long && is_stream(thread, static_cast<int>(call.rdi));

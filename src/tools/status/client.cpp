@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <future>
 #include <map>
+#include <thread>
 
 #include "agent/job/wording.hpp"
 #include "agent/status/discovery.hpp"
@@ -18,6 +19,9 @@ using agent::status::DiscoveryInfo;
 using agent::status::fetch_discovery_info;
 
 constexpr Duration first_discovery_timeout = 50ms;
+constexpr Duration exit_poll_timeout = 2s;
+constexpr Duration exit_poll_interval = 20ms;
+constexpr int hang_up_rounds_max = 5;
 
 std::string explain(Reachability reachability) {
   switch (reachability) {
@@ -119,6 +123,28 @@ std::vector<agent::SocketAddress> StatusClient::addresses_of(
 
 bool StatusClient::listens_on(std::uint16_t port) const {
   return std::ranges::count(addresses_, port, &agent::SocketAddress::port) > 0;
+}
+
+// An agent that is tidying up answers no more, but its kernel still takes the connection.
+void StatusClient::await_exit(Duration limit) const {
+  const Instant deadline = Clock::now() + limit;
+  std::vector<agent::SocketAddress> left = addresses_of(nodes_not_evicted());
+  // An agent hangs up as it exits. If that goes on, the port has a new owner.
+  for (int hang_ups = 0;
+       !left.empty() && hang_ups < hang_up_rounds_max && Clock::now() < deadline;) {
+    const std::vector<Response> responses = poll_nodes(left, key_, {}, exit_poll_timeout);
+    std::vector<agent::SocketAddress> open;
+    bool is_any_ours = false;
+    for (std::size_t index = 0; index < left.size(); ++index) {
+      const auto& [reachability, reply] = responses[index];
+      if (reachability > Reachability::refused) open.push_back(left[index]);
+      is_any_ours |= reply ? reply->snapshot.job == first_->snapshot.job
+                           : reachability == Reachability::frozen;
+    }
+    left = std::move(open);
+    if (!is_any_ours) ++hang_ups;
+    if (!left.empty()) std::this_thread::sleep_for(exit_poll_interval);
+  }
 }
 
 JobPoll StatusClient::poll(const Query& query) const {

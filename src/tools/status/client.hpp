@@ -26,6 +26,10 @@ class StatusClient {
   // Call this before each poll after the first. Returns the best reachability of any node.
   [[nodiscard]] Reachability renew() { return ask_for_job_info(addresses_of(nodes_not_evicted())); }
 
+  // For a job that has ended: waits until no agent of it holds its port, but no longer than
+  // `limit`.
+  void await_exit(Duration limit) const;
+
   // Sends a command to the node that answered last. Empty if it does not answer again.
   [[nodiscard]] std::optional<agent::status::CommandResult> order(
       const agent::status::Command& command) const;

@@ -65,7 +65,7 @@ void show(const StatusOptions& options, const JobPoll& poll) {
     fmt::print("{}", ::isatty(STDOUT_FILENO) != 0 ? clear_screen : "\n");
   }
   fmt::print("{}", text);
-  std::fflush(stdout);
+  if (std::fflush(stdout) != 0) throw_system_error("write to standard output");
 }
 
 }  // namespace

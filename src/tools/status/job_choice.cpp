@@ -1,5 +1,6 @@
 #include "tools/status/job_choice.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
 #include <unistd.h>
@@ -11,7 +12,10 @@
 #include <sstream>
 
 #include "agent/limits.hpp"
+#include "agent/network/abstract_socket.hpp"
 #include "agent/status/authenticator.hpp"
+#include "agent/status/discovery.hpp"
+#include "base/build_id.hpp"
 #include "launch/addresses.hpp"
 #include "launch/files.hpp"
 #include "launch/hosts.hpp"
@@ -39,6 +43,31 @@ std::vector<launch::Flag> with_flags_for(JobChoice& choice, std::vector<launch::
 
 namespace {
 
+// Returns only if `program` cannot be run.
+void execute(const std::string& program, std::vector<std::string> command) {
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  ::execvp(program.c_str(), arguments.data());
+}
+
+std::string build_of_program(const std::string& path) {
+  return build_id_of_file(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get());
+}
+
+// A job may run under another build, as after a hand-over or an upgrade, and speak only that one's
+// protocol. If it is the only one that fits, this gives the command to the job's own program.
+void repeat_in_build_of_job(const std::string& id, const std::string& name, launch::Words words) {
+  const auto jobs = agent::status::find_discovery_sockets(id);
+  if (jobs.size() != 1) return;
+  std::vector<std::string> command{"tocsin", name};
+  command.insert(command.end(), words.begin(), words.end());
+  for (const std::string& socket : jobs.begin()->second) {
+    const std::string program =
+        fmt::format("/proc/{}/exe", agent::find_own_listener(socket).value_or(0));
+    if (build_of_program(program) != build_of_program("/proc/self/exe")) execute(program, command);
+  }
+}
+
 // The key of a job that Slurm has started is in no file, so only its own nodes can ask it. This
 // repeats the command on the allocation's first node. It returns only if there is no srun.
 void repeat_in_allocation(const std::string& slurm_job, const std::string& name,
@@ -50,9 +79,7 @@ void repeat_in_allocation(const std::string& slurm_job, const std::string& name,
       name};
   command.insert(command.end(), words.begin(), words.end());
   command.insert(command.end(), {"--job", slurm_job});
-  std::vector<char*> arguments(command.size() + 1);
-  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
-  ::execvp(arguments[0], arguments.data());
+  execute("srun", command);
 }
 
 bool is_number(const std::string& id) {
@@ -140,15 +167,15 @@ StatusClient reach(const JobChoice& choice, const std::string& slurm_job) {
 
 }  // namespace
 
-StatusClient find_job(const JobChoice& choice) { return reach(choice, find_slurm_job(choice.job)); }
-
 StatusClient find_job(const JobChoice& choice, const std::string& command, launch::Words words) {
   const std::string slurm_job = find_slurm_job(choice.job);
   try {
     return reach(choice, slurm_job);
   } catch (const NoJobHere&) {
     const std::string& id = slurm_job.empty() ? choice.job : slurm_job;
-    if (is_number(id) && std::getenv("SLURM_STEP_ID") == nullptr)
+    repeat_in_build_of_job(id, command, words);
+    // Only the launcher's machine can start another host.
+    if (command != "join" && is_number(id) && std::getenv("SLURM_STEP_ID") == nullptr)
       repeat_in_allocation(id, command, words);
     throw;
   }

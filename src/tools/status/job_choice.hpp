@@ -21,10 +21,8 @@ struct JobChoice {
 // Returns `flags`, followed by those that fill in `choice`.
 [[nodiscard]] std::vector<launch::Flag> with_flags_for(JobChoice& choice,
                                                        std::vector<launch::Flag> flags);
-// Throws Error.
-[[nodiscard]] StatusClient find_job(const JobChoice& choice);
-// The same. Given Slurm's id of a job that runs elsewhere, it executes `tocsin COMMAND WORDS`
-// there.
+// Throws Error. For a job of another build, or Slurm's id of one that runs elsewhere, it executes
+// `tocsin COMMAND WORDS` there.
 [[nodiscard]] StatusClient find_job(const JobChoice& choice, const std::string& command,
                                     launch::Words words);
 

@@ -38,12 +38,11 @@ void AddressTable::remove_idle() {
   std::erase_if(to_remove_, [this](Address peer) {
     Entry& entry = entries_.at(peer);
     if (entry.operations > 0) return false;
-    // A peer whose first connection never came up stays in the provider's table. Removing such a
-    // peer is the suspected cause of crashes in libfabric 1.17 (docs/suspected-bugs.md).
-    if (entry.contact != Contact::tried) {
+    // A refused operation may have begun a connection that never came up. libfabric 1.17 crashes
+    // if it is told to close that, so such a peer stays in the provider's table.
+    if (!entry.was_refused) {
       if (entry.index != FI_ADDR_NOTAVAIL) fi_av_remove(vector_.get(), &entry.index, 1, 0);
       entry.index = FI_ADDR_NOTAVAIL;
-      entry.contact = Contact::none;
     }
     if (entry.links == 0) {
       by_name_.erase(entry.name);

@@ -3,7 +3,6 @@
 #include <rdma/fi_domain.h>
 #include <rdma/fi_errno.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -41,7 +40,7 @@ class AddressTable {
     if (!insert(entry)) return -FI_EADDRNOTAVAIL;
     const ssize_t result = operation(entry.index);
     if (result == 0) ++entry.operations;
-    entry.contact = std::max(entry.contact, result == 0 ? Contact::accepted : Contact::tried);
+    entry.was_refused = result != 0;
     return result;
   }
   void on_completed(Address peer) { --entries_.at(peer).operations; }
@@ -51,15 +50,12 @@ class AddressTable {
   void remove_idle();
 
  private:
-  // How far any operation has got since the address was inserted.
-  enum class Contact : std::uint8_t { none, tried, accepted };
-
   struct Entry {
     Bytes name;
     fi_addr_t index = FI_ADDR_NOTAVAIL;
     int links = 0;  // Two if a new process has the name of a dead one whose link is still open.
     int operations = 0;
-    Contact contact = Contact::none;
+    bool was_refused = false;  // The last operation.
   };
 
   // Returns whether the entry is in the provider's table now.

@@ -58,11 +58,21 @@ void ExposedBuffers::on_regions_closed(std::optional<std::uint64_t> key) {
   for (std::list<Buffer>* stage : {&summed_, &unsummed_}) {
     stage->remove_if([&](const Buffer& buffer) {
       if (key && buffer.region->key != key) return false;
-      fabric_.count_withdrawals(1);
-      notices_.push_back({PacketKind::withdrawal, {.number = buffer.number}});
+      announce_withdrawal(buffer.number);
       return true;
     });
   }
+}
+
+void ExposedBuffers::announce_withdrawal(std::uint32_t number) {
+  fabric_.count_withdrawals(1);
+  notices_.push_back({PacketKind::withdrawal, {.number = number}});
+}
+
+void ExposedBuffers::answer(std::uint32_t number) {
+  if (std::ranges::find(summed_, number, &Buffer::number) == summed_.end())
+    return announce_withdrawal(number);
+  notices_.push_back({PacketKind::checksum, {.number = number}});
 }
 
 bool ExposedBuffers::advance_checksums(std::size_t size) {

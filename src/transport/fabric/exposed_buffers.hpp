@@ -36,6 +36,11 @@ class ExposedBuffers {
   // Forgets the buffers whose region had this key and is now closed, or by default all of them.
   void on_regions_closed(std::optional<std::uint64_t> key = std::nullopt);
 
+  // The peer asks whether its reads of the buffer, which have ended, were all in time.
+  void answer(std::uint32_t number);
+  // Asks that of the peer.
+  void ask(std::uint32_t number) { notices_.push_back({PacketKind::question, {.number = number}}); }
+
   // Sums up to `size` more offered bytes, while the peer reads them. Returns whether there were
   // any.
   bool advance_checksums(std::size_t size);
@@ -52,6 +57,8 @@ class ExposedBuffers {
     ByteView unsummed;
     RunningChecksum checksum;
   };
+
+  void announce_withdrawal(std::uint32_t number);
 
   Fabric& fabric_;
   // A buffer goes through these in turn.

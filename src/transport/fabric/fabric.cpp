@@ -90,7 +90,6 @@ std::shared_ptr<MemoryRegion> Fabric::region_for(ByteView bytes, Rdma::Role role
   return region;
 }
 
-// Other sends, to any peer, may be using the same region.
 void Fabric::withdraw(MemoryRegion& source) {
   const std::uint64_t key = source.key;
   if (!datagrams_->rdma()->withdraw(source)) return shut_down();

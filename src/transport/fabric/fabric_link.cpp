@@ -37,7 +37,7 @@ FabricLink::FabricLink(Inbox& inbox, Fabric& fabric, const MakeSocket& make_sock
       socket_(make_socket(*this, time_lost_)),
       token_(fabric.register_link(*this)),
       exposed_(fabric),
-      gets_(inbox, fabric, token_.link, handlers_.report_corruption),
+      gets_(inbox, fabric, exposed_, token_.link, handlers_.report_corruption),
       reassembly_(inbox, gets_) {}
 
 FabricLink::~FabricLink() {

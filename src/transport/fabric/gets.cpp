@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "transport/fabric/exposed_buffers.hpp"
 #include "transport/fabric/fabric.hpp"
 
 namespace tocsin::transport {
@@ -30,8 +31,13 @@ bool Gets::on_notice(const FabricPacket& packet) {
   std::memcpy(&notice, packet.payload.data(), sizeof notice);
   if (packet.head.kind == PacketKind::offer) {
     Offer& offer = offers_[notice.number] = {notice.source, notice.size};
-    if (notice.size <= summed_in_offer_max) offer.checksum = notice.checksum;
+    if (fabric_.has_checksums() && notice.size <= summed_in_offer_max)
+      offer.checksum = notice.checksum;
     return inbox_.on_frame(packet.head.header, {});
+  }
+  if (packet.head.kind == PacketKind::question) {
+    exposed_.answer(static_cast<std::uint32_t>(notice.number));
+    return true;
   }
   const auto get = find(notice.number);
   const auto offer = offers_.find(notice.number);
@@ -121,7 +127,8 @@ std::optional<bool> Gets::outcome_of(Get& get) {
     if (fabric_.has_checksums()) get.checksum.add(get.chunk(get.chunks_summed));
   }
   if (!get.chunk(get.chunks_summed).empty()) return std::nullopt;
-  if (fabric_.has_checksums() && !get.offer.checksum) return std::nullopt;
+  if (!fabric_.has_checksums() && !std::exchange(get.has_asked, true)) exposed_.ask(get.number);
+  if (!get.offer.checksum) return std::nullopt;
   if (fabric_.has_checksums() && get.offer.checksum != get.checksum.value()) {
     report_corruption_();
     back_off();

@@ -14,6 +14,7 @@
 
 namespace tocsin::transport {
 
+class ExposedBuffers;
 class Fabric;
 
 // The receiver's half of a link's gets by RDMA. packet.hpp has the protocol.
@@ -22,13 +23,15 @@ class Fabric;
 // receive has little to wait for. It ends only when none of its reads is in flight.
 class Gets {
  public:
-  Gets(Inbox& inbox, Fabric& fabric, std::uint64_t link, std::function<void()> report_corruption)
+  Gets(Inbox& inbox, Fabric& fabric, ExposedBuffers& exposed, std::uint64_t link,
+       std::function<void()> report_corruption)
       : inbox_(inbox),
         fabric_(fabric),
+        exposed_(exposed),
         link_(link),
         report_corruption_(std::move(report_corruption)) {}
 
-  // Handles an offer, a checksum or a withdrawal. Returns false if it is malformed.
+  // Handles a packet with a BufferNotice. Returns false if it is malformed.
   [[nodiscard]] bool on_notice(const FabricPacket& packet);
   // These two are as `start_get` and `cancel_get` in Link.
   [[nodiscard]] bool start(std::uint32_t number, std::span<std::byte> to);
@@ -67,6 +70,7 @@ class Gets {
     std::set<std::uint32_t> arrived;  // The chunks that are yet to be summed.
     int in_flight = 0;
     bool has_failed = false;
+    bool has_asked = false;
     RunningChecksum checksum;
 
     // It is empty past the end.
@@ -81,6 +85,7 @@ class Gets {
 
   Inbox& inbox_;
   Fabric& fabric_;
+  ExposedBuffers& exposed_;  // It sends the notices of this end.
   std::uint64_t link_;
   std::function<void()> report_corruption_;
   std::map<std::uint64_t, Offer> offers_;  // By number. No receive has matched these yet.

@@ -10,6 +10,8 @@
 #include <optional>
 
 #include "base/error.hpp"
+#include "base/protect_variable.hpp"
+#include "transport/fabric/close_on_exec.hpp"
 #include "transport/fabric/unloading.hpp"
 
 namespace tocsin::transport {
@@ -69,6 +71,8 @@ LoadedLibrary load() {
   find(handle, library.free_info, "fi_freeinfo", "FABRIC_1.3");
   find(handle, library.open_fabric, "fi_fabric", "FABRIC_1.1");
   find(handle, library.error_text, "fi_strerror", "FABRIC_1.0");
+  if (!library.was_loaded_by_program && std::getenv(protect_variable) != nullptr)
+    make_descriptors_close_on_exec(reinterpret_cast<const void*>(library.get_info));
   return {handle, library};
 }
 

@@ -27,9 +27,12 @@ struct AddressRange {
 
 struct OwnMapping {
   AddressRange range;
-  std::string path;  // Empty for private anonymous memory, such as the heap and the stack.
+  std::string path;                // Empty for anonymous memory.
+  bool is_private_memory = false;  // Neither shared nor of a file, like the heap and the stack.
 };
 
+// `line` is like "7f3a1000-7f3a2000 -w-s 00000000 00:05 412   /dev/infiniband/uverbs0".
+[[nodiscard]] OwnMapping parse_mapping(const std::string& line);
 // The lines of /proc/self/maps that overlap `wanted`, in order.
 [[nodiscard]] std::vector<OwnMapping> own_mappings(AddressRange wanted = {0, UINTPTR_MAX});
 

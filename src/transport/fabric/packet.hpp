@@ -13,7 +13,9 @@
 // A sender that closes the buffer's region early follows the offer with a withdrawal. The provider
 // may give the same key to its next region, and a read for the old offer would then fetch that
 // one's bytes. So the sender exposes nothing, to anybody, until the withdrawal has been
-// acknowledged.
+// acknowledged. But the provider may also make regions of its own readable. So where no checksum
+// would show that, a receiver that has read all asks whether the offer still stands, and the sender
+// answers with a checksum of zero, or with a withdrawal.
 #pragma once
 
 #include <cstddef>
@@ -54,6 +56,7 @@ enum class PacketKind : std::uint64_t {
   // The payload of these is a BufferNotice.
   offer,  // It is also a copied frame with no payload.
   checksum,
+  question,
   withdrawal,
 };
 

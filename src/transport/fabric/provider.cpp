@@ -122,11 +122,24 @@ bool withholds_pages_from_children(const fi_info& provider) {
   return is_safe_for_forks && ::strverscmp(kernel.release, "5.13") < 0;
 }
 
+// If the program had loaded libfabric already, that may have read its settings before we made them.
+bool may_cache_keys(const fi_info& provider) {
+  if (is_one_of(provider, {"cxi"}) && !is_set_to("FI_CXI_PROV_KEY_CACHE", "0")) return true;
+  return is_one_of(provider, {"cxi", "efa", "verbs"}) &&
+         (!is_set_to("FI_MR_CACHE_MONITOR", "disabled") || fabric_library().was_loaded_by_program);
+}
+
 std::string_view obstacle_to_rdma(const fi_info& provider) {
   if ((provider.caps & read_capabilities) != read_capabilities) return "has no RDMA reads";
   // PSM3 is not listed: it has threads and a cache of registrations of its own.
   if (!is_one_of(provider, {"cxi", "efa", "net", "tcp", "verbs"}))
     return "cannot take a buffer back from a peer that is reading it";
+  if (may_cache_keys(provider)) {
+    return "may keep a buffer readable after it has been sent\n"
+           "  Unset FI_MR_CACHE_MONITOR and FI_CXI_PROV_KEY_CACHE, and do not link the program "
+           "with "
+           "libfabric.";
+  }
   if (withholds_pages_from_children(provider)) {
     return "would withhold their pages from a child process, on this kernel\n"
            "  If the program never forks, set FI_EFA_FORK_SAFE=0, and unset RDMAV_FORK_SAFE and "
@@ -137,13 +150,8 @@ std::string_view obstacle_to_rdma(const fi_info& provider) {
 
 Withdrawal withdrawal_of(const fi_info& provider) {
   // EFA is not listed, since it serves reads in software on the cards that have none.
-  if (!is_one_of(provider, {"cxi", "verbs"})) return Withdrawal::by_closing_endpoint;
-  // If the program had loaded libfabric already, that may have read its settings before we made
-  // them.
-  const bool has_no_cache = is_set_to("FI_MR_CACHE_MONITOR", "disabled") &&
-                            is_set_to("FI_CXI_PROV_KEY_CACHE", "0") &&
-                            !fabric_library().was_loaded_by_program;
-  return has_no_cache ? Withdrawal::by_closing_region : Withdrawal::by_closing_endpoint;
+  return is_one_of(provider, {"cxi", "verbs"}) ? Withdrawal::by_closing_region
+                                               : Withdrawal::by_closing_endpoint;
 }
 
 std::vector<std::string> split_at_commas(const std::string& list) {

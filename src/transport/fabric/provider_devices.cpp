@@ -68,7 +68,7 @@ void ProviderDevices::forget_closed() {
 std::vector<std::span<const std::byte>> ProviderDevices::mappings() const {
   std::vector<std::span<const std::byte>> found;
   if (descriptors_.empty()) return found;
-  for (const auto& [range, path] : own_mappings()) {
+  for (const auto& [range, path, is_private_memory] : own_mappings()) {
     if (is_network_device(path))
       found.emplace_back(reinterpret_cast<const std::byte*>(range.start), range.size());
   }

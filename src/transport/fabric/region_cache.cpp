@@ -16,9 +16,10 @@ constexpr std::size_t kept_max = 1024;
 std::shared_ptr<MemoryRegion> RegionCache::region_for(ByteView bytes, Rdma::Role role) {
   const AddressRange range = AddressRange::of(bytes);
   release_unmapped();
-  std::shared_ptr<Region> region = find(range, role);
+  const bool is_source = role == Rdma::Role::source;
+  std::shared_ptr<Region> region = is_source ? nullptr : find(range);
   if (!region) {
-    const std::uint64_t access = role == Rdma::Role::source ? FI_REMOTE_READ : FI_READ;
+    const std::uint64_t access = is_source ? FI_REMOTE_READ : FI_READ;
     FabricPointer<fid_mr> handle = register_memory_(bytes, access);
     while (!handle && evict_one()) handle = register_memory_(bytes, access);
     if (!handle) return nullptr;
@@ -27,21 +28,20 @@ std::shared_ptr<MemoryRegion> RegionCache::region_for(ByteView bytes, Rdma::Role
     region->key = fi_mr_key(handle.get());
     region->origin = (mr_mode_ & FI_MR_VIRT_ADDR) != 0 ? 0 : range.start;
     region->descriptor = fi_mr_desc(handle.get());
-    region->role = role;
     region->range = range;
     region->handle = std::move(handle);
-    if (may_keep(range) && make_room(range.size())) kept_[{role, range.start}] = region;
+    if (!is_source && may_keep(range) && make_room(range.size())) kept_[range.start] = region;
   }
   region->unlink();
   open_.push_back(*region);
   return region;
 }
 
-std::shared_ptr<RegionCache::Region> RegionCache::find(AddressRange range, Rdma::Role role) const {
-  const auto after = kept_.upper_bound({role, range.start});
+std::shared_ptr<RegionCache::Region> RegionCache::find(AddressRange range) const {
+  const auto after = kept_.upper_bound(range.start);
   if (after == kept_.begin()) return nullptr;
   const std::shared_ptr<Region>& region = std::prev(after)->second;
-  return region->role == role && region->range.contains(range) ? region : nullptr;
+  return region->range.contains(range) ? region : nullptr;
 }
 
 // The provider needs the rest of `ulimit -l` for its own buffers and connections. Root has no
@@ -70,7 +70,7 @@ bool RegionCache::may_keep(AddressRange range) {
 
 bool RegionCache::evict_one() {
   for (const Region& region : open_) {
-    const auto kept = kept_.find({region.role, region.range.start});
+    const auto kept = kept_.find(region.range.start);
     if (kept == kept_.end() || kept->second.use_count() > 1) continue;
     kept_.erase(kept);
     return true;
@@ -88,7 +88,6 @@ bool RegionCache::close(MemoryRegion& region) {
   FabricPointer<fid_mr>& handle = static_cast<Region&>(region).handle;
   if (fi_close(&handle->fid) != 0) return false;
   std::ignore = handle.release();
-  std::erase_if(kept_, [&](const auto& kept) { return kept.second.get() == &region; });
   return true;
 }
 

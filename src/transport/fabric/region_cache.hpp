@@ -16,9 +16,11 @@
 
 namespace tocsin::transport {
 
-// Keeps the registrations of the program's buffers, since pinning pages costs as much as copying
-// them. A region is kept only while its pages are known to be the ones mapped at its address.
+// Keeps the registrations of the program's receive buffers, since pinning pages costs as much as
+// copying them. A region is kept only while its pages are known to be the ones mapped at its
+// address.
 //
+// A source is never kept: anybody on the fabric can read it, under a key that may be guessed.
 // libfabric has a cache of its own, but a region in that one stays readable after `fi_close`.
 class RegionCache {
  public:
@@ -38,14 +40,12 @@ class RegionCache {
   [[nodiscard]] std::vector<FabricPointer<fid_mr>> take_handles();
 
  private:
-  using Key = std::pair<Rdma::Role, std::uintptr_t>;  // With the region's first address.
   struct Region : MemoryRegion, ListHook<Region> {
-    Rdma::Role role{};
     AddressRange range;
     FabricPointer<fid_mr> handle;
   };
 
-  [[nodiscard]] std::shared_ptr<Region> find(AddressRange range, Rdma::Role role) const;
+  [[nodiscard]] std::shared_ptr<Region> find(AddressRange range) const;
   // Returns false if the cache has no room for a region of this size, even after evictions.
   [[nodiscard]] bool make_room(std::size_t size);
   [[nodiscard]] bool may_keep(AddressRange range);
@@ -54,9 +54,9 @@ class RegionCache {
 
   int mr_mode_;
   Register register_memory_;
-  std::optional<std::unique_ptr<UnmapMonitor>> monitor_;  // Started when it is first needed.
-  IntrusiveList<Region> open_;                            // The least recently used comes first.
-  std::map<Key, std::shared_ptr<Region>> kept_;
+  std::optional<std::unique_ptr<UnmapMonitor>> monitor_;    // Started when it is first needed.
+  IntrusiveList<Region> open_;                              // The least recently used comes first.
+  std::map<std::uintptr_t, std::shared_ptr<Region>> kept_;  // By first address.
 };
 
 }  // namespace tocsin::transport

@@ -119,7 +119,7 @@ bool UnmapMonitor::watch(AddressRange range) {
   for (const OwnMapping& mapping : mappings) {
     uffdio_register request{.range = {mapping.range.start, mapping.range.size()},
                             .mode = write_protect_mode};
-    if (mapping.range.start > range.start || !mapping.path.empty() ||
+    if (mapping.range.start > range.start || !mapping.is_private_memory ||
         ::ioctl(shared_->events.get(), UFFDIO_REGISTER, &request) != 0) {
       return false;
     }

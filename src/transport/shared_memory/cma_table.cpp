@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/error.hpp"
+#include "base/unwatched.hpp"
 #include "board/real_pid.hpp"
 
 namespace tocsin::transport {
@@ -56,7 +57,7 @@ bool CmaTable::get_exposed(std::uint32_t number, std::size_t offset, std::span<s
         {{const_cast<std::byte*>(entry.bytes) + offset, to.size()},
          {const_cast<std::uint64_t*>(owner_.token_address), sizeof reading_}}};
     // The parts are copied in order, and the call stops at the first that fails.
-    process_vm_readv(owner_.pid, here.data(), here.size(), there.data(), there.size(), 0);
+    unwatched_process_vm_readv(owner_.pid, here, there);
   }
   const bool copied = reading_.exchange(0) == owner_.token;
   if (exposed && !copied) refused_.store(true, std::memory_order_relaxed);

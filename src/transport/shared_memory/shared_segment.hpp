@@ -17,7 +17,9 @@ class SharedSegment {
   struct SegmentHandle {
     pid_t creator = 0;
     int descriptor = -1;
-    ino_t inode = 0;  // Guards against reuse of the pid and the descriptor number.
+    // These guard against reuse of the pid and the descriptor number.
+    dev_t device = 0;
+    ino_t inode = 0;
   };
 
   // These return null on failure.

@@ -8,7 +8,7 @@ from harness import FENCED_STATUS, processes
 
 SAVED_STATUS = 85
 WEIGHTS = {"kill_ranks": 10, "kill_wrapper": 3, "pause": 1, "kill_nodes": 3, "cut_off_node": 1, "kill_three_nodes": 3,
-           "checkpoint": 1, "drain": 4, "terminate_nodes": 2, "stop": 4, "interrupt": 1, "cut_power": 4}
+           "checkpoint": 1, "drain": 4, "terminate_nodes": 2, "stop": 4, "interrupt": 1, "cut_power": 4, "join": 12}
 
 
 class Actions:
@@ -77,7 +77,7 @@ class Actions:
     def cut_off_node(self):
         if not self.job.network or not (victims := self._take_out(min(1, self._minority()))):
             return False
-        self.job.network.isolate(*victims)
+        self.job.network.isolate(self.job.host_of[victims[0]])
         self._wait_for_evictions(victims)
         self.job.wait_until_safe("saved")
         self.job.network.heal()
@@ -111,6 +111,15 @@ class Actions:
             return False
         processes.send([self.job.mpiexecs[node].pid for node in victims], signal.SIGTERM)
         self._wait_for_evictions(victims)
+        self._expect_no_work_lost(repeated)
+
+    def join(self):
+        if not self.job.network or not (absent := self.job.absent_hosts()):
+            return False
+        repeated = self.job.steps_repeated()
+        self._record(*(hosts := self.rng.sample(absent, self.rng.randint(1, len(absent)))))
+        for host in hosts:
+            self.job.join(host)
         self._expect_no_work_lost(repeated)
 
     def stop(self):

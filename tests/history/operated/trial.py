@@ -23,9 +23,6 @@ WRAPPERS = {
     "scratch": 'd=$(mktemp -d run.XXXXXX); cd $d; "$@" && mv log.* result.* .. && cd .. && rm -r $d',
     "nested": 'n=$(ls | grep -c "^log.$TOCSIN_RANK$"); bash -c \'"$@"; exit $?\' bash "$@" && echo $n >found.$TOCSIN_RANK',
 }
-# Promise 19 lets a job end so, but only for a node that may still be running.
-LOST_IN_A_CALL = "lost in the midst of changing"
-LOSSES_WITHOUT_PROOF = {"kill_nodes", "kill_three_nodes", "cut_off_node"}
 
 
 def read_files(work):
@@ -77,10 +74,7 @@ def run_operated_trial(folder, seed, bursts, shape=None, wrapper=None):
             assert (statuses := job.end_run()) == {0}, f"at the end the nodes exited with {statuses}"
             found = compare(job, ranks, command)
         except AssertionError as error:
-            if LOST_IN_A_CALL in job.stderr and actions.last in LOSSES_WITHOUT_PROOF:
-                totals["jobs that ended naming a file"] = 1
-            else:
-                found = {"the job goes on": [f"after {actions.last}: {error}"]}
+            found = {"the job goes on": [f"after {actions.last}: {error}"]}
         finally:
             job.close()
 

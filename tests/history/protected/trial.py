@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import re
 from collections import Counter
 
 from cluster import Command
@@ -16,8 +15,6 @@ from .records import read_files, read_runs, read_steps
 
 SHAPES = {"hosts": [2, 3, 4, 4, 5, 6, 8], "local": [1, 2, 3, 3, 4, 6]}
 WRAPPER = ["sh", "-c", 'exec >wrapper.$TOCSIN_RANK; echo begun; "$@" || exit 1; echo ended', "sh"]
-# Promise 19 lets a job end so, but a node that is proved to have stopped cannot wake.
-LOST_IN_A_CALL = re.compile(r"a node was lost in the midst of changing \S+, and may yet wake")
 
 
 def run_reference(folder, layout, command, steps):
@@ -75,10 +72,7 @@ def run_protected_trial(folder, seed, bursts, mix, shape):
             if (statuses := nemesis.finish()) != {0}:
                 found["true status"] = [f"the nodes exited with {statuses}"]
         except AssertionError as error:
-            if LOST_IN_A_CALL.search(cluster.job.stderr) and cluster.has_lost_without_proof:
-                totals["jobs that ended naming a file"] = 1
-            else:
-                found["the job goes on"] = [str(error)]
+            found["the job goes on"] = [str(error)]
         finally:
             cluster.job.close()
 

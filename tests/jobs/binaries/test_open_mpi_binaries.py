@@ -63,7 +63,7 @@ def test_our_own_programs_pass_with_open_mpis_header(run, tmp_path, name, ranks,
         assert (job.status, len(job.records("passed"))) == (0, ranks)
 
 
-@pytest.mark.parametrize("scenario", ["error_classes", "duplication_fails"])
+@pytest.mark.parametrize("scenario", ["error_classes", "duplication_fails", "handles_have_moved", "request_handle_is_reused"])
 def test_a_death_is_reported_in_open_mpis_terms(run, tmp_path, scenario):
     job = run(built_for_open_mpi("late_failures", tmp_path), scenario, ranks=2, nodes=2)
     assert (job.status, len(job.records("passed"))) == (0, 1)

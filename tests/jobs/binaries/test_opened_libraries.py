@@ -5,7 +5,7 @@ import subprocess
 import sysconfig
 
 import pytest
-from harness import SANITIZED
+from harness import SANITIZED, tool
 
 SYSTEM = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}"
 IN_C = """#include <mpi.h>
@@ -74,6 +74,56 @@ def test_a_library_that_opens_another_keeps_its_own_search_path(run, tmp_path):
     assert (job.status, job.stdout) == (0, "2\n2\n")
 
 
+SUMS = """#include <mpi.h>
+int size(void) {
+  int size = 1, is_running;
+  if (MPI_Initialized(&is_running), !is_running) MPI_Init(0, 0);
+  return MPI_Allreduce(MPI_IN_PLACE, &size, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD), size;
+}"""
+AFTER_GLOBAL = ["/usr/bin/python3", "-c", """import ctypes, sys
+mpi = ctypes.CDLL(sys.argv[1], ctypes.RTLD_GLOBAL)
+print(sum(ctypes.CDLL(path).size() for path in sys.argv[2:]))
+mpi.MPI_Finalize()"""]
+
+
+@pytest.mark.parametrize("flags", [[], ["--protect"]], ids=["plain", "protected"])
+@pytest.mark.parametrize("opened", ["libmpi.so", "libmpi.so.40", "libmpi_abi.so.1"])
+def test_an_extension_keeps_its_interface_whichever_is_global(run, tmp_path, opened, flags):
+    compilers = ["mpicc.openmpi", "mpicc.mpich", str(tool("mpicc_abi")), "mpicc.openmpi"]
+    extensions = [build(tmp_path / f"model{index}.so", SUMS, "-Wl,-z,now" if index else "-Wl,-z,lazy", compiler=compiler)
+                  for index, compiler in enumerate(compilers)]
+    build(tmp_path / "libsolver.so", SUMS, compiler="mpicc.openmpi")
+    indirect = build(tmp_path / "indirect.so", "", f"-L{tmp_path}", "-Wl,--no-as-needed", "-lsolver", rpath("$ORIGIN"))
+    job = run(*AFTER_GLOBAL, opened, *extensions, indirect, ranks=2, flags=flags)
+    assert (job.status, job.stdout) == (0, "10\n10\n")
+
+
+@pytest.mark.parametrize("binding", ["include 'mpif.h'", "use mpi", "use mpi_f08"])
+@pytest.mark.parametrize("opened, compiler", [("libmpi.so", "mpifort.openmpi"), ("libmpifort.so.12", "mpifort.openmpi"),
+                                              ("libmpi.so.40", "mpifort.mpich"), ("libmpi_abi.so.1", "mpifort.mpich")])
+def test_an_extension_in_fortran_keeps_its_interface(run, tmp_path, opened, compiler, binding):
+    source = IN_FORTRAN.replace("call MPI_Finalize(ierror)", "").replace("include 'mpif.h'", binding)
+    job = run(*AFTER_GLOBAL, opened, build(tmp_path / "model.so", source, compiler=compiler), ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+@pytest.mark.parametrize("opened, compiler", [("libmpi.so", "mpicc.openmpi"), ("libmpi.so.12", "mpicc.openmpi"),
+                                              ("libmpi.so.40", "mpicc.mpich"), ("libmpi.so.40", "mpicc.openmpi")])
+def test_a_lazy_extension_keeps_its_interface_when_one_becomes_global_later(run, tmp_path, opened, compiler):
+    program = build(tmp_path / "opens", OPENS.replace("RTLD_NOW);", "RTLD_LAZY);\n  dlopen(words[2], RTLD_NOW | RTLD_GLOBAL);"), "-ldl")
+    job = run(program, build(tmp_path / "model.so", IN_C, "-Wl,-z,lazy", compiler=compiler), opened, ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+def test_an_extension_that_names_no_mpi_keeps_the_global_one(run, tmp_path):
+    """Even though a library that it needs names another."""
+    build(tmp_path / "libsolver.so", IN_C.replace("int size(", "int unused("), compiler="mpicc.mpich")
+    headers = subprocess.check_output(["mpicc.openmpi", "--showme:compile"], text=True).split()
+    extension = build(tmp_path / "model.so", SUMS, *headers, f"-L{tmp_path}", "-Wl,--no-as-needed", "-lsolver", rpath("$ORIGIN"))
+    job = run(*AFTER_GLOBAL, "libmpi.so.40", extension, ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
 def test_an_extension_that_needs_no_mpi_gets_none(run, tmp_path):
     extension = build(tmp_path / "plain.so", "", rpath(SYSTEM))
     job = run("/usr/bin/python3", "-c", "import ctypes, sys; ctypes.CDLL(sys.argv[1]); print(open('/proc/self/maps').read())", extension, ranks=2)
@@ -89,18 +139,39 @@ def test_a_damaged_library_gets_the_linkers_own_error(run, tmp_path, size):
     assert (job.status, job.stdout) == (0, subprocess.check_output(command, text=True) * 2)
 
 
-def test_a_preloaded_tool_may_stand_in_for_dlsym(run, tmp_path):
+def build_tool_for_dlsym(tmp_path):
     """For it, the next definition of any name is ours."""
-    tool = build(tmp_path / "tool.so", """#define _GNU_SOURCE
+    return build(tmp_path / "tool.so", """#define _GNU_SOURCE
         #include <dlfcn.h>
         void* dlsym(void* library, const char* name) {
           void* (*real)(void*, const char*) = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.2.5");
           void* volatile found = real(library, name);
           return found;
         }""", "-ldl")
+
+
+def test_a_preloaded_tool_may_stand_in_for_dlsym(run, tmp_path):
+    tool = build_tool_for_dlsym(tmp_path)
     extension = build(tmp_path / "model.so", IN_C, rpath(SYSTEM), compiler="mpicc.mpich")
     job = run("sh", "-c", f'LD_PRELOAD={tool}:$LD_PRELOAD exec "$@"', "sh", *PYTHON, extension, ranks=2)
     assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+def test_commands_start_behind_a_tool_that_stands_in_for_dlsym(run, tmp_path):
+    """Only the old posix_spawn gives a file without a #! line to a shell."""
+    (tmp_path / "text").write_text("true\n")
+    (tmp_path / "text").chmod(0o755)
+    script = f"""if True:
+        import ctypes, errno, os
+        os.system("echo system")
+        os.waitpid(os.posix_spawnp("echo", ["echo", "spawn"], os.environ), 0)
+        try:
+            os.posix_spawn("{tmp_path}/text", ["text"], os.environ)
+        except OSError as error:
+            print(errno.errorcode[error.errno], flush=True)
+        ctypes.CDLL(None).execlp(b"env", b"env", b"echo", b"exec", None)"""
+    job = run("sh", "-c", f'LD_PRELOAD={build_tool_for_dlsym(tmp_path)}:$LD_PRELOAD exec "$@"', "sh", PYTHON[0], "-c", script, ranks=1)
+    assert (job.status, job.stdout.split()) == (0, ["system", "spawn", "ENOEXEC", "exec"])
 
 
 def test_a_preloaded_tool_may_open_a_library_amid_its_first_call(run, tmp_path):

@@ -38,7 +38,7 @@ pytestmark = pytest.mark.skipif(SANITIZED or not shutil.which("mpicc.openmpi") o
 
 
 @pytest.mark.parametrize("compiler, way", [
-    ("mpicc.mpich", "rpath"), ("mpifort.mpich", "rpath"), ("mpicc.openmpi", "rpath"),
+    ("mpicc.mpich", "rpath"), ("mpifort.mpich", "rpath"), ("mpicc.openmpi", "rpath"), ("mpifort.openmpi", "rpath"),
     ("mpifort.mpich", "module"), ("mpifort.openmpi", "module")])
 def test_it_is_linked(run, tmp_path, compiler, way):
     flags, wrapper = ([RPATH], []) if way == "rpath" else ([], MODULE_LOAD)

@@ -1,9 +1,10 @@
 """A program finds its job behind a wrapper that loads no library of ours, and clears the environment."""
 
+import signal
 import subprocess
 
 import pytest
-from harness import tool
+from harness import processes, tool
 from protecting import needs_images
 from test_other_libraries import IN_C
 
@@ -104,6 +105,34 @@ def test_so_does_a_wrapper_that_chooses_the_program_itself(job):
     assert job.wait() == 127 and "model may have run alone" in job.stderr
 
 
+def test_so_does_one_that_is_slow_to_start_a_short_program(job):
+    build_raw_wrapper(job, RAW_WRAPPER.replace("return syscall(SYS_execve, words[1], words + 1", 'sleep(8); return syscall(SYS_execve, "./model", words'))
+    model = "#include <mpi.h>\n#include <unistd.h>\nint main() { MPI_Init(0, 0); usleep(100000); return MPI_Finalize(); }"
+    subprocess.run([tool("mpicc"), "-o", job.folder / "model", "-x", "c", "-", "-x", "none"], input=model.encode(), check=True)
+    assert job.start("tools/wrapper", ranks=2).wait() == 127 and "model may have run alone" in job.stderr
+
+
+@pytest.mark.parametrize("before", [[], ["sh", "-c", '"$0"; true']], ids=["first", "after a shell"])
+def test_so_does_one_whose_program_ends_while_the_agent_is_paused(job, built, before):
+    waits = 'write(1, "waiting\\n", 8); while (access("go", F_OK)) usleep(5000);'
+    build_raw_wrapper(job, RAW_WRAPPER.replace("return syscall(SYS_execve, words[1], words + 1",
+                                               f'{waits} return syscall(SYS_execve, "{built[1]}", words'))
+    job.start(*before, "tools/wrapper", ranks=2).wait_for_output("^waiting", count=2)
+    job.wait_until(lambda: len(job.events("start")) == 2, "both ranks to be logged")
+    ranks, agent = [event["pid"] for event in job.events("start")], job.agent_pid(0)
+    processes.freeze([agent])
+    (job.folder / "go").touch()
+    job.wait_until(lambda: all(map(processes.is_gone, ranks)), "the ranks to end")
+    processes.send([agent], signal.SIGCONT)
+    assert job.wait() == 127 and f"{built[1]} may have run alone" in job.stderr
+
+
 def test_a_script_may_run_a_static_tool_and_copy_an_mpi_program(job, built):
     (job.folder / "job.sh").write_text(f"{built[0]} exec /bin/true; cp {built[1]} copy$TOCSIN_RANK\n")
     assert job.start("sh", "-e", "job.sh", ranks=2).wait() == 0
+
+
+def test_the_initial_error_handler_reaches_the_program(job, built):
+    model = "#include <mpi.h>\nint main() { MPI_Init(0, 0); return !MPI_Send(0, 0, MPI_INT, 99, 0, MPI_COMM_WORLD) || MPI_Finalize(); }"
+    subprocess.run([tool("mpicc"), "-o", job.folder / "model", "-x", "c", "-", "-x", "none"], input=model.encode(), check=True)
+    assert job.start(built[0], "exec", "./model", ranks=2, flags=["--initial-errhandler", "mpi_errors_return"]).wait() == 0

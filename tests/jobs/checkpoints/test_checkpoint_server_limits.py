@@ -3,11 +3,13 @@
 import re
 import resource
 
+import pytest
 from recovering import checkpoints, confirmed, finish, wait_for_checkpoint, wait_until_running_without
 
 ERR_SYSTEM = -6
 
 
+@pytest.mark.usefixtures("as_lone_user")
 def test_a_node_whose_checkpoint_server_is_out_of_descriptors_leaves_and_says_why(job):
     job.start(*checkpoints(policy="shrink"), ranks=6, nodes=3)
     wait_for_checkpoint(job)

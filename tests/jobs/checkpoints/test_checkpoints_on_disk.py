@@ -3,11 +3,11 @@
 import os
 import shutil
 import stat
-import subprocess
 import time
 
 import pytest
 from harness import processes
+from harness.disks import memory_disk
 from recovering import (
     checkpoints, confirmed, finish, latest_restore, wait_for_checkpoint, wait_until_running_without)
 
@@ -224,13 +224,8 @@ def test_a_fenced_node_that_wakes_during_a_later_job_spoils_nothing(new_job, res
 
 @pytest.fixture
 def small_disk(tmp_path):
-    """A file system of 4 MiB, in a mount namespace that ends with the test."""
-    script = f"mount -t tmpfs -o size=4m none {tmp_path} && echo ready && read _"
-    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as holder:
-        if not holder.stdout.readline():
-            pytest.skip("mounting a file system needs root")
-        yield type(tmp_path)(f"/proc/{holder.pid}/root{tmp_path}")
+    with memory_disk(tmp_path, "size=4m") as disk:
+        yield disk
 
 
 def test_a_full_disk_is_reported_and_the_last_good_version_stays(job, resume, small_disk, tmp_path):
@@ -238,7 +233,7 @@ def test_a_full_disk_is_reported_and_the_last_good_version_stays(job, resume, sm
     job.start(*checkpoints(folder=folder, wait=2), ranks=6, nodes=3)
     wait_for_checkpoint(job, "on_disk")
     # This leaves room for one version, and not for two.
-    job.wait_until(lambda: add_ballast(job, folder, 2_800_000), "a moment between two flushes")
+    job.wait_until(lambda: add_ballast(job, small_disk / "ballast", 2_800_000), "room for the ballast")
     earlier_failures = len(job.records("undrained"))
     job.wait_for_output("did not reach the disk: .* No space left on device")
     job.wait_for_output("^undrained", count=earlier_failures + 3)
@@ -256,14 +251,11 @@ def test_a_full_disk_is_reported_and_the_last_good_version_stays(job, resume, sm
     assert job.status == 0
 
 
-def add_ballast(job, folder, size):
-    """Only between flushes. A flush that the disk refused after it had seen room would stop the job."""
+def add_ballast(job, file, size):
+    """Leaves the flushes of three nodes their margin. One that the disk refused would stop the job."""
     job.freeze_nodes(0, 1, 2)
-    job.wait_until(lambda: all(processes.state(thread) == "T" for node in range(3)
-                               for thread in os.listdir(f"/proc/{job.agent_pid(node)}/task")), "the agents to stop")
-    flushes = list(folder.glob("version-*"))
-    is_idle = len(flushes) == 1 and (flushes[0] / "committed").exists() and shutil.disk_usage(folder).free > size + (128 << 10)
-    if is_idle:
-        (folder.parent / "ballast").write_bytes(bytes(size))
+    fits = shutil.disk_usage(file.parent).free > size + (128 << 10)
+    if fits:
+        file.write_bytes(bytes(size))
     job.thaw_nodes(0, 1, 2)
-    return is_idle
+    return fits

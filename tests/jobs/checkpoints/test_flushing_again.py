@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 import tarfile
 import time
 from pathlib import Path
@@ -87,6 +88,13 @@ def test_no_job_begins_afresh_on_disks_that_show_a_version_and_lack_it(run, resu
     assert restored_by(resume()) == {-1}
 
 
+def test_a_job_begins_afresh_once_the_user_has_emptied_a_folder_that_was_resumed_from(run, resume, tmp_path):
+    assert run(*checkpoints(folder=tmp_path / "disk%", steps=10), ranks=5, nodes=5).status == 0
+    assert restored_by(resume()) == {10}
+    subprocess.run("rm -r disk*/*", shell=True, cwd=tmp_path, check=True)
+    assert list(tmp_path.glob("disk*/.tocsin-branch.*")) and restored_by(resume()) == {-1}
+
+
 @pytest.mark.parametrize("folder, flushes_for_each_loss", [("disk%", 1), ("shared", 0)])
 def test_a_version_is_written_again_whenever_a_disk_of_it_is_lost(job, run, tmp_path, folder, flushes_for_each_loss):
     job.start(*checkpoints(folder=tmp_path / folder, last=10), ranks=5, nodes=5)
@@ -100,6 +108,79 @@ def test_a_version_is_written_again_whenever_a_disk_of_it_is_lost(job, run, tmp_
     finish(job, 5)
     assert confirmed(job, "on_disk") == [10] * (1 + 3 * flushes_for_each_loss)
     assert restored_by(run(*checkpoints(folder=tmp_path / folder, steps=0), ranks=5, nodes=5)) == {10}
+
+
+def test_one_of_the_two_disks_that_were_left_resumes_only_on_the_users_word(job, run, tmp_path):
+    """Node 0 might have gone on alone, and confirmed a newer version."""
+    def resume():
+        return run(*checkpoints(folder=tmp_path / "disk%", steps=0), ranks=3, nodes=3)
+
+    job.start(*checkpoints(folder=tmp_path / "disk%", last=10), ranks=3, nodes=3)
+    job.wait_until(lambda: confirmed(job, "on_disk"), "the checkpoint")
+    job.kill_nodes(2)
+    wait_until_running_without(job, 2)
+    job.wait_until(lambda: confirmed(job, "on_disk")[1:], "the flush")
+    finish(job, 3)
+    shutil.rmtree(tmp_path / "disk0")
+    assert "remove version-10.*/written-2" in resume().stderr
+    for file in tmp_path.glob("disk*/version-10.*/written-2"):
+        file.unlink()
+    assert restored_by(resume()) == {10}
+
+
+def test_two_disks_of_three_do_not_pass_for_the_newest_once_the_third_has_gone_on_alone(job, run, tmp_path):
+    """Disks 1 and 2 hold just what they do in the test above, which is why that resume is refused."""
+    job.start(*checkpoints(folder=tmp_path / "disk%", hold=15, last=20), ranks=3, nodes=3)
+    for flushes, node in enumerate((2, 1)):
+        job.wait_until(lambda: confirmed(job, "on_disk")[flushes:], "the flush")
+        job.kill_nodes(node)
+    (job.folder / "go").touch()
+    job.wait_until(lambda: 20 in confirmed(job, "on_disk"), "a version of node 0 alone")
+    finish(job, 3)
+    shutil.rmtree(tmp_path / "disk0")
+    assert "remove version-10.*/written-2" in run(*checkpoints(folder=tmp_path / "disk%", steps=0), ranks=3, nodes=3).stderr
+
+
+def test_a_salvaged_version_that_cannot_be_listed_is_not_passed_over(run, tmp_path):
+    if os.geteuid() == 0:
+        pytest.skip("no mode keeps root out of a folder")
+    assert run(TABLE, tmp_path / "saved", 1).status == 0
+    shutil.copytree(tmp_path / "saved", tmp_path / "later")
+    assert run(TABLE, tmp_path / "later", 1).status == 0
+    (newer,) = tmp_path.glob("later/version-2.*")
+    newer = newer.rename(tmp_path / "saved" / newer.name)
+    (newer / "committed").rename(newer / "salvaged")
+    (newer / "written-1").unlink()
+    newer.chmod(0o300)
+    refused = run(TABLE, tmp_path / "saved", 0)
+    newer.chmod(0o700)
+    assert not restored_by(refused)
+    assert restored_by(run(TABLE, tmp_path / "saved", 0)) == {2}
+
+
+STALE_ONCE = r"""
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <string.h>
+#include <sys/stat.h>
+struct dirent* readdir(DIR* folder) {
+  struct dirent* entry = ((struct dirent* (*)(DIR*))dlsym(RTLD_NEXT, "readdir"))(folder);
+  const int error = errno, is_stale = entry && !strcmp(entry->d_name, "committed") && mkdir(MARK, 0700) == 0;
+  errno = is_stale ? ESTALE : error;
+  return is_stale ? 0 : entry;
+}
+"""
+
+
+def test_a_stale_handle_in_the_listing_of_a_flush_fails_nothing(job, run, tmp_path):
+    assert run(TABLE, tmp_path / "saved", 1).status == 0
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DMARK="{job.folder}/stale"', "-xc", "-", "-o", "stale.so"], input=STALE_ONCE, text=True,
+                   cwd=job.folder, check=True)
+    preload = 'ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD="$PWD/stale.so $LD_PRELOAD" exec "$@"'
+    job.start(TABLE, tmp_path / "saved", 0, under=["sh", "-c", preload, "sh"])
+    assert job.wait() == 0 and (job.folder / "stale").exists() and "Stale" not in job.stderr
 
 
 def test_a_job_that_is_stopped_first_writes_its_newest_version(job, tmp_path):

@@ -1,12 +1,13 @@
 """A flush of recovery.h that fills the program's disk never loses output with status 0 (promise 22)."""
 
-import os
+import json
 import subprocess
 
 import pytest
-from harness import tool
+from harness import HAS_ROOT, tool
+from protecting import tocsin
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+pytestmark = pytest.mark.skipif(not HAS_ROOT, reason="mounting a file system needs root")
 
 # Makes the disk look empty, as under a quota. The flush hears of its refusal only once the file `answer` exists.
 QUOTA = r"""
@@ -57,12 +58,12 @@ int main(int count, char** words) {
 """
 
 
-def start(job, preloaded, awaits_flush):
+def start(job, preloaded, awaits_flush, mount="mount -t tmpfs -o size=1m none disk", flags=()):
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", "quota.so"], input=preloaded, text=True, cwd=job.folder, check=True)
     subprocess.run([tool("mpicc"), "-xc", "-", "-o", "writer"], input=WRITER, text=True, cwd=job.folder, check=True)
-    mounted = ('mkdir disk && mount -t tmpfs -o size=1m none disk && '
+    mounted = (f'mkdir disk && {mount} && '
                'ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD="$PWD/quota.so $LD_PRELOAD" exec "$@"')
-    job.start("./writer", int(awaits_flush), under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
+    job.start("./writer", int(awaits_flush), flags=flags, under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
 
 
 @pytest.mark.parametrize("awaits_flush", [True, False])
@@ -75,6 +76,17 @@ def test_a_flush_that_runs_into_a_hidden_quota_fails_the_job(job, awaits_flush):
     (job.folder / "answer").touch()
     assert job.wait() == 1
     assert "its output may be short: checkpoint 1 filled a disk" in job.stderr
+
+
+def test_so_does_one_whose_slow_disk_refuses_it_only_after_the_program_has_ended(job):
+    """After 10 s the disk counts as slow, and the hosts agree on success without it."""
+    start(job, QUOTA, awaits_flush=False, flags=["--stall-timeout", "1h"])
+    job.wait_until((job.folder / "refused").exists, "the flush to fill the disk")
+    (job.folder / "go").touch()
+    job.wait_for_output("^short")
+    job.wait_until(lambda: any(wait["seconds"] > 12 for wait in json.loads(tocsin(job, "status", "--json").stdout)["waits"]), "a long wait")
+    (job.folder / "answer").touch()
+    assert job.wait() == 1 and "its output may be short" in job.stderr
 
 
 def test_a_flush_that_sees_the_limit_leaves_room_for_the_output(job):
@@ -94,3 +106,14 @@ def test_a_disk_that_shows_itself_full_fails_only_the_flush(job, available):
     (job.folder / "go").touch()
     assert job.wait() == 0
     assert "did not reach the disk" in job.stderr and "may be short" not in job.stderr
+
+
+def test_roots_flush_does_not_count_on_the_blocks_that_ext4_keeps_for_itself(as_root, job):
+    """The disk has 2,000 KiB left, which is just too little, and about 1,300 more that nobody can use."""
+    ext4 = ("truncate -s 64M image && mkfs.ext4 -q -b 4096 -m 0 image && mount -o loop image disk && "
+            "fallocate -l $((($(stat -f -c %a disk) - 500) * 4096)) disk/ballast")
+    (job.folder / "answer").touch()
+    start(job, QUOTA.replace("int fstatvfs(", "int unused("), awaits_flush=True, mount=ext4)
+    job.wait_until(lambda: any(event["state"] == "failed" for event in job.events("checkpoint")), "the flush to fail")
+    (job.folder / "go").touch()
+    assert job.wait() == 0 and not (job.folder / "refused").exists()

@@ -32,6 +32,10 @@ def test_a_death_frees_ranks_whose_partners_are_alive_but_computing(recover):
     recover("frees_ranks_whose_partners_live", deaths=1)
 
 
+def test_a_death_frees_ranks_in_communicators_that_name_no_parent(recover):
+    recover("frees_pairs_without_a_parent", deaths=3)
+
+
 def test_a_fatal_handler_blames_the_death_and_not_the_revoke(run):
     job = run(program("recovery_loop"), "under_a_fatal_window", ranks=12, nodes=4)
     assert job.status == 128 + signal.SIGKILL

@@ -10,6 +10,7 @@ import time
 
 import pytest
 from harness import FENCED_STATUS, processes, program, tool
+from harness.users import PLAINLY
 from recovering import (
     checkpoints, confirmed, finish, latest_restore, restored, wait_for_checkpoint,
     wait_until_running_without)
@@ -198,10 +199,9 @@ def test_a_checkpoint_in_memory_cannot_be_overwritten(job):
     shards = shards_in_memory(job, 0)
     assert len(shards) == 2
     # Buffers are reused, so a file's mode guards them. Only root's privilege overrides that.
-    unprivileged = ["setpriv", "--bounding-set", "-dac_override"] if os.geteuid() == 0 else []
     for path in shards:
         for redirection, is_allowed in ("<", True), ("<>", False), (">>", False):
-            opened = subprocess.run([*unprivileged, "sh", "-c", f"exec 3{redirection}{path}"], capture_output=True)
+            opened = subprocess.run([*PLAINLY, "sh", "-c", f"exec 3{redirection}{path}"], capture_output=True)
             assert (opened.returncode == 0) == is_allowed
     for record in latest_restore(job).values():
         rank = record["pid"]

@@ -1,6 +1,5 @@
 """The tools act only on the job and the file that they were told of."""
 
-import os
 import re
 import socket
 import subprocess
@@ -8,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import HANG_LIMIT, processes, tool
+from harness import HANG_LIMIT, HAS_ROOT, processes, tool
 
 
 def test_a_command_for_one_job_is_not_given_to_another(job):
@@ -24,7 +23,7 @@ def test_a_command_for_one_job_is_not_given_to_another(job):
     assert refused.returncode == 1 and identity[:8] in refused.stderr
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to act as another user")
+@pytest.mark.skipif(not HAS_ROOT, reason="it takes root to act as another user")
 @pytest.mark.parametrize("name", ["report.html", "report.html.$$.draft"])
 def test_a_report_is_not_written_through_another_users_link(run, name):
     job = run("true")

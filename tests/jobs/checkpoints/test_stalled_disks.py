@@ -221,7 +221,8 @@ def test_nobody_writes_to_the_spill_disk_through_a_mapping(job, tmp_path):
               flags=["--checkpoint-memory", "1K", "--checkpoint-spill", tmp_path / "spill"])
     wait_for_checkpoint(job)
     agent, rank, modes = job.agent_pid(0), job.rank_pid(0), set()
-    while len(confirmed(job)) < 10:
+    last = len(confirmed(job)) + 10  # The job does not wait for this test to begin looking.
+    while len(confirmed(job)) < last:
         modes.update(spilled(agent), spilled(rank))
     finish(job, 4)
     assert modes == {"r--p"}

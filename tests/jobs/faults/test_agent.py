@@ -98,6 +98,7 @@ def test_a_limit_on_the_size_of_files_is_named(run):
     assert "ulimit -f" in job.stderr
 
 
+@pytest.mark.usefixtures("as_lone_user")
 def test_too_few_descriptors_is_reported_once_with_the_remedy(run):
     job = run("true", ranks=64, nodes=2,
               preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
@@ -106,6 +107,7 @@ def test_too_few_descriptors_is_reported_once_with_the_remedy(run):
 
 
 @pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.usefixtures("as_lone_user")
 def test_links_that_wait_for_busy_ranks_do_not_use_up_the_agents_descriptors(job, nodes):
     # Without privilege, the same limit applies to descriptors in flight to ranks over Unix sockets.
     unprivileged = ["setpriv", "--bounding-set=-sys_admin,-sys_resource"] if os.geteuid() == 0 else []

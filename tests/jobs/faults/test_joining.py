@@ -94,3 +94,26 @@ def test_a_host_comes_back_with_a_value_that_was_each_hosts_own(job):
     Hosts(job).lose(2)
     await_newcomer(job, lambda: job.start_node(2, flags=["--join", "-x", "DISK=2"]))
     finish(job, 2)
+
+
+def test_newcomers_tell_a_restarted_host_that_the_job_runs_without_it(job):
+    hosts = Hosts(job.start_nodes("sh", "-c", "echo began; sleep 1000", ranks=1, nodes=3, flags=["--max-restarts", 2]))
+    job.wait_for_output("^began")
+    for spare in (1, 2):
+        hosts.lose(spare)
+        hosts.bring_back(spare)
+    job.kill_rank(0)  # The restart shows that both have caught up.
+    job.wait_for_output("^began", 2)
+    hosts.lose(0)
+    restarted = job.start_node(0, flags=["--start-timeout", "60s"])
+    assert job.wait_for_exit(restarted) == 1 and "says that the job is already running" in restarted.errors.read_text()
+
+
+def test_a_machine_in_another_folder_is_not_let_in(job):
+    hosts = Hosts(job.start_nodes(*checkpoints(), ranks=2, nodes=3, flags=["--spare-nodes", 1]))
+    wait_for_checkpoint(job)
+    hosts.lose(2)
+    (job.folder / "home").mkdir()
+    joiner = job.start_node(2, ["--join", "--key-file", "../key"], ["env", "-C", "home"])
+    job.wait_until(lambda: joiner.poll() is not None or job.events("admission"), "a verdict")
+    assert joiner.poll() == 1 and "the working folder" in joiner.errors.read_text()

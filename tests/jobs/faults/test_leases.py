@@ -6,9 +6,13 @@ import os
 import shlex
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import FENCED_STATUS, SANITIZED, processes, program
+
+PTRACE = ctypes.CDLL(None).ptrace
+SEIZE, INTERRUPT, DETACH, ANY_CHILD = 0x4206, 0x4207, 17, 0x40000000
 
 # Its background loop is no MPI program, and is not in the rank's process group.
 WRAPPER = """setsid sh -c "while [ ! -e stop ]; do echo >>ticks.script$TOCSIN_RANK.$TOCSIN_ATTEMPT; sleep 0.01; done" &
@@ -26,22 +30,33 @@ def stays_still(job, *names):
     return [size(job, name) for name in names] == before
 
 
+def attach_debugger(pid, but=()):
+    """Returns the threads that it has stopped."""
+    threads = [int(name) for name in os.listdir(f"/proc/{pid}/task") if int(name) not in but]
+    for thread in threads:
+        assert PTRACE(SEIZE, thread, None, None) == 0 and PTRACE(INTERRUPT, thread, None, None) == 0
+        os.waitpid(thread, ANY_CHILD)
+    return threads
+
+
+def pause_by_debugger(pids, seconds):
+    """The end of the debugger's thread lets all go at once. Otherwise the first could wake mpiexec, which cannot hold the others yet."""
+    with ThreadPoolExecutor(1) as debugger:
+        debugger.submit(lambda: [attach_debugger(pid) for pid in pids]).result()
+        time.sleep(seconds)
+
+
 @contextlib.contextmanager
 def held_by_debugger(pid, but=()):
     """Freezes a process, all but the threads that are given, so that no SIGCONT wakes it."""
-    seize, interrupt, detach, any_child = 0x4206, 0x4207, 17, 0x40000000
-    threads = [int(name) for name in os.listdir(f"/proc/{pid}/task") if int(name) not in but]
-    ptrace = ctypes.CDLL(None).ptrace
-    for thread in threads:
-        assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
-        os.waitpid(thread, any_child)
+    threads = attach_debugger(pid, but)
     try:
         yield
     finally:
         # The first thread to go on may end the process. Its parent then sees that only once the rest are reaped here, the main one last.
-        dying = [thread for thread in threads if ptrace(detach, thread, None, None) != 0]
+        dying = [thread for thread in threads if PTRACE(DETACH, thread, None, None) != 0]
         for thread in reversed(dying):
-            os.waitpid(thread, any_child)
+            os.waitpid(thread, ANY_CHILD)
 
 
 @pytest.mark.parametrize("frozen", ["nothing", "agent", "agent and mpiexec", "agent and a debugged launcher"])
@@ -86,18 +101,15 @@ def test_a_stop_is_not_seen_and_is_no_stall(job, new_network, flags):
     assert job.stdout == "running\n" * 3 and job.events("eviction") == []
 
 
-@pytest.mark.parametrize("is_late", [False, pytest.param(True, marks=pytest.mark.xfail(reason="a known issue"))],
-                         ids=["on time", "ranks paused across the lease's end"])
+@pytest.mark.parametrize("is_late", [False, True], ids=["on time", "ranks paused across the lease's end"])
 def test_a_stop_is_not_seen_though_mpiexec_is_stopped_with_its_agents(job, is_late):
     job.start("bash", "-c", 'set -m; "$0"; exit $?', program("ticker"), ranks=3, nodes=3)
     job.wait_for_output("^running", count=3)
     frozen = [job.launchers[0].pid, *map(job.agent_pid, range(3))]
     processes.send(frozen, signal.SIGSTOP)
     if is_late:
-        with contextlib.ExitStack() as pause:
-            for wrapper in map(job.rank_pid, range(3)):
-                pause.enter_context(held_by_debugger(int(processes.text_of(f"/proc/{wrapper}/task/{wrapper}/children"))))
-            time.sleep(4)  # The lease lasts a little over 3 s.
+        programs = [int(processes.text_of(f"/proc/{wrapper}/task/{wrapper}/children")) for wrapper in map(job.rank_pid, range(3))]
+        pause_by_debugger(programs, seconds=4)  # The lease lasts a little over 3 s.
     job.wait_until(lambda: stays_still(job, "0.0", "1.0", "2.0"), "the ranks to stop", limit=20)
     job.wait_until(lambda: processes.state(frozen[0]) == "T", "mpiexec to be stopped as it was")
     processes.send(frozen, signal.SIGCONT)
@@ -183,7 +195,7 @@ def test_a_rank_that_thaws_first_neither_deletes_nor_extends_a_file(job, call):
 
 
 def test_threads_that_thaw_first_change_no_file_outside_mpi_either(job):
-    ways = ["write", "pwrite", "writev", "stdio", "ftruncate", "open", "rename", "unlink"]
+    ways = ["write", "pwrite", "writev", "stdio", "ftruncate", "open", "rename", "unlink", "dprintf"]
     for way in ways:
         (job.folder / way).write_text("old")
     job.start_nodes(program("paused_writers"), *ways, ranks=3, nodes=3, flags=["--stall-timeout", "5s"])

@@ -125,6 +125,7 @@ def test_a_restart_goes_on_without_a_node_whose_core_dump_has_stalled(job, disk,
     assert job.wait() == 0 and has_waited(job, "to dump core")
 
 
+@pytest.mark.usefixtures("as_root")
 @pytest.mark.parametrize("stuck", ["exec cat {}", "cat {}; exit"], ids=["rank", "its child"])
 def test_a_restart_goes_on_without_a_node_that_cannot_kill_a_process(job, stuck):
     with StalledFileSystem() as server:

@@ -2,7 +2,6 @@
 
 import os
 import re
-import resource
 import signal
 import subprocess
 import time
@@ -16,9 +15,18 @@ from rebuilding import Model
 SHORT_TIMEOUTS = ["--pause-tolerance", "3s", "--stall-timeout", "6s"]
 
 
+class PinnedModel(Model):
+    def start(self, *command, nodes=2, **options):
+        """Each agent opens the library in its own time, and a stall must not catch it there."""
+        ranks = super().start(*command, nodes=nodes, **options)
+        agents = [self.job.agent_pid(node) for node in range(nodes)]
+        self.job.wait_until(lambda: all(processes.has_open(agent, self.library) for agent in agents), "the agents to pin the library")
+        return ranks
+
+
 @pytest.fixture
 def model(job):
-    return Model(job)
+    return PinnedModel(job)
 
 
 def interrupt(job):
@@ -138,6 +146,7 @@ def start_unkillable(job, server, who, nodes=2):
     job.wait_until(lambda: server.stalled, "a call to stall")
 
 
+@pytest.mark.usefixtures("as_root")
 @pytest.mark.parametrize("who", ["rank", "agent"])
 def test_an_interrupt_does_not_wait_for_a_process_that_cannot_be_killed(job, who):
     with StalledFileSystem() as server:
@@ -146,6 +155,7 @@ def test_an_interrupt_does_not_wait_for_a_process_that_cannot_be_killed(job, who
         assert "cannot end until a call to the kernel returns" in job.stderr
 
 
+@pytest.mark.usefixtures("as_root")
 def test_an_agent_reports_its_wait_for_a_process_that_cannot_be_killed(job):
     with StalledFileSystem() as server:
         start_unkillable(job, server, "rank", nodes=1)
@@ -164,9 +174,8 @@ def test_an_interrupt_does_not_wait_for_a_reader_that_never_reads(job, nodes):
     assert job.wait() == 128 + signal.SIGINT
 
 
+@pytest.mark.usefixtures("as_root")
 def test_no_page_of_the_agents_code_has_to_be_read_later(job):
-    if os.geteuid() != 0 and 0 <= resource.getrlimit(resource.RLIMIT_MEMLOCK)[0] < 64 << 20:
-        pytest.skip("`ulimit -l` is too low")
     job.start("sleep", "infinity")
     job.rank_pid(0)
     mappings = re.findall(r"^\S+ r-xp .* (/\S+)\nSize: +(\d+) kB\n(?:.*\n)*?Rss: +(\d+) kB\n(?:.*\n)*?VmFlags:(.*)",

@@ -1,12 +1,11 @@
 """A death is handled only if a survivor was told of it, or a restart made up for it."""
 
-import os
 import signal
 import subprocess
 import time
 
 import pytest
-from harness import SANITIZED, processes, program
+from harness import HAS_ROOT, SANITIZED, processes, program
 
 UNTOLD = program("untold_deaths")
 
@@ -48,10 +47,11 @@ AWAITS_OUTER_TRACER = ("read outer rest </proc/self/stat; "
                        "for try in $(seq 300); do grep -q 'TracerPid:.[1-9]' /proc/$outer/status && break; sleep 0.1; done")
 
 
-@pytest.mark.skipif(os.geteuid() != 0 or SANITIZED, reason="needs root, and a sanitizer needs its own pid in /proc")
+@pytest.mark.skipif(not HAS_ROOT or SANITIZED, reason="needs root, and a sanitizer needs its own pid in /proc")
 @pytest.mark.parametrize("how, status", [
     (["kill"], 137), (["return"], 0), (["exec"], 0), (["error"], 0), (["exec_script", f"{AWAITS_OUTER_TRACER}; kill -9 $$"], 137),
 ], ids=["kill", "return", "exec", "error", "kill after exec"])
+@pytest.mark.usefixtures("as_root")
 def test_nor_can_one_in_a_pid_namespace(run, how, status):
     contained = ["unshare", "--pid", "--fork", "sh", "-c", '"$@"; true', "wrapper"]
     assert run(*contained, program("ends_late"), *how, ranks=4, nodes=2).status == status

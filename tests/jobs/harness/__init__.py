@@ -5,5 +5,6 @@ from .job import BUILD, FENCED_STATUS, HANG_LIMIT, SANITIZED, Job, program, tool
 from .load import Load
 from .network import Network
 from .site import Site
+from .users import HAS_ROOT
 
-__all__ = ["BUILD", "FENCED_STATUS", "HANG_LIMIT", "SANITIZED", "Guests", "Job", "Load", "Network", "Site", "program", "tool"]
+__all__ = ["BUILD", "FENCED_STATUS", "HANG_LIMIT", "HAS_ROOT", "SANITIZED", "Guests", "Job", "Load", "Network", "Site", "program", "tool"]

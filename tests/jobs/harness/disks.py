@@ -6,6 +6,10 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
+
+from .users import hold
+
 LIBC = ctypes.CDLL(None, use_errno=True)
 FAN_CLOEXEC, FAN_CLASS_CONTENT, FAN_MARK_ADD = 1, 4, 1
 FAN_OPEN_PERM, FAN_ONDIR = 0x10000, 0x40000000
@@ -18,16 +22,16 @@ class LoopDisk:
 
     A thread that writes to it while it is frozen cannot be interrupted, not even by SIGKILL."""
 
-    SCRIPT = """truncate -s 256M image && mkfs.ext4 -q image && mkdir mount && mount -o loop image mount &&
-                echo ready && { read _; fsfreeze -u mount; }"""
+    SCRIPT = "truncate -s 256M image && mkfs.ext4 -q image && mkdir mount && mount -o loop image mount && ({}; fsfreeze -u mount)"
 
     def __init__(self, folder):
         folder.mkdir()
         self._holder = subprocess.Popen(
-            ["unshare", "--mount", "sh", "-c", self.SCRIPT], cwd=folder, start_new_session=True,
+            ["unshare", "--mount", "sh", "-c", self.SCRIPT.format(hold("mount"))], cwd=folder, start_new_session=True,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-        self.is_mounted = bool(self._holder.stdout.readline())
-        self.path = Path(f"/proc/{self._holder.pid}/root{folder}/mount")
+        pid = self._holder.stdout.readline().decode().strip()
+        self.is_mounted = bool(pid)
+        self.path = Path(f"/proc/{pid}/root{folder}/mount")
 
     def __enter__(self):
         return self
@@ -41,6 +45,17 @@ class LoopDisk:
 
     def thaw(self):
         subprocess.run(["fsfreeze", "-u", self.path], check=True)
+
+
+@contextlib.contextmanager
+def memory_disk(folder, options):
+    """Yields the path of a tmpfs, in a mount namespace that ends with the block."""
+    script = f"mount -t tmpfs -o {options} none {folder} && {hold(folder)}"
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as holder:
+        if not (pid := holder.stdout.readline()):
+            pytest.skip("mounting a file system needs root")
+        yield Path(f"/proc/{int(pid)}/root{folder}")
 
 
 @contextlib.contextmanager

@@ -28,6 +28,7 @@ from typing import Self
 from . import processes
 from .job import HANG_LIMIT, ROOT
 from .network import execute
+from .users import HAS_ROOT
 
 SYSTEM = ROOT / "build" / "guest"
 SCRIPTS = Path(__file__).with_name("guest")
@@ -39,7 +40,7 @@ class Guests:
     @functools.cache
     def unavailable() -> str | None:
         """Why there can be no guests here, or None."""
-        if os.geteuid() != 0 or platform.machine() != "x86_64":
+        if not HAS_ROOT or platform.machine() != "x86_64":
             return "guests need root, on x86-64"
         if not shutil.which(QEMU) or not (SYSTEM / "packages.txt").exists():
             return "QEMU or the guests' kernel is missing: install qemu-system-x86, and run scripts/unpack-guest"

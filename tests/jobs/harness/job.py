@@ -10,10 +10,11 @@ import subprocess
 import threading
 import time
 import uuid
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import leaks, processes
+from . import leaks, processes, users
 
 ROOT = Path(__file__).resolve().parents[3]
 BUILD = ROOT / os.environ.get("TOCSIN_BUILD", "build")
@@ -88,15 +89,15 @@ class Job:
         return self
 
     def launch(self, *command, env=None, **popen_options):
-        """Runs any command as part of this job. Returns a Popen with `output` and `errors` paths."""
+        """Runs any command as part of this job. Returns a Popen with its `command`, and `output` and `errors` paths."""
         output, errors = (self.folder / f"{name}.{len(self.launchers)}" for name in ("out", "err"))
         environment = {**os.environ, MARK: self._mark, **(env or {})}
         with output.open("w") as out, errors.open("w") as err:
             streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": err}
             launcher = subprocess.Popen(
-                [str(word) for word in command], cwd=self.folder, start_new_session=True,
+                [str(word) for word in users.unprivileged(command)], cwd=self.folder, start_new_session=True,
                 env={**environment, **leaks.options(environment)}, **{**streams, **popen_options})
-        launcher.output, launcher.errors = output, errors
+        launcher.command, launcher.output, launcher.errors = command, output, errors
         self.launchers.append(launcher)
         return launcher
 
@@ -234,7 +235,7 @@ class Job:
         processes.send([self.agent_pid(node) for node in nodes], signal.SIGKILL)
 
     def freeze_nodes(self, *nodes):
-        processes.send(self.node_pids(*nodes), signal.SIGSTOP)
+        processes.freeze(self.node_pids(*nodes))
 
     def thaw_nodes(self, *nodes):
         # Ranks resume before their agent, so only the expired lease can hold them back.
@@ -268,6 +269,12 @@ class Job:
             f"folder {self.folder}\nstatuses {[launcher.poll() for launcher in self.launchers]}\n"
             f"--- output\n{tail(self.stdout, 40)}\n--- errors\n{tail(self.stderr, 80)}\n"
             f"--- events\n{tail(events, 30, unless='agreement|counters')}")
+
+    def clues(self):
+        """A line each, for the summary that ends scripts/test."""
+        events = re.findall(r'"event": ?"(?!agreement|counters)(\w+)"', processes.text_of(self.folder / "events.jsonl"))
+        return {"errors": " ".join(self.stderr.split())[-400:],
+                "events": ", ".join(f"{count} {kind}" for kind, count in Counter(events).items())}
 
     def close(self):
         while pids := self.pids():

@@ -16,6 +16,8 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .users import HAS_ROOT
+
 LIBC = ctypes.CDLL(None)
 ROUTER_ADDRESS = "198.19.0.1"
 RULES = """
@@ -48,7 +50,7 @@ class Network:
     @functools.cache
     def unavailable():
         """Why there can be no such network here, or None."""
-        if os.geteuid() != 0:
+        if not HAS_ROOT:
             return "network namespaces need root"
         try:
             execute("unshare", "--net", "nft", "-f", "-", script=RULES)
@@ -206,15 +208,15 @@ class Network:
         """Ends `lose`, `corrupt`, `duplicate`, `reject` and `black_hole_tcp`, and nothing else."""
         self._nft("flush chain ip faults losses")
 
-    def delay(self, milliseconds, jitter=0):
-        """Holds back every packet from now on, and each by up to `jitter` more, out of order."""
+    def delay(self, milliseconds, jitter=0, only=""):
+        """Holds back every packet from now on, and each by up to `jitter` more, out of order. `only` selects as in `ip rule`."""
         script = Path(__file__).with_name("delay_line.py")
         self._delay_line = subprocess.Popen(
             [*self._inside(self._router), sys.executable, script, str(milliseconds), str(jitter)],
             stdout=subprocess.PIPE)
         assert self._delay_line.stdout.readline(), "the delay line did not start"
         self._ip(self._router, "link set delay up txqueuelen 32000",
-                 "route add 198.18.0.0/16 dev delay table 100", "rule add priority 11 lookup 100",
+                 "route add 198.18.0.0/16 dev delay table 100", f"rule add priority 11 {only} lookup 100",
                  "rule add priority 10 iif delay lookup main")
 
     def reset_connections(self, senders, receivers, seconds):

@@ -13,6 +13,7 @@ import pytest
 
 from . import processes
 from .job import HANG_LIMIT
+from .users import hold
 
 SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, 2  # EXT4_IOC_SHUTDOWN, and its EXT4_GOING_FLAGS_NOLOGFLUSH.
 
@@ -26,12 +27,12 @@ class PoweredDisk(contextlib.AbstractContextManager):
         self._mount = f"mount -o loop {folder}.img {folder}"
         self._holder = subprocess.Popen(
             ["unshare", "--mount", "sh", "-c",
-             f"truncate -s 256M {folder}.img && mkfs.ext4 -q {options} {folder}.img >&2 && {self._mount} && echo ready && read _"],
+             f"truncate -s 256M {folder}.img && mkfs.ext4 -q {options} {folder}.img >&2 && {self._mount} && {hold(folder)}"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-        if not self._holder.stdout.readline():
+        if not (pid := self._holder.stdout.readline()):
             self.__exit__()
             pytest.skip("a loop device cannot be mounted here")
-        self.view = Path(f"/proc/{self._holder.pid}/root{folder}")
+        self.view = Path(f"/proc/{int(pid)}/root{folder}")
 
     def __exit__(self, *_):
         self._holder.communicate()

@@ -1,10 +1,12 @@
 """What /proc says of processes, any of which may be gone by the time that we look."""
 
 import contextlib
+import ctypes
 import math
 import os
 import subprocess
 from pathlib import Path
+from signal import SIGSTOP
 
 
 def text_of(path):
@@ -39,12 +41,15 @@ def is_gone(pid):
     return True
 
 
+def threads(pid):
+    with contextlib.suppress(OSError):
+        return [int(thread) for thread in os.listdir(f"/proc/{pid}/task")]
+    return []
+
+
 def children(pid):
     """Oldest first, and those of the main thread before those of others."""
-    threads = [str(pid)]
-    with contextlib.suppress(OSError):
-        threads = os.listdir(f"/proc/{pid}/task")
-    return [int(child) for thread in threads for child in read(pid, f"task/{thread}/children").split()]
+    return [int(child) for thread in threads(pid) for child in read(pid, f"task/{thread}/children").split()]
 
 
 def family(pid):
@@ -77,6 +82,18 @@ def send(pids, signal):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal)
+
+
+def freeze(pids):
+    """SIGSTOP goes to one thread, and the others run on until that one gets a core. So each is sent its own.
+
+    Those of a traced process are not, since its tracer would be told of each.
+    """
+    send(pids, SIGSTOP)
+    for pid in pids:
+        if "\nTracerPid:\t0\n" in read(pid, "status"):
+            for thread in threads(pid)[1:]:
+                ctypes.CDLL(None).tgkill(pid, thread, SIGSTOP)
 
 
 def resident_bytes(pid):

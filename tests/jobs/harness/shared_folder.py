@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib.util
-import os
 import shutil
 import subprocess
 import sys
@@ -13,13 +12,14 @@ import pytest
 
 from . import processes
 from .job import HANG_LIMIT
+from .users import HAS_ROOT
 
 
 class Mount(contextlib.AbstractContextManager):
     """See cached_folder.py. With `by_paths` it is bindfs, which knows even an open file by its name."""
 
     def __init__(self, server, folder, by_paths=False, enter=()):
-        if os.geteuid() != 0 or not (shutil.which("bindfs") if by_paths else importlib.util.find_spec("fusepy")):
+        if not HAS_ROOT or not (shutil.which("bindfs") if by_paths else importlib.util.find_spec("fusepy")):
             pytest.skip(f"mounting needs root and {'bindfs' if by_paths else 'fusepy'}")
         command = (["bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0"] if by_paths
                    else [sys.executable, "-IB", Path(__file__).with_name("cached_folder.py")])

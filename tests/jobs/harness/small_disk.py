@@ -1,18 +1,19 @@
 """A file system that a test can fill, in a mount namespace of its own."""
 
 import contextlib
-import os
 import subprocess
 from pathlib import Path
 
 import pytest
+
+from .users import HAS_ROOT
 
 
 class SmallDisk(contextlib.AbstractContextManager):
     """The test sees `folder` at `view`. The disk has 8 MiB, and room for 200 files."""
 
     def __init__(self, folder):
-        if os.geteuid() != 0:
+        if not HAS_ROOT:
             pytest.skip("mounting needs root")
         self.folder = folder
         folder.mkdir(exist_ok=True)

@@ -112,3 +112,17 @@ def test_a_file_server_that_stalls_amid_the_images_evicts_nobody(job, guests):
     job.wait_for_output("is on disk")
     (job.folder / "stop").touch()
     assert job.wait() == 0 and not job.events("eviction") and not job.events("rollback")
+
+
+def test_ranks_that_outgrow_a_node_without_a_disk_cost_it_no_checkpoint(job, guests):
+    """Nothing can take the store's memory elsewhere, so the kernel has to kill. The peak does not come again."""
+    job.plan(program("fills_memory"), job.folder, 30, FULL, ranks=3, nodes=3, network=guests,
+             flags=["--protect", "--checkpoint-every", "1h", "--checkpoint-spill", "none", "--outage-timeout", "5m"])
+    for node in guests.nodes:
+        job.start_node(node, prefix=IN_CGROUP)
+    job.wait_for_output("^holding")
+    guests.run(0, f"{tool('tocsin')} checkpoint --timeout {HANG_LIMIT}s")
+    assert await_rollback(job, (job.folder / "stage.1").touch)["version"] == 1
+    (job.folder / "stage.1").rename(job.folder / "stop")
+    assert job.wait() == 0 and len(job.records("passed")) == 3
+    assert oom_kills(guests, guests.nodes) > 0 and not job.events("eviction")

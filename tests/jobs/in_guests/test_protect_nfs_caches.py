@@ -37,9 +37,11 @@ def test_files_are_right_through_a_kill_a_full_server_and_a_missing_export(job, 
 
     guests.run(0, "for v in 3 4; do ! cat /dev/zero >/disk/export/v$v/filler; done")
     (job.folder / "frame").touch()
-    job.wait_for_output("^at series")
+    # A rank that gets past the lost write has to come this way again. A slow one is held before that.
+    job.wait_until(lambda: "at series" in job.stdout or "room on the disk" in job.stderr, "the write to the full server")
+    passes = job.stdout.count("at series")
     guests.run(0, "rm /disk/export/v?/filler")
-    job.wait_for_output("^at series", count=2)
+    job.wait_for_output("^at series", count=passes + 1)
     save()
 
     # The exports go while the record is in the client's cache. On a busy machine it may have left that already.
@@ -49,3 +51,25 @@ def test_files_are_right_through_a_kill_a_full_server_and_a_missing_export(job, 
     assert job.wait() == 0 and "kept" not in job.stderr
     for name, records in {"page": "ab", "turns": "abc", "ignored/frame": "a", "series": "a"}.items():
         assert guests.run(0, f"cat /disk/export/v?/{name}") == "".join(1000 * record for record in records) * 2, name
+
+
+TEMPORARY_FILES = """
+import itertools, mmap, os, sys
+for folder, steps in itertools.product(sys.argv[1:], ["remove write", "remove write map", "write map remove", "write view remove"]):
+    file = os.open(path := f"{folder}/{steps}", os.O_RDWR | os.O_CREAT)
+    for step in steps.split():
+        {"remove": lambda: os.unlink(path), "write": lambda: os.write(file, b"a"), "map": lambda: mmap.mmap(file, 1).write(b"b"),
+         "view": lambda: mmap.mmap(file, 1, prot=mmap.PROT_READ)}[step]()
+    os.close(file)
+"""
+
+
+def test_a_temporary_file_leaves_the_server_once_it_is_closed(job, new_guests):
+    guests = new_guests(2).start_nfs()
+    guests.run(0, "mkdir /disk/export/watched /disk/export/ignored")
+    (job.folder / "use.py").write_text(TEMPORARY_FILES)
+    client = types.SimpleNamespace(addresses=guests.addresses[1:], enter=lambda node: guests.enter(1))
+    job.start_nodes(program("file_steps"), f"0:/usr/bin/python3 -S {job.folder}/use.py watched ignored", "@a", ranks=1, nodes=1,
+                    network=client, flags=[*FLAGS, "--wdir", "/nfs3", "--protect-ignore", "ignored"])
+    job.wait_for_output("^at a")
+    guests.run(0, "cd /disk/export; for try in $(seq 200); do find watched ignored -type f | grep -q . && sleep 0.1; done; rmdir watched ignored")

@@ -102,7 +102,7 @@ def test_the_server_fails_in_a_rollback_and_then_a_client_is_lost(trial, fault):
     trial.await_restorations(1)
     assert not job.events("eviction")
 
-    # A host that is lost in a call by path ends the job. This one has files open, mapped and locked, and writes in its cache.
+    # A client that is lost in a `mkdir` ends the job. This one has files open, mapped and locked, and writes in its cache.
     trial.save_and_go_on()
     (job.folder / "rest").touch()
     trial.await_lines("resting", 1)
@@ -112,3 +112,37 @@ def test_the_server_fails_in_a_rollback_and_then_a_client_is_lost(trial, fault):
     trial.await_lines("step", 10)
     mend()
     trial.compare()
+
+
+REPLACES_ITS_STATE = """
+import os, sys
+rank, stop = sys.argv[1:]
+while not os.path.exists(stop):
+    for name in "draft", "draft", "journal":
+        with open(f"{name}.{rank}", "w") as file:
+            file.write("state")
+    os.rename(f"draft.{rank}", f"state.{rank}")
+    os.unlink(f"journal.{rank}")
+    print("step", flush=True)
+"""
+
+
+@pytest.mark.parametrize("version", [3, 4], ids=["NFS 3", "NFS 4.2"])
+def test_a_client_is_cut_off_while_it_makes_renames_and_removes_files(job, new_guests, full, version):
+    if not full:
+        pytest.skip("it takes minutes: pass --full")
+    guests = new_guests(4).start_nfs()
+    guests.run(0, "mkdir /disk/export/run")
+    (job.folder / "loop.py").write_text(REPLACES_ITS_STATE)
+    clients = types.SimpleNamespace(addresses=guests.addresses[1:], enter=lambda node: guests.enter(node + 1))
+    job.start_nodes(program("file_steps"), f"2:/usr/bin/python3 -S {job.folder}/loop.py 2 {job.folder}/stop", ranks=3, nodes=3,
+                    network=clients, flags=[*FLAGS, "--wdir", f"/nfs{version}/run"])
+    job.wait_for_output("^step", count=10)
+    guests.run(3, "ip link set eth0 down")
+    job.wait_until(lambda: job.events("rollback"), "the rollback", limit=2 * HANG_LIMIT)
+    job.wait_for_output("^step", count=job.stdout.count("step") + 10)
+    guests.run(3, "ip link set eth0 up")
+    job.wait_for_exit(job.launchers[2])
+    (job.folder / "stop").touch()
+    assert job.wait_for_exit(job.launchers[0]) == job.wait_for_exit(job.launchers[1]) == 0
+    assert guests.run(0, "cd /disk/export/run; ls -A; cat state.2") == "state.2\nstate"

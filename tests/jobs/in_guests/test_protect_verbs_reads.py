@@ -17,11 +17,11 @@ def verbs(monkeypatch):
 
 
 def await_rounds_without_copies(job, guests, ranks, *nodes):
-    """Waits for rounds in which every rank keeps its two registrations, and no card gets the messages that a copy takes."""
+    """Waits for rounds in which every rank keeps only its receive buffer registered, and no card gets the messages that a copy takes."""
     def observe():
         counters = "/sys/class/infiniband/rxe0/ports/1/hw_counters"
         texts = guests.run_on_each(nodes, f"cat {counters}/rdma_recvs {counters}/rcvd_pkts; rdma resource show mr")
-        regions = [number for text in texts for number in re.findall(rf"mrn (\d+) .*mrlen {LENGTH} ", text)]
+        regions = {(node, number) for node, text in zip(nodes, texts) for number in re.findall(rf"mrn (\d+) .*mrlen {LENGTH} ", text)}
         return regions, *(sum(int(text.split()[line]) for text in texts) for line in (0, 1))
 
     def has_no_copies():
@@ -30,7 +30,7 @@ def await_rounds_without_copies(job, guests, ranks, *nodes):
         job.wait_for_output("^round", count=rounds + 3)
         later_regions, later_messages, later_packets = observe()
         # A packet holds 1 KiB. Of three rounds, two began and ended in between. A copy would be a message for 16 packets.
-        return (len(regions) == 2 * ranks and later_regions == regions and
+        return (len(regions & later_regions) == ranks and
                 later_packets - packets >= max(2 * ranks * LENGTH // 1024, 100 * (later_messages - messages)))
 
     job.wait_until(has_no_copies, "long messages by RDMA")

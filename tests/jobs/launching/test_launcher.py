@@ -174,6 +174,7 @@ def test_a_node_waits_for_a_port_that_its_last_agent_still_holds(job, new_networ
 
 
 @pytest.mark.parametrize("ranks, nodes", [(100, 1), (100, 100), (200, 2)])
+@pytest.mark.usefixtures("as_lone_user")
 def test_too_few_descriptors_are_named(job, ranks, nodes):
     job.start(program("load"), ranks=ranks, nodes=nodes,
               preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64)))

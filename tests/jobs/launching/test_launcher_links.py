@@ -189,6 +189,25 @@ def test_the_input_is_compared_with_a_record_that_only_the_hosts_have(new_site, 
 
 
 @needs_images
+@pytest.mark.parametrize("first, second", [("h0,h1,h2", "h0,h1"), ("h1,h2", "h0,h1,h2")], ids=["fewer", "more"])
+def test_a_run_of_which_only_the_hosts_have_a_record_resumes_on_another_number_of_them(new_site, job, first, second):
+    site = new_site(3).start_sshd()
+    give_each_host_a_disk(job)
+
+    def start(hosts):
+        return site.launch(job, "mpiexec", "--hosts", hosts, "--ssh", "sh ./login", "-n", 6, "--protect", "--checkpoint-dir", "own/saved",
+                           program("file_steps"), "0:echo one >> log", "@a", "5:echo two >> log")
+
+    launcher = start(first)
+    job.wait_for_output("^at a")
+    launcher.terminate()
+    assert job.wait_for_exit(launcher) == 85
+    (job.folder / "a").touch()
+    assert job.wait_for_exit(start(second)) == 0 and "resuming from checkpoint" in job.stderr
+    assert (job.folder / "log").read_text() == "one\ntwo\n"
+
+
+@needs_images
 def test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts(new_site, job):
     site = new_site(3).start_sshd()
     own_disk = give_each_host_a_disk(job)
@@ -279,6 +298,19 @@ def test_a_slow_start_counts_against_the_time_limit(new_site, job):
         launcher.wait(8)
     (job.folder / "stop").touch()
     assert job.wait_for_exit(launcher) == 85
+
+
+@needs_images
+def test_a_job_follows_its_time_limit_up_and_down(new_site, job):
+    """The stop is first due after 40 s. The second answer extends that, and the third, 45 s later, leaves no time."""
+    site = new_site(2).start_slurm()
+    (job.folder / "squeue").write_text('#!/bin/sh\necho >>asked\ncase $(wc -l <asked) in 1) left=1:00;; 2) left=15:00;; *) left=0:00;; esac\n'
+                                       'echo $SLURM_JOB_ID $left\n')
+    (job.folder / "squeue").chmod(0o700)
+    launcher = site.launch(job, "salloc", "-Q", "-N2", "sh", "-c", 'PATH=$PWD:$PATH "$@"', "sh", "mpiexec", "--protect",
+                           "--checkpoint-dir", "saved", ORDINARY, "files")
+    assert job.wait_for_exit(launcher) == 85 and "time limit is near" in job.stderr
+    assert processes.text_of(job.folder / "asked").count("\n") >= 3
 
 
 def test_a_spare_makes_up_for_a_host_that_the_allocation_has_lost(new_site, job):

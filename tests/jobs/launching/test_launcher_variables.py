@@ -39,6 +39,8 @@ def test_a_tool_on_another_mpi_still_runs_alone(run, tmp_path):
 @pytest.mark.parametrize("variables, is_refused", [
     ("PMI_FD=9 PMI_SIZE=4", True), ("PMIX_RANK=0 SLURM_STEP_NUM_TASKS=4", True), ("PMIX_RANK=0 OMPI_COMM_WORLD_SIZE=4", True),
     ("SLURM_STEP_NUM_TASKS=4", True), ("FLUX_TASK_RANK=0 FLUX_JOB_SIZE=2", True), ("PALS_RANKID=0 PALS_LOCAL_SIZE=2", True),
+    ("ALPS_APP_PE=0", True), ("PMIX_RANK=0", True), ("PALS_RANKID=0 PALS_LOCAL_SIZE=1", True), ("PMI_PORT=h:1 PMI_ID=0", True),
+    ("PMIX_RANK=0 SLURM_STEP_NUM_TASKS=1", False), ("PMIX_RANK=1 SLURM_STEP_NUM_TASKS=1", True),
     ("ALPS_APP_PE=1", True), ("SLURM_JOB_ID=7 SLURM_NTASKS=4 SLURM_PROCID=0", False),
     ("PMI_FD=9 PMI_SIZE=1", False), ("SLURM_STEP_NUM_TASKS=1", False), ("PMI_FD=9 PMI_SIZE=4 TOCSIN_SIZE=4", False)])
 def test_the_ranks_of_another_launcher_do_not_run_as_jobs_of_one(job, variables, is_refused):

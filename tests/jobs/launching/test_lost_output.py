@@ -9,6 +9,7 @@ import time
 import pytest
 from harness import SANITIZED, program, tool
 from harness.processes import text_of
+from harness.shared_folder import Mount
 from recovering import checkpoints, finish, latest_restore, wait_for_checkpoint
 
 PRINTER = program("printer")
@@ -99,6 +100,22 @@ def test_a_job_empties_an_old_copy_but_not_that_of_a_job_that_runs(job):
     (job.folder / "end").touch()
     assert job.wait_for_exit(first) == 0 and copy.read_text() == "early\nlate\n"
     assert job.wait_for_exit(start("echo new")) == 0 and copy.read_text() == "new\n"
+
+
+def test_nor_does_it_where_locks_stay_on_one_host(job):
+    def start(host, script):
+        return job.launch(*host.enter(job.folder), tool("mpiexec"), "--output-dir", "logs", "sh", "-c", script)
+
+    server, logs = job.folder / "server", job.folder / "logs"
+    server.mkdir(), logs.mkdir()
+    with Mount(server, logs, by_paths=True) as one, Mount(server, logs, by_paths=True) as other:
+        first = start(one, "echo early; until [ -e end ]; do sleep 0.01; done; echo late")
+        job.wait_until(lambda: text_of(server / "node-0.out"), "the first line")
+        assert job.wait_for_exit(start(other, "echo twin")) == 0
+        (job.folder / "end").touch()
+        assert job.wait_for_exit(first) == 0
+        assert job.wait_for_exit(start(one, "echo new")) == 0
+    assert {path.name: path.read_text() for path in server.glob("*.out*")} == {"node-0.out": "new\n", "node-0.out.1": "early\nlate\n"}
 
 
 @protected
@@ -208,8 +225,9 @@ def test_a_monitor_that_has_to_be_killed_is_named_and_fails_the_job(run, monitor
 
 
 @pytest.mark.parametrize("apart", ["timeout 1h", "setsid"])
-def test_the_monitor_of_a_script_that_was_killed_is_no_failure(job, apart):
-    script = f'{apart} tail -f /dev/null & echo $$ >script.$TOCSIN_RANK; "$@"; status=$?; kill $!; exit $status'
+@pytest.mark.parametrize("watched", ["", "-n $$"], ids=["plain", "names a pid"])
+def test_the_monitor_of_a_script_that_was_killed_is_no_failure(job, apart, watched):
+    script = f'{apart} tail -f /dev/null {watched} & echo $$ >script.$TOCSIN_RANK; "$@"; status=$?; kill $!; exit $status'
     job.start("sh", "-c", script, "wrapper", *checkpoints(), ranks=2, flags=["--outage-timeout", "8s"])
     wait_for_checkpoint(job)
     pid = latest_restore(job)[1]["pid"]

@@ -1,7 +1,12 @@
 """A program whose wrapper exits first runs to its end, and its status is the job's."""
 
+import signal
+import subprocess
+import sys
+import time
+
 import pytest
-from harness import program
+from harness import processes, program
 from protecting import needs_images
 
 PROGRAM = program("outlives_wrapper")
@@ -13,6 +18,15 @@ at_any_point = pytest.mark.parametrize("point", ["before_init", "after_init", "a
 @pytest.mark.parametrize("flags", [[], pytest.param(["--protect"], marks=needs_images)])
 def test_it_finishes(run, point, flags):
     job = run("sh", "-c", LEAVES, PROGRAM, point, 0, ranks=2, nodes=2, flags=flags)
+    assert (job.status, job.stdout) == (0, "result\n" * 2)
+
+
+@pytest.mark.parametrize("has_own_session", [False, True])
+@pytest.mark.parametrize("flags", [[], pytest.param(["--protect"], marks=needs_images)])
+def test_it_joins_though_its_descriptors_were_closed(run, has_own_session, flags):
+    late = 'while kill -0 $1 2>/dev/null; do sleep 0.02; done; "$0" never 0 0'
+    wrapper = f"import os, subprocess, sys; subprocess.Popen([*sys.argv[1:], str(os.getpid())], start_new_session={has_own_session})"
+    job = run(sys.executable, "-c", wrapper, "sh", "-c", late, PROGRAM, ranks=2, flags=flags)
     assert (job.status, job.stdout) == (0, "result\n" * 2)
 
 
@@ -62,3 +76,22 @@ def test_a_monitor_is_not_awaited_for_ever_in_place_of_a_program(run):
     script = '[ $TOCSIN_RANK = 1 ] || exec "$0" never 0 0; tail -f /dev/null &'
     job = run("sh", "-c", script, PROGRAM, ranks=2)
     assert job.status == 1 and "MPI_Init" in job.stderr
+
+
+DAEMON = """#include <unistd.h>
+int main(int count, char** words) { return daemon(1, 0) || execvp(words[1], words + 1); }"""
+
+
+@pytest.mark.parametrize("way", ["setsid", "./daemonize"])
+def test_a_daemon_dies_with_its_agent_and_mpiexec(job, way):
+    """The agent has the daemon's report before it can answer the program."""
+    subprocess.run(["cc", "-x", "c", "-", "-o", job.folder / "daemonize"], input=DAEMON.encode(), check=True)
+    script = way + ' sh -c "echo \\$\\$ >daemon; exec sleep 999" & until [ -s daemon ]; do sleep 0.02; done; "$0" never 0 0; sleep 999'
+    job.start("sh", "-c", script, PROGRAM).wait_for_output("^result")
+    daemon, victims = int((job.folder / "daemon").read_text()), [job.launchers[0].pid, job.agent_pid(0)]
+    processes.freeze(victims)
+    processes.send(victims, signal.SIGKILL)
+    deadline = time.monotonic() + 60
+    while not processes.is_gone(daemon):
+        assert time.monotonic() < deadline, "the daemon lives on"
+        time.sleep(0.01)

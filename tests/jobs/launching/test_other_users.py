@@ -8,11 +8,11 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import HANG_LIMIT, processes
+from harness import HANG_LIMIT, HAS_ROOT, processes, tool
 from recovering import checkpoints, finish, wait_for_checkpoint
 
 NOBODY = 65534
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user needs root")
+needs_root = pytest.mark.skipif(not HAS_ROOT, reason="acting as another user needs root")
 
 # Each of these scripts prints whatever it managed to access.
 OPEN_EACH = """
@@ -35,10 +35,18 @@ broker = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 broker.connect("\\0" + sys.argv[1].split()[-1])
 print(*socket.recv_fds(broker, 64, 4)[1])
 """
+TAKE_NAMES = """
+taken = [socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(4)]
+for index in range(3):  # One that does not listen, one that does, and one whose queue is full.
+    taken[index].bind("\\0" + sys.argv[1].format(index))
+taken[1].listen(), taken[2].listen(0), taken[3].connect(taken[2].getsockname())
+print("taken", flush=True)
+sys.stdin.read()
+"""
 
 
 def python(script):
-    return [sys.executable, "-c", "import contextlib, os, socket, sys\n" + script]
+    return ["setpriv", "--inh-caps=-all", sys.executable, "-c", "import contextlib, os, socket, sys\n" + script]
 
 
 def run_as_user(script, *arguments, user=NOBODY):
@@ -155,6 +163,7 @@ def test_the_users_own_link_does_not_lead_through_a_planted_one(job):
     assert job.wait() == 1 and precious.read_text() == "precious"
 
 
+@pytest.mark.usefixtures("as_root")
 def test_events_go_through_the_users_own_links_to_another_processs_pipe(job):
     reading, writing = os.pipe()
     with open(reading) as events:
@@ -173,3 +182,15 @@ def test_no_output_folder_is_made_through_another_users_link(job):
     os.lchown(job.folder / "planted", NOBODY, NOBODY)
     assert job.start("true", flags=["--output-dir", "planted/logs"]).wait() == 1
     assert "another user's link" in job.stderr and not os.listdir(job.folder / "private")
+
+
+@needs_root
+def test_another_users_sockets_do_not_hide_a_job_from_its_owner(job):
+    job.start("sh", "-c", "echo ready; until [ -e stop ]; do sleep 0.02; done").wait_for_output("ready")
+    name = job.wait_until(lambda: job.events("agent_start"), "the job's id")[0]["job"]
+    with subprocess.Popen([*python(TAKE_NAMES), f"tocsin.{os.geteuid()}.0.{{}}_slurm{name}"], user=NOBODY, cwd="/",
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as other:
+        assert other.stdout.readline() == b"taken\n"
+        assert job.wait_for_exit(job.launch(tool("tocsin"), "status", "--timeout", "20s", "--job", name)) == 0
+    (job.folder / "stop").touch()
+    assert job.wait() == 0

@@ -47,6 +47,18 @@ def test_a_new_host_is_brought_in_over_ssh_and_gets_the_input(new_site, job):
     assert (job.folder / "copy.0").read_bytes() == data
 
 
+def test_the_launchers_machine_finds_a_job_whose_hosts_have_lost_their_first_nodes(new_site, job):
+    site = new_site(2).start_sshd()
+    site.launch(job, "mpiexec", "--hosts", "h0,h1", "--local-nodes", 2, *FLAGS, ORDINARY, "files")
+    await_checkpoint(job)
+    for node in (0, 2):
+        assert run_tool(site, job, "drain", node)[0] == 0
+        (agent,) = [event["pid"] for event in job.events("agent_start") if event["node"] == node]
+        job.wait_until(lambda: not processes.read(agent, "cmdline"), "the agent to exit")
+    assert run_tool(site, job, "checkpoint")[0] == 0
+    finish_on(site, job)
+
+
 def replace_in_turn(site, job, hosts):
     await_checkpoint(job)
     nodes = [0, 1, 2]
@@ -79,4 +91,14 @@ def test_a_host_that_still_has_a_node_is_not_joined_until_it_is_drained(new_site
     assert run_tool(site, job, "drain", "h1")[0] == 0
     job.wait_until(lambda: len(job.events("eviction")) >= 5, "the eviction")
     assert run_tool(site, job, "join", "h1")[0] == 0
+    finish_on(site, job)
+
+
+def test_the_tools_find_a_job_that_has_none_of_its_first_hosts_left(new_site, job):
+    site = new_site(4).start_sshd()
+    site.launch(job, "mpiexec", "--hosts", "h0,h1", *FLAGS, ORDINARY, "files")
+    await_checkpoint(job)
+    for words in ("join h2", "drain h0", "drain h1", "join h3"):
+        assert run_tool(site, job, *words.split())[0] == 0
+    await_ranks_on(job, [2, 3])
     finish_on(site, job)

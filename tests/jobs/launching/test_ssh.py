@@ -240,3 +240,8 @@ def test_a_stopped_launcher_gets_the_last_output_or_fails(site, job, lines, stat
     launcher.send_signal(signal.SIGCONT)
     assert finish(site, job) == status
     assert job.stdout.count("\n") == lines + 1 if status == 0 else "may be missing" in job.stderr
+
+
+def test_every_host_gets_the_launchers_umask_and_stack_limit(site, job):
+    site.launch(job, "sh", "-c", 'umask 077; ulimit -S -s 65536; exec "$@"', "sh", "mpiexec", *EVERY_HOST, "sh", "-c", "echo $(umask) $(ulimit -s)")
+    assert finish(site, job) == 0 and job.stdout == "0077 65536\n" * 4

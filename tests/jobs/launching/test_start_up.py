@@ -104,7 +104,7 @@ def test_builds_of_one_version_that_speak_different_protocols_refuse_each_other(
     other.write_bytes(tool("mpiexec").read_bytes().replace(b"{}, protocol {}", b"{},protocol 9{}"))
     other.chmod(0o700)
     job.plan("true", ranks=2, nodes=2).start_node(0)
-    job.start_node(1, prefix=["sh", "-c", 'shift; exec "$0" "$@"', other])
+    job.start_node(1, prefix=["sh", "-c", 'until [ $1 = --node-index ]; do shift; done; exec "$0" "$@"', str(other)])
     assert statuses(job) == [1, 1]
     assert job.stderr.count("the nodes disagree: the version is") == 2
 

@@ -18,7 +18,8 @@ PROTOTYPES = dict(
 NOT_MPICHS = {"MPI_VERSION", "MPI_SUBVERSION", "MPI_FT", "MPIX_FT", "MPI_ERR_PROC_FAILED",
               "MPI_ERR_PROC_FAILED_PENDING", "MPI_ERR_REVOKED", "MPI_ABI_VERSION", "MPI_ABI_SUBVERSION",
               "MPI_BUFFER_AUTOMATIC", "MPI_COMBINER_VALUE_INDEX", "MPI_COMM_TYPE_RESOURCE_GUIDED", "MPI_ERR_ABI",
-              "MPI_ERR_ERRHANDLER", "MPI_T_ERR_NOT_ACCESSIBLE", "MPI_T_BIND_MPI_SESSION"}
+              "MPI_ERR_ERRHANDLER", "MPI_T_ERR_NOT_ACCESSIBLE", "MPI_T_BIND_MPI_SESSION", "MPI_REAL2", "MPI_COMPLEX4",
+              "MPI_INTEGER16", *(f"MPI_LOGICAL{size}" for size in (1, 2, 4, 8, 16))}
 WITHOUT_CONST_IN_MPICH = {"MPI_Address", "MPI_Pready_list", "MPI_Type_hindexed", "MPI_Type_struct"}
 FOR_MPICHS_CXX = {"MPII_Errhandler_set_cxx", "MPII_Keyval_set_proxy", "MPII_Op_set_cxx", "MPIX_Op_create_x",
                   *(f"MPIX_{owner}_create_errhandler_x" for owner in ("Comm", "File", "Win"))}

@@ -52,3 +52,7 @@ def test_the_shrink_example_survives_its_crash(run):
     job = run(BUILD / "examples" / "shrink", ranks=8, nodes=4)
     assert job.status == 0
     assert "pi is 3.14159265" in job.stdout and "7 ranks" in job.stdout
+
+
+def test_a_duplication_that_fails_late_leaves_reused_memory_alone(run_scenario):
+    run_scenario("late_failures", "handles_have_moved", ranks=2, nodes=2, deaths=1)

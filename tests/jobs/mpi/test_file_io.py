@@ -6,7 +6,7 @@ import struct
 import subprocess
 
 import pytest
-from harness import program, tool
+from harness import HAS_ROOT, program, tool
 from harness.job import ROOT
 from harness.power import PoweredDisk
 from harness.shared_folder import Mount
@@ -123,7 +123,7 @@ def test_collective_writes_end_when_a_restart_has_cut_the_blocks_anew(job):
     assert (job.folder / "data").read_bytes() == struct.pack("8i", *range(8)) * 3000
 
 
-@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("bindfs"), reason="needs root and bindfs")
+@pytest.mark.skipif(not HAS_ROOT or not shutil.which("bindfs"), reason="needs root and bindfs")
 def test_no_rank_reads_old_bytes_from_its_nodes_cache(job):
     for name in ("server", "mount0", "mount1"):
         (job.folder / name).mkdir()
@@ -172,7 +172,7 @@ def test_a_file_that_was_opened_on_its_server_stays_coherent_on_its_clients(job,
     assert (server / "data").read_bytes()[3 * 8192:] == b"x" * 800
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+@pytest.mark.skipif(not HAS_ROOT, reason="mounting needs root")
 def test_a_closed_file_survives_a_power_cut(job, tmp_path):
     with PoweredDisk(tmp_path / "disk") as disk:
         job.start("env", "--chdir", disk.folder, program("file_io"), "closes_without_a_sync", ranks=2, nodes=2,

@@ -64,6 +64,15 @@ def test_a_blocking_call_leaves_the_rest_of_its_section_alone(run, tmp_path):
 
 
 @pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
+@pytest.mark.parametrize("compiler", ["gfortran", "gfortran-11"])
+def test_a_pointer_to_a_component_leaves_the_other_components_alone(run, tmp_path, compiler):
+    if not shutil.which(compiler):
+        pytest.skip(f"needs {compiler}")
+    job = run(compiled("mpifort.mpich", "component_pointer.f90", tmp_path, f"-fc={compiler}"), ranks=2)
+    assert job.stdout == "2 4 6 8 -1 -2 -3 -4\n" * 6
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
 def test_an_array_that_an_intrinsic_has_allocated_is_sent_whole(run, tmp_path):
     if not shutil.which("gfortran-11"):
         pytest.skip("needs gfortran 11")
@@ -187,3 +196,14 @@ def test_the_recovery_module_has_all_that_its_header_has():
 def test_the_page_of_supported_calls_is_up_to_date():
     fresh = BUILD / "generated" / "mpi-support.md"
     assert (ROOT / "docs" / "mpi-support.md").read_text() == fresh.read_text(), f"copy {fresh} to docs/"
+
+
+def test_the_library_sets_off_no_trap_of_inexact_results(run, tmp_path):
+    job = run(compiled(tool("mpifort"), "traps_inexact.f90", tmp_path, "-ffpe-trap=inexact"), ranks=2, nodes=2)
+    assert (job.status, job.stdout) == (0, "T\n" * 2)
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
+def test_exchanges_and_large_counts_take_sections(run, tmp_path):
+    job = run(compiled("mpifort.mpich", "exchanged_sections.f90", tmp_path))
+    assert (job.status, job.stdout) == (0, " 0 1 0 3\n 2 1 4 3\n")

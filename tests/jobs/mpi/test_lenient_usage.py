@@ -6,6 +6,7 @@ import pytest
 @pytest.mark.parametrize("scenario", [
     "null_ignores_a_status",
     "one_buffer_is_input_and_result",
+    "an_empty_message_has_no_datatype",
     "bytes_are_numbers",
     "an_inactive_request_is_cancelled",
     "one_test_settles_a_cancelled_send_to_oneself",

@@ -1,10 +1,12 @@
 """The shared file pointer is one value, whatever happens to the folder of its hidden file."""
 
+import os
 import subprocess
 import threading
 
 import pytest
 from harness import program
+from harness.users import PLAINLY
 from protecting import kill_rank, needs_images, tocsin
 
 PROGRAM = program("shared_pointer")
@@ -34,7 +36,8 @@ def test_a_pointer_that_cannot_be_found_does_not_begin_anew(job, flags):
         assert tocsin(job, "checkpoint").returncode == 0
     subprocess.run("mv results old; mkdir results; mv old/log results; touch moved", shell=True, cwd=job.folder, check=True)
     assert job.wait() == 0
-    assert (job.folder / "results/log").read_text() == "a" and "refused" in job.stdout
+    # Only a protected job does not hold the folder open.
+    assert ((job.folder / "results/log").read_text(), "refused" in job.stdout) == (("a", True) if flags else ("ab", False))
 
 
 @needs_images
@@ -105,3 +108,31 @@ def test_a_rank_that_is_restored_inside_the_open_takes_the_same_lock_as_the_othe
     (job.folder / "append").touch()
     assert job.wait() == 0 and (job.folder / "log").read_text() == "aa"
     assert job.records("appended") == [{"locks": 0}] * 2
+
+
+@pytest.mark.parametrize("flags", [[], pytest.param(ON_DEMAND, marks=needs_images)], ids=["plain", "protected"])
+def test_ordered_reads_need_no_leave_to_write_in_the_folder(job, flags):
+    (job.folder / "inputs").mkdir()
+    (job.folder / "inputs/letters").write_text("abcdef")
+    (job.folder / "inputs").chmod(0o555)
+    job.start(PROGRAM, "reads_in_order", ranks=3, nodes=2, flags=flags, under=PLAINLY if os.geteuid() == 0 else ())
+    assert job.wait() == 0 and len(job.records("passed")) == 3
+
+
+def test_the_last_survivor_of_a_failed_close_removes_the_hidden_file(job):
+    (job.folder / "scratch").mkdir()
+    assert job.start(PROGRAM, "tidies_up_after_a_death", ranks=4, nodes=2).wait() == 0 and len(job.records("passed")) == 3
+
+
+@pytest.mark.usefixtures("as_root")
+@pytest.mark.parametrize("entry", ["ln -s ../closed/log own", "touch own/log && mount --bind closed/log own/log"], ids=["link", "mount"])
+def test_ranks_that_share_a_file_but_no_folder_have_one_pointer(job, entry):
+    (job.folder / "own").mkdir()
+    (job.folder / "closed").mkdir()
+    (job.folder / "closed/log").touch()
+    close = "mount --bind closed/log closed/log && mount --rbind closed closed && mount -o remount,bind,ro closed"
+    wrapper = ["unshare", "-m", "sh", "-c", f'{close} && mount -t tmpfs own own && {entry} && exec "$0" "$@"']
+    (job.folder / "saved").touch()
+    assert job.start(*wrapper, PROGRAM, "appends_by_a_link", ranks=4, nodes=2).wait() == 0
+    log = (job.folder / "closed/log").read_text()
+    assert (sorted(log[:8]), log[8:]) == (list("aabbccdd"), "abcd")

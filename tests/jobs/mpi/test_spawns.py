@@ -6,6 +6,8 @@ import sys
 import pytest
 from harness import BUILD, SANITIZED, program, tool
 
+needs_python = pytest.mark.skipif(SANITIZED, reason="Python cannot load a library that has a sanitizer")
+
 
 def passed(run, *scenario):
     job = run(program("spawns"), *scenario, ranks=8, nodes=4)
@@ -60,7 +62,7 @@ mpi.MPI_Finalize()
 """
 
 
-@pytest.mark.skipif(SANITIZED, reason="Python cannot load a library that has a sanitizer")
+@needs_python
 @pytest.mark.parametrize("command", [["./manager.py"], ["sh", "-c", f'exec {sys.executable} manager.py "$@"', "sh"]],
                          ids=["script", "wrapper"])
 def test_a_script_is_not_started_in_place_of_another(job, command):
@@ -114,3 +116,32 @@ def test_a_child_does_not_run_with_a_wrappers_argument_in_place_of_its_own(job, 
     status = job.start("sh", "-c", 'exec ./model manager.script "$@"', "sh", env={"SAME": "1"} if repeats_own_arguments else {}).wait()
     assert (status == 0) == ("the child runs" in job.stdout) == repeats_own_arguments
     assert repeats_own_arguments or "tocsin_wrapper_arguments" in job.stderr
+
+
+SPAWNS_BY_NAME = """
+import sys
+from mpi4py import MPI
+for name in sys.argv[1:]:
+    try:
+        MPI.COMM_SELF.Spawn(name, ["-c", "from mpi4py import MPI"])
+        print("started", name)
+    except MPI.Exception:
+        pass
+"""
+
+
+@needs_python
+def test_a_program_is_not_started_for_another_link_to_it(job):
+    for name in ("own/python", "own/worker", "other/python"):
+        (job.folder / name).parent.mkdir(exist_ok=True)
+        (job.folder / name).symlink_to("/usr/bin/python3")
+    own = [str(job.folder / "own/python"), str((job.folder / "own/python").resolve()), "/proc/self/exe"]
+    assert job.start("own/python", "-c", SPAWNS_BY_NAME, "own/worker", "other/python", *own).wait() == 0
+    assert job.stdout.splitlines() == [f"started {name}" for name in own]
+
+
+@needs_python
+def test_workers_that_are_spawned_one_by_one_spread_over_the_nodes(run):
+    farm = "from mpi4py import MPI; [MPI.COMM_SELF.Spawn('/usr/bin/python3', ['-c', 'from mpi4py import MPI']) for _ in range(5)]"
+    job = run("/usr/bin/python3", "-c", farm, ranks=1, nodes=3)
+    assert job.status == 0 and sorted(event["node"] for event in job.events("start")) == [0, 0, 1, 1, 2, 2]

@@ -4,11 +4,15 @@ Each attack is on a running load, whose `finish` checks that it saw no error, re
 """
 
 import contextlib
+import itertools
 import random
 import resource
+import select
 import shutil
 import signal
 import socket
+import struct
+from pathlib import Path
 
 import pytest
 from harness import HANG_LIMIT, Load, processes, program
@@ -151,6 +155,65 @@ def test_a_replay_from_an_earlier_job_with_the_same_key_changes_nothing(new_job,
     assert len(later.records("done")) == 6 and not later.records("wrong") + later.records("error")
     assert not later.events("revoke") + later.events("eviction") + later.events("death_notice")
     assert victims_count(later, "datagrams_rejected") > 0
+
+
+def test_the_answer_to_a_replayed_hello_holds_no_key_argument_or_variable(new_job, network):
+    earlier, later = new_job(), new_job()
+    with Eavesdropper(network, VICTIM) as heard:
+        Load(earlier, network).finish()
+    hellos = [datagram for datagram in heard.datagrams if datagram[0] == 0]
+
+    later.plan("env", "ARGUMENT=hidden-word", program("load"), ranks=3, nodes=3, network=network, flags=["-x", "VARIABLE=hidden-word"])
+    shutil.copy(earlier.folder / "key", later.folder / "key")
+    with network.socket(ATTACKER, socket.AF_INET, socket.SOCK_DGRAM) as outsider:
+        def answers():
+            for hello in hellos:
+                outsider.sendto(hello, (network.addresses[VICTIM], PORT))
+            return list(iter(lambda: select.select([outsider], [], [], 0)[0] and outsider.recv(2048), []))
+
+        later.start_node(VICTIM)
+        told = later.wait_until(answers, "an answer from the forming node")
+        for node in 0, 1:
+            later.start_node(node)
+        later.wait_for_output("^running", count=3)
+        answers()  # These may be from before the start.
+        told += later.wait_until(answers, "an answer from the running node")
+    (later.folder / "stop").touch()
+    later.wait()
+    assert [launcher.returncode for launcher in later.launchers] == [0] * 3
+    secrets = [b"hidden-word", (later.folder / "key").read_bytes()[:8], bytes(later.folder)]
+    assert not any(secret in answer for answer in told for secret in secrets)
+
+
+def with_checksum(packet, offset):
+    total = sum(struct.unpack(f"!{len(packet) // 2}H", packet)) % 0xffff
+    return packet[:offset] + struct.pack("!H", 0xffff - total) + packet[offset + 2:]
+
+
+def port_unreachable(sender, receiver):
+    """The ICMP error that a datagram between two agents would get if the receiver were dead."""
+    header = struct.pack("!BxH4xBB2x4s4s", 0x45, 28, 64, socket.IPPROTO_UDP, *map(socket.inet_aton, (sender, receiver)))
+    return with_checksum(struct.pack("!BB6x", 3, 3) + with_checksum(header, 10) + struct.pack("!HHH2x", PORT, PORT, 8), 2)
+
+
+def kernels_count(job, protocol, name):
+    lines = Path(f"/proc/{job.agent_pid(VICTIM)}/net/snmp").read_text().splitlines()
+    names, counts = (line.split() for line in lines if line.startswith(f"{protocol}:"))
+    return int(counts[names.index(name)])
+
+
+def test_forged_icmp_errors_cause_probes_and_evict_nobody(job, network):
+    load = Load(job, network)
+    load.wait_for_progress()
+    before = kernels_count(job, "Tcp", "ActiveOpens")
+    with network.socket(ATTACKER, socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP) as outsider:
+        def forge():
+            for sender, receiver in itertools.permutations(network.addresses, 2):
+                outsider.sendto(port_unreachable(sender, receiver), (sender, 0))
+
+        # A probe is a TCP connection. These take longer than the eviction of a dead node does.
+        job.wait_until(lambda: forge() or kernels_count(job, "Tcp", "ActiveOpens") >= before + 100, "probes")
+    load.finish()
 
 
 def test_a_job_recovers_through_thousands_of_idle_connections(job, network):

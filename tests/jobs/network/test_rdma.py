@@ -27,12 +27,21 @@ def finish(job, ranks=2):
 
 @pytest.mark.parametrize("release", [1, 2])
 @pytest.mark.parametrize("provider", WITH_RDMA)
-def test_a_long_message_is_not_copied_and_its_buffer_is_registered_once(job, provider, release):
+def test_a_long_message_is_not_copied_and_its_receive_buffer_is_registered_once(job, provider, release):
     start(job, provider, "reused_buffers", ROUNDS, release=release)
     finish(job)
     assert counts(job, "read_bytes") == [ROUNDS * LENGTH] * 2
     assert max(counts(job, "copied_bytes")) < LENGTH and min(counts(job, "injects")) > 0
-    assert counts(job, "registrations") == [2 if has_userfaultfd() else 2 * ROUNDS] * 2
+    assert counts(job, "registrations") == [1 if has_userfaultfd() else ROUNDS] * 2
+
+
+@pytest.mark.parametrize("provider", WITH_RDMA)
+def test_a_buffer_cannot_be_read_once_it_has_been_sent(job, provider):
+    start(job, provider, "idle_after_sending")
+    job.wait_for_output("^awaiting check", count=2)
+    job.wait_until(lambda: counts(job, "read_bytes") == [LENGTH] * 2 and counts(job, "readable") == [0, 0], "no readable region")
+    proceed(job, "check")
+    finish(job)
 
 
 @pytest.mark.parametrize("provider", ["verbs", "cxi"])
@@ -45,7 +54,7 @@ def test_a_registration_does_not_outlive_its_pages(job, provider):
 def test_a_key_that_is_used_again_gives_no_other_buffers_data(job):
     start(job, "cxi", "key_reused", flags=["--checksums", "off"])
     finish(job)
-    assert counts(job, "refused_reads")[1] > 0
+    assert counts(job, "refused_reads")[1] == 0 and counts(job, "read_bytes")[1] >= LENGTH
 
 
 def test_a_long_message_arrives_while_its_sender_computes(job):
@@ -58,6 +67,7 @@ def test_a_message_that_the_provider_still_holds_arrives_though_its_sender_final
     finish(job)
 
 
+@pytest.mark.usefixtures("as_root")
 @pytest.mark.parametrize("checksums", ["on", "off"])
 def test_puts_and_gets_go_by_rdma(job, checksums):
     start(job, "verbs", "one_sided", ROUNDS, flags=["--checksums", checksums])
@@ -67,7 +77,9 @@ def test_puts_and_gets_go_by_rdma(job, checksums):
 
 
 @pytest.mark.parametrize("provider, settings, reason", [
-    ("psm3", {}, "`psm3` cannot take a buffer back"), ("verbs", {"pinned": 2 << 20}, "ulimit -l")])
+    ("psm3", {}, "`psm3` cannot take a buffer back"), ("verbs", {"pinned": 2 << 20}, "ulimit -l"),
+    ("verbs", {"env": {"FI_MR_CACHE_MONITOR": "memhooks"}}, "may keep a buffer readable"),
+    ("cxi", {"env": {"FI_CXI_PROV_KEY_CACHE": "1"}}, "may keep a buffer readable")])
 def test_mpiexec_says_so_when_long_messages_are_copied(job, provider, settings, reason):
     start(job, provider, "reused_buffers", ROUNDS, **settings)
     finish(job)
@@ -92,12 +104,10 @@ def test_a_read_that_was_held_up_leaves_a_failed_receives_buffer_alone(job, prov
 
 
 @pytest.mark.parametrize("shares_buffer", [0, 1])
-@pytest.mark.parametrize("provider, env, senders_endpoints", [
-    ("verbs", {}, 1), ("cxi", {}, 1), ("efa", {}, 2), ("verbs", {"FI_MR_CACHE_MONITOR": "memhooks"}, 2),
-    ("cxi", {"FI_CXI_PROV_KEY_CACHE": "1"}, 2)])
-def test_a_failed_sends_buffer_is_not_read(job, provider, env, senders_endpoints, shares_buffer):
+@pytest.mark.parametrize("provider, senders_endpoints", [("verbs", 1), ("cxi", 1), ("efa", 2)])
+def test_a_failed_sends_buffer_is_not_read(job, provider, senders_endpoints, shares_buffer):
     (job.folder / "hold").touch()
-    start(job, provider, "revoked_beside_another", shares_buffer, env=env, flags=["--checksums", "off"])
+    start(job, provider, "revoked_beside_another", shares_buffer, flags=["--checksums", "off"])
     finish(job)
     assert counts(job, "refused_reads")[1] > 0
     assert counts(job, "endpoints")[0] <= senders_endpoints

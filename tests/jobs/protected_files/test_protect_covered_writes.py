@@ -5,12 +5,12 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import program, tool
+from harness import HAS_ROOT, program, tool
 from harness.shared_folder import Mount
 from protecting import await_fresh_checkpoint, kill_nodes, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+needs_root = pytest.mark.skipif(not HAS_ROOT, reason="mounting needs root")
 
 SOURCES = Path(__file__).parents[2] / "programs"
 WRITES = program("covered_writes")

@@ -1,15 +1,14 @@
 """A full disk makes a job wait, and then fail. It never costs a write that the program fails to check."""
 
-import os
 import signal
 
 import pytest
-from harness import program
+from harness import HAS_ROOT, program
 from harness.shared_folder import Mount
 from harness.small_disk import SmallDisk
 from protecting import generation, needs_images, tocsin
 
-pytestmark = [needs_images, pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")]
+pytestmark = [needs_images, pytest.mark.skipif(not HAS_ROOT, reason="mounting needs root")]
 
 IMPATIENT = ["--outage-timeout", "2s"]
 

@@ -7,7 +7,7 @@ import signal
 import sys
 
 import pytest
-from harness import processes, program
+from harness import HAS_ROOT, processes, program
 from protecting import await_rollback, kill_nodes, kill_rank, needs_images, tocsin
 
 STEPS = program("file_steps")
@@ -555,7 +555,7 @@ def test_ranks_that_have_moved_share_their_offsets_and_no_others(job, rollbacks)
                                      "mount -t tmpfs disk own; exec 9>own/lock; flock 9"],
                          ids=["own name", "appending", "shared", "own disk"])
 def test_ranks_that_have_moved_do_not_wait_for_a_lock_that_they_have_inherited(job, locking):
-    if "mount" in locking and os.geteuid() != 0:
+    if "mount" in locking and not HAS_ROOT:
         pytest.skip("mounting needs root")
     (job.folder / "lock").touch()
     (job.folder / "own").mkdir()

@@ -1,13 +1,12 @@
 """A rank that has moved does not take its new host's file for an input that it has read and closed."""
 
-import os
 import subprocess
 
 import pytest
-from harness import program
+from harness import HAS_ROOT, program
 from protecting import kill_nodes, needs_images, tocsin
 
-pytestmark = [needs_images, pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")]
+pytestmark = [needs_images, pytest.mark.skipif(not HAS_ROOT, reason="mounting needs root")]
 
 STEPS = program("file_steps")
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
@@ -118,7 +117,7 @@ def test_later_checkpoints_remember_the_input_of_the_first_host(new_job):
             (job.folder / folder).mkdir(exist_ok=True)
         (job.folder / host / "part").write_text(host + "\n")
         on_host = ["unshare", "--mount", "--uts", "sh", "-ec",
-                   'mount --bind $0 own; echo $0 >/proc/sys/kernel/hostname; exec "$@"', host]
+                   'mount --bind $0 own; hostname $0; exec "$@"', host]
         return job.start(STEPS, "0:cat own/part >result", "@a", "@b", "0:cat own/part >>result",
                          flags=[*ON_DEMAND, "--checkpoint-dir", "saved"], under=on_host)
 

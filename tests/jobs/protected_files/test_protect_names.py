@@ -1,10 +1,9 @@
 """An open file comes back as itself, whatever has become of the name that it was opened by."""
 
 import contextlib
-import os
 
 import pytest
-from harness import program
+from harness import HAS_ROOT, program
 from harness.shared_folder import Mount
 from protecting import await_fresh_checkpoint, await_rollback, kill_rank, needs_images, tocsin
 
@@ -90,7 +89,7 @@ def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job):
 
 def start_hosts_apart(job, *steps, command=STEPS):
     """Neither sees the other's processes, and each has a disk of its own at `own`."""
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("namespaces need root")
     (job.folder / "own").mkdir()
     job.plan(command, *steps, ranks=2, nodes=2, flags=["--protect", "--checkpoint-every", "200ms"])

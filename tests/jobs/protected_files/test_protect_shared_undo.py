@@ -63,12 +63,10 @@ def test_a_node_is_lost_in_its_share(job, fault):
     start_hosts(job, "@a", *writing(4, 300), "@b", count=4, flags=[*ON_DEMAND, "--stall-timeout", "4s"])
     save_at(job, "a")
     go_on(job, "a", to="b")
-    (job.folder / "a").unlink()  # Or a late freeze could meet the node in a call by path, which ends the job.
     victim = job.node_pids(2)
     kill_rank(job, 0)
     job.wait_until(lambda: not (job.folder / "out/2.300").exists() or restorations(job), "the node's share")
     await_rollback(job, lambda: processes.send(victim, signal.SIGKILL if fault == "dies" else signal.SIGSTOP))
-    (job.folder / "a").touch()
     if fault == "freezes":
         processes.send(victim, signal.SIGCONT)
     (job.folder / "b").touch()

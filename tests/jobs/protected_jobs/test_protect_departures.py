@@ -1,16 +1,18 @@
 """No drain or stop loses a confirmed checkpoint, and each command's status tells what happened."""
 
+import contextlib
+import ctypes
 import os
 import re
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from harness import processes, program, tool
-from harness.disks import LoopDisk
+from harness import HAS_ROOT, processes, program, tool
+from harness.disks import LoopDisk, memory_disk
+from harness.job import HANG_LIMIT
 from harness.network import Network, execute
 from protecting import ORDINARY, finish, generation, needs_images, pid_of, tocsin
 
@@ -25,12 +27,7 @@ PATIENT = ["--stall-timeout", "never"]
 def full_disk(tmp_path):
     """A file system with room for small files, and for checkpoints once `ballast` is removed."""
     (tmp_path / "disk").mkdir()
-    script = f"mount -t tmpfs -o size=64m,mode=700 none {tmp_path}/disk && echo ready && read _"
-    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as holder:
-        if not holder.stdout.readline():
-            pytest.skip("mounting a file system needs root")
-        disk = Path(f"/proc/{holder.pid}/root{tmp_path}/disk")
+    with memory_disk(tmp_path / "disk", "size=64m,mode=700") as disk:
         (disk / "ballast").write_bytes(bytes((64 << 20) - (256 << 10)))
         yield disk
 
@@ -81,21 +78,39 @@ def test_of_three_drains_at_once_on_three_nodes_one_is_refused(job):
     assert "is repeated" not in job.stdout
 
 
+@contextlib.contextmanager
+def stepping(thread):
+    """Stops a thread. Yields a function that lets it run, one system call at a time, until a condition holds."""
+    seize, interrupt, to_next_call, detach, any_child = 0x4206, 0x4207, 24, 17, 0x40000000
+    ptrace = ctypes.CDLL(None).ptrace
+
+    def run_until(condition):
+        deadline, number = time.monotonic() + HANG_LIMIT, signal.SIGTRAP
+        while not condition():
+            assert ptrace(to_next_call, thread, None, ctypes.c_long(0 if number == signal.SIGTRAP else number)) == 0
+            while not (stop := os.waitpid(thread, any_child | os.WNOHANG))[0]:
+                assert time.monotonic() < deadline
+                time.sleep(0.0001)
+            number = os.WSTOPSIG(stop[1])
+
+    assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
+    os.waitpid(thread, any_child)
+    try:
+        yield run_until
+    finally:
+        ptrace(detach, thread, None, None)
+
+
 def test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked(job, full_disk):
     start(job, *PATIENT, "--checkpoint-dir", full_disk / "saved", ranks=2, nodes=2)
     rank = pid_of(job, 0)
     tracer = int(re.search(r"TracerPid:\s*(\d+)", processes.read(rank, "status"))[1])
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor() as pool, stepping(tracer) as run_tracer_until:
         drain = pool.submit(tocsin, job, "drain", 1)
-        job.wait_until(lambda: any(event["state"] == "saved" for event in job.events("checkpoint")), "the checkpoint")
         # The rollback waits until the old rank is gone, which the agent learns only after its tracer.
-        os.kill(tracer, signal.SIGSTOP)
-        try:
-            job.wait_until(lambda: processes.state(tracer) == "T", "the tracer to stop")
-            is_in_time = processes.state(rank) not in ("", "Z", "X")
-            assert not is_in_time or (drain.result().returncode == 0 and tocsin(job, "checkpoint", "--stop").returncode == 1)
-        finally:
-            os.kill(tracer, signal.SIGCONT)
+        run_tracer_until(lambda: processes.state(rank) == "Z")
+        assert drain.result().returncode == 0 and tocsin(job, "checkpoint", "--stop").returncode == 1
+        assert f"TracerPid:\t{tracer}\n" in processes.read(rank, "status")
     await_steps(job)
     finish_with_no_step_twice(job, 2)
     assert "is repeated" not in job.stdout
@@ -179,9 +194,9 @@ def test_a_flush_that_cannot_fit_leaves_the_disk_to_the_program(job, full_disk):
 
 def test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full(job):
     # The image is sparse, and fallocate writes nothing to it.
-    mounted = """mkdir disk && truncate -s 16G image && mkfs.ext4 -q -m0 -O ^has_journal -N 4096 image && mount -o loop image disk || exit 77
+    mounted = """mkdir disk && truncate -s 16G image && mkfs.ext4 -q -E root_owner -m0 -O ^has_journal -N 4096 image && mount -o loop image disk || exit 77
         fallocate -l $(($(df -BM --output=avail disk | tr -dc 0-9) - 150))M disk/ballast && exec "$@"; exit 77"""
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting a file system needs root")
     job.start(ORDINARY, "holds_much", flags=[*ON_DEMAND, "--checkpoint-dir", "disk/saved"],
               under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
@@ -193,7 +208,7 @@ def test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full(job):
 
 def write_to_a_full_disk(job, relief, times=1, folder="saved"):
     """The ballast stands in for a flush under a quota. The program does not check its write."""
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting a file system needs root")
     mounted = f'''mkdir disk && mount -t tmpfs -o size=4m disk disk || exit
         for time in $(seq {times}); do until test -e filled/$time; do sleep 0.1; done; sleep 0.5; {relief}; done &
@@ -279,7 +294,7 @@ def test_a_node_leaves_only_if_the_others_have_room_for_its_checkpoints(job, spa
 
 @pytest.mark.parametrize("size, status", [("1m", 1), ("1g", 0)])
 def test_a_spill_folder_counts_for_the_room_that_it_has(job, size, status):
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting a file system needs root")
     mounted = f'mkdir spill && mount -t tmpfs -o size={size} none spill && exec "$@"'
     job.start(ORDINARY, "holds_much", ranks=4, nodes=4, under=["unshare", "--mount", "sh", "-c", mounted, "sh"],
@@ -292,7 +307,7 @@ def test_a_spill_folder_counts_for_the_room_that_it_has(job, size, status):
     finish_with_no_step_twice(job, 4)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+@pytest.mark.skipif(not HAS_ROOT, reason="mounting a file system needs root")
 def test_nodes_that_share_a_spill_disk_do_not_all_count_on_it(job):
     """The disk has room for what the heir would add, but not for the larger parity on the others as well."""
     mounted = 'mkdir spill && mount -t tmpfs -o size=110m none spill && exec "$@"'
@@ -307,6 +322,7 @@ def test_nodes_that_share_a_spill_disk_do_not_all_count_on_it(job):
 
 
 @pytest.mark.parametrize("spares, status", [(0, 1), (1, 0)])
+@pytest.mark.usefixtures("as_lone_user")
 def test_a_node_leaves_only_if_its_heir_has_the_descriptors(job, spares, status):
     """The limit will do for 12 ranks with their checkpoints, but not for 24."""
     job.start(ORDINARY, "counts_aloud", ranks=24, nodes=2 + spares, flags=[*ON_DEMAND, "--spare-nodes", spares],
@@ -324,7 +340,7 @@ int statvfs(const char* path, struct statvfs* disk) {
 }"""
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+@pytest.mark.skipif(not HAS_ROOT, reason="mounting a file system needs root")
 def test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised(job):
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", job.folder / "quota.so"], input=HIDES_THE_LIMIT, text=True, check=True)
     mounted = ('mkdir spill && mount -t tmpfs -o size=1m none spill && echo $$ >namespace && '

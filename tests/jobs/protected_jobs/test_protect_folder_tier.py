@@ -10,13 +10,14 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import BUILD, Job, processes, program, tool
+import storing
+from harness import BUILD, HAS_ROOT, Job, processes, program, tool
 from harness.disks import LoopDisk
 from harness.power import PoweredDisk
 from protected_runs.test_protect_upgrades import install
 from protecting import (ORDINARY, PROTECT, await_checkpoint, check_files, finish, kill_nodes, kill_rank,
                         needs_images, tocsin)
-from storing import ON_DEMAND, WITH_SHOWN_MEMORY, checkpoint, go_to_stage, tiers
+from storing import ON_DEMAND, WITH_SHOWN_MEMORY, begin_checkpoint, checkpoint, go_to_stage, matching, tiers
 
 pytestmark = needs_images
 
@@ -114,6 +115,65 @@ def test_each_image_is_written_once_and_a_new_job_resumes_from_it(job):
     finish(job, 4)
 
 
+def test_images_that_were_compressed_are_expanded_into_the_folder_if_memory_has_no_room(job):
+    def start(memory):
+        job.launchers.clear()
+        job.start("./uniform", ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped(memory=memory), "--protect-ignore", "stop"])
+
+    source = """#include <mpi.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        char field[40 << 20];
+        int main(void) {
+          MPI_Init(0, 0), memset(field, 1, sizeof field), MPI_Barrier(MPI_COMM_WORLD), puts("filled"), fflush(stdout);
+          while (access("stop", F_OK)) usleep(10000);
+          return MPI_Finalize() || memchr(field, 0, sizeof field);
+        }"""
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", "uniform"], input=source, text=True, cwd=job.folder, check=True)
+    start("1G")
+    job.wait_for_output("^filled")
+    checkpoint(job, "--stop")
+    assert job.wait() == 85 and not images(job)
+    (job.folder / "stop").touch()
+    start("30M")
+    assert job.wait() == 0 and "resuming from checkpoint" in job.stderr
+
+
+@pytest.mark.parametrize("has_folder", [True, False], ids=["folder", "no tier has room"])
+def test_the_choice_of_a_tier_counts_a_ranks_workers_while_they_live(job, has_folder):
+    source = """#include <mpi.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <sys/wait.h>
+        #include <unistd.h>
+        int field[10 << 20];
+        int main(void) {
+          MPI_Init(0, 0);
+          if (fork()) {
+            wait(0), puts("alone"), fflush(stdout);
+            while (access("end", F_OK)) usleep(10000);
+            return MPI_Finalize();
+          }
+          for (int index = 0; index < 10 << 20; ++index) field[index] = rand();
+          puts("filled"), fflush(stdout);
+          while (access("stop", F_OK)) usleep(10000);
+          _exit(0);
+        }"""
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", "pool"], input=source, text=True, cwd=job.folder, check=True)
+    job.start("./pool", flags=[*ON_DEMAND, *cramped(memory="30M")[0 if has_folder else 2:]])
+    job.wait_for_output("^filled")
+    checkpoint(job)
+    assert len(images(job)) == has_folder
+    (job.folder / "stop").touch()
+    job.wait_for_output("^alone")
+    if has_folder:
+        checkpoint(job)
+        assert not matching(job.folder, "saved/.tocsin-images/version-2.*")
+    (job.folder / "end").touch()
+    assert job.wait() == 0
+
+
 def test_the_tier_follows_the_size_of_the_ranks(job):
     job.start(FILLS, job.folder, 1, 40, 1, 1, ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped(memory="64M")])
     for stage in range(3):
@@ -144,7 +204,7 @@ def reclaim_staged_pages(agent):
     os.close(handle)
 
 
-@pytest.mark.skipif(os.geteuid() != 0 or not can_reclaim(), reason="reclaiming another process's pages needs root and Linux 5.10")
+@pytest.mark.skipif(not HAS_ROOT or not can_reclaim(), reason="reclaiming another process's pages needs root and Linux 5.10")
 def test_a_staged_image_that_the_kernel_takes_back_is_written_straight_instead(job):
     def is_lost():
         reclaim_staged_pages(job.agent_pid(1))
@@ -218,6 +278,44 @@ def test_a_folder_that_is_full_for_a_while_puts_the_checkpoint_off(job):
         finish(job, 2)
 
 
+def test_images_that_were_never_flushed_make_room_for_a_newer_flush(job):
+    if os.geteuid() == 0:
+        pytest.skip("no mode keeps root out of a folder")
+    with PoweredDisk(job.folder / "disk", "-m 0") as disk:
+        job.start(FILLS, job.folder, 4, ranks=2, nodes=2, under=disk.enter(job.folder), flags=[*ON_DEMAND, *cramped(disk.folder / "saved")])
+        go_to_stage(job, 0)
+        checkpoint(job)
+        (disk.view / "saved").chmod(0o500)
+        assert [tocsin(job, "checkpoint").returncode for _ in range(3)] == [1, 1, 1]
+        with open(disk.view / "ballast", "wb", buffering=0) as ballast, contextlib.suppress(OSError):
+            os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk.view).free - MEBIBYTE)
+            ballast.seek(0, os.SEEK_END)
+            while ballast.write(bytes(1024)):
+                pass
+        (disk.view / "saved").chmod(0o700)
+        job.wait_until(lambda: newest_on_disk(job) == 4, "the flush")
+        finish(job, 2)
+
+
+@pytest.mark.parametrize("passes", [True, False], ids=["for a while", "for good"])
+def test_a_folder_that_fails_an_image_once_it_is_written_is_tried_again(job, passes):
+    if os.geteuid() == 0:
+        pytest.skip("no mode keeps root out of a folder")
+    job.start(FILLS, job.folder, 8, ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped(), "--outage-timeout", "1h" if passes else "6s"])
+    go_to_stage(job, 0)
+    checkpoint(job)
+    (job.folder / "saved/.tocsin-images").chmod(0o500)
+    command = begin_checkpoint(job)
+    job.wait_until(lambda: any(event["state"] == "bad_copy" for event in job.events("checkpoint")), "the failure")
+    if not passes:
+        assert job.wait() == 1 and "Permission denied" in job.stderr
+    (job.folder / "saved/.tocsin-images").chmod(0o700)
+    assert (job.wait_for_exit(command) == 0) == passes
+    if passes:
+        assert kill_rank(job, 0)["version"] > 2
+        finish(job, 2)
+
+
 @pytest.mark.parametrize("earlier_checkpoints", [0, 2])  # After those, every node has surely reported its room.
 def test_a_drained_nodes_ranks_move_through_the_folder(job, earlier_checkpoints):
     job.start(FILLS, job.folder, 8, ranks=2, nodes=3, flags=[*ON_DEMAND, *cramped(), "--spare-nodes", 1])
@@ -253,6 +351,27 @@ def test_a_damaged_image_is_never_restored(job, damage, complaint):
     job.launchers.clear()
     start()
     assert job.wait() != 0 and complaint in job.stderr and not job.records("passed")
+
+
+@pytest.mark.parametrize("spoil", [os.unlink, lambda path: storing.damage(path, path.stat().st_size - MEBIBYTE)], ids=["missing", "changed"])
+def test_a_damaged_image_is_blamed_on_no_host_and_a_rewind_gets_past_it(job, spoil):
+    def start():
+        job.launchers.clear()
+        job.start(FILLS, job.folder, 8, 8, ranks=3, nodes=3, flags=[*ON_DEMAND, *cramped()])
+
+    start()
+    go_to_stage(job, 0)
+    checkpoint(job)
+    go_to_stage(job, 1)
+    checkpoint(job, "--stop")
+    assert job.wait() == 85
+    spoil(images(job)[-1])
+    start()
+    assert job.wait() == 1 and "`tocsin rewind " in job.stderr
+    subprocess.run([tool("tocsin"), "rewind", "saved"], cwd=job.folder, check=True)
+    start()
+    job.wait_for_output("resuming from checkpoint 1")
+    finish(job, 3)
 
 
 def test_a_stalled_folder_evicts_nobody_and_a_node_is_still_replaced(job, disk):
@@ -327,7 +446,7 @@ def test_a_folder_that_stays_full_ends_the_job_and_keeps_the_checkpoint_before(j
         finish(job, 2)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
+@pytest.mark.skipif(not HAS_ROOT, reason="a bind mount needs root")
 def test_full_nodes_need_no_flag_and_take_no_ranks_that_cannot_fit(job):
     """The job is shown a /proc/meminfo in which each rank fills most of a node."""
     def start():
@@ -338,7 +457,7 @@ def test_full_nodes_need_no_flag_and_take_no_ranks_that_cannot_fit(job):
     start()
     go_to_stage(job, 0)
     checkpoint(job)
-    assert "no room" in tocsin(job, "drain", 1).stderr
+    assert "too little memory" in tocsin(job, "drain", 1).stderr
     job.kill_nodes(1)
     assert job.wait() == 1 and "More --spare-nodes" in job.stderr
 

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from harness import processes
+from protected_runs.test_protect_resuming import outgrow_aged_versions
 from protecting import ORDINARY, check_files, finish, needs_images, tocsin
 
 pytestmark = needs_images
@@ -108,6 +109,7 @@ def test_a_run_on_old_disks_that_is_refused_voids_nothing(start):
     job = start("abc")
     for _ in range(3):  # By now the undo records of the first run's checkpoint are gone.
         await_steps(job)
+        outgrow_aged_versions(folder)
         assert tocsin(job, "checkpoint").returncode == 0
     assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
 

@@ -1,10 +1,9 @@
 """A machine that joins a protected job is a spare, and takes over ranks that share a host."""
 
 import json
-import os
 
 import pytest
-from harness import HANG_LIMIT, tool
+from harness import HANG_LIMIT, HAS_ROOT, tool
 from joining import Hosts, await_newcomer, await_ranks_on
 from protecting import (
     ORDINARY,
@@ -49,7 +48,7 @@ def test_a_host_that_is_back_before_its_eviction_gets_a_new_seat(job):
 def test_a_machine_that_was_never_listed_is_a_spare_until_a_drain(job):
     job.start_nodes(ORDINARY, "files", ranks=4, nodes=2, flags=PROTECT)
     await_checkpoint(job)
-    words = job.launchers[0].args[3:]  # Those after --node-index.
+    words = job.launchers[0].command[3:]  # Those after --node-index.
     assert await_newcomer(job, lambda: job.launch(tool("mpiexec"), "--join", *words)) == 2
     await_fresh_checkpoint(job)
     assert not job.events("rollback")
@@ -70,7 +69,7 @@ def test_a_checkpoint_can_be_ordered_through_a_newcomer_that_is_still_a_spare(jo
 
 
 def test_no_ranks_move_to_a_newcomer_that_lacks_their_input(job):
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting needs root")
     (job.folder / "inputs").mkdir()
     (job.folder / "inputs/grid").write_text("grid")
@@ -82,6 +81,21 @@ def test_no_ranks_move_to_a_newcomer_that_lacks_their_input(job):
     job.wait_for_output("node 3 .* stays a spare, .*inputs/grid, which another node lacks")
     check_files(job, 3, finish(job, 3))
     assert {event["attempt"] for event in job.events("rollback")} == {1}
+
+
+def test_newcomers_follow_a_checkpoint_folder_that_has_been_renamed(job, new_job):
+    hosts = Hosts(job.start_nodes(ORDINARY, "files", ranks=6, nodes=2, flags=[*PROTECT, "--checkpoint-dir", "saved"]))
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "saved").rename(job.folder / "renamed")
+    hosts.lose(1)
+    hosts.bring_back(1)
+    await_ranks_on(job, hosts.nodes)
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0
+    job.wait()
+    assert not (job.folder / "saved").exists()
+    again = resume(new_job, job, 2, [*PROTECT, "--checkpoint-dir", "renamed"])
+    again.wait_for_output("resuming from checkpoint")
+    check_files(again, 6, finish(again, 6))
 
 
 def resume(new_job, first, nodes, flags):
@@ -106,7 +120,7 @@ def test_a_saved_run_resumes_on_fewer_or_more_hosts(job, new_job, nodes):
 
 def start_on_full_hosts(job, flags):
     """Each host is shown a /proc/meminfo with no room for the ranks of another."""
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting needs root")
     (job.folder / "meminfo").write_text("MemTotal: 1024 kB\nMemFree: 512 kB\nMemAvailable: 512 kB\n")
     job.plan(ORDINARY, "files", ranks=6, nodes=3, flags=[*flags, "--checkpoint-memory", "1G"])

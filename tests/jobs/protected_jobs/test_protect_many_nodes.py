@@ -2,12 +2,14 @@
 
 import resource
 
+import pytest
 from harness import processes
 from protecting import ORDINARY, await_checkpoint, finish, kill_rank, needs_images
 
 pytestmark = needs_images
 
 
+@pytest.mark.usefixtures("as_lone_user")
 def test_the_node_that_all_fetch_the_roster_from_keeps_few_connections(job):
     job.start(ORDINARY, "open_files", ranks=64, nodes=64, flags=["--protect", "--checkpoint-every", "1s"])
     await_checkpoint(job)

@@ -7,10 +7,11 @@ import os
 from pathlib import Path
 
 import pytest
+from harness import HAS_ROOT
 from protecting import ORDINARY, Gate, finish, kill_rank, needs_images, tocsin
 from storing import WITH_SHOWN_MEMORY, show_spare
 
-pytestmark = [needs_images, pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")]
+pytestmark = [needs_images, pytest.mark.skipif(not HAS_ROOT, reason="a bind mount needs root")]
 
 MEBIBYTE = 1 << 20
 

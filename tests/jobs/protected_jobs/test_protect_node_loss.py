@@ -71,10 +71,10 @@ def test_a_lost_spare_costs_no_checkpoint(job):
     finish(job, 4)
 
 
-def test_a_frozen_node_that_wakes_after_its_eviction_changes_no_file(job):
-    """Were it frozen in the midst of a call by path, promise 19 would let the job end instead."""
-    job.start(ORDINARY, "open_files", ranks=6, nodes=3, flags=[*PROTECT, "--stall-timeout", "4s"])
-    job.wait_for_output("^opened", count=6)
+@pytest.mark.parametrize("scenario, sign", [("open_files", "^opened"), ("files", "^running")])
+def test_a_frozen_node_that_wakes_after_its_eviction_changes_no_file(job, scenario, sign):
+    job.start(ORDINARY, scenario, ranks=6, nodes=3, flags=[*PROTECT, "--stall-timeout", "4s"])
+    job.wait_for_output(sign, count=6)
     await_fresh_checkpoint(job)
     await_rollback(job, lambda: job.freeze_nodes(1))
     await_checkpoint(job)

@@ -5,14 +5,16 @@ import os
 import signal
 
 import pytest
-from harness import processes, program
+from harness import HAS_ROOT, processes, program
+from joining import Hosts
 from protecting import (ORDINARY, PROTECT, await_checkpoint, await_rollback, check_files, finish, kill_nodes, kill_rank,
                         needs_images, pid_of, tocsin)
+from recovering import confirmed
 from storing import (ON_DEMAND, WITH_SHOWN_MEMORY, begin_checkpoint, checkpoint, go_to_stage, keepers, show_spare,
                      thread_held, tiers)
 
 pytestmark = needs_images
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
+needs_root = pytest.mark.skipif(not HAS_ROOT, reason="a bind mount needs root")
 
 FILLS = program("fills_memory")
 RANKS = 4
@@ -79,7 +81,6 @@ def test_ranks_and_nodes_are_restored_from_one_copy(job, wrapper):
     assert kill_rank(job, 3)["version"] >= confirmed
     confirmed = await_checkpoint(job)
     assert tiers(job) == ["one_copy"]
-    show_spare(job, 0)  # Each of fewer nodes holds more parity.
     assert kill_nodes(job, 1, 2)["version"] >= confirmed
     await_checkpoint(job)
     del job.launchers[1:3]
@@ -218,3 +219,69 @@ def test_spares_take_over_even_if_fewer_nodes_have_no_room_for_the_next_checkpoi
     job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
     del job.launchers[1:3]
     finish(job, 4)
+
+
+@needs_root
+def test_a_spare_that_lacks_room_for_a_while_puts_the_next_of_two_copies_off(job):
+    show_spare(job, 500)
+    job.plan(FILLS, job.folder, 8, ranks=2, nodes=3, flags=[*ON_DEMAND, "--spare-nodes", 1, "--checkpoint-spill", "none"])
+    for node in range(3):
+        job.start_node(node, flags=["--checkpoint-memory", "auto" if node == 2 else "70M"], prefix=WITH_SHOWN_MEMORY if node == 2 else ())
+    go_to_stage(job, 0)
+    checkpoint(job)
+    show_spare(job, 0)
+    command = begin_checkpoint(job)
+    job.wait_until(lambda: len(confirmed(job, "failed")) >= 6, "more failures than the other nodes could keep")
+    assert job.wait_for_exit(command) == 1 and "until it has room" in command.errors.read_text()
+    show_spare(job, 500)
+    job.wait_until(lambda: max(confirmed(job)) > 1, "the checkpoint that was asked for")
+    assert not job.events("rollback") and kill_rank(job, 0)["version"] > 1
+    finish(job, 2)
+
+
+def test_a_host_that_comes_back_does_not_end_a_job_that_has_no_room_until_the_next(job):
+    job.start_nodes(FILLS, job.folder, 24, ranks=4, nodes=6,
+                    flags=[*ON_DEMAND, "--spare-nodes", 2, "--checkpoint-memory", "66M", "--checkpoint-spill", "none"])
+    hosts = Hosts(job)
+    go_to_stage(job, 0)
+    checkpoint(job)
+    checkpoint(job)
+    assert tiers(job)[-1] == "one_copy"
+    job.wait_until(lambda: 2 in confirmed(job, "saved") and not keepers(job), "every node to have made its copy")
+    kill_nodes(job, 1, 2)
+    job.wait_until(lambda: confirmed(job, "restored") and confirmed(job, "copied_afresh"), "the restore")
+    hosts.bring_back(1)
+    assert "until it has room" in tocsin(job, "checkpoint").stderr
+    hosts.bring_back(2)
+    job.wait_until(lambda: max(confirmed(job)) > 2, "the checkpoint that was asked for")
+    del job.launchers[1:3]
+    finish(job, 4)
+
+
+@pytest.mark.xfail(strict=True, reason="ranks move to a newcomer only at a checkpoint, for which their host has no room")
+def test_a_host_that_comes_back_relieves_an_heir_that_has_no_room_for_checkpoints(job):
+    job.start_nodes(FILLS, job.folder, 24, ranks=6, nodes=6, flags=[*ON_DEMAND, "--checkpoint-memory", "66M", "--checkpoint-spill", "none"])
+    hosts = Hosts(job)
+    go_to_stage(job, 0)
+    checkpoint(job)
+    kill_nodes(job, 1)
+    job.wait_until(lambda: confirmed(job, "restored"), "the restore")
+    hosts.bring_back(1)
+    tocsin(job, "checkpoint")
+    job.wait_until(lambda: max(confirmed(job)) > 1, "another checkpoint", limit=15)
+
+
+@pytest.mark.parametrize("memory", ["41M", "50M"])
+def test_a_job_with_one_copy_resumes_on_hosts_that_have_changed_places(job, memory):
+    def start_with(disks):
+        job.launchers.clear()
+        (job.folder / "events.jsonl").unlink(missing_ok=True)
+        for node, disk in enumerate(disks):
+            job.start_node(node, flags=["--checkpoint-dir", f"saved.{disk}"])
+
+    job.plan(FILLS, job.folder, 20, ranks=8, nodes=8, flags=[*ON_DEMAND, "--checkpoint-memory", memory, "--checkpoint-spill", "none"])
+    for disks in "01234567", "01324567", "12345670":
+        start_with(disks)
+        job.wait_for_output("^holding|resuming")
+        checkpoint(job, "--stop")
+        assert job.wait() == 85 and tiers(job) == ["one_copy"]

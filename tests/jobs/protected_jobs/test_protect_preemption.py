@@ -59,6 +59,7 @@ def test_a_host_may_be_killed_while_they_leave(job, victim):
     assert len(jumps) < len(restores) and all(jump <= 0 for jump in jumps)
 
 
+@pytest.mark.usefixtures("as_lone_user")
 def test_if_not_all_of_them_can_leave_then_as_many_as_can_do(job):
     """The limit on descriptors will do for 12 ranks but not for 24, so only the one spare can take any."""
     job.plan(ORDINARY, "counts_aloud", ranks=36, nodes=4, flags=[*ON_DEMAND, "--spare-nodes", 1])

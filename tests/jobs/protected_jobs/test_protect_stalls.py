@@ -56,6 +56,7 @@ def test_sigint_ends_a_job_whose_tracers_wait_for_a_disk(job, mount, tmp_path, h
         assert [job.wait_for_exit(launcher) for launcher in job.launchers] == [128 + signal.SIGINT] * 3
 
 
+@pytest.mark.usefixtures("as_root")
 @pytest.mark.parametrize("wrapper", [[], ["unshare", "--pid", "--fork"]], ids=["plain", "pid_namespace"])
 def test_sigint_ends_a_job_whose_tracer_cannot_be_killed(job, mount, tmp_path, wrapper):
     """The server has taken the tracer's request. So the tracer outlives SIGKILL, and nobody can reap what it traces."""

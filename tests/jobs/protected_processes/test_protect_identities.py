@@ -1,12 +1,11 @@
 """Each process has one pid, one start time and one processor time in all eyes, and a family has one clock."""
 
-import os
 import subprocess
 
 import pytest
 from gating import ON_DEMAND, checkpoint_at, model, open_gate, roll_back_at, start
-from harness import tool
-from protected_processes.test_protect_ids import host, needs_root
+from harness import HAS_ROOT, tool
+from protected_processes.test_protect_ids import host
 from protecting import needs_images
 
 pytestmark = needs_images
@@ -72,7 +71,7 @@ for command in old, new:
     assert job.wait() == 0
 
 
-@needs_root
+@pytest.mark.usefixtures("as_root")
 @pytest.mark.parametrize("executes", [False, True], ids=["fork", "exec"])
 def test_no_new_process_gets_the_pid_of_a_restored_one(new_job, executes):
     job = resume(new_job, COMMAND + f"""
@@ -177,7 +176,7 @@ int main(int count, char** words) {
 @pytest.mark.parametrize("uptimes", [(0, 86400), (86400, 0)], ids=["older", "younger"])
 def test_commands_share_their_ranks_clock_on_a_host_with_another_uptime(new_job, tmp_path, uptimes):
     hosts = [["unshare", "--time", f"--monotonic={seconds}", f"--boottime={seconds}"] for seconds in uptimes]
-    if os.geteuid() != 0 or subprocess.run([*hosts[0], "true"]).returncode != 0:
+    if not HAS_ROOT or subprocess.run([*hosts[0], "true"]).returncode != 0:
         pytest.skip("needs a time namespace")
     subprocess.run(["cc", "-static", "-xc", "-", "-o", tmp_path / "waits"], input=WAITS, text=True, check=True)
     job = resume(new_job, STAT + COMMAND + f"""

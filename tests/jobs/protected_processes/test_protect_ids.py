@@ -1,18 +1,17 @@
 """After a rollback, every process of the job still knows the others by their old ids."""
 
-import os
 import re
 import shutil
 import subprocess
 
 import pytest
-from harness import program, tool
+from harness import HAS_ROOT, program, tool
 from protecting import ORDINARY, finish, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 
 OLD_IDS = program("old_ids")
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="choosing a pid needs root")
+needs_root = pytest.mark.skipif(not HAS_ROOT, reason="choosing a pid needs root")
 
 
 def host(first_pid):
@@ -74,7 +73,7 @@ def test_a_resume_under_a_lower_hard_stack_limit_says_so(new_job):
     assert "a higher stack limit than this host's 4096 KiB" in job.stderr
 
 
-NAMED_HOSTS = [["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname; exec "$@"', "host"] for name in ("first", "next")]
+NAMED_HOSTS = [["unshare", "--uts", "sh", "-c", f'hostname {name}; exec "$@"', "host"] for name in ("first", "next")]
 
 
 @needs_root

@@ -36,11 +36,13 @@ def test_allocations_that_together_exceed_the_hosts_memory_come_back(job):
     roll_back_once(job, RESTORING, "generous_bounds")
 
 
+@pytest.mark.usefixtures("as_lone_user")
 def test_a_rank_that_uses_nearly_all_of_its_descriptors_comes_back(job):
     roll_back_once(job, RESTORING, "many_files", under=["prlimit", "--nofile=256"])
 
 
 @pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@" || exit', "sh"]], ids=["plain", "wrapped"])
+@pytest.mark.usefixtures("as_lone_user")
 def test_a_rank_that_has_run_out_of_descriptors_comes_back(job, wrapper):
     roll_back_once(job, *wrapper, RESTORING, "all_descriptors", under=["prlimit", "--nofile=256"])
 

@@ -54,6 +54,7 @@ def test_ranks_that_poll_for_a_file_do_not_starve_its_writer(job):
     assert job.wait() == 0
 
 
+@pytest.mark.usefixtures("as_lone_user")
 def test_links_that_wait_for_computing_ranks_do_not_prevent_a_checkpoint(job):
     # Without these capabilities, the limit applies to descriptors in flight too.
     unprivileged = ["setpriv", "--bounding-set=-sys_admin,-sys_resource"] if os.geteuid() == 0 else []
@@ -183,6 +184,11 @@ def test_ignored_signals_neither_stretch_a_wait_nor_cut_a_write_short(job, flags
 @pytest.mark.parametrize("flags", [ON_DEMAND, PROTECT], ids=["alone", "with-checkpoints"])
 def test_an_ignored_signal_that_another_thread_takes_ends_no_call_early(job, flags):
     job.start(PARKING, "stolen_signals", flags=flags)
+    finish(job, 1)
+
+
+def test_nor_does_it_cut_a_read_of_random_bytes_short(job):
+    job.start(PARKING, "stolen_signals_in_reads", flags=ON_DEMAND)
     finish(job, 1)
 
 

@@ -185,11 +185,10 @@ def main(init):
 
 COMMAND = r"""#include <stdio.h>
 #include <sys/socket.h>
-#include <unistd.h>
 int main(void) {
   socket(AF_INET, SOCK_STREAM, 0);
   puts("in command"), fflush(stdout);
-  while (access("done", F_OK)) usleep(20000);
+  getchar();
 }"""
 
 
@@ -198,8 +197,11 @@ def test_a_long_command_that_cannot_be_saved_only_puts_checkpoints_off(job, flag
     subprocess.run(["cc", *flags, "-x", "c", "-", "-o", job.folder / "command"], input=COMMAND, text=True, check=True)
     start(job, """
 def main(init):
-    init()
     command = os.popen("exec ./command", "w")
+    # The job names the first obstacle that it meets, and a command that is still starting is another.
+    while "(command) S" not in open(f"/proc/{command._proc.pid}/stat").read():
+        time.sleep(0.01)
+    init()
     run_steps(lambda step: os.path.exists("done") and command.close())
 """, ranks=1)
     job.wait_until(lambda: obstacle in job.stderr, "the job to say what it waits for")

@@ -4,19 +4,11 @@ import os
 from pathlib import Path
 
 import pytest
-from gating import ON_DEMAND, checkpoint_at, model, open_gate, roll_back_at, start
+from gating import ON_DEMAND, checkpoint_at, model, open_gate, refusal_of, roll_back_at, run_through_checkpoint_and_rollbacks, start
 from harness import tool
 from protecting import needs_images, tocsin
 
 pytestmark = needs_images
-
-
-def run_through_checkpoint_and_rollbacks(job, scenario):
-    start(job, scenario)
-    checkpoint_at(job, 1)
-    open_gate(job, 1)
-    roll_back_at(job, 2, 3)
-    assert job.wait() == 0
 
 
 @pytest.mark.parametrize("rank_closes, worker_closes", [(True, True), (False, True), (True, False)])
@@ -98,14 +90,6 @@ for _ in range(3):
     gate()
     assert settings() == before, settings()
 """)
-
-
-def refusal_of(job, scenario, ranks=1):
-    start(job, scenario + "gate()", ranks=ranks)
-    job.wait_for_output("^at gate 1")
-    assert tocsin(job, "checkpoint").returncode != 0
-    assert job.wait() == 1
-    return job.stderr
 
 
 def test_a_removed_file_that_two_ranks_share_is_named_though_their_children_have_it_too(job):

@@ -216,7 +216,7 @@ def test_a_script_may_kill_what_it_has_started(job):
     assert end(job) == 0 and generation(job) == 2
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="choosing a pid needs root")
+@pytest.mark.usefixtures("as_root")
 @pytest.mark.parametrize("shell", ["sh", "bash"])
 def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
     """No checkpoint may fall between the script's decision to kill and the kill, or each rollback would repeat that."""
@@ -617,7 +617,7 @@ def test_a_wrapper_that_stays_stopped_is_killed(job, flags, victim):
     assert end(job) == (0 if flags else 128 + signal.SIGKILL)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.usefixtures("as_root")
 @pytest.mark.parametrize("change", ["os.setegid(65534)", "os.setresuid(65534, 0, 0)", "libc.unshare(0x10000000) and print('no namespace')"],
                          ids=["group", "user", "user namespace"])
 def test_a_rank_that_runs_as_another_user_is_named(job, change):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 import recovering
-from harness import HANG_LIMIT, processes, program, tool
+from harness import HANG_LIMIT, HAS_ROOT, processes, program, tool
 from protecting import ORDINARY, check_files, finish, needs_images, tocsin
 from recovering import checkpoints, confirmed, wait_for_checkpoint
 
@@ -19,7 +19,7 @@ SAVED = 85
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
 MARK = "mpiexec: rollback to {}; output from there on is repeated\n"
 STRANGER = 61002
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to act as another user")
+needs_root = pytest.mark.skipif(not HAS_ROOT, reason="it takes root to act as another user")
 
 
 def on_disk(folder):
@@ -417,15 +417,14 @@ def test_an_flock_that_outlives_its_host_keeps_no_job_out(run, tmp_path):
 
 @needs_images
 def test_an_evicted_node_keeps_no_later_job_out(job, new_job):
-    """Were it frozen in the midst of a call by path, promise 19 would let the job end instead."""
     flags = [*on_disk("saved"), "--stall-timeout", "5s"]
-    job.start_nodes(ORDINARY, "open_files", ranks=3, nodes=3, flags=flags)
-    job.wait_for_output("^opened", count=3)
+    job.start_nodes(ORDINARY, "files", ranks=3, nodes=3, flags=flags)
+    job.wait_for_output("^running", count=3)
     assert "is on disk" in tocsin(job, "checkpoint").stdout
     job.freeze_nodes(0)
     job.wait_until(lambda: job.events("rollback"), "the rollback")
     job.kill_nodes(1, 2)
-    later = new_job().start(ORDINARY, "open_files", ranks=3, nodes=3, flags=[*on_disk(job.folder / "saved"), "--wdir", job.folder])
+    later = new_job().start(ORDINARY, "files", ranks=3, nodes=3, flags=[*on_disk(job.folder / "saved"), "--wdir", job.folder])
     later.wait_for_output("resuming from checkpoint")
 
 

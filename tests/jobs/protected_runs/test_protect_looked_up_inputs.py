@@ -27,13 +27,13 @@ def test_signals_programs_caches_and_outputs_may_appear(next_run):
     def start():
         return next_run().start(STEPS, f"0:{looking}; true", "1:echo 1 >early", "@a", "1:echo 1 >late", "@b", ranks=2, nodes=2, flags=ON_DISK)
 
-    looking = ("cat early late; rm -f status; for step in 1 2; do cat STOP flag; done; (PATH=$PWD/bin:$PATH; date; uname); "
+    looking = ("cat early late flag; rm -f status; for step in 1 2; do cat STOP polled; done; (PATH=$PWD/bin:$PATH; date; uname); "
                "/usr/bin/python3 -B -c 'import physics'")
     shell(next_run(), "mkdir bin; echo g=1 >physics.py")
     save_at(job := start(), "a")
     go_on(job, "a", "b")
     kill_all(job)
-    shell(job, "echo now | tee status >STOP; touch flag b; cp /bin/date bin; echo '#!/bin/sh' >bin/uname; chmod +x bin/uname; "
+    shell(job, "echo now | tee status >STOP; touch flag polled b; cp /bin/date bin; echo '#!/bin/sh' >bin/uname; chmod +x bin/uname; "
                "/usr/bin/python3 -m compileall -q physics.py")
     assert start().wait() == 0
 

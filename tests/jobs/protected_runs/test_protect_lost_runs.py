@@ -9,7 +9,7 @@ import pytest
 from harness import tool
 from harness.shared_folder import Mount
 from protecting import needs_images
-from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, asks_for_adoption, go_on, kill_all, needs_root, save_at, stop_at
+from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, asks_for_adoption, go_on, kill_all, needs_root, outgrow_aged_versions, save_at, stop_at
 from test_protect_resuming import disk, next_run  # noqa: F401
 
 pytestmark = needs_images
@@ -47,6 +47,7 @@ def stop_far_on(earlier, start, flags=()):
     (earlier.folder / "middle").unlink(missing_ok=True)
     job = start(flags=flags)
     save_at(job, "middle")
+    outgrow_aged_versions(job.folder)
     marks = set(job.folder.glob(".tocsin-undo-*/saved.*"))
     go_on(job, "middle", to="b")
     save_at(job, "b")
@@ -271,7 +272,7 @@ def test_a_clean_backup_that_is_unpacked_over_a_finished_run_is_refused(next_run
 @pytest.mark.parametrize("is_emptied", [False, True])
 def test_a_run_that_has_finished_from_a_copy_looks_like_a_working_folder_that_was_emptied(job, file_system, is_emptied):
     script = f"""
-        {f"mount -t {file_system} disk work" if file_system else ""}
+        {f"mount -t {file_system} disk work; chown $(id -u) work" if file_system else ""}
         run() {{ "$@" --wdir work {STEPS} @../a "$STEP"; }}
         run "$@"; touch a
         if {str(is_emptied).lower()}; then

@@ -17,6 +17,7 @@ for index in range(1500):
 os.execv(sys.argv[1], sys.argv[1:])"""
 
 
+@pytest.mark.usefixtures("as_lone_user")
 def test_notes_may_be_longer_than_a_message_between_agents(job):
     (job.folder / DEEP).mkdir(parents=True)
     for name in (f"{rank}.{index}" for rank in range(4) for index in range(1500)):

@@ -5,9 +5,9 @@ import time
 
 import pytest
 from protecting import kill_nodes, kill_rank, needs_images
-from test_protect_resuming import ON_DISK, go_on, needs_root, save_at, stop_at
+from test_protect_resuming import go_on, needs_root, save_at
 from test_protect_resuming import next_run  # noqa: F401
-from test_protect_returning_hosts import bring_back, result_after, shell, start
+from test_protect_returning_hosts import bring_back, join, result_after, shell, start
 from test_protect_returning_hosts import disks  # noqa: F401
 
 pytestmark = [needs_images, needs_root]
@@ -16,15 +16,15 @@ LAG = 1.1  # Sooner than that, an edit passes for the job's last write.
 
 
 def test_a_spare_keeps_a_new_file_under_a_name_that_the_job_had_there(next_run, disks):
-    def run_on(*hosts):
-        return start(next_run(), [disks[host] for host in hosts], "2:echo job > own/out", "@a", "2:rm own/out", "@b", "0:touch result",
-                     flags=ON_DISK, spares=1)
-
-    stop_at(run_on(0, 1, 2, 3), "a")
-    job = run_on(0, 1, 3, 2)
+    job = start(next_run(), disks, "2:echo job > own/out", "@a", "2:rm own/out", "@b", "0:touch result", spares=1)
+    save_at(job, "a")
+    kill_nodes(job, 2)
+    go_on(job, "a", to="b")
+    join(job, 2, disks[2])
     save_at(job, "b")
     time.sleep(LAG)
-    shell(disks[2], "rm own/out; echo users > own/out")
+    job.wait_until(lambda: "out" not in shell(disks[2], "ls own").split(), "the newcomer to drop the job's old file")
+    shell(disks[2], "echo users > own/out")
     kill_rank(job, 0)
     assert result_after(job, "b") == [] and shell(disks[2], "cat own/out") == "users\n"
 

@@ -92,13 +92,14 @@ def test_a_drain_that_gets_no_checkpoint_goes_by_the_files_of_the_last(job, is_s
     assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
 
 
-def test_a_file_that_only_a_node_of_the_same_host_can_reach_keeps_its_node(job):
+def test_a_file_that_only_a_node_of_the_same_host_can_reach_keeps_its_ranks_on_that_host(job):
     job.plan(STEPS, "0:echo one > shared", "2:echo one > own/out", "@a", "2:cp own/out result", ranks=4, nodes=2,
              flags=[*ON_DEMAND, "--local-nodes", 2])
     for host in range(2):
         job.start_node(host, prefix=OWN_DISK)
     job.wait_for_output("^at a")
-    assert f"only copy of {job.folder}/own/out" in tocsin(job, "drain", 2).stderr
+    assert tocsin(job, "drain", 2).returncode == 0
+    assert f"only copy of {job.folder}/own/out" in tocsin(job, "drain", 3).stderr
     assert tocsin(job, "drain", 0).returncode == 0
     (job.folder / "a").touch()
     assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
@@ -228,7 +229,8 @@ def run_on_one_host(job, before, after, *flags):
     ([], ["0:echo 0 >> own/block", "2:echo 2 >> own/block", "2:cp own/block result"]),
     ([], ["0:echo 0 > own/block", "2:echo 2 > own/new; mv own/new own/block", "0:cp own/block result"]),
     ([], ["0:(flock 3; echo 0 >&3) 3<> own/block", "2:(flock 3; echo 2 >&3) 3<> own/block", "0:cp own/block result"]),
-], ids=["the newcomer's", "the heir's", "kept open", "appended to", "renamed into place", "locked"])
+    ([], ["0:echo 0 > own/block", "2:echo 2 > own/new; mv -n own/new own/block; cp own/new result"]),
+], ids=["the newcomer's", "the heir's", "kept open", "appended to", "renamed into place", "locked", "renamed if the name is free"])
 def test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own(job, before, after):
     assert run_on_one_host(job, before, after) == 1
     assert f"using {job.folder}/own/block, but so does" in job.stderr and not (job.folder / "result").exists()

@@ -58,3 +58,13 @@ def test_a_change_to_any_ranks_open_output_is_still_noticed(next_run, rank):
     (job.folder / "log").write_text("eno\n")
     refused = start(next_run(), *steps)
     assert refused.wait() == 1 and f"{refused.folder}/log has been changed" in refused.stderr
+
+
+def test_one_node_may_append_to_an_output_that_another_has_linked(next_run):
+    steps = "0:echo one >out; ln out latest", "@a", "1:echo two >>out", "@b", "0:cat latest >result"
+    job = start(next_run(), *steps)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    stop_at(job, "b")
+    (job.folder / "b").touch()
+    assert start(next_run(), *steps).wait() == 0 and (job.folder / "result").read_text() == "one\ntwo\n"

@@ -17,7 +17,7 @@ def count_checkpoint_events(job, state):
 
 
 def join_three_hosts(job):
-    command = job.launchers[0].args[3:]  # The words after --node-index.
+    command = job.launchers[0].command[3:]  # The words after --node-index.
     for node in range(3, 6):
         words = [f"saved.{node}" if word == "saved.0" else word for word in command]
         await_newcomer(job, lambda words=words: job.launch(tool("mpiexec"), "--join", *words))

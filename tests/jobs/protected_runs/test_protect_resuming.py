@@ -1,5 +1,7 @@
 """Files and checkpoints belong together: across runs, and across hosts that share no folder for them."""
 
+import contextlib
+import glob
 import os
 import re
 import shutil
@@ -7,13 +9,13 @@ import signal
 import subprocess
 
 import pytest
-from harness import processes, program, tool
+from harness import HAS_ROOT, processes, program, tool
 from harness.power import PoweredDisk
 from harness.shared_folder import Mount
 from protecting import await_rollback, kill_rank, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+needs_root = pytest.mark.skipif(not HAS_ROOT, reason="mounting needs root")
 
 STEPS = program("file_steps")
 SAVED = 85
@@ -59,6 +61,15 @@ def go_on(job, gate, to):
 def kill_all(job):
     processes.send(job.pids(), signal.SIGSTOP)
     job.close()
+
+
+def outgrow_aged_versions(folder):
+    """Makes the undo records so far too large for the job to keep any checkpoint for its age."""
+    listed = [os.readlink(link).removeprefix("at:") for link in glob.glob(f"{folder}/.tocsin-undo-*/other.*")]
+    journals = [f"{folder}/.tocsin-undo-*", *(glob.escape(path) for path in listed if path != ".")]
+    for records in [found for journal in journals for found in glob.glob(f"{journal}/[0-9]*/")]:
+        with contextlib.suppress(FileNotFoundError), open(records + "ballast", "w") as ballast:
+            ballast.truncate(32 << 20)
 
 
 def asks_for_adoption(job):
@@ -113,7 +124,7 @@ def test_a_host_that_missed_a_new_run_does_not_call_the_job_finished(next_run):
             job.start_node(node, [], ["unshare", "--mount", "sh", "-c", mount, "host"])
         return job
 
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting needs root")
     gate = next_run().folder / "a"
     gate.touch()
@@ -297,6 +308,7 @@ def test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has
     job = start()
     if later_checkpoints:  # The first version stays until the ranks have outlived another.
         save_at(job, "middle")
+        outgrow_aged_versions(disk.view)
     go_on(job, "middle", to="b")
     for _ in range(later_checkpoints):
         save_at(job, "b")
@@ -591,7 +603,7 @@ def test_an_input_that_is_read_directly_is_compared_too(job, is_copy):
     job.plan("sh", "-c", f'{opens}; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)
     for node in range(3):
         job.start_node(node, prefix=["unshare", "--mount", "--uts", "sh", "-c",
-                                     'mount --bind disk$0 own; echo host$0 >/proc/sys/kernel/hostname; exec "$@"', str(node)])
+                                     'mount --bind disk$0 own; hostname host$0; exec "$@"', str(node)])
     job.wait_for_output("^at a")
     assert tocsin(job, "checkpoint").returncode == 0
     job.kill_nodes(2)
@@ -650,7 +662,7 @@ def test_hosts_of_different_names_that_share_a_disk_do_not_compare_its_files(job
     (job.folder / "data").write_bytes(bytes(1 << 20))
     job.plan("sh", "-c", 'exec 7<data; exec "$@"', "sh", STEPS, "0*data", "0!", "@a", "0!", "@b", ranks=3, nodes=3, flags=ON_DEMAND)
     for node in range(3):
-        job.start_node(node, prefix=["unshare", "--uts", "sh", "-c", 'echo host$0 >/proc/sys/kernel/hostname; exec "$@"', str(node)])
+        job.start_node(node, prefix=["unshare", "--uts", "sh", "-c", 'hostname host$0; exec "$@"', str(node)])
     save_at(job, "a")
     go_on(job, "a", to="b")
     save_at(job, "b")

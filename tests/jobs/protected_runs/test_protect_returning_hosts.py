@@ -248,12 +248,15 @@ def test_staged_files_move_with_a_folder_that_the_job_has_renamed(next_run, disk
     assert result_after(job, "a") == ["42"]
 
 
-def test_a_drain_is_refused_if_the_files_would_not_fit(next_run, disks):
-    shell(disks[3], "mount -o remount,size=1m own")
+@pytest.mark.parametrize("small", [[3], [0, 1, 3]], ids=["on the spare", "anywhere"])
+def test_a_drain_is_refused_only_if_the_files_would_fit_nowhere(next_run, disks, small):
+    for host in small:
+        shell(disks[host], "mount -o remount,size=1m own")
     job = start(next_run(), disks, "2:head -c 2000000 /dev/zero > own/part", "@a", "2:wc -c < own/part > result", spares=1)
     job.wait_for_output("^at a")
-    assert f"no room for {job.folder}/own/part" in tocsin(job, "drain", 2).stderr
-    assert result_after(job, "a") == ["2000000"]
+    answer = tocsin(job, "drain", 2)
+    assert answer.returncode == 0 if small == [3] else f"no room for {job.folder}/own/part" in answer.stderr
+    assert result_after(job, "a") == ["2000000"] and not job.events("exclusion")
 
 
 @pytest.mark.parametrize("flaw", ["mount -o remount,size=1m own", "echo other > own/part", "rm own/mesh"], ids=["no room", "name taken", "no input"])
@@ -319,6 +322,7 @@ def saved_job_of_a_user(*steps, prolog="true"):
             yield job, disks
 
 
+@pytest.mark.usefixtures("as_root")
 def test_an_ordinary_users_entries_keep_their_groups_and_access_lists():
     entries = [(1, 7, -1), (2, 7, 52209), (4, 0, -1), (16, 7, -1), (32, 0, -1)]  # Only the owner and one colleague.
     access_list = (struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)).hex()
@@ -332,6 +336,7 @@ def test_an_ordinary_users_entries_keep_their_groups_and_access_lists():
         assert shell([*disks[3], *AS_OTHER], "cat own/data own/shared/data || true") == ""
 
 
+@pytest.mark.usefixtures("as_root")
 @pytest.mark.parametrize("trap", ["mkdir -m 777 own/tmp", "mkdir -m 777 own/made", "ln -s ../private own/tmp", "mkfifo -m 666 own/pipe"])
 def test_a_restore_adopts_nothing_of_another_user(trap):
     with saved_job_of_a_user("2:mkdir own/made own/tmp/steps; mkfifo own/pipe; echo secret > own/made/state", "@a",
@@ -340,3 +345,15 @@ def test_a_restore_adopts_nothing_of_another_user(trap):
         kill_nodes(job, 2)
         assert result_after(job, "a") == [str(OWNER)] * 3 and not os.listdir(job.folder / "private")
         assert shell(disks[3], f"find own -type d -user {OTHER} -not -empty") == ""
+
+
+def test_a_rank_that_resumes_on_its_first_host_again_may_make_what_it_has_removed_elsewhere(next_run, disks):
+    def run(*order):
+        return start(next_run(), [disks[host] for host in order], "1:echo old > own/scratch", "@a", "1:rm own/scratch", "@b",
+                     "1:echo new >> own/scratch; cp own/scratch result", flags=ON_DISK)
+
+    stop_at(run(0, 1), "a")
+    job = run(1, 0)
+    (job.folder / "a").touch()
+    stop_at(job, "b")
+    assert result_after(run(0, 1), "b") == ["new"]

@@ -1,11 +1,11 @@
 """A job resumes on the disk of a host that it had lost, while those of the hosts that went on are missing."""
 
-import os
 import shutil
 
 import pytest
+from harness import HAS_ROOT
 from protecting import await_rollback, kill_rank, needs_images
-from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, own_folder, save_at, start_hosts, stop_at
+from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, own_folder, outgrow_aged_versions, save_at, start_hosts, stop_at
 from test_protect_resuming import disk, next_run  # noqa: F401
 
 pytestmark = needs_images
@@ -24,6 +24,7 @@ def resume_on_the_lost_disk(next_run, disk, first="true", later_versions=0, own_
     go_on(job, "a", to=job.folder / "middle")
     if later_versions > 1:  # The first version stays until the ranks have outlived another.
         save_at(job, job.folder / "middle")
+        outgrow_aged_versions(disk.view)
     go_on(job, "middle", to=job.folder / "b")
     for _ in range(later_versions):
         save_at(job, job.folder / "b")
@@ -65,9 +66,9 @@ def test_nothing_is_appended_twice_where_the_hosts_share_no_working_folder_eithe
 def test_the_journal_of_a_run_that_was_given_up_goes_when_the_job_finishes(next_run):
     def start():
         return start_hosts(next_run(), "@a",
-                           prefix=["unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o mode=700 own saved && exec "$@"', "host"])
+                           prefix=["unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o mode=700,uid=$(id -u) own saved && exec "$@"', "host"])
 
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting needs root")
     (next_run().folder / "saved").mkdir()
     given_up = start()
@@ -92,7 +93,7 @@ def test_that_of_a_job_with_the_same_paths_on_other_hosts_stays(next_run, order)
             job.start_node(node, [], ["unshare", "--mount", "sh", "-c", mount, str(node)])
         return job
 
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting needs root")
     early = start("a") if order == "before" else None
     assert not early or early.wait_for_output("^at a")
@@ -114,7 +115,7 @@ def test_a_new_host_and_the_old_ones_undo_each_others_changes_in_order(next_run,
             job.start_node(node, [], ["unshare", "--mount", "sh", "-c", mount, "host"], env=env)
         return job
 
-    if os.geteuid() != 0:
+    if not HAS_ROOT:
         pytest.skip("mounting needs root")
     job = start("p", "q", "r")
     save_at(job, "a")

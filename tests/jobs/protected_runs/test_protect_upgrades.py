@@ -60,9 +60,10 @@ class Model:
         source = next((ROOT / "tests/programs").glob("file_steps.*"))
         subprocess.run(["c++", source, "-I", BUILD / "include", "-L", BUILD / "lib", "-lmpi", "-o", job.folder / "model"], check=True)
 
-    def start(self, mpiexec, *flags, env=KEEPS_RUNTIME):
+    def start(self, mpiexec, *flags, env=KEEPS_RUNTIME, **options):
         (self.job.folder / "events.jsonl").unlink(missing_ok=True)
-        return self.job.launch(mpiexec, *ON_DISK, "--events", "events.jsonl", *flags, "sh", "-c", './model "$@"; exit', "sh", *STEPS, env=env)
+        return self.job.launch(mpiexec, *ON_DISK, "--events", "events.jsonl", *flags, "sh", "-c", './model "$@"; exit', "sh", *STEPS,
+                               env=env, **options)
 
     def stop_at(self, gate, mpiexec, *flags, **options):
         launcher = self.start(mpiexec, *flags, **options)
@@ -95,13 +96,33 @@ def test_a_run_outlives_an_upgrade_in_place(job, model, prefix):
     assert not (job.folder / "saved/.tocsin-runtime").exists()
 
 
-def test_a_run_that_was_handed_over_still_survives_a_crash(job, model, prefix):
+@pytest.mark.parametrize("build", [BUILD, pytest.param(RELEASE_0_3, marks=needs_release)], ids=["this build", "0.3.0"])
+def test_a_library_that_a_save_had_open_is_no_input_of_the_run(job, model, prefix, build):
+    """A save has each library open for a moment, with these flags. Here one stays so, whenever the tracer looks."""
+    install(build, prefix)
+    with open(os.open(prefix / "lib/libtocsin-preload.so", os.O_RDONLY | os.O_DSYNC | os.O_ASYNC)) as library:
+        model.stop_at("a", prefix / "bin/mpiexec", pass_fds=[library.fileno()])
+    install_another_build(prefix)
+    model.finish(prefix / "bin/mpiexec")
+
+
+def test_so_does_it_the_same_build_when_that_is_stripped(job, model, prefix):
+    install(BUILD, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec")
+    subprocess.run(["strip", *(path for path in prefix.glob("lib/*.so*") if not path.is_symlink())], check=True)
+    model.finish(prefix / "bin/mpiexec")
+
+
+@pytest.mark.parametrize("is_moved", [False, True], ids=["in place", "moved"])
+def test_a_run_that_was_handed_over_still_survives_a_crash(job, model, prefix, is_moved):
     install(BUILD, prefix)
     model.stop_at("a", prefix / "bin/mpiexec")
     install_another_build(prefix)
     launcher = model.start(prefix / "bin/mpiexec")
     job.wait_for_output("^at b")
     assert tocsin(job, "checkpoint").returncode == 0
+    if is_moved:
+        (job.folder / "saved").rename(prefix / "moved")
     os.kill(job.events("start")[-1]["pid"], signal.SIGKILL)
     job.wait_until(lambda: job.events("rollback"), "the rollback")
     (job.folder / "b").touch()
@@ -173,6 +194,54 @@ def test_a_run_of_0_3_is_handed_over_to_its_copy(job, model, prefix):
     model.finish(prefix / "bin/mpiexec")
 
 
+@needs_release
+def test_a_new_host_goes_on_under_the_copy_that_it_is_given(job, model, prefix):
+    def start_hosts(hosts=(0, 1, 2)):
+        flags = ["-n", 3, "--hosts", ",".join(job.hosts), "--key-file", job.folder / "key", "--wdir", job.folder, "--protect",
+                 "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]
+        return [job.launch("env", "-C", f"host{host}", prefix / "bin/mpiexec", *flags, "--node-index", host, job.folder / "model", *STEPS,
+                           env=KEEPS_RUNTIME) for host in hosts]
+
+    job.plan(ranks=3, nodes=3)
+    for host in range(3):
+        (job.folder / f"host{host}").mkdir()
+    install(RELEASE_0_3, prefix)
+    launchers = start_hosts()
+    job.wait_for_output("^at a")
+    stop = job.launch(prefix / "bin/tocsin", "checkpoint", "--stop", "--key-file", "key", "--hosts", job.hosts[0], "--timeout", "1m")
+    assert [job.wait_for_exit(launcher) for launcher in [stop, *launchers]] == [0, 85, 85, 85]
+    install(BUILD, prefix)
+    shutil.rmtree(new_folder := job.folder / "host2/saved")
+    for gate in "ab":
+        (job.folder / gate).touch()
+    assert [job.wait_for_exit(launcher) for launcher in start_hosts([0, 2])] == [1, 1] and not list(new_folder.iterdir())
+    assert job.wait_for_exit(job.launch("cp", "-a", "host0/saved/.tocsin-runtime", new_folder)) == 0
+    assert [job.wait_for_exit(launcher) for launcher in start_hosts()] == [0] * 3
+    assert processes.text_of(job.folder / "log") == "one\ntwo\nthree\n"
+    for host in range(3):
+        shutil.rmtree(job.folder / f"host{host}")
+
+
+@needs_release
+@pytest.mark.parametrize("release", [RELEASE, RELEASE_0_3], ids=["0.2.0", "0.3.0"])
+def test_this_releases_tools_reach_a_job_that_runs_under_another(job, model, release):
+    launcher = model.start(release / "bin/mpiexec", env={"TOCSIN_KEEP_RUNTIME": "0"})
+    job.wait_for_output("^at a")
+    assert "2 ranks" in tocsin(job, "status").stdout
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait_for_exit(launcher) == 85
+
+
+@needs_release
+@pytest.mark.parametrize("release", [RELEASE, RELEASE_0_3], ids=["0.2.0", "0.3.0"])
+def test_a_finished_run_is_not_held_to_what_its_release_did_not_record(job, release):
+    def run(*command):
+        return job.wait_for_exit(job.launch("sh", "-c", 'exec "$@" 3<input', "sh", *command, *ON_DISK, "true", env={"SSH_FIELD": "zeta"}))
+
+    (job.folder / "input").write_text("one")
+    assert run(release / "bin/mpiexec") == 0
+    assert run(tool("mpiexec"), "--if-finished", "skip") == 0 and "already finished" in job.stderr
+
+
 def plant_libraries(job):
     """The dynamic linker complains of these if it splits the path run:40 or run;40."""
     (job.folder / "run").mkdir()
@@ -199,6 +268,18 @@ def test_a_copy_of_0_3_which_would_split_its_path_runs_once_it_is_moved(job, mod
     assert "move that folder" in job.stderr and "goes on under" not in job.stderr
     (job.folder / "run:40").rename(job.folder / "saved")
     model.finish(prefix / "bin/mpiexec")
+
+
+def test_a_piped_host_file_is_passed_on(job, prefix):
+    piped = ["bash", "-c", 'exec "$@" 9< <(echo localhost)', "bash"]
+    command = ["--hostfile", "/dev/fd/9", "--protect", "--checkpoint-dir", "saved", program("file_steps"), "@a"]
+    first = job.launch(*piped, tool("mpiexec"), *command)
+    job.wait_for_output("^at a")
+    first.terminate()
+    assert job.wait_for_exit(first) == 85
+    (job.folder / "a").touch()
+    install_another_build(prefix)
+    assert job.wait_for_exit(job.launch(*piped, prefix / "bin/mpiexec", *command)) == 0 and "goes on under" in job.stderr
 
 
 def test_a_run_whose_programs_are_in_a_file_is_handed_over(job, prefix):
@@ -244,3 +325,39 @@ def test_tocsins_own_module_does_not_make_a_run_another(job, model, prefix):
     model.stop_at("a", tool("mpiexec"), env={"MPI_HOME": str(BUILD.resolve())})
     install_another_build(prefix)
     model.finish(prefix / "bin/mpiexec", env={"MPI_HOME": str(prefix.resolve())})
+
+
+@needs_release
+def test_a_compressed_run_of_the_last_release_is_handed_over_too(job):
+    script = ("import ctypes, os, time; mpi = ctypes.CDLL('libmpi.so.12'); mpi.MPI_Init(0, 0); field = b'sea' * 2**26; "
+              "print('begun', flush=True)\nwhile not os.path.exists('go'): time.sleep(0.05)\nmpi.MPI_Finalize()")
+    command = ["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved", "/usr/bin/python3", "-c", script]
+    first = job.launch(RELEASE / "bin/mpiexec", *command)
+    job.wait_for_output("begun")
+    first.terminate()
+    assert job.wait_for_exit(first) == 85 and next(job.folder.glob("saved/version-*/part-*")).stat().st_size < 2**26
+    (job.folder / "go").touch()
+    assert job.wait_for_exit(job.launch(tool("mpiexec"), *command)) == 0 and job.stdout == "begun\n"
+
+
+@pytest.mark.parametrize("inherited", [{"SLURM_EXPORT_ENV": "ALL,STAGE=1"}, {"SLURM_ARRAY_JOB_ID": "9", "SLURM_ARRAY_TASK_ID": "7"}],
+                         ids=["export", "array"])
+def test_the_batch_script_does_not_start_afresh_over_a_run_that_another_job_submitted(job, inherited):
+    def submit(variables):
+        return job.launch("bash", ROOT / "examples/protect.sbatch", "-n", 2, program("file_steps"), *STEPS,
+                          env={"PATH": f"{BUILD}/bin:{os.environ['PATH']}", **variables})
+
+    first = submit(inherited)
+    job.wait_for_output("^at a")
+    processes.send([first.pid, *processes.children(first.pid)], signal.SIGTERM)
+    assert job.wait_for_exit(first) == 85
+    for gate in "ab":
+        (job.folder / gate).touch()
+    assert job.wait_for_exit(submit({})) == 1 and ("STAGE=1" in job.stderr or "--array=7" in job.stderr)
+    assert job.wait_for_exit(submit(inherited)) == 0 and processes.text_of(job.folder / "log") == "one\ntwo\nthree\n"
+    assert job.wait_for_exit(submit({})) == 0
+
+
+def test_a_requeue_under_grid_engine_or_lsf_does_not_make_a_run_another(job, model):
+    model.stop_at("a", tool("mpiexec"), env={"SGE_ROOT": "/sge", "RESTARTED": "0", "LS_JOBPID": "1"})
+    model.finish(tool("mpiexec"), env={"SGE_ROOT": "/sge", "RESTARTED": "1", "LS_JOBPID": "2"})

@@ -18,7 +18,7 @@ def start(next_run, steps, *flags):
 
 
 def resume_after(next_run, steps, change):
-    shell(next_run(), CASE)
+    shell(next_run(), CASE + "; mkdir -p case/part1 case/system; echo 1 >case/part1/mesh")
     stop_at(job := start(next_run, steps), "a")
     shell(job, change)
     return start(next_run, steps)
@@ -42,6 +42,12 @@ REFUSED = {
     "listed and cleared": (["0:cat v1/*.txt; rm -f v1/*.bak"], "echo 1 >v1/b.txt", "v1/b.txt"),
     "listed here": (["0:cat *.nc"], "echo 1 >part2.nc", "part2.nc"),
     "listed by Python": ([f"0:{PYTHON} \"import physics, glob; list(map(open, glob.glob('*.nc')))\""], "echo 1 >part2.nc", "part2.nc"),
+    "listed by pathlib": ([f"0:{PYTHON} \"import physics, pathlib; list(map(open, pathlib.Path.cwd().glob('*.nc')))\""],
+                          "echo 1 >part2.nc", "part2.nc"),
+    "three patterns": (["0:echo v1/*.nc v1/*.dat; cat v1/*.txt"], "echo 1 >v1/b.txt", "v1/b.txt"),
+    "numbered folder": (["0:cat case/part*/mesh"], "mkdir case/part2", "case/part2"),
+    "folder like the others": (["0:cat case/*/mesh"], "cp -r case/part1 case/north", "case/north"),
+    "opened switch": (["0:! true <TIDES"], "touch TIDES", "TIDES"),
     "switch": (["0:test ! -e TIDES"], "touch TIDES", "TIDES"),
     "folder": (["0:test ! -d nest"], "mkdir nest", "nest"),
     "hook": (["0:test ! -x hook"], "cp /bin/true hook", "hook"),
@@ -50,6 +56,8 @@ ACCEPTED = {
     "logs": (["0:ls -lR; cat *.nc input"], "mkdir plots; echo 1 | tee slurm-2.out job.o2 notes.txt mean.nc v1/b.txt >v1/plot.png"),
     "other kinds": (["0:cat v1/*.txt"], "echo 1 | tee v1/run.log v1/.a.txt >v1/plot.png"),
     "imports": ([f"0:{PYTHON} 'import physics'; cat part1.nc"], "echo 1 | tee plot.py >part2.nc"),
+    "viewer's folder": (["0:cat case/part*/mesh"], "mkdir case/VTK; echo 1 | tee case/VTK/mesh.vtk >case/README"),
+    "folder twice on the path": ([f"0:{PYTHON} 'import os, sys; sys.path.insert(0, os.getcwd()); import json'; cat part1.nc"], "echo 1 >part2.nc"),
     "cleared folder": (["0:rm -f v1/case2_*.txt"], "echo 1 >v1/case1_final.txt"),
     "emptied folder": (["0:rm v1/*.txt"], "echo 1 >v1/case1_final.txt"),
     "polled folder": (["0:ls v1; ls v1; ls v1"], "echo 1 >v1/b.txt"),
@@ -72,6 +80,22 @@ def test_a_resume_is_refused(next_run, steps, change, named):
 @pytest.mark.parametrize("steps, change", ACCEPTED.values(), ids=ACCEPTED)
 def test_a_resume_goes_on(next_run, steps, change):
     assert resume_after(next_run, [*steps, "@a"], change).wait() == 0
+
+
+@pytest.mark.parametrize("before, change, after, status", [
+    ("test ! -e STOP", "touch STOP", "0:test -e STOP", 0),
+    ("ls v1; ls v1; cat v1/*", "echo 1 >v1/b.txt", "0:ls v1", 0),
+    ("echo v1/case2_*", "echo 1 >v1/case1.txt", "1:echo 2 >v1/case2.txt; cat v1/case2.txt", 0),
+    ("echo v1/*.txt", "echo 1 >v1/b.txt", "1:cp v1/a.txt v1/a.result", 1),
+    ("echo v1/*.txt", "echo 1 >v1/b.txt", "0:mv v1/a.txt done", 1),
+    ("echo v1/*.txt", "echo 1 >v1/b.txt", "0:cat v1/a.txt; ls v1", 1),
+    ("echo v1/*.txt", "echo 1 >v1/b.txt", "0:cat v1/*.txt", 0),
+    ("echo v1/case2_*", "echo 1 >v1/case1.txt", "0:echo 2 >v1/case2.txt", 0),
+    ("echo v1/*.txt", "echo 1 >v1/b.txt", "0:cp v1/a.txt v1/a.result", 1),
+], ids=["stop file", "polled folder", "shared results", "read by another node", "filed away", "only counted", "taken up",
+        "own shared results", "inputs beside results"])
+def test_the_rest_of_the_run_tells_whether_an_addition_was_missed(next_run, before, change, after, status):
+    assert resume_after(next_run, [f"0:{before}", "@a", after], change).wait() == status
 
 
 def test_an_input_that_stays_mapped_through_a_checkpoint_is_compared_once_it_is_closed(next_run):

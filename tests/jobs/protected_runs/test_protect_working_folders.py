@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from harness.users import PLAINLY
 from protecting import kill_rank, needs_images, tocsin
 from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, save_at
 from test_protect_resuming import next_run  # noqa: F401
@@ -16,7 +17,7 @@ pytestmark = needs_images
 @contextlib.contextmanager
 def sibling_in(folder):
     """Yields a function that has it write its result."""
-    with subprocess.Popen(["sh", "-c", "read _ && echo theirs > theirs"], cwd=folder, stdin=subprocess.PIPE) as sibling:
+    with subprocess.Popen([*PLAINLY, "sh", "-c", "read _ && echo theirs > theirs"], cwd=folder, stdin=subprocess.PIPE) as sibling:
         def write():
             sibling.communicate(b"\n")
             assert sibling.returncode == 0

@@ -49,13 +49,94 @@ def test_a_python_module(job, edit, status, is_compiled):
     assert restart(job) == status and ("physics.py is not what it was" in job.stderr) == (status != 0)
 
 
-@pytest.mark.parametrize("call, name", [("sh step.sh", "step.sh"), (". ./step.sh", "step.sh"), ("./step", "step")])
+@pytest.mark.parametrize("call, name", [("sh step.sh", "step.sh"), (". ./step.sh", "step.sh"), ("./step", "step"),
+                                        (". ./env.conf", "env.conf"), ("bash -c 'source settings'", "settings")])
 def test_a_script_that_a_wrapper_calls(job, call, name):
     (job.folder / name).write_text("#!/bin/sh\necho old\n")
     (job.folder / name).chmod(0o700)
     start(job, f"{call}; {WAIT}")
     (job.folder / name).write_text("#!/bin/sh\necho the new one\n")
     assert restart(job) == 127 and f"{name} is not what it was" in job.stderr and "new one" not in job.stdout
+
+
+@pytest.mark.parametrize("shell", ["dash", "bash"])
+def test_a_file_that_a_shell_only_redirects_or_that_the_job_rewrites_may_change(job, shell):
+    for name in "input", "state.conf":
+        (job.folder / name).write_text("step=1\n")
+    (job.folder / "job.sh").write_text(f"""cat <input; read line <input; cat 3<input /dev/fd/3; exec 7<input; exec 7<&-
+        . ./state.conf; {sys.executable} -c '[open(f"frame{{n}}", "w") for n in range(999)]; open("state.conf", "a").write("step=2\\n")'""")
+    start(job, f"{shell} -e job.sh; {WAIT}")
+    (job.folder / "input").write_text("another\n")
+    assert restart(job) == 0 and "another" in job.stdout
+
+
+@pytest.mark.parametrize("reading", ["exec {fd}<list; read -u $fd x", "read -u 3 x 3<list", "exec 3<list; read -u 3 x; exec 3<&-"])
+def test_a_file_that_bash_reads_by_its_number_may_change(job, reading):
+    (job.folder / "list").write_text("1\n")
+    (job.folder / "job.sh").write_text(f"exec 3<&-; {reading}; echo case $x")
+    start(job, f"bash job.sh; {WAIT}")
+    (job.folder / "list").write_text("20\n")
+    assert restart(job) == 0 and "case 20" in job.stdout
+
+
+@pytest.mark.parametrize("wrapped", ["read", "close", "dup2"])
+@pytest.mark.parametrize("edited, status", [("settings", 127), ("step", 0)])
+def test_a_preloaded_tool_hides_from_us_no_use_of_a_file(job, wrapped, edited, status):
+    (job.folder / "tool.c").write_text(f"""void* dlsym(void*, const char*);
+        long {wrapped}(long a, long b, long c) {{ return ((long (*)(long, long, long))dlsym((void*)-1, "{wrapped}"))(a, b, c); }}""")
+    subprocess.run("cc -fno-builtin -shared -fPIC -o tool.so tool.c -ldl".split(), cwd=job.folder, check=True)
+    for name in "settings", "step":
+        (job.folder / name).write_text("a=1\n")
+    start(job, f"LD_PRELOAD=./tool.so:$LD_PRELOAD bash -c '. ./settings; x=$(<step); read x <step'; {WAIT}")
+    (job.folder / edited).write_text("a=20\n")
+    assert restart(job) == status
+
+
+def test_a_file_whose_text_a_shell_substitutes_may_change(job):
+    (job.folder / "step").write_text("1\n")
+    start(job, f"bash -c 'echo step $(<step)'; {WAIT}")
+    (job.folder / "step").write_text("20\n")
+    assert restart(job) == 0 and "step 20" in job.stdout
+
+
+@pytest.mark.parametrize("update", ["cat new/state >latest/state", "rm latest; ln -s new latest", "ln -sfn new latest",
+                                    "rm latest; mv new latest", "rm old/state; ln new/state old/state",
+                                    f"rm old/state; {sys.executable} -c 'import os; os.link(\"new/state\", \"old/state\")'",
+                                    "rm latest; cp new/state old; ln -s old latest", "rm -r old; mv new old; ln -sfn old latest",
+                                    "ln old/state other; cat new/state >other; ln -sfn old latest"])
+def test_the_job_may_replace_a_sourced_file_by_any_path(job, update):
+    for folder, step in ("old", 1), ("new", 20):
+        (job.folder / folder).mkdir()
+        (job.folder / folder / "state").write_text(f"step={step}\n")
+    (job.folder / "latest").symlink_to("old")
+    (job.folder / "alias").symlink_to(".")
+    start(job, f"if [ $TOCSIN_RANK = 0 ]; then . alias/latest/state; echo step $step; [ $step != 1 ] || {{ {update}; }}; fi; {WAIT}")
+    assert restart(job) == 0 and "step 20" in job.stdout
+
+
+@pytest.mark.parametrize("link, path", [("case config", "config/env"), ("case/env env", "./env")])
+def test_a_link_that_is_made_again_releases_nothing(job, link, path):
+    (job.folder / "case").mkdir()
+    (job.folder / "case/env").write_text("echo old\n")
+    (job.folder / "last.sh").write_text(PADDING)
+    start(job, f"if [ $TOCSIN_RANK = 0 ]; then ln -s {link}; . {path}; ln -sfn {link}; . ./last.sh; fi; {WAIT}")
+    await_reads(job, 0, 2)
+    (job.folder / "case/env").write_text("echo the new one\n")
+    assert restart(job) == 127 and "new one" not in job.stdout
+
+
+@pytest.mark.parametrize("link, path", [("case config", "config/env"), ("case/env env", "./env")])
+@pytest.mark.parametrize("edit", ["echo 'echo the new one' >case/env", "sed -i 's/old/the new one/' case/env"], ids=["written", "replaced"])
+def test_nor_does_one_that_is_made_again_after_the_edit(job, link, path, edit):
+    (job.folder / "case").mkdir()
+    (job.folder / "case/env").write_text("echo old\n")
+    (job.folder / "first.sh").write_text(PADDING)
+    relink = f"until [ -e edited ]; do sleep 0.02; done; ln -sfn {link}; echo linked"
+    start(job, f"if [ $TOCSIN_RANK = 0 ]; then ln -sfn {link}; . {path}; . ./first.sh; ({relink}) & fi; {WAIT}")
+    await_reads(job, 0, 2)
+    subprocess.run(f"{edit}; touch edited", shell=True, cwd=job.folder, check=True)
+    job.wait_for_output("^linked")
+    assert restart(job) == 127 and "new one" not in job.stdout
 
 
 def test_a_script_that_only_a_lost_node_had_read(job):

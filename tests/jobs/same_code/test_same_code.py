@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BUILD, SANITIZED, processes, tool
+from harness import BUILD, HAS_ROOT, SANITIZED, processes, tool
 from protecting import kill_rank, tocsin
 from rebuilding import RANKS, SOURCES, Model
 
@@ -381,7 +381,7 @@ def test_workers_may_open_new_plugins_after_a_restart(model):
     assert model.finish() == 0
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+@pytest.mark.skipif(not HAS_ROOT, reason="mounting needs root")
 def test_a_plugin_among_the_systems_libraries_is_judged_as_any_other(model):
     folder, place = model.job.folder / "system", "/usr/lib/locale"
     compile_program(model, "plugin_user")

@@ -109,3 +109,17 @@ def test_a_symbol_that_our_mpi_lacks_is_named(job):
     job.launch(tool("tocsin"), "doctor", "-n", 1, "./model")
     job.wait()
     assert any("lacks: MPIX_Query_ze_support\n" in warning for warning in check_results(job, "warning"))
+
+
+@pytest.mark.parametrize("flag, path", [("--events", "open"), ("--output-dir", "file"), ("--checkpoint-dir", "file/saved"), ("--checkpoint-dir", "open")])
+def test_a_path_that_mpiexec_would_refuse_is_a_problem(job, flag, path):
+    (job.folder / "file").touch()
+    (job.folder / "open").mkdir()
+    (job.folder / "open").chmod(0o777)
+    job.launch(tool("tocsin"), "doctor", "--protect", flag, path)
+    assert job.wait() == 1 and any(path in problem for problem in check_results(job, "problem"))
+
+
+def test_a_tool_fails_if_its_output_cannot_be_written(job):
+    job.launch("sh", "-c", '"$@" doctor >/dev/full', "sh", tool("tocsin"))
+    assert job.wait() == 1 and "No space left" in job.stderr

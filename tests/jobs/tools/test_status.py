@@ -1,7 +1,6 @@
 """`tocsin status`, asked of real jobs."""
 
 import json
-import os
 import re
 import signal
 import socket
@@ -10,7 +9,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from harness import HANG_LIMIT, processes, program, tool
+from harness import HANG_LIMIT, HAS_ROOT, processes, program, tool
 from prometheus_client.parser import text_string_to_metric_families
 
 HANGS = program("hangs")
@@ -166,7 +165,7 @@ def test_of_several_jobs_one_must_be_chosen(new_job, tmp_path):
     assert json.loads(chosen.stdout)["job"] == ids[1]
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+@pytest.mark.skipif(not HAS_ROOT, reason="a network namespace needs root")
 def test_another_job_is_not_taken_for_one_that_pauses(new_job):
     """The namespace hides the jobs of other tests."""
     paused, other = new_job(), new_job()
@@ -244,7 +243,7 @@ def test_a_replayed_query_gets_no_status(job):
     finish(job)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can be another user")
+@pytest.mark.usefixtures("as_root")
 def test_another_user_gets_no_discovery_info(job):
     (socket_name,) = discovery_sockets(status_when(start(job, "idle", ranks=1, nodes=1), bool))
     fetch = ("import socket; s = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET);"

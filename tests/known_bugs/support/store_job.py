@@ -5,6 +5,7 @@ import os, random, shutil, subprocess, sys, traceback
 sys.dont_write_bytecode = True
 from separate_hosts import *
 
+AS_USER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"] * (os.geteuid() == 0)
 CONTROL = bool(os.environ.get("CONTROL"))
 sys.excepthook = lambda *error: (traceback.print_exception(*error), print("cannot set up", flush=True), os._exit(NO_SETUP))
 
@@ -14,7 +15,7 @@ class Site(Hosts):
         super().__enter__()
         self.saved, self.gates, self.runs = self.folder / "saved", self.folder / "gates", 0
         self.saved.mkdir(0o700), self.gates.mkdir()
-        self.port = random.randrange(21300, 21990)  # The addresses are this test's own.
+        self.port = random.randrange(*map(int, os.environ.get("PORTS", "27100-27900").split("-")))  # The addresses are this test's own.
         return self
 
     def compile(self, source):
@@ -29,7 +30,8 @@ class Site(Hosts):
 
     def start_host(self, node, *words, own_disk=False, count=None):
         mount = ["unshare", "-m", "sh", "-c", 'mount --bind "$1" "$2" && shift 2 && exec "$@"', "sh", self.disk(node), self.saved]
-        self.launch(node, *(mount if own_disk else []), BIN / "mpiexec", "--hosts", ",".join(self.addresses[:count]), "--node-index", node,
+        subprocess.run(["chown", "-R", "65534:65534", self.folder], capture_output=True)
+        self.launch(node, *(mount if own_disk else []), *AS_USER, BIN / "mpiexec", "--hosts", ",".join(self.addresses[:count]), "--node-index", node,
                     "--port", self.port, "--key-file", self.folder / "key", "--events", self.folder / f"events.{node}", *words)
 
     def forget(self):

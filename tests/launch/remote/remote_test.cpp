@@ -39,7 +39,8 @@ TEST(Slurm, FlagsPrevailOverTheAllocation) {
   EXPECT_EQ(in_allocation({"-n", "30", "model"}).job.rank_count, 30);
   EXPECT_TRUE(in_allocation({"--hosts", "c,a", "model"}).through_slurm);
   EXPECT_FALSE(in_allocation({"--hosts", "a,elsewhere", "model"}).through_slurm);
-  EXPECT_TRUE(in_allocation({"--local-nodes", "2", "model"}).hosts.empty());
+  EXPECT_TRUE(in_allocation({"--local-nodes", "1", "model"}).hosts.empty());
+  EXPECT_EQ(in_allocation({"--local-nodes", "2", "model"}).node_count(), 6);
 }
 
 TEST(Ssh, OnlyTheLoginsOwnVariablesStayBehindUnlessTheyAreNamed) {

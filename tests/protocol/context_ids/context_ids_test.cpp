@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/context_id_ranges.hpp"
 #include "protocol/context_ids/allocator.hpp"
 #include "protocol/context_ids/tracker.hpp"
 
@@ -44,6 +45,20 @@ TEST(ContextIdAllocator, UsesOnlyItsOwnIdsAndSaysWhenTheyRunOut) {
     ASSERT_EQ((allocated->id - first_dynamic_context_id) % nodes, index_of(owner));
   }
   EXPECT_GT(allocator.ids_used(), 16'000);
+}
+
+TEST(ContextIdAllocator, NewcomersHaveAsManyIdsAsAFounderAndShareNone) {
+  constexpr std::size_t nodes = 1000;
+  std::uint32_t last = context_id_limit(nodes) - 1;
+  for (const std::size_t earlier : {0, 1, 255, 256, 257, 4095}) {
+    ContextIdAllocator allocator(node_at(nodes + earlier), nodes);
+    while (const auto allocated = allocator.allocate({quick})) {
+      ASSERT_GT(allocated->id, last);
+      last = allocated->id;
+    }
+    EXPECT_GT(allocator.ids_used(), earlier < 256 ? 16'000 : 2'000);
+  }
+  EXPECT_EQ(last + 1, context_id_total(nodes));
 }
 
 TEST(ContextIdTracker, KeepsAnIdThatIsStillOnItsWayToASlowMember) {

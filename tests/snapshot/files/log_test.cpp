@@ -46,6 +46,12 @@ TEST_F(UndoLog, ALogThatIsCutShortAnywhereGivesItsWholeRecords) {
   }
 }
 
+TEST_F(UndoLog, ALongRecordIsNotTakenForATornOne) {
+  append(std::string(5 * old_bytes_max, 'x'));
+  append("second");
+  EXPECT_EQ(names().size(), 2);
+}
+
 TEST_F(UndoLog, RecordsThatWereNeverCommittedMayBeTornInAnyOrder) {
   append("first");
   writer_.commit();

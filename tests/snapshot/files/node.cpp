@@ -53,6 +53,7 @@ Request parse_request(const json& line) {
   if (verb == "cut") return Cut{line["version"]};
   if (verb == "sync") return Sync{line.value("is_last", false)};
   if (verb == "quiesce") return Quiesce{line["version"]};
+  if (verb == "meet") return Quiesce{.hosts = {node_at(0), node_at(1)}};
   if (verb == "share") return parse_sharing(line);
   if (verb == "undo") return parse_undo(line);
   if (verb == "refresh") return Refresh{};

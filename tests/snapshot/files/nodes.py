@@ -149,6 +149,11 @@ class Node:
         self.send(verb, **fields)
         return self.receive()
 
+    def meet_other_hosts(self):
+        """As at a job's start. Without this it takes itself for the only one."""
+        self.request("meet")
+        self.request("refresh")
+
     def start(self, *command):
         for ended in list(self._statuses):  # Its pid may be used again.
             self._children.remove(ended)

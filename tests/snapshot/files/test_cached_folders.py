@@ -26,6 +26,7 @@ def cluster(server, folder, request):
                  for host, mount in enumerate(mounts)]
         for node, mount in zip(nodes, mounts):
             node.mount = mount
+            node.meet_other_hosts()
         yield Cluster(nodes)
 
 

@@ -1,8 +1,10 @@
 """A call that finds its disk full waits for room, and then has the result that it would have had."""
 
 import contextlib
+import signal
 
 import pytest
+from harness import processes
 from harness.shared_folder import Mount
 from harness.small_disk import SmallDisk
 from nodes import Cluster, Node, tree, wait_until
@@ -126,3 +128,53 @@ def test_an_undo_waits_for_room_to_put_bytes_back(new_node, disk):
     disk.free()
     cluster[0].receive()
     assert (disk.view / "table").read_bytes() == DATA and cluster.end_run() == {}
+
+
+def test_a_silent_node_on_a_local_disk_needs_no_room_for_a_copy(new_node, disk):
+    (disk.view / "table").write_bytes(DATA)
+    (disk.view / "spare").write_bytes(bytes(len(DATA) * 2 // 3))
+    cluster = Cluster(new_node(disk.folder, host, enter=disk.enter(disk.folder)) for host in range(2))
+    cluster[1].worker()("held[0] = mmap.mmap(file := os.open('table', os.O_RDWR | os.O_APPEND), 0); os.write(file, b'more')")
+    silent = cluster[1]
+    silent.signal(signal.SIGSTOP)
+    cluster.evict(silent, may_wake=True)
+    disk.fill()
+    (disk.view / "spare").unlink()  # That is room for the undo's own records.
+    cluster.roll_back(0)
+    assert (disk.view / "table").read_bytes() == DATA and processes.is_gone(silent.tracer)
+    silent.kill()
+
+
+def test_a_checkpoint_waits_for_an_inode(new_node, disk):
+    node = start(new_node, disk, durable=True)
+    node.request("cut", version=1)
+    disk.fill(names=True)
+    node.send("sync")
+    wait_until(lambda: node.room_events or node.has_answer())
+    disk.free()
+    assert node.receive() and node.room_events == ["wait_began", "wait_ended"]
+
+
+@pytest.mark.parametrize("opening", ["'out', os.O_CREAT", "'.', os.O_TMPFILE"], ids=["named", "nameless"])
+def test_a_store_into_a_mapping_waits_but_one_beyond_the_end_does_not(new_node, disk, opening):
+    node = start(new_node, disk)
+    worker = node.worker()
+    worker(f"file = os.open({opening} | os.O_RDWR); os.ftruncate(file, 8192); mapping = mmap.mmap(file, 0)")
+    disk.fill()
+    worker.send("mapping[5000] = 7; result = mapping[5000]")
+    wait_until(lambda: node.room_events or processes.is_gone(worker.pid))
+    disk.free()
+    assert worker.receive() == 7
+    worker.send("os.ftruncate(file, 0); mapping[5000] = 8")
+    wait_until(lambda: processes.is_gone(worker.pid))
+
+
+@pytest.mark.parametrize("writing", ["os.write(file, data)", "os.writev(file, [data[:10], data[10:]])"])
+def test_a_write_behind_old_bytes_leaves_its_offset_at_its_end(new_node, disk, writing):
+    (disk.view / "out").write_bytes(bytes(10000))
+    node = start(new_node, disk)
+    worker = node.worker()
+    worker(f"{WITH_DATA}file = os.open('out', os.O_RDWR); os.lseek(file, 0, os.SEEK_END); os.write(file, bytes(1))")
+    assert run_on_full_disk(node, worker, disk, f"result = {writing}") == len(DATA)
+    assert worker("result = os.lseek(file, 0, os.SEEK_CUR)") == 10001 + len(DATA)
+    assert (disk.view / "out").read_bytes() == bytes(10001) + DATA

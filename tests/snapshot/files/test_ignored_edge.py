@@ -135,3 +135,36 @@ def test_a_folder_that_has_been_made_read_only_there_comes_back(new_cluster, fol
     cluster[0].shell(f"mv run/day box; mkdir box/day/sub/new; printf ok >box/day/sub/new/done; {sealing}")
     cluster.roll_back(1)
     assert tree(folder / "run", times=True) == before and list(cluster.end_run().values()) == [b"ok"]
+
+
+@pytest.mark.parametrize("mover", [0, 1], ids=["same node", "other node"])
+@pytest.mark.parametrize("making, users, taking, kept", [
+    ("touch box/queue", "printf order >>box/queue", "mv box/queue run", [b"order"]),
+    ("touch box/queue", "printf order >>box/queue", "printf . >>box/queue; mv box/queue run; : >run/queue; rm run/queue", [b"order."]),
+    ("printf draft >box/queue", "printf order 1<>box/queue; touch -d @1 box/queue", "mv box/queue run", [b"order"]),
+    ("printf draft >box/queue; truncate -s 3 box/queue; touch -d @1 box/queue", "true", "mv box/queue run", []),
+], ids=["added to", "consumed", "overwritten", "undisturbed"])
+def test_what_a_user_has_put_into_the_jobs_own_file_there_is_kept(cluster, folder, making, users, taking, kept, mover):
+    cluster[0].shell(making)
+    subprocess.run(users, shell=True, check=True, cwd=folder)
+    cluster[mover].shell(taking)
+    cluster.roll_back(0)
+    assert os.listdir(folder / "run") == os.listdir(folder / "box") == [] and list(cluster.end_run().values()) == kept
+
+
+def test_so_is_a_file_that_a_user_has_put_in_its_place(cluster, folder):
+    cluster[0].shell("printf draft >queue; mv queue box")
+    subprocess.run(["sed", "-i", "s/draft/order/", folder / "box/queue"], check=True)
+    cluster[0].shell("mv box/queue run")
+    cluster.roll_back(0)
+    assert list(cluster.end_run().values()) == [b"order"]
+
+
+def test_a_removed_file_comes_back_only_if_it_was_open_at_the_checkpoint(cluster, folder):
+    worker = cluster[0].worker()
+    worker("os.mkdir('box/logs'); log = open('box/logs/log', 'w'); print('one', file=log, flush=True); open('box/flag', 'w').close()")
+    cluster.cut(1)
+    for _ in range(2):
+        cluster[0].shell("rm -rf box/*")
+        cluster.roll_back(1)
+        assert os.listdir(folder / "box") == ["logs"] and (folder / "box/logs/log").read_text() == "one\n"

@@ -215,6 +215,32 @@ def test_a_write_through_a_descriptor_of_a_removed_file_is_kept(new_cluster, fol
     assert len(os.listdir(folder)) == 1 + is_written
 
 
+@pytest.mark.parametrize("mode", ["a", "r"], ids=["writer", "reader"])
+def test_a_removed_file_outlasts_the_job_while_somebody_may_write_to_it(new_cluster, folder, mode):
+    cluster = new_cluster()
+    cluster[0].shell("echo ours > out")
+    with (folder / "out").open(mode) as theirs:
+        cluster.roll_back(0)
+        assert cluster.end_run() == ({folder / "out": b""} if mode == "a" else {})
+        if mode == "a":
+            theirs.write("theirs\n")
+    assert [path.read_text() for path in folder.rglob("out*")] == ["theirs\n"] * (mode == "a")
+
+
+def test_a_replaced_file_outlasts_the_job_while_somebody_may_write_to_it(new_cluster, folder):
+    (folder / "log").write_text("old\n")
+    cluster = new_cluster(2)
+    cluster[1].shell("echo ours >> log")
+    cluster.lose_in_a_write(cluster[1], folder)
+    handle = os.open(folder / "log", os.O_PATH)  # The undo would refuse to replace it under a writer that it can see.
+    cluster.roll_back(0)
+    with open(f"/proc/self/fd/{handle}", "a") as theirs:
+        os.close(handle)
+        assert list(cluster.end_run()) == [folder / "log"]
+        theirs.write("theirs\n")
+    assert [path.read_text() for path in folder.rglob("log.replaced-*")] == ["old\nours\ntheirs\n"]
+
+
 WAITS_BEFORE_CUTTING = """
 #include <sys/syscall.h>
 #include <unistd.h>

@@ -38,3 +38,21 @@ def test_only_what_was_written_since_the_checkpoint_is_read(new_node, folder, tm
     os.close(held)
     kept = cluster.end_run()
     assert [text[5000:5006] for text in kept.values()] == [b"theirs"] * (late == (5000, b"theirs"))
+
+
+def test_space_that_was_reserved_beyond_the_end_stays_so(new_cluster, folder):
+    cluster = new_cluster()
+    cluster[0].shell("printf old >out; fallocate --keep-size --length 4MiB out")
+    cluster.cut(1)
+    cluster[0].shell("printf new >>out")
+    cluster.roll_back(1)
+    assert (folder / "out").read_text() == "old" and (folder / "out").stat().st_blocks * 512 >= 4 << 20
+
+
+def test_a_hole_before_reserved_space_is_not_filled(new_cluster, folder):
+    cluster = new_cluster()
+    cluster[0].shell("printf old >out")
+    cluster.cut(1)
+    cluster[0].shell("fallocate --keep-size --offset 64MiB --length 1MiB out; printf new >>out")
+    cluster.roll_back(1)
+    assert (folder / "out").read_text() == "old" and (folder / "out").stat().st_blocks * 512 < 2 << 20

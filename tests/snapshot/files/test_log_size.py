@@ -11,6 +11,6 @@ def test_a_node_that_writes_one_column_of_a_file_does_not_copy_the_others(new_cl
     cluster = new_cluster()
     cluster[0].shell("for row in $(seq 0 31); do"
                      " dd if=/dev/zero of=restart bs=8K count=1 seek=$((32 * row)) conv=notrunc status=none; done")
-    assert sum(path.stat().st_size for path in (folder / JOURNAL).rglob("*")) < 1 << 20
+    assert sum(path.lstat().st_size for path in (folder / JOURNAL).rglob("*")) < 1 << 20
     cluster.roll_back(0)
     assert (folder / "restart").read_bytes() == old

@@ -119,7 +119,8 @@ def test_a_frozen_writer_that_wakes_changes_nothing(new_cluster, folder):
         frozen.signal(signal.SIGCONT)
         mapper("mapping[:4] = b'late'")
         wait_until(lambda: len(frozen.refusals) >= len(later))
-        assert [os.fstat(original.fileno())] == [path.stat() for path in (folder / JOURNAL / "kept").glob("data.replaced-*")]
+        (kept,) = (folder / JOURNAL / "kept").glob("data.replaced-*")
+        assert os.path.samestat(os.fstat(original.fileno()), kept.stat())
     frozen.kill()
     assert tree(folder, times=True) == before
     cluster.roll_back(0)
@@ -265,22 +266,20 @@ def test_the_last_node_to_leave_removes_the_journal(new_cluster, folder):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_node_that_freezes_among_calls_by_path_is_harmless_or_named(new_cluster, folder, seed):
+def test_a_node_that_freezes_among_calls_by_path_is_harmless(new_cluster, folder, seed):
     (folder / "a").write_text("old")
     before = tree(folder, times=True)
     cluster = new_cluster(2)
     frozen = cluster[1]
-    frozen.worker().send("while True: os.rename('a', 'b'); open('a', 'w').close(); os.rename('b', 'a')")
+    worker = frozen.worker()
+    worker.send("while True: os.rename('a', 'b'); open('a', 'w').close(); os.rename('b', 'a')")
+    worker.send("os._exit(0)")  # Once a call has failed.
     wait_until(lambda: (folder / JOURNAL / "clock").exists() and (folder / JOURNAL / "clock").stat().st_size > 50 + seed)
     freeze(frozen)
     cluster.evict(frozen, may_wake=True)
-    try:
-        cluster.roll_back(0)
-    except Refused as error:
-        assert f"in the midst of changing {folder}/" in str(error)
-        return
+    cluster.roll_back(0)
     frozen.signal(signal.SIGCONT)
-    frozen.request("quiesce", version=0)
+    wait_until(lambda: frozen.refusals or processes.is_gone(worker.pid))
     assert tree(folder, times=True) == before
 
 

@@ -429,3 +429,11 @@ def test_it_does_so_if_their_new_file_fell_in_the_same_tick_as_a_call_of_the_job
     cluster[0].shell("rm d/request")
     cluster.roll_back(0)
     assert (folder / "d").stat().st_mtime_ns >= before
+
+
+@pytest.mark.parametrize("command, left", [("mv work done", ["done"]), ("rm -r work", [])])
+def test_a_job_may_rename_or_remove_its_working_folder(new_cluster, folder, command, left):
+    cluster = new_cluster(2)
+    cluster[0].shell(f"echo 42 >result; cd ..; {command}")
+    cluster.all("finish")
+    assert os.listdir(folder.parent) == left

@@ -3,6 +3,7 @@
 import itertools
 import os
 import subprocess
+import sys
 import time
 
 import pytest
@@ -657,3 +658,21 @@ def test_an_edit_in_the_same_second_of_files_that_have_come_back_from_an_archive
     subprocess.run("tar cf all work; rm -r work; tar xf all", shell=True, cwd=folder.parent, check=True)
     overwrite_and_keep_the_time(folder / "out")
     check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
+
+
+def test_a_transfer_that_nobody_can_divert_leaves_a_distant_edit_in_place(new_cluster, folder):
+    (folder / "out").write_bytes(bytes(1 << 20))
+    (folder / "source").write_text("ours")
+    cluster = new_cluster()
+    assert cluster[0].worker()("file = os.open('out', os.O_RDWR); os.lseek(file, 1 << 19, 0)\n"
+                               "result = os.sendfile(file, os.open('source', os.O_RDONLY), 0, 4)") == 4
+    overwrite(folder / "out")
+    cluster.roll_back(0)
+    assert (folder / "out").read_bytes() == b"THE".ljust(1 << 20, b"\0")
+
+
+def test_a_transfer_that_a_parent_can_divert_saves_the_whole_file(new_cluster, folder):
+    (folder / "out").write_bytes(b"o" * (1 << 20))
+    (folder / "source").write_text("ours")
+    new_cluster()[0].shell(f"exec 7<>out; ({sys.executable} -c 'import os; os.sendfile(1, 0, 0, 4)' <source >&7 7>&-); true")
+    assert sum(path.stat().st_size for path in folder.glob(f"{JOURNAL}/*/log.*")) > 1 << 20

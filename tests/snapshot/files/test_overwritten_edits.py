@@ -5,7 +5,7 @@ import os
 
 import pytest
 from harness.shared_folder import Mount
-from nodes import Cluster, Node
+from nodes import JOURNAL, Cluster, Node, wait_until
 
 
 @pytest.fixture(params=["local", "served"])
@@ -58,3 +58,65 @@ def test_nothing_is_kept_if_a_write_repeats_the_start_of_an_earlier_one(cluster,
         cluster[turn % 2].shell(command)
     cluster.roll_back(0)
     assert cluster.end_run() == {}
+
+
+def test_an_edit_is_kept_though_the_job_has_written_the_same_bytes_back(cluster, folder):
+    cluster[0].shell("printf dt=10 >state")
+    (cluster.disk / "state").write_text("dt=25")
+    os.utime(cluster.disk / "state", (1, 1))
+    cluster[0].shell("printf dt=25 >state")
+    cluster.roll_back(0)
+    assert cluster.end_run() == {folder / "state": b"dt=25"}
+
+
+@pytest.mark.parametrize("second, afterwards", [(0, "true"), (1, "true"), (0, "printf end >state")], ids=["in place", "of two nodes", "overwritten"])
+def test_an_edit_back_to_an_earlier_value_of_the_jobs_is_kept(new_cluster, folder, second, afterwards):
+    state = folder / "state"
+    state.write_text("new")
+    cluster = new_cluster(2)
+    cluster[0].shell("printf run >state")
+    cluster[second].shell("printf nap >state")
+    state.write_text("run")
+    os.utime(state, (1, 1))
+    cluster[0].shell(afterwards)
+    cluster.roll_back(0)
+    assert state.read_text() == "new" and cluster.end_run() == {state: b"run"}
+
+
+def edit_in_a_later_tick(path, text):
+    changed = path.stat().st_ctime_ns
+    with open(path, "r+b", buffering=0) as file:
+        wait_until(lambda: os.pwrite(file.fileno(), text, 0) and path.stat().st_ctime_ns > changed)
+
+
+@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+@pytest.mark.parametrize("writers", [(0, 0, 0), (1, 0, 0), (0, 0, 1), (0, 1, 0)], ids=str)
+def test_so_it_is_on_a_file_server_and_in_a_file_of_several_nodes(cluster, folder, writers, is_edited):
+    state = cluster.disk / "state"
+    state.write_text("new")
+    cluster[writers[0]].shell("printf run 1<>state")
+    cluster[writers[1]].shell("printf nap 1<>state")
+    cluster.cut(1)  # It ends the bursts, as a second's pause would.
+    if is_edited:
+        edit_in_a_later_tick(state, b"run")
+    cluster[writers[2]].shell("printf end 1<>state")
+    cluster.roll_back(0)
+    assert state.read_text() == "new" and cluster.end_run() == ({folder / "state": b"run"} if is_edited else {})
+
+
+@pytest.mark.parametrize("writer", ["user", "same node", "other node"])
+def test_a_write_to_a_mapped_file_is_kept_unless_it_is_the_jobs(new_cluster, folder, writer):
+    orders = folder / "orders"
+    orders.write_text("none")
+    cluster = new_cluster(2)
+    holder = cluster[0].worker()
+    holder("import mmap; view = mmap.mmap(os.open('orders', os.O_RDWR), 0)")
+    if writer == "user":
+        with open(orders, "r+") as file:
+            file.write("halt")
+        wait_until(lambda: any(b"halt" in log.read_bytes() for log in folder.glob(f"{JOURNAL}/0/log.*")))
+    else:
+        cluster[writer == "other node"].shell("printf halt 1<>orders")
+    holder("view[:] = b'none'")
+    cluster.roll_back(0)
+    assert cluster.end_run() == ({orders: b"halt"} if writer == "user" else {})

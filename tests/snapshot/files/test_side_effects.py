@@ -29,3 +29,27 @@ def test_the_set_id_bits_that_a_write_has_cleared_come_back(new_cluster, folder,
     assert tool.stat().st_mode & 0o6000 == 0
     cluster.roll_back(0)
     assert tool.stat().st_mode & 0o7777 == restored
+
+
+@pytest.mark.parametrize("making", ["touch", "mkdir", "mkfifo"])
+@pytest.mark.parametrize("time", ["@1000", "@-1000.25"])
+def test_any_time_of_any_entry_comes_back(new_cluster, folder, making, time):
+    cluster = new_cluster()
+    cluster[0].shell(f"{making} entry; touch -c -d {time} entry")
+    cluster.cut(1)
+    before = tree(folder, times=True)
+    cluster[0].shell("touch -c entry")
+    cluster.roll_back(1)
+    assert tree(folder, times=True) == before
+
+
+def test_a_file_gets_no_time_from_a_folder_that_had_taken_its_name(new_cluster, folder):
+    cluster = new_cluster(2)
+    cluster.shares = True
+    cluster[0].shell("mkdir new; touch -d @1000 out new/lock new")
+    cluster.cut(1)
+    before = tree(folder, times=True)
+    cluster[0].shell("mv out old; mv new out; exec 9<out/lock; flock -s 9")
+    cluster[1].shell("touch out/part")
+    cluster.roll_back(1)
+    assert tree(folder, times=True) == before

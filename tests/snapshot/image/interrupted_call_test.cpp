@@ -34,6 +34,18 @@ timespec instant_after_wait(clockid_t clock) {
   return {now.tv_sec + total / 1'000'000'000, total % 1'000'000'000};
 }
 
+// A send returns with the part that has fitted.
+bool times_out_on_socket(int option, const auto& transfer) {
+  std::array<int, 2> ends{};
+  ::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+  const Descriptor own(ends[0]);
+  const Descriptor peer(ends[1]);
+  const timeval limit{0, microseconds(wait_time).count()};
+  ::setsockopt(own.get(), SOL_SOCKET, option, &limit, sizeof limit);
+  std::vector<char> bytes(4 << 20);
+  return transfer(own.get(), bytes.data(), bytes.size(), 0) > 0 || errno == EAGAIN;
+}
+
 // Each returns whether its call reported a timeout.
 const std::map<std::string, bool (*)()> timed_waits = {
     {"usleep", [] { return ::usleep(microseconds(wait_time).count()) == 0; }},
@@ -78,6 +90,8 @@ const std::map<std::string, bool (*)()> timed_waits = {
        std::uint64_t count = 0;
        return ::read(timer.get(), &count, sizeof count) > 0;
      }},
+    {"recv", [] { return times_out_on_socket(SO_RCVTIMEO, ::recv); }},
+    {"send", [] { return times_out_on_socket(SO_SNDTIMEO, ::send); }},
     {"sem_timedwait",
      [] {
        sem_t semaphore;

@@ -39,7 +39,9 @@ class FakeDatagrams final : public Datagrams {
   }
   [[nodiscard]] int descriptor() const override { return -1; }
   bool prepare_to_sleep() override { return true; }
+  [[nodiscard]] Rdma* rdma() override { return card; }
 
+  Rdma* card = nullptr;
   Behaviour behaviour = Behaviour::works;
   std::vector<Bytes> outgoing;
   std::vector<Bytes> incoming;

@@ -204,6 +204,8 @@ void become_image(const Assignment& assignment, const image::LoadedRegions* stag
     if (assignment.member == manifest.rank) {
       announce_succession(assignment);
       await_relatives(assignment);
+    } else {
+      std::make_unique<Exchange>()->ask(Exchange::Kind::arriving);
     }
     restore_member(assignment, staged);
   } catch (const Error&) {

@@ -26,6 +26,7 @@ namespace {
 
 using board::CheckpointMessage;
 using image::OpenFile;
+using image::Parting;
 
 // Standard input is one rank's own.
 bool was_inherited(const image::Description& image, const OpenFile& file) {
@@ -56,6 +57,15 @@ bool is_parted(const CheckpointMessage& order, const std::string& path, const Op
   return order.is_parted && !only_appends && !is_only_locked && !image::is_ignored(path) &&
          !image::is_system_file(path) && ::stat(path.c_str(), &status) == 0 &&
          S_ISREG(status.st_mode);
+}
+
+Parting parting_of(const CheckpointMessage& order, const std::string& path, const OpenFile& file) {
+  if (is_parted(order, path, file)) return Parting::from_ranks;
+  const bool is_replaced = file.other < 16 && (order.replaced_outputs >> file.other & 1) != 0;
+  return is_replaced && !image::is_ignored(path) &&
+                 !has_inherited(path, static_cast<int>(file.other))
+             ? Parting::from_caller
+             : Parting::none;
 }
 
 // The numbers under which a process has the description of `original`.
@@ -93,9 +103,10 @@ void count_as_inherited(int descriptor, int number) {
 void InheritedFiles::check_can_share(const image::Description& image,
                                      const CheckpointMessage& order) {
   for (const OpenFile& file : image.open_files) {
-    if (was_inherited(image, file) && file.last_use != image::never_used &&
-        is_parted(order, image.text(file.path), file))
-      throw Error(image::explain_parted_offset(image.text(file.path)));
+    if (!was_inherited(image, file) || file.last_use == image::never_used) continue;
+    const std::string path = image.text(file.path);
+    if (const Parting parting = parting_of(order, path, file); parting != Parting::none)
+      throw Error(image::explain_parted_offset(path, parting));
   }
 }
 
@@ -111,18 +122,18 @@ InheritedFiles::InheritedFiles(std::vector<image::Description>& images,
       if (!was_inherited(image, file)) continue;
       const auto number = static_cast<int>(file.other);
       const bool agent_has_it = has_inherited(image.text(file.path), number);
-      const bool has_parted = is_parted(order, image.text(file.path), file);
+      const Parting parting = parting_of(order, image.text(file.path), file);
       for (const int copy : numbers_of(image, file)) {
         if (!agent_has_it || copy != number) copies_.insert(copy);
       }
       if (agent_has_it && !order.has_moved && image::has_access_for(number, file)) {
-        image::announce_restored_offset(number, file.last_use, has_parted);
+        image::announce_restored_offset(number, file.last_use, parting);
         continue;
       }
       const image::Slice locks = std::exchange(file.locks, {});
       // After `flock FILE mpiexec`, this host's own lock stands in for the old one's.
       files_.push_back(
-          {member, file, agent_has_it && holds_lock(number) ? image::Slice{} : locks, has_parted});
+          {member, file, agent_has_it && holds_lock(number) ? image::Slice{} : locks, parting});
     }
   }
 }
@@ -148,7 +159,7 @@ void InheritedFiles::share(int shard, const board::CheckpointChannel& agent,
     file.locks = each.locks;
     image::take_locks(image, file, own);
     count_as_inherited(own, number);
-    image::announce_restored_offset(own, file.last_use, each.is_parted);
+    image::announce_restored_offset(own, file.last_use, each.parting);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "board/checkpoint_channel.hpp"
 #include "snapshot/family/restoring/shared_files.hpp"
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/offset_use.hpp"
 
 namespace tocsin::snapshot::family {
 
@@ -33,7 +34,7 @@ class InheritedFiles {
     std::uint32_t member = 0;
     image::OpenFile saved;
     image::Slice locks;
-    bool is_parted = false;
+    image::Parting parting = image::Parting::none;
   };
 
   const std::vector<image::Description>& images_;

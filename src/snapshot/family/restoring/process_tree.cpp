@@ -31,11 +31,11 @@ void await_end(pid_t child, int options) {
 }
 
 // True in the new process.
-bool fork_as(const Member& member) {
-  const bool is_orphan = !member.parent && !member.wait_status;
+bool fork_as(const Member& member, std::uint32_t forker) {
+  const bool is_orphan = member.parent != forker && !member.wait_status;
   const pid_t child = checked(::fork(), action);
   if (child == 0) {
-    // The agent adopts a process whose parent has ended.
+    // The agent or the adopter takes a process whose parent has ended.
     if (is_orphan && checked(::fork(), action) != 0) ::_exit(EXIT_SUCCESS);
     return true;
   }
@@ -87,11 +87,17 @@ std::span<int> map_pids(int table, std::size_t count) {
 
 // A process can be in a session only if a member of it has forked it.
 std::uint32_t forker_of(const std::vector<Member>& members, const Member& member) {
-  if (member.parent) return *member.parent;
+  if (member.parent && !(is_outside_parents_session(members, member) && find_adopter(members)))
+    return *member.parent;
+  const auto is_adopted_follower = [&](const Member& other) {
+    return other.session == member.pid && is_outside_parents_session(members, other);
+  };
+  if (member.is_former_leader() && std::ranges::any_of(members, is_adopted_follower))
+    return find_adopter(members).value_or(0);
   const auto leader = std::ranges::find(members, member.session, &Member::pid);
   const bool has_leader =
       leader != members.end() && founds_session(members, *leader) && &*leader != &member;
-  return has_leader ? leader - members.begin() : 0;
+  return has_leader ? leader - members.begin() : member.parent.value_or(0);
 }
 
 ProcessTree ProcessTree::plant(const std::vector<Member>& members) {
@@ -106,12 +112,13 @@ std::optional<std::uint32_t> ProcessTree::fork_children(
     const std::function<void(std::uint32_t child)>& before_fork) const {
   const std::span<int> pids = map_pids(pid_table, members.size());
   pids[own] = ::getpid();
+  if (own == find_adopter(members)) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   for (std::uint32_t index = 1; index < members.size(); ++index) {
     const Member& member = members[index];
     if (member.is_former_leader() && !founds_session(members, member)) continue;
     if (forker_of(members, member) != own) continue;
     before_fork(index);
-    if (!fork_as(member)) continue;
+    if (!fork_as(member, own)) continue;
     pids[index] = ::getpid();
     if (founds_session(members, member)) ::setsid();
     if (member.group == member.pid) ::setpgid(0, 0);
@@ -134,8 +141,9 @@ std::vector<int> ProcessTree::finish(const std::vector<Member>& members, std::ui
   TEMP_FAILURE_RETRY(::read(barrier.get(), &byte, 1));
   if (std::ranges::count(pids, 0) > 0) ::raise(SIGKILL);  // Its parent was killed, or has failed.
 
-  for (std::size_t index = 0; own == 0 && index < members.size(); ++index) {
-    if (members[index].is_former_leader() && founds_session(members, members[index]))
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (members[index].is_former_leader() && founds_session(members, members[index]) &&
+        forker_of(members, members[index]) == own)
       await_end(pids[index], 0);
   }
   const std::size_t leader = leader_of(members, members[own]);

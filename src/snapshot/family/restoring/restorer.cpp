@@ -76,7 +76,7 @@ void inspect_family(const board::CheckpointChannel& orders,
       .files = std::move(files),
       .reports = reports.reading.release(),
       .passed_to_rank = {channel, orders.descriptor(), regions, gate_keeper.release()},
-      .passed_to_relatives = {reports.writing.release(), gate.release(), regions},
+      .passed_to_relatives = {reports.writing.release(), gate.release(), regions, channel},
       .workers = find_workers(manifest.members, images)};
   grow_family(std::move(assignment), staged);
 }

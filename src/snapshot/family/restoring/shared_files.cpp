@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/error.hpp"
+#include "snapshot/image/mapped_files.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_descriptors.hpp"
+#include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/restore_streams.hpp"
 #include "snapshot/image/shared_memory.hpp"
 
@@ -25,31 +28,98 @@ class SharedFiles {
     open_descriptors();
     std::map<image::Inode, std::vector<OpenedFile>> mappers;
     for (std::uint32_t member = 0; member < images_.size(); ++member) {
+      for (const OpenFile& file : images_[member].open_files) {
+        if (file.kind == OpenFile::Kind::epoll) add_files_of_relatives(member, file);
+      }
       for (int index = 0; const image::MappedFile& file : images_[member].mapped_files) {
         if (file.is_nameless()) mappers[file.nameless].push_back({member, index});
         ++index;
       }
     }
-    for (const auto& [inode, list] : mappers) open_memory(inode, list);
+    const bool has_room = has_room_for(mappers.size());
+    const auto needs_descriptor = [this](const OpenedFile& mapper) {
+      return images_[mapper.member].mapped_files[mapper.number].needs_descriptor != 0;
+    };
+    for (const auto& [inode, list] : mappers) {
+      if (has_room || std::ranges::any_of(list, needs_descriptor)) open_memory(inode, list);
+    }
+    // A lock whose descriptor is still open comes back with that, though without its mapping.
+    const bool can_tie = has_room_for(mappers.size() + 2 * manifest_.locked_mappings.size());
+    for (const LockedMapping& mapping : manifest_.locked_mappings) {
+      if (can_tie || !mapping.open) open_locked(mapping);
+    }
     return std::move(opened_);
   }
 
  private:
+  // A member has each memory open twice while it is restored.
+  [[nodiscard]] bool has_room_for(std::size_t memory_count) const {
+    constexpr std::size_t spare_count = 64;
+    const std::size_t common_count = descriptions_.size() + 2 * memory_count + spare_count;
+    return std::ranges::all_of(images_, [&](const image::Description& image) {
+      return std::cmp_less(common_count + image.open_files.size(), ::sysconf(_SC_OPEN_MAX));
+    });
+  }
+
+  // Each worker of a pool may have opened the same inputs for itself. One process could not hold
+  // all of those, so they are left to their members.
+  [[nodiscard]] std::vector<SharedDescriptor> list_what_members_cannot_open() const {
+    std::map<std::uint32_t, std::set<std::uint32_t>> holders;
+    for (const SharedDescriptor& shared : manifest_.shared)
+      holders[shared.description].insert(shared.member);
+    std::vector<SharedDescriptor> list = manifest_.shared;
+    std::erase_if(list, [&](const SharedDescriptor& shared) {
+      const OpenFile& file = original_of(shared);
+      return holders[shared.description].size() == 1 && file.kind == OpenFile::Kind::named &&
+             file.other < 0;
+    });
+    return list;
+  }
+
   void open_descriptors() {
     // A reader's image has the unread bytes of a pipe. The rank's was written last, so it knows
     // best whether standard input has ended.
-    std::vector<SharedDescriptor> order = manifest_.shared;
+    std::vector<SharedDescriptor> order = list_what_members_cannot_open();
     std::ranges::stable_sort(order, {}, [this](const SharedDescriptor& shared) {
       const int access = original_of(shared).status_flags & O_ACCMODE;
-      return std::tuple(access == O_WRONLY, access != O_RDONLY, shared.member != manifest_.rank);
+      return std::tuple(original_of(shared).kind == OpenFile::Kind::listener, access == O_WRONLY,
+                        access != O_RDONLY, shared.member != manifest_.rank);
     });
+    std::map<const OpenFile*, int> by_original;
     for (const SharedDescriptor& shared : order) {
-      if (!descriptions_.contains(shared.description))
-        descriptions_[shared.description] = open(shared);
+      if (descriptions_.contains(shared.description)) continue;
+      // The manifest does not say which of the rank's own descriptors are duplicates.
+      const auto [known, is_new] = by_original.try_emplace(&original_of(shared));
+      if (is_new) known->second = open(shared);
+      descriptions_[shared.description] = known->second;
     }
-    for (const SharedDescriptor& shared : manifest_.shared) {
+    for (const SharedDescriptor& shared : order) {
       opened_.descriptors.push_back(
           {shared.member, shared.number, descriptions_[shared.description]});
+    }
+  }
+
+  // To an epoll set, if those relatives lack the set and so cannot add them.
+  void add_files_of_relatives(std::uint32_t member, const OpenFile& set) {
+    for (const auto& interest : images_[member].array<OpenFile::Interest>(set.details)) {
+      const std::vector<Member>& members = manifest_.members;
+      const std::uint32_t holder =
+          std::ranges::find(members, interest.relative, &Member::pid) - members.begin();
+      const OpenFile* file =
+          holder < members.size() ? images_[holder].find_open_file(interest.holder) : nullptr;
+      // A pidfd cannot be opened until its process has been made.
+      if (file == nullptr || file->kind == OpenFile::Kind::process) continue;
+      const int descriptor = descriptor_for(member, set);
+      const auto is_holders_set = [&](const OpenedFile& each) {
+        return each.member == holder && each.descriptor == descriptor;
+      };
+      if (std::ranges::any_of(opened_.descriptors, is_holders_set)) continue;
+      image::add_to_epoll_set(descriptor, descriptor_for(holder, *file), interest);
+      // This has made the other end too.
+      const bool is_stream =
+          file->kind == OpenFile::Kind::pipe || file->kind == OpenFile::Kind::socket_pair;
+      if (is_stream && file->other >= 0)
+        descriptor_for(holder, *images_[holder].find_open_file(file->other));
     }
   }
 
@@ -71,6 +141,39 @@ class SharedFiles {
       memory = image::make_shared_memory(size);
     }
     const int descriptor = memory.release();
+    for (const OpenedFile& each : mappers)
+      opened_.memories.push_back({each.member, each.number, descriptor});
+  }
+
+  // Only for a file that has a name.
+  void open_locked(const LockedMapping& mapping) {
+    std::vector<OpenedFile> mappers;
+    bool writes = std::ranges::any_of(mapping.locks, [](const image::Lock& lock) {
+      return lock.command == F_OFD_SETLK && lock.is_exclusive != 0;
+    });
+    for (const std::uint32_t member : mapping.members) {
+      const image::Description& image = images_[member];
+      const std::vector<bool> is_written = image::find_written_mappings(image);
+      for (int index = 0; index < std::ssize(image.mapped_files); ++index) {
+        const image::MappedFile& file = image.mapped_files[index];
+        if (file.is_nameless() || image.text(file.path) != mapping.path) continue;
+        mappers.push_back({member, index});
+        writes = writes || is_written[index];
+      }
+    }
+    if (mappers.empty()) return;
+    int descriptor = -1;
+    if (const auto& open = mapping.open) {
+      const OpenFile& file = original_of({open->member, open->number});
+      if (file.kind != OpenFile::Kind::named || file.other >= 0) return;  // The caller's lock.
+      descriptor = descriptor_for(open->member, file);
+    } else {
+      const image::Description& first = images_[mappers[0].member];
+      descriptor = image::open_mapped_file(first, first.mapped_files[mappers[0].number],
+                                           writes ? O_RDWR : O_RDONLY)
+                       .release();
+      image::take_locks(mapping.locks, mapping.path, descriptor);
+    }
     for (const OpenedFile& each : mappers)
       opened_.memories.push_back({each.member, each.number, descriptor});
   }

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cstdio>
 
@@ -40,10 +41,12 @@ Journal::Journal(JournalFolder folder, std::string writer, bool durable)
       durable_(durable),
       caching_(caching_of(path())) {
   Descriptor fence = open_file(fence_path(writer_), O_RDONLY | O_CREAT);
-  if (!durable_) return;
   // A file server could not remove a file that is open, and may keep a dead host's locks.
-  if (!is_networked() && ::flock(fence.get(), LOCK_SH | LOCK_NB) == 0)
+  if (!is_networked() && ::flock(fence.get(), LOCK_SH | LOCK_NB) == 0) {
+    ::fchmod(fence.get(), S_IRWXU);
     sign_of_life_ = std::move(fence);
+  }
+  if (!durable_) return;
   // A full disk must not stop an undo. This is missed only if the folder is then moved.
   const Descriptor note(
       ::open(path("place." + writer_).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -201,6 +204,26 @@ std::string Journal::path_for_copy() {
   return join(make_version_folder(version_), fmt::format("kept.{}.{}", writer_, copy_count_++));
 }
 
+void Journal::make_passage() {
+  if (!has_passage_) make_private_folder(passage_of(writer_));
+  has_passage_ = true;
+}
+
+// A purge of this node's first files would fence it, and one of the label void the journal. Any
+// node may have touched the label since, and a probe the fence, so neither speaks for the others.
+void Journal::keep_young() const {
+  const auto was_old = [](const std::string& file) { return tocsin::keep_young(file) == Age::old; };
+  const std::array signs{path(folder_.label()), fence_path(writer_), path("place." + writer_)};
+  if (std::ranges::count_if(signs, was_old) == 0) return;
+  for (const std::string& entry : list_folder(path())) {
+    const std::string kind = entry.substr(0, entry.find('.'));
+    const bool is_own = (entry + '.').find('.' + writer_ + '.') != entry.npos;
+    // The times of an `origin` link tell it from a copy.
+    if (is_own ? kind != "origin" : kind == "clock" || kind == "other" || kind == "used")
+      tocsin::keep_young(path(entry));
+  }
+}
+
 void Journal::probe() const {
   if (is_fenced(writer_)) return;
   const std::string path = fence_path(writer_);
@@ -240,6 +263,11 @@ bool Journal::is_known_to_live(const std::string& writer) const {
   if (is_networked()) return false;
   const Descriptor fence = open_file(fence_path(writer), O_RDONLY);
   return ::flock(fence.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+bool Journal::is_known_to_be_dead(const std::string& writer) const {
+  const mode_t mode = status_of(fence_path(writer)).value_or(Status()).attributes.mode;
+  return !is_networked() && (mode & S_IXUSR) != 0 && !is_known_to_live(writer);
 }
 
 std::string Journal::folder_as_named_by(const std::string& writer) const {

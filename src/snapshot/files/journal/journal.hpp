@@ -17,7 +17,8 @@ namespace tocsin::snapshot::files {
 //   name.NAME                Repeats the folder's own name.
 //   clock                    Its length is the time, by which all nodes' records are ordered.
 //   writer.WRITER            Empty until that node is fenced.
-//                            If durable and local, it is locked while that node's tracer lives.
+//                            If the disk is local to that node, it is executable, and is locked
+//                            while that node's tracer lives.
 //   place.WRITER             If durable, the name that this folder had for that node.
 //   home.WRITER              This is that node's home journal.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
@@ -40,6 +41,7 @@ namespace tocsin::snapshot::files {
 //   oldest.VERSION           The records before that version are gone.
 //   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
 //   absent.WRITER            That writer has been fenced here without having opened this journal.
+//   passage.WRITER/          Its renames and removals go through here (tracer/fenced_calls.hpp).
 //   made/NODE.KEY            On a host's own disk, an entry that the job has there (ledger.hpp).
 //   claim.JOB.ROUND          Whoever creates it does that round's undo. Others are for its
 //                            rehearsal, and for the lead of its shares (undo/sharing.hpp).
@@ -96,14 +98,25 @@ class Journal {
   // For a new file in the journal, which goes with the current version.
   [[nodiscard]] std::string path_for_copy();
 
+  // Makes this node's passage. Commit before using it: it must never be made again behind the
+  // fence.
+  void make_passage();
+  [[nodiscard]] std::string passage_of(const std::string& writer) const {
+    return path(std::string(passage_prefix) + writer);
+  }
+  static constexpr std::string_view passage_prefix = "passage.";
+
+  // Touches what a purge of old files must not take. It may run on another thread.
+  void keep_young() const;
   // Throws if its disk has failed or turned read-only.
   void probe() const;
   void check_fence() const;
   [[nodiscard]] bool is_fenced(const std::string& writer) const;
   // From now on no commit of that writer succeeds. All its earlier ones can be read.
   void fence(const std::string& writer) const;
-  // For a writer of an earlier job, which may only have been frozen when that ended.
+  // Either can be known only if this disk is local to both nodes.
   [[nodiscard]] bool is_known_to_live(const std::string& writer) const;
+  [[nodiscard]] bool is_known_to_be_dead(const std::string& writer) const;
   // A home journal may be moved between two jobs.
   [[nodiscard]] std::string folder_as_named_by(const std::string& writer) const;
 
@@ -156,6 +169,7 @@ class Journal {
   std::vector<Record> pending_;  // These have yet to get their time, and to be written.
   std::size_t pending_old_bytes_ = 0;
   bool awaits_commit_ = false;
+  bool has_passage_ = false;
   bool has_unsynced_burst_ = false;  // Of a new file. An undo needs it to find the file's hashes.
   Descriptor clock_;
   Descriptor size_note_;

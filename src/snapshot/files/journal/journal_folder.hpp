@@ -16,7 +16,11 @@ class JournalFolder {
   [[nodiscard]] static std::optional<JournalFolder> open(std::string name);
   // The same, but makes the journal if nothing, or only an empty folder, has that name.
   [[nodiscard]] static std::optional<JournalFolder> make(std::string name);
+  // As `open`, but it need not have its label.
+  [[nodiscard]] static std::optional<JournalFolder> open_private(std::string name);
 
+  // A journal's first entry. It repeats the name, so another folder that is given it does not pass.
+  [[nodiscard]] std::string label() const;
   // For messages, for records and for other nodes. Nothing is done by this name.
   [[nodiscard]] const std::string& name() const { return name_; }
   // Leads to the folder itself, or to an entry. It means nothing to another process.
@@ -36,11 +40,8 @@ class JournalFolder {
   JournalFolder(std::string name, Descriptor handle)
       : name_(std::move(name)), handle_(std::move(handle)) {}
 
-  [[nodiscard]] static std::optional<JournalFolder> open_private(std::string name);
   [[nodiscard]] bool is_private() const;
   [[nodiscard]] bool is_empty() const;
-  // A journal's first entry. It repeats the name, so another folder that is given it does not pass.
-  [[nodiscard]] std::string label() const;
   [[nodiscard]] bool has_label() const;
 
   std::string name_;

@@ -77,6 +77,12 @@ void check_not_exposed(const std::string& journal) {
       Journal::files_in(journal, home_prefix).empty() || JournalFolder::open(journal)) {
     return;
   }
+  if (const std::optional<JournalFolder> folder = JournalFolder::open_private(journal)) {
+    throw Error(
+        fmt::format("{0} has the job's undo records, but has lost a file, as by a purge\n"
+                    "  If it has lost no other, run `touch {0}/{1}`.",
+                    journal, folder->label()));
+  }
   throw Error(
       fmt::format("{0} has the job's undo records, and other users can reach it\n"
                   "  If none of them can have changed it, run `chmod -R go= {0}`.",
@@ -189,8 +195,10 @@ Journal* Journals::choose_journal(const std::string& path) {
         "it is changing {}, which is not there for mpiexec, as if in a container", *inner));
   }
   if (is_ignored(path)) return nullptr;
-  for (const std::string& folder : by_folder_ | std::views::keys) {
+  for (auto& [folder, journal] : by_folder_) {
     if (!is_at_or_under(path, folder)) continue;
+    // A process has opened that file just before it was removed.
+    if (path.starts_with(join(folder, Journal::passage_prefix))) return &journal;
     throw Error(fmt::format("it is changing {}, which holds the job's undo records", folder));
   }
   settle_sharing();
@@ -407,7 +415,7 @@ void Journals::copy_list() {
 }
 
 void Journals::make_way(const std::string& folder, bool is_moved) const {
-  if (!durable_ || !is_at_or_under(working_folder_, folder)) return;
+  if (!is_at_or_under(working_folder_, folder)) return;
   const std::string name = home_->folder().substr(home_->folder().rfind('/') + 1);
   const auto is_hidden = [](const std::string& entry) { return entry.starts_with(journal_prefix); };
   if (!is_moved && !std::ranges::all_of(list_folder(folder), is_hidden)) return;

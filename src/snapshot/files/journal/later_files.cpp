@@ -62,6 +62,10 @@ class Search {
     std::vector<std::string> subfolders;
     for (const auto& [folder, listed] : lists_) {
       if (skips_working_folder && is_at_or_under(folder, parent_of(journal_))) continue;
+      const bool is_original = made_ns(status_of(folder).value_or(Status{})) < away_.first_ns;
+      if (is_original && !is_at_or_under(folder, parent_of(journal_)) &&
+          !may_have_run_since(folder, away_.first_ns))
+        continue;
       if (std::string found = in_folder(folder, subfolders); !found.empty()) return found;
     }
     return {};

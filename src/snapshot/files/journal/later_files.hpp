@@ -7,8 +7,9 @@
 //   Wednesday  the backup is unpacked, and `part-1` stays
 //
 // Nothing tells such a file from one that the user made on Tuesday, so either refuses the resume,
-// unless an extended attribute of the working folder proves that no job has run there since Monday.
-// See journal/undo-records-beside-files.md.
+// unless an extended attribute proves that no job has run there since Monday. The working folder
+// has one, and so has each folder outside it in which a job has written. See
+// journal/undo-records-beside-files.md.
 #pragma once
 
 #include "snapshot/files/file_system.hpp"

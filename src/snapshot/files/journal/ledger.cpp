@@ -92,6 +92,17 @@ void Ledger::before_rename(const std::string& from, const std::string& to, NodeI
   }
 }
 
+void Ledger::share(const std::string& path, NodeId node) {
+  if (const Journal* journal = journals_.find_for(path)) before_change(*journal, path, node);
+}
+
+void Ledger::before_unrecorded_creation(const std::string& path, NodeId node) {
+  write({.path = path,
+         .node = node,
+         .restored_at = version_,
+         .journal = journals_.choose_journal(path)});
+}
+
 void Ledger::enter(const Journal& journal, const Key& key, Origin origin) {
   const auto known = kept_.find(key);
   if (known == kept_.end()) {

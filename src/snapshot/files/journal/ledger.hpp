@@ -40,6 +40,10 @@ class Ledger {
   // For the calls of the job that have yet to run.
   void before_change(const Journal& journal, const std::string& path, NodeId node);
   void before_rename(const std::string& from, const std::string& to, NodeId node);
+  // That node now has the folder at `path` too, which another has made.
+  void share(const std::string& path, NodeId node);
+  // The tracer is about to make an entry for that node, which no undo will take back.
+  void before_unrecorded_creation(const std::string& path, NodeId node);
   // Brings the notes in line with what the nodes own in that version.
   void on_cut(std::uint64_t version, std::span<const NodeRecord> records);
   void forget_before(std::uint64_t version);

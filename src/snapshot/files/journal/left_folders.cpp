@@ -10,11 +10,12 @@
 
 #include "base/checksum.hpp"
 #include "snapshot/files/journal/store_entries.hpp"
+#include "snapshot/files/recording/carried_entry.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/files/undo/other_writers.hpp"
-#include "snapshot/files/undo/reverse.hpp"
+#include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -78,10 +79,10 @@ std::uint64_t traits_of(const std::string& path) {
 
 // The job has already been shown the folder above without it, so that keeps its time.
 bool remove_unseen(const std::string& path) {
-  const std::optional<Status> above = status_of(parent_of(path));
-  if (::rmdir(Place(path).c_str()) != 0) return errno == ENOENT || errno == ENOTDIR;
-  if (above) reverse(OldTime{parent_of(path), sighting_of(*above)});
-  return true;
+  bool is_gone = false;
+  change_name_unseen(path,
+                     [&] { is_gone = ::rmdir(Place(path).c_str()) == 0 || is_absence(errno); });
+  return is_gone;
 }
 
 // As `mkdtemp` makes it, for one process, unless the umask makes all folders so.

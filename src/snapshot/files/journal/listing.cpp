@@ -17,6 +17,13 @@ constexpr std::string_view journal_entry = "other.";
 constexpr std::string_view use_entry = "used.";
 // Stands for the home journal, which may be moved between two runs.
 constexpr std::string_view itself = ".";
+// Begins the text of a journal's entry, which so leads nowhere. `tar -h` would follow it for ever.
+constexpr std::string_view dead_end = "at:";
+
+std::optional<std::string> read_entry(const std::string& path) {
+  const std::optional<std::string> text = read_link(path);
+  return text && text->starts_with(dead_end) ? text->substr(dead_end.size()) : text;
+}
 
 std::string hash_of(std::string_view text) {
   return fmt::format("{:016x}", checksum(std::as_bytes(std::span(text))));
@@ -48,17 +55,19 @@ std::string first_step(const std::string& folder, const std::string& path) {
   return path.substr(0, path.find('/', folder.size() + 1));
 }
 
-// A prolog may have made an empty $TMPDIR again.
+// A prolog may have made an empty $TMPDIR again, and the folders above it.
 bool holds_anything(const std::string& path) {
   const std::optional<Status> status = status_of(path);
-  return status &&
-         !(status->is_folder() && ::access(path.c_str(), R_OK) == 0 && list_folder(path).empty());
+  if (!status || !status->is_folder() || ::access(path.c_str(), R_OK) != 0)
+    return status.has_value();
+  return std::ranges::any_of(
+      list_folder(path), [&](const std::string& name) { return holds_anything(join(path, name)); });
 }
 
 std::vector<ListEntry> entries_in(const std::string& path, std::string_view prefix) {
   std::vector<ListEntry> found;
   for (const std::string& name : list_folder(path)) {
-    const auto target = name.starts_with(prefix) ? read_link(join(path, name)) : std::nullopt;
+    const auto target = name.starts_with(prefix) ? read_entry(join(path, name)) : std::nullopt;
     if (target && target != itself) found.push_back({name, *target});
   }
   return found;
@@ -70,10 +79,21 @@ void add_entries(const std::string& path, const std::string& folder_name,
     const std::string& name = entry.name;
     const bool is_entry = name.starts_with(journal_entry) || name.starts_with(use_entry);
     if (!is_entry || name.find('/') != name.npos) continue;
-    with_room(path, [&] {
-      if (::symlink(entry.target.c_str(), join(path, name).c_str()) != 0 && errno != EEXIST)
+    const std::string link = join(path, name);
+    const std::string text =
+        std::string(name.starts_with(journal_entry) ? dead_end : "") + entry.target;
+    const auto make = [&] {
+      if (::symlink(text.c_str(), link.c_str()) != 0 && errno != EEXIST)
         throw_system_error("make " + join(folder_name, name));
-    });
+    };
+    with_room(path, make);
+    if (read_link(link) || errno != EINVAL) continue;
+    // An archiver that follows links has put there a copy of what the entry led to. Nodes that race
+    // here choose one name, and a link cannot be renamed over a folder.
+    const Status copy = status_of(link).value_or(Status{});
+    if (!copy.is_symbolic_link())
+      std::ignore = ::rename(link.c_str(), fmt::format("{}/draft.{}", path, copy.id.inode).c_str());
+    with_room(path, make);
   }
 }
 
@@ -128,7 +148,7 @@ void Listing::forget_uses(const std::string& journal) const {
 
 std::optional<std::string> Listing::read(const std::string& name) const {
   const std::string path = home_.path(name);
-  return status_of(path) ? read_link(path) : std::nullopt;
+  return status_of(path) ? read_entry(path) : std::nullopt;
 }
 
 std::set<std::string> Listing::journals() const {

@@ -1,7 +1,7 @@
 // A home journal's list of the job's journals. Each entry is a symbolic link, since one call makes
 // that whole or finds that another node was first.
 //
-//   other.KEY         Leads to a journal. KEY is a hash of its path, or of its file system's root.
+//   other.KEY         Names a journal. KEY is a hash of its path, or of its file system's root.
 //   used.KEY.PLACE.JOB.VERSION
 //                     That job has used that journal from that version on, on the disk that PLACE
 //                     identifies. It leads to the first thing beside it that the job changed.

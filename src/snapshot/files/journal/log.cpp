@@ -19,7 +19,7 @@ struct FrameHeader {
   std::uint64_t checksum = 0;
 };
 
-constexpr std::size_t record_size_max = 4 * old_bytes_max;
+constexpr std::size_t usual_size_max = 4 * old_bytes_max;
 
 }  // namespace
 
@@ -44,7 +44,7 @@ void LogWriter::buffer(std::uint64_t time, std::uint64_t call, Entry entry) {
 
 void LogWriter::append(std::uint64_t time, std::uint64_t call, Entry entry) {
   buffer(time, call, std::move(entry));
-  write(std::exchange(buffered_, 0), synchronous_ && unsynced_.size() > record_size_max);
+  write(std::exchange(buffered_, 0), synchronous_ && unsynced_.size() > usual_size_max);
 }
 
 // Writes the last `count` bytes of the log. A file server that is full may drop any that have not
@@ -122,9 +122,11 @@ std::optional<LogReader::Frame> LogReader::frame_at(std::uint64_t offset) const 
   const Bytes front = read_at(file_.get(), offset, sizeof header, path_);
   if (front.size() < sizeof header) return std::nullopt;
   std::memcpy(&header, front.data(), sizeof header);
-  if (header.offset != offset || header.size == 0 || header.size > record_size_max) {
+  if (header.offset != offset || header.size == 0) return std::nullopt;
+  // A list of logs or of steps has no bound, but a damaged size must not exhaust the memory.
+  if (header.size > usual_size_max &&
+      header.size > cached_status_of(file_.get()).value_or(Status()).stamp.size)
     return std::nullopt;
-  }
   const Bytes bytes = read_at(file_.get(), offset + sizeof header, header.size, path_);
   if (checksum(bytes) != header.checksum) return std::nullopt;
   if (header.format != record_format) {

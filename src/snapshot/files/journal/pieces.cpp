@@ -186,7 +186,11 @@ void PieceMatcher::match_block(MatchedBlock& block, bool is_exhaustive) {
   for (std::size_t tries = 0; std::exchange(has_advanced, false) && tries <= retries_max;
        tries += pieces.size()) {
     for (Piece& piece : pieces) {
-      if (piece.has_matched || !piece.matches(earlier_)) continue;
+      if (piece.has_matched) continue;
+      if (!piece.matches(earlier_)) {
+        if (tries == 0) block.superseded |= mask_of(piece.begin, piece.size) & ~block.proven;
+        continue;
+      }
       take_back(piece);
       if (block.proven == present && !is_exhaustive) return;
       has_advanced = true;

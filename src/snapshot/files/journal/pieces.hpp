@@ -52,6 +52,9 @@ struct MatchedBlock {
   Mask proven;
   // In a piece that does not match, but overlaps another. Two writes at once can cause that.
   Mask contested;
+  // The newest piece that covers the byte does not match. If an older one has proven it, then
+  // writes have raced or failed, or somebody has put the old value back.
+  Mask superseded;
 
   // The ranges of the file, in this block, that are proven, or those that are not.
   [[nodiscard]] std::vector<Extent> runs(bool is_proven) const;

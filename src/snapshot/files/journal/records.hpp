@@ -116,6 +116,13 @@ struct BurstEnd {
   static auto fields(auto& self) { return std::tie(self.inode, self.may_have_written, self.size); }
 };
 
+// Precedes the BurstEnd of a burst that has written: how its writes have left the file.
+struct BurstLeft {
+  InodeState state;
+
+  static auto fields(auto& self) { return std::tie(self.state); }
+};
+
 // Tells the files of one disk apart, as far as a record can.
 struct FileKey {
   std::uint64_t inode = 0;
@@ -182,6 +189,15 @@ struct OldHole {
   static auto fields(auto& self) { return std::tie(self.path, self.inode, self.offset, self.size); }
 };
 
+// Follows OldBytes records that may hold somebody else's edit. A write that was logged after this
+// time, by the node's own clock, cannot have put those bytes there.
+struct SavedAt {
+  std::int64_t time_ns = 0;
+  bool follows_others_write = false;  // A process outside this node has just written the file.
+
+  static auto fields(auto& self) { return std::tie(self.time_ns, self.follows_others_write); }
+};
+
 struct OldAttributes {
   std::string path;
   Attributes attributes;
@@ -190,7 +206,7 @@ struct OldAttributes {
   static auto fields(auto& self) { return std::tie(self.path, self.attributes, self.seen); }
 };
 
-// Of a folder or a symbolic link. The time of a regular file goes back with a burst.
+// Of anything but a regular file, whose time goes back with a burst.
 struct OldTime {
   std::string path;
   Sighting seen;
@@ -258,6 +274,40 @@ struct MadeIgnored {
   static auto fields(auto& self) { return std::tie(self.file); }
 };
 
+// How a node's own writes have left an ignored file. It is logged as the version ends, or when that
+// node moves the file in.
+struct LeftIgnored {
+  FileKey file;
+  Stamp stamp;
+  std::optional<Stamp> found;  // Before those writes, unless the node has made the file.
+
+  static auto fields(auto& self) { return std::tie(self.file, self.stamp, self.found); }
+};
+
+// The job is about to remove the ignored entry `source`, which it has copied to `copy`, as
+// `mv` does between two file systems. An undo makes the first from the second (undo/returns.hpp).
+struct MovedByCopy {
+  std::string source;
+  std::string copy;  // Empty if the copy, if any, is another node's or has been changed.
+  Sighting file;
+  std::uint64_t fingerprint = 0;  // See recording/copies.hpp. Zero if the file was not read.
+  std::vector<Sighting> folders;  // All above `source`, the nearest first.
+  std::string host;               // Whose own disk it is on. Empty for a file server's.
+  std::vector<Written> samples;   // Without `copy`: a few of its pieces (undo/changed_copies.hpp).
+
+  static auto fields(auto& self) {
+    return std::tie(self.source, self.copy, self.file, self.fingerprint, self.folders, self.host,
+                    self.samples);
+  }
+};
+
+// The job is about to remove an ignored file that a restored process would have to open.
+struct RemovedIgnored {
+  std::string place;
+  std::string kept;  // The name of a link or a copy, beside the log.
+  static auto fields(auto& self) { return std::tie(self.place, self.kept); }
+};
+
 struct Removed {
   std::string path;
   Attributes attributes;
@@ -305,7 +355,7 @@ struct CallStart {
 struct CallEnd {
   bool failed = false;
   std::optional<Sighting> made;    // What the call has created.
-  std::optional<InodeState> left;  // Of a local file that it has renamed, or given attributes.
+  std::optional<InodeState> left;  // Of a local or large file that it renamed, or gave attributes.
   // The latest time of modification that its folders had afterwards.
   std::optional<std::int64_t> folders_left_ns;
 
@@ -346,6 +396,9 @@ struct Restoring {
 
 // An undo is about to use the folder at `path` (undo/transit_folder.hpp). If it is interrupted, the
 // next undo moves that folder's entry to `to`, or removes the entry if `to` is empty.
+//
+// In a node's own log it follows the CallStart of a fenced call (tracer/fenced_calls.hpp). There
+// `path` is the draft of a new file, or else a name in the node's passage.
 struct Transit {
   std::string path;
   std::string to;
@@ -380,7 +433,8 @@ struct Share {
 using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
                            Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden,
-                           Transit, Resetting, Share, OldHole, MadeIgnored>;
+                           Transit, Resetting, Share, OldHole, MadeIgnored, LeftIgnored, SavedAt,
+                           MovedByCopy, RemovedIgnored, BurstLeft>;
 
 // A node runs its calls by path in turns (tracer/turns.hpp). The calls of one turn have no name in
 // common and run at once, so a crash may leave any of them undone. Their numbers share a prefix.

@@ -6,12 +6,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <sstream>
 
 #include "base/mark_file.hpp"
 
 #include "snapshot/files/journal/later_files.hpp"
 #include "snapshot/files/journal/noted_folders.hpp"
+#include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -20,7 +22,16 @@ constexpr std::string_view saved_prefix = "saved.";
 constexpr std::string_view origin_prefix = "origin.";
 constexpr std::string_view active_prefix = "active.";
 constexpr std::string_view stopped_prefix = "stopped.";
+constexpr std::string_view latest_prefix = "latest.";
+constexpr std::string_view pruning_suffix = ".prunes";
 constexpr const char* renamed_mark = "renamed";
+
+void mark_in(const Journal& journal, const std::string& name) {
+  with_room(journal.path(), [&] {
+    if (!leave_mark(journal.path(), name)) throw_system_error("write in " + journal.folder());
+  });
+}
+
 std::uint64_t version_in(const std::string& mark) {
   return std::strtoull(&mark[mark.rfind('.') + 1], nullptr, 10);
 }
@@ -103,6 +114,29 @@ struct Stop {
   }
 };
 
+std::string job_of(const std::string& mark) {
+  const std::string rest = mark.substr(mark.find('.', mark.rfind('/')) + 1);
+  return rest.substr(0, rest.find('-'));
+}
+
+// A copy that skips newer files, as by `cp -u`, replaces nothing in the journal.
+std::string find_revived_mark(const std::string& folder) {
+  std::map<std::string, std::uint64_t> starts;  // By job.
+  for (const std::string_view prefix : {active_prefix, stopped_prefix}) {
+    for (const std::string& mark : Journal::files_in(folder, prefix))
+      starts[job_of(mark)] = Origin::noted_in(mark).changed_ns;
+  }
+  const auto marks = Journal::files_in(folder, latest_prefix);
+  std::uint64_t last_pruning = 0;
+  for (const std::string& mark : marks) {
+    if (mark.ends_with(pruning_suffix)) last_pruning = std::max(last_pruning, starts[job_of(mark)]);
+  }
+  for (const std::string& mark : marks) {
+    if (starts[job_of(mark)] < last_pruning) return mark;
+  }
+  return {};
+}
+
 }  // namespace
 
 JournalState inspect_journal(const std::string& folder) {
@@ -121,6 +155,7 @@ JournalState inspect_journal(const std::string& folder) {
 Restoration find_restoration(const std::string& folder) {
   const Stop stop = Stop::last_in(folder);
   if (stop.time_ns == 0) return {};
+  if (std::string mark = find_revived_mark(folder); !mark.empty()) return {.later_mark = mark};
   // A job that has started with these very marks has accepted all that was put back before.
   std::pair<std::int64_t, std::string> last_start;
   std::int64_t copied_ns = 0;
@@ -149,15 +184,15 @@ Restoration find_restoration(const std::string& folder) {
 // Of the nodes that share the journal, the one that makes the mark also syncs it.
 void RunMarks::add_version(std::uint64_t version) const {
   const std::string name = fmt::format("{}{}", saved_prefix, version);
-  if (!cached_status_of(home_.path(name)) && !leave_mark(home_.path(), name))
-    throw_system_error("write in " + home_.folder());
+  if (!cached_status_of(home_.path(name))) mark_in(home_, name);
+  home_.keep_young();
 }
 
 void RunMarks::set_folder_renamed(bool is_renamed) const {
   if (!is_renamed) {
     ::unlink(home_.path(renamed_mark).c_str());
-  } else if (!leave_mark(home_.path(), renamed_mark)) {
-    throw_system_error("write in " + home_.folder());
+  } else {
+    mark_in(home_, renamed_mark);
   }
 }
 
@@ -184,13 +219,38 @@ void RunMarks::forget_if(const std::function<bool(std::uint64_t)>& is_gone) cons
 void RunMarks::before_first_process() {
   if (!active_mark_.empty()) return;
   const std::string origin = home_.path(std::string(origin_prefix) + home_.writer());
-  if (::symlink(("writer." + home_.writer()).c_str(), origin.c_str()) != 0 && errno != EEXIST)
-    throw_system_error("make " + home_.name_of(origin));
+  with_room(origin, [&] {
+    if (::symlink(("writer." + home_.writer()).c_str(), origin.c_str()) != 0 && errno != EEXIST)
+      throw_system_error("make " + home_.name_of(origin));
+  });
   const Origin made = Origin::of(home_.path(), home_.writer());
-  note_start(home_.path(".."), static_cast<std::int64_t>(made.changed_ns));
+  started_ns_ = static_cast<std::int64_t>(made.changed_ns);
+  note_start(home_.path(".."), started_ns_);
   const std::string mark = made.mark_for(home_.writer());
-  if (!leave_mark(home_.path(), mark)) throw_system_error("write in " + home_.folder());
+  mark_in(home_, mark);
   active_mark_ = mark;
+}
+
+void RunMarks::before_removal(const std::string& path) {
+  if (has_pruned_ || active_mark_.empty()) return;
+  const std::optional<Status> status = cached_status_of(path);
+  if (!status || status->born_ns >= started_ns_) return;
+  has_pruned_ = true;
+  const std::string own = fmt::format("{}{}{}", latest_prefix, home_.writer(), pruning_suffix);
+  for (const std::string& mark : Journal::files_in(home_.path(), latest_prefix)) {
+    if (job_of(mark) != job_of(home_.path(own))) ::unlink(mark.c_str());
+  }
+  std::ignore = leave_mark(home_.path(), own);
+}
+
+void RunMarks::on_change(const std::string& path) {
+  const std::string folder = parent_of(path);
+  if (!changed_folders_.insert(folder).second || is_at_or_under(folder, parent_of(home_.folder())))
+    return;
+  // A folder that this job has made, or one like /tmp, is never spared a search by the attribute.
+  const std::optional<Status> status = cached_status_of(folder);
+  if (status && status->born_ns < started_ns_ && (status->attributes.mode & S_ISVTX) == 0)
+    note_start(folder, started_ns_);
 }
 
 // If a loss of power brings the mark back, a copy of the journal is only doubted.
@@ -206,7 +266,12 @@ void RunMarks::on_end() const {
       home_.path(std::string(stopped_prefix) + active_mark_.substr(active_prefix.size()));
   if (::symlink(text.c_str(), stopped.c_str()) != 0) return;
   note_names_in(changed_folders_, home_.path(), home_.writer(), now);
+  const std::string latest = home_.path(std::string(latest_prefix) + home_.writer());
+  // A node that wakes during a later job has been fenced by it.
+  if (!Journal::is_fenced_in(home_.path(), home_.writer()))
+    ::mknod(latest.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
   if (::unlink(active.c_str()) == 0) return;
+  ::unlink(latest.c_str());
   remove_lists_of(changed_folders_, home_.path());
   ::unlink(stopped.c_str());
   ::rmdir(shown(home_.path()).c_str());

@@ -10,6 +10,9 @@
 //   stopped.WRITER.CTIME-ID Takes the place of that mark at a clean stop. It is a symbolic link
 //                           whose text is the time of the stop, by this file system's clock,
 //                           and the length of the journal's `clock`.
+//   latest.WRITER           Left at a clean stop too.
+//   latest.WRITER.prunes    That node has removed an older file, and with it all earlier jobs'
+//                           `latest` marks. A backup that brings one back brings the file too.
 //   renamed                 The checkpoint folder has been renamed while the latest job ran.
 //
 // A copy that was made while a node was active may lack the records of changes that it has, or the
@@ -53,7 +56,8 @@ class RunMarks {
   void forget_all() const;
 
   void before_first_process();
-  void on_change(const std::string& path) { changed_folders_.insert(parent_of(path)); }
+  void on_change(const std::string& path);
+  void before_removal(const std::string& path);  // Or a rename.
   // The tracer is about to exit, and takes all processes with it. It does not throw.
   void on_end() const;
 
@@ -62,6 +66,8 @@ class RunMarks {
 
   const Journal& home_;
   std::string active_mark_;  // Empty until it has been left.
+  std::int64_t started_ns_ = 0;
+  bool has_pruned_ = false;
   std::set<std::string> changed_folders_;
 };
 

@@ -1,5 +1,10 @@
 #include "snapshot/files/recording/absences.hpp"
 
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
 #include <utility>
 
 #include "snapshot/files/recording/path_walk.hpp"
@@ -11,6 +16,16 @@ namespace {
 constexpr Duration polling_interval_max = 2s;
 
 std::string_view name_in(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+// A program may open a file just to learn whether it exists. To these tools, an empty one is as
+// good as none.
+bool wants_only_contents(const Lookup& lookup) {
+  if (lookup.call != SYS_open && lookup.call != SYS_openat) return false;
+  constexpr auto tools = std::to_array<std::string_view>({"cat", "head", "tail", "grep", "sed"});
+  std::string name;
+  std::ifstream("/proc/" + std::to_string(lookup.thread) + "/comm") >> name;
+  return std::ranges::count(tools, name) > 0;
+}
 
 }  // namespace
 
@@ -24,6 +39,7 @@ void Absences::on_missing(const Lookup& lookup, NodeId node, pid_t rank) {
     if (std::string real = walk_path(lookup.path).back(); real != lookup.path)
       entry.real = std::move(real);
   }
+  entry.was_opened = entry.was_opened && wants_only_contents(lookup);
   entry.spans_versions |= entry.is_from_earlier_version;
   if (entry.spans_versions || entry.is_repeated) return;
   entry.is_repeated = !entry.callers.emplace(rank, lookup.call).second;
@@ -59,9 +75,11 @@ void Absences::cut() {
          .real = entry.real,
          .is_polled = entry.spans_versions || entry.is_repeated,
          .may_be_awaited = awaited.contains(key.first),
-         .is_of_search = names_.find(name_in(key.first))->second.is_of_search});
+         .is_of_search = names_.find(name_in(key.first))->second.is_of_search,
+         .was_opened = entry.was_opened});
     entry = {.is_from_earlier_version = true,
              .spans_versions = entry.spans_versions,
+             .was_opened = entry.was_opened,
              .real = entry.real};
   }
 }
@@ -78,6 +96,7 @@ void Absences::restore(std::span<const NodeRecord> records) {
     for (const Absence& absence : record.absences) {
       entries_[{absence.path, record.node}] = {.is_from_earlier_version = true,
                                                .spans_versions = absence.is_polled,
+                                               .was_opened = absence.was_opened,
                                                .real = absence.real};
       names_.emplace(name_in(absence.path), Name{absence.path}).first->second.is_of_search |=
           absence.is_of_search;

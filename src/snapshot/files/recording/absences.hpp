@@ -32,6 +32,9 @@ class Absences {
   void note_name(const std::string& path);
   // For a file that some process of the job has found, or is making.
   void forget(const std::string& path);
+  [[nodiscard]] bool contains(const std::string& path, NodeId node) const {
+    return entries_.contains({path, node});
+  }
 
   // Fixes what `save` will give, while the processes are parked for a checkpoint.
   void cut();
@@ -44,6 +47,7 @@ class Absences {
     bool is_repeated = false;                  // By one of those.
     bool is_from_earlier_version = false;
     bool spans_versions = false;
+    bool was_opened = true;
     std::string real;
   };
   // Those of one rank, since the last checkpoint and since it last waited for a file.

@@ -42,6 +42,8 @@ void CarriedFiles::restore(std::span<const NodeRecord> records) {
 // job of one host can resume on another only if its working folder is on a file server.
 CarriedFiles::Sharing CarriedFiles::find_sharing(const std::string& path,
                                                  const NodeRecord& record) const {
+  if (plan_.hosts.size() == 1 && plan_.blocks.size() == 1 && exemptions_.may_be_cleaned(path))
+    return Sharing::by_none;
   if (journals_.find_for(path) == &journals_.home() ||
       (!journals_.home().is_networked() && !residents_.is_disk_per_host(path)))
     return Sharing::by_any;
@@ -68,7 +70,8 @@ bool CarriedFiles::list_entries(NodeRecord& record) {
   for (const OwnedPath& owned : record.local.owned) {
     const std::optional<Status> status = status_of(owned.path);
     if (!status || !(status->is_regular() || holds_no_data(*status))) continue;
-    const auto [sharing, is_new] = sharing_.try_emplace({record.node, status->id.device});
+    const auto [sharing, is_new] = sharing_.try_emplace(
+        {record.node, status->id.device, exemptions_.may_be_cleaned(owned.path)});
     if (is_new) sharing->second = find_sharing(owned.path, record);
     if (status->is_regular() && sharing->second != Sharing::by_none) {
       if (sharing->second == Sharing::by_any) tied_devices.insert(status->id.device);
@@ -82,7 +85,7 @@ bool CarriedFiles::list_entries(NodeRecord& record) {
 
   std::map<std::string, CarriedEntry> entries;
   for (const auto& [path, status, sharing] : found) {
-    if (tied_devices.contains(status.id.device)) continue;
+    if (sharing == Sharing::by_any && tied_devices.contains(status.id.device)) continue;
     CarriedEntry& entry = entries[path] = describe_entry(path, status);
     // The job can only have tried to change another user's folder.
     if (!status.is_folder() || status.attributes.owner == ::geteuid() || ::geteuid() == 0)

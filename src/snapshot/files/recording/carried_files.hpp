@@ -46,7 +46,8 @@ class CarriedFiles {
   const Residents& residents_;
   const Exemptions& exemptions_;
   Quiesce plan_;
-  std::map<std::pair<NodeId, std::uint64_t>, Sharing> sharing_;  // By node and device.
+  // By node and device, and by whether the path may be cleaned.
+  std::map<std::tuple<NodeId, std::uint64_t, bool>, Sharing> sharing_;
   std::set<std::string> held_;
 };
 

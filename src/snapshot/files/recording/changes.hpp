@@ -25,6 +25,9 @@ struct Source {
   bool is_file = false;  // Then the call may copy much less than it was asked to.
 };
 
+// Who else could move a descriptor's offset.
+enum class OffsetSharers { none, processes, threads };
+
 struct Write {
   enum class Effect {
     copies,  // From `source`. The call returns how many bytes.
@@ -43,6 +46,9 @@ struct Write {
   bool uses_own_offset = false;  // That of its descriptor, which other processes may share.
   // Only for a write at an inherited offset. Other ranks may first write so many bytes there.
   std::optional<std::uint64_t> pushed_by;
+  // Only for a `sendfile`, `splice` or `copy_file_range` at its descriptor's offset, which cannot
+  // reserve its range (tracer/reserved_writes.hpp). It takes a few reads of /proc.
+  std::function<OffsetSharers()> sharers;
 };
 
 struct Truncate {
@@ -93,6 +99,7 @@ struct Create {
 struct Remove {
   std::string path;
   bool needs_folder = false;
+  bool is_plain = false;  // The call has no flags, and no path that ends with a slash.
 };
 
 struct Rename {
@@ -100,11 +107,15 @@ struct Rename {
   std::string to;
   bool exchanges = false;
   bool may_replace = true;
+  bool is_plain = false;  // As in Remove.
 };
 
-// Of the mode or the owner.
+// Of the mode, or of the owner and the group. As for chown(2), -1 leaves either as it is.
 struct SetAttributes {
   std::string file;
+  std::optional<mode_t> mode;
+  uid_t owner = static_cast<uid_t>(-1);
+  gid_t group = static_cast<gid_t>(-1);
 };
 
 struct SetTimes {

@@ -27,6 +27,7 @@ Claim claim_new(const std::string& path, int error_if_taken, Journals& journals)
 }
 
 Claim claim_created(const change::Create& create, Journals& journals) {
+  if (!create.source.empty()) check_link_source(create.source);
   Claim claim = claim_new(create.path, create.error_if_taken, journals);
   if (claim.journal != nullptr && !journals.is_ignored(create.source)) {
     claim.paths.insert(create.source);
@@ -75,6 +76,10 @@ Claim claim_renamed(const change::Rename& rename, Journals& journals) {
 }
 
 }  // namespace
+
+void check_link_source(const std::string& source) {
+  if (!source.starts_with("/proc/") && !look_up(source)) throw LookupError(source, ENOENT);
+}
 
 Claim find_claim(const change::Change& change, Journals& journals) {
   using namespace change;

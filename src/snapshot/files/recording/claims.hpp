@@ -12,4 +12,8 @@ namespace tocsin::snapshot::files {
 // run would be unsafe, since another process may first clear the way for it.
 [[nodiscard]] NameLocks::Claim find_claim(const change::Change& change, Journals& journals);
 
+// link(2) checks its source first, so a missing one gives ENOENT whatever is wrong with the new
+// name. Throws LookupError.
+void check_link_source(const std::string& source);
+
 }  // namespace tocsin::snapshot::files

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "snapshot/files/recording/moved_files.hpp"
+#include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/room.hpp"
 
 namespace tocsin::snapshot::files {
@@ -32,6 +33,18 @@ bool Contents::File::has_been_changed(const Status& now) const {
   return is_exact() && hashes.is_idle() && now.stamp != left.stamp;
 }
 
+// `cat part` at the end of its shell's output copies nothing. Nor does each of many nodes that put
+// their parts into one large file copy all of that.
+bool Contents::File::may_lose_any_byte_to(const change::Write& write, std::uint64_t begin) const {
+  constexpr std::uint64_t size_max = 256 << 20;
+  if (!write.sharers || write.pushed_by || begin == change::to_the_end || first_size > size_max ||
+      saved.contains({0, first_size}))
+    return false;
+  using enum change::OffsetSharers;
+  const change::OffsetSharers sharers = write.sharers();
+  return sharers == threads || (sharers == processes && begin < first_size);
+}
+
 Extent Contents::File::to_save_for(Extent write) const {
   write.end = std::min(write.end, first_size);
   if (saved.contains(write)) return {};
@@ -49,6 +62,16 @@ Contents::Contents(Journals& journals, std::function<void(Journal&, const std::s
   }
 }
 
+bool Contents::has_unsaved_bytes(const std::string& file) const {
+  const Status status = cached_status_of(file).value_or(Status());
+  if (!status.is_regular() || own_output_.contains(status.id)) return false;
+  if (const auto known = files_.find(status.id); known != files_.end())
+    return !known->second.saved.contains({0, known->second.first_size});
+  const std::string name = last_name_of(file);
+  return status.stamp.size > 0 && status.links > 0 &&
+         (status.links > 1 || !journals_.is_ignored(name));
+}
+
 std::optional<Contents::Writing> Contents::before_write(const change::Write& write) {
   FileId id;
   File* file = continue_burst(write.file, id);
@@ -59,6 +82,7 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   const std::uint64_t end = saturated_sum(begin, bytes);
   const std::uint64_t pushed_end =
       saturated_sum(begin, saturated_sum(write.pushed_by.value_or(0), write.size));
+  if (file->may_lose_any_byte_to(write, begin)) save(id, {0, file->first_size});
   save(id, {begin, std::max(end, pushed_end)});
   file->has_written = true;
   Writing writing{id, write.effect == change::Write::Effect::copies ? write.size : 0,
@@ -79,6 +103,7 @@ std::optional<Contents::Writing> Contents::before_truncation(const change::Trunc
 
 void Contents::after_write(const Writing& writing, std::optional<long> result) {
   File& file = files_.at(writing.id);
+  if (file.is_mapped) save_edits_of_mapped();
   const int handle = file.handle.get();
   const std::optional<Status> status =
       has_met_moved_file_ ? status_of(handle) : cached_status_of(handle);
@@ -93,7 +118,8 @@ void Contents::grant(const std::string& file, pid_t process, image::GrantQuery& 
   File* state = continue_burst(file, id);
   if (state == nullptr) return;
   if (state->journal->awaits_commit()) state->journal->commit();
-  if (has_met_moved_file_) return;
+  // Only between this node's calls can a write to a mapped file be known as somebody else's.
+  if (has_met_moved_file_ || state->is_mapped) return;
   // An undo shuts a lost node's grants out by replacing the file, which hard links forbid. And
   // while there is time to sync each short write's record, a log stays provable through a loss of
   // power.
@@ -121,6 +147,7 @@ void Contents::on_covered_write(FileId id, const Written& write) {
 
 void Contents::after_grant(FileId id, bool is_exact, const std::optional<InodeState>& left) {
   File& file = files_.at(id);
+  if (file.is_mapped) save_edits_of_mapped();
   // A process that has died in a write could not note what that left.
   const std::optional<Status> now = is_exact ? std::nullopt : cached_status_of(file.handle.get());
   const InodeState state = now ? inode_state_of(*now) : left.value_or(file.left);
@@ -149,6 +176,7 @@ void Contents::before_mapping(const change::Map& map) {
     std::optional<Target> target = find_target(map.file, journals_);
     if (target && target->status.is_regular()) {
       mapped_read_only_.try_emplace(target->status.id, std::move(target->handle));
+      note_if_removed(map.file, target->status.id);
     }
     if (!target) note_unwatched_mapping(map);
     return;
@@ -156,10 +184,28 @@ void Contents::before_mapping(const change::Map& map) {
   FileId id;
   File* state = continue_burst(map.file, id, Cause::mapping);
   if (state == nullptr) return note_unwatched_mapping(map);
+  if (state->hashes.has_grants()) grants_.revoke(id);
+  edit_watch_.add(id, state->handle.get());
   save(id, {0, state->first_size});
   state->is_mapped = true;
   state->has_written = true;
   state->hashes.before_unseen_changes(state->held());
+}
+
+// A file that is written more often than this is shared with another node of this host, and each
+// write would cost a copy of it.
+void Contents::save_edits_of_mapped() {
+  constexpr std::uint64_t copies_min = 4;
+  constexpr std::uint64_t bytes_max = 64 << 20;
+  for (const FileId id : edit_watch_.take_written()) {
+    File& file = files_.at(id);
+    if (!file.hashes.is_idle()) continue;  // The write is this node's own.
+    const std::uint64_t size = cached_status_of(file.handle.get()).value_or(Status()).stamp.size;
+    if (++file.edit_count > std::max(copies_min, bytes_max / std::max(size, small_file_size_max)))
+      continue;
+    save(id, {0, size}, true);
+    file.journal->commit();
+  }
 }
 
 void Contents::note_unwatched_mapping(const change::Map& map) {
@@ -227,10 +273,38 @@ void Contents::on_brought_in(const std::string& file) {
   end_burst_if_idle(id);
 }
 
+bool Contents::holds(FileId id) const {
+  return bursting_.contains(id) || mapped_read_only_.contains(id) || unrecorded_.holds(id);
+}
+
+void Contents::note_if_removed(const std::string& file, FileId id) {
+  if (holds(id) && caching_of(file, id.device) == Caching::nfs &&
+      is_hidden_until_closed(last_name_of(file)))
+    removed_.add(id, file);
+}
+
+void Contents::let_go_of_removed() {
+  const auto may_be_mapped = [this](FileId id) {
+    return (bursting_.contains(id) && files_.at(id).is_mapped) || mapped_read_only_.contains(id) ||
+           unrecorded_.is_mapped(id);
+  };
+  for (const FileId id : removed_.take_unused(may_be_mapped)) {
+    mapped_read_only_.erase(id);
+    unrecorded_.let_go_of(id);
+    if (!bursting_.contains(id)) continue;
+    files_.at(id).is_mapped = false;
+    end_burst_if_idle(id);
+    if (bursting_.contains(id)) removed_.add(id);
+  }
+}
+
 void Contents::before_losing_name(const std::string& path) {
-  if (unrecorded_.is_empty()) return;
-  const Status status = cached_status_of(path).value_or(Status());
-  status.is_folder() ? unrecorded_.let_go_of_hidden() : unrecorded_.let_go_of(status.id);
+  if (!has_bursts() && mapped_read_only_.empty()) return;
+  const Descriptor entry(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  const FileId id = cached_status_of(entry.get()).value_or(Status()).id;
+  unrecorded_.let_go_of(id);
+  if (holds(id) && caching_of(path, id.device) == Caching::nfs) removed_.add(id);
+  let_go_of_removed();
 }
 
 void Contents::let_go_of(FileId id, const std::string& path) {
@@ -244,8 +318,9 @@ void Contents::let_go_of(FileId id, const std::string& path) {
 
 // The program may have such a file open itself, and then its call is to fail.
 void Contents::await_hidden_files(const std::string& path) {
-  constexpr Duration patience = 10 * idle_time;
   if (!holds_only_hidden_files(path)) return;
+  // On FUSE, another node's burst has to end first.
+  const Duration patience = caching_of(path) == Caching::nfs ? idle_time : 10 * idle_time;
   end_idle_bursts(Instant::max());  // Another node may be waiting for this one likewise.
   for (const Instant deadline = Clock::now() + patience;
        Clock::now() < deadline && holds_only_hidden_files(path);) {
@@ -267,6 +342,18 @@ void Contents::on_created(const std::string& file) {
   }
 }
 
+void Contents::preserve(FileId id, std::uint64_t size) {
+  if (bursting_.contains(id)) end_burst_if_idle(id);
+  const auto found = files_.find(id);
+  if (found == files_.end()) return;
+  File& file = found->second;
+  file.first_size = size;
+  file.is_new = false;
+  file.is_preserved = true;
+  file.saved = {};
+  if (file.is_mapped) save(id, {0, size});
+}
+
 bool Contents::is_new(const Target& target) const {
   const auto found = files_.find(target.status.id);
   if (found == files_.end()) return false;
@@ -281,6 +368,7 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
   id = status->id;
   if (bursting_.contains(id)) {
     File& state = files_.at(id);
+    if (state.is_mapped) save_edits_of_mapped();
     if (state.hashes.has_grants()) grants_.collect(id);
     if (state.journal->is_networked() && !state.descriptors.contains(file) &&
         may_reach_another(file))
@@ -296,6 +384,7 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
     using enum UnrecordedWrites::Way;
     unrecorded_.before_write(file, *status, cause == Cause::mapping ? mapping : call);
   }
+  note_if_removed(file, id);
   return started;
 }
 
@@ -318,6 +407,7 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
     state.descriptors.insert(file);
     return &state;
   }
+  if (cause != Cause::naming && !target->is_removed) return_delegation(file, id.device);
   const InodeState found = inode_state_of(status);
   BurstStart start{.path = target->path,
                    .inode = id.inode,
@@ -343,6 +433,7 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
              .first_size = status.stamp.size,
              .hashes = WriteHashes({id.inode, status.born_ns})};
   } else if (state.journal->is_networked()) {
+    if (status.stamp != state.flushed) state.hashes.edits().forget_own_writes();
     state.hashes.edits().on_doubt(status.stamp.size);
   } else if (status.stamp != state.left.stamp) {
     state.is_new = false;
@@ -366,9 +457,10 @@ void Contents::follow(File& file, Target& target) {
   has_met_moved_file_ = has_met_moved_file_ || target.is_moved;
 }
 
-void Contents::save(FileId id, Extent extent) {
+void Contents::save(FileId id, Extent extent, bool follows_others_write) {
   File& file = files_.at(id);
-  std::vector<Extent> parts = file.hashes.edits().take(extent);
+  std::vector<Extent> parts =
+      follows_others_write ? std::vector{extent} : file.hashes.edits().take(extent);
   const Extent unsaved = file.to_save_for(extent);
   if (parts.empty() && unsaved.end == 0) return;
 
@@ -381,7 +473,9 @@ void Contents::save(FileId id, Extent extent) {
   std::erase_if(parts, [&](Extent part) { return file.hashes.edits().is_own(source.get(), part); });
   for (const Extent& part : parts)
     file.saved.add({part.begin, std::min(part.end, file.first_size)});
+  const bool may_hold_edit = !parts.empty() || file.first_size <= small_file_size_max;
   std::ranges::copy(file.saved.add(unsaved), std::back_inserter(parts));
+  if (follows_others_write) file.journal->append(SavedAt{wall_clock_ns()});  // For earlier records.
   for (const Extent& part : parts) {
     for (std::uint64_t offset = part.begin; offset < part.end; offset += old_bytes_max) {
       const std::size_t size = std::min<std::uint64_t>(part.end - offset, old_bytes_max);
@@ -396,6 +490,8 @@ void Contents::save(FileId id, Extent extent) {
           OldBytes{target->path, target->status.id.inode, offset, std::move(bytes)});
     }
   }
+  if (may_hold_edit && !parts.empty())
+    file.journal->append(SavedAt{wall_clock_ns(), follows_others_write});
 }
 
 void Contents::end_burst_if_idle(FileId id) {
@@ -423,6 +519,7 @@ void Contents::flush(File& file) {
 void Contents::end_burst(FileId id) {
   File& file = files_.at(id);
   bursting_.erase(id);
+  edit_watch_.remove(id);
   if (file.has_written) file.hashes.before_burst_end(file.held(), file.left.stamp.size);
   flush(file);
   const Descriptor handle = std::move(file.handle);
@@ -432,6 +529,16 @@ void Contents::end_burst(FileId id) {
     const std::optional<Status> status = status_of(handle.get());
     // Another node has removed it. FUSE then answers for whatever has its old name.
     if (!status || status->id != id) return;
+  }
+  if (file.has_written) {
+    // A file server sets the time only when it gets the writes. For a file with old bytes the cache
+    // will not do, since an undo takes any other time for somebody else's.
+    const bool must_ask = file.journal->caching() == Caching::nfs && file.first_size > 0;
+    const auto flushed = must_ask                       ? status_of(handle.get())
+                         : file.journal->is_networked() ? cached_status_of(handle.get())
+                                                        : std::nullopt;
+    if (flushed) file.flushed = flushed->stamp;
+    file.journal->append_outcome(BurstLeft{flushed ? inode_state_of(*flushed) : file.left});
   }
   file.journal->append_outcome(BurstEnd{id.inode, file.has_written, file.left.stamp.size});
 }
@@ -451,7 +558,8 @@ void Contents::flush_open_bursts() {
 std::map<FileId, ChangedRanges> Contents::changed_ranges() const {
   std::map<FileId, ChangedRanges> ranges;
   for (const auto& [id, file] : files_)
-    ranges[id] = {file.first_size, file.saved, file.hashes.exactly_written()};
+    ranges[id] = {file.is_preserved ? 0 : file.first_size, file.saved,
+                  file.hashes.exactly_written()};
   return ranges;
 }
 

@@ -8,8 +8,10 @@
 #include "snapshot/files/extents.hpp"
 #include "snapshot/files/recording/changed_ranges.hpp"
 #include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/recording/edit_watch.hpp"
 #include "snapshot/files/recording/grants.hpp"
 #include "snapshot/files/recording/lost_writes.hpp"
+#include "snapshot/files/recording/removed_files.hpp"
 #include "snapshot/files/recording/target.hpp"
 #include "snapshot/files/recording/write_hashes.hpp"
 
@@ -37,6 +39,8 @@ class Contents {
     WriteHashes::Call hashed;
   };
 
+  // Whether a write to some part of `file` would have to save old bytes first.
+  [[nodiscard]] bool has_unsaved_bytes(const std::string& file) const;
   // These record what is at risk. Unless the result is empty, commit its journal, and pass it to
   // `after_write` when the call has returned, with its result if that is known.
   [[nodiscard]] std::optional<Writing> before_write(const change::Write& write);
@@ -50,15 +54,22 @@ class Contents {
   // Call it every `Grants::collect_interval` while there are grants.
   void collect_covered_writes();
   [[nodiscard]] Grants& grants() { return grants_; }
-  [[nodiscard]] UnrecordedWrites& unrecorded() { return unrecorded_; }
   // Saves the whole file, whose burst then lasts until `end_all`. For a mapping that is read-only
   // that is put off until some shared mapping is made writable, so that any change is another's.
   void before_mapping(const change::Map& map);
   void before_unprotecting(const change::Unprotect& unprotect);
+  // Saves each mapped file again that another process has written. Call it whenever that descriptor
+  // is readable.
+  void save_edits_of_mapped();
+  [[nodiscard]] int edits_descriptor() const { return edit_watch_.descriptor(); }
   // Saves the whole file, which is about to be removed and cannot be kept.
   void before_removal(const std::string& file);
   // Records what the file is like now, so that it can be told from somebody else's by any name.
   void identify(const std::string& file);
+  [[nodiscard]] RemovedFiles& removed() { return removed_; }
+  // Closes those that the job is done with. While there are any, call it at their interval, and
+  // before the job lists a folder.
+  void let_go_of_removed();
   // For any `path` that a call may remove or replace, even an ignored one.
   void before_losing_name(const std::string& path);
   // For a name that is about to be removed. FUSE would only hide it while the file is open here.
@@ -68,6 +79,8 @@ class Contents {
   // The job is about to reach the file by its name again, to write or remove it.
   void before_revisit(const Status& status);
   void on_created(const std::string& file);
+  // From now on, an undo passes through the present contents of the file, which has that size.
+  void preserve(FileId id, std::uint64_t size);
   // For a new name of a file that has contents already, as after `link`.
   void on_brought_in(const std::string& file);
   // For a file or a folder that has come to `path` from where nothing is recorded. Whatever of it
@@ -81,7 +94,12 @@ class Contents {
   [[nodiscard]] const std::string& path_of(FileId id) const { return files_.at(id).path; }
   // Whether this node has made the file since the cut, and has seen nobody else change it.
   [[nodiscard]] bool is_new(const Target& target) const;
+  // Whether it has made a file with that number since the cut.
+  [[nodiscard]] bool has_made(FileId id) const {
+    return files_.contains(id) && files_.at(id).is_new;
+  }
   [[nodiscard]] bool has_bursts() const { return !bursting_.empty() || !unrecorded_.is_empty(); }
+  [[nodiscard]] bool has_burst(FileId id) const { return bursting_.contains(id); }
   void end_idle_bursts(Instant now);
   // Writes back what a file server lacks of the bursts that are not idle, such as of mapped files.
   void flush_open_bursts();
@@ -97,6 +115,7 @@ class Contents {
     std::uint64_t generation = 0;
     std::uint64_t first_size = 0;
     bool is_new = false;
+    bool is_preserved = false;  // Then `first_size` and `saved` tell only of the changes since.
     Extents saved;
     WriteHashes hashes;
 
@@ -106,16 +125,21 @@ class Contents {
     std::string path;                   // At its start.
     std::set<std::string> descriptors;  // On FUSE, those that are known to reach this file.
     InodeState left;                    // By this node's last write.
+    Stamp flushed;                      // On a file server, by this node's last burst.
     Instant last_write;
     bool is_mapped = false;
     bool has_written = false;
     unsigned interruption_count = 0;
+    std::uint64_t edit_count = 0;  // Of those that have been saved while it was mapped.
     std::uint64_t bytes_under_way = 0;
 
     // Whether a stamp other than that of `left` ends the burst. NFS sets the time when it flushes.
     [[nodiscard]] bool is_exact() const;
     // By another node or an outsider, since this node's last write.
     [[nodiscard]] bool has_been_changed(const Status& now) const;
+    // For a write whose descriptor has the offset `begin`: whether to save the whole file first,
+    // since a seek by another thread or process may yet send it anywhere.
+    [[nodiscard]] bool may_lose_any_byte_to(const change::Write& write, std::uint64_t begin) const;
     // Empty if all the old bytes under `write` have been saved.
     [[nodiscard]] Extent to_save_for(Extent write) const;
     [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get()}; }
@@ -134,7 +158,9 @@ class Contents {
   // Takes the target's handle.
   void follow(File& file, Target& target);
   void note_unwatched_mapping(const change::Map& map);
-  void save(FileId id, Extent extent);
+  void note_if_removed(const std::string& file, FileId id);
+  [[nodiscard]] bool holds(FileId id) const;
+  void save(FileId id, Extent extent, bool follows_others_write = false);
   static void flush(File& file);
   void after_grant(FileId id, bool is_exact, const std::optional<InodeState>& left);
   void on_covered_write(FileId id, const Written& write);
@@ -147,6 +173,8 @@ class Contents {
   std::map<FileId, File> files_;
   std::set<FileId> bursting_;
   UnrecordedWrites unrecorded_;
+  RemovedFiles removed_;
+  EditWatch edit_watch_;
   Grants grants_{{.on_written = std::bind_front(&Contents::on_covered_write, this),
                   .on_ended = std::bind_front(&Contents::after_grant, this)}};
   std::map<FileId, Descriptor> mapped_read_only_;

@@ -79,6 +79,14 @@ const Disks::Mount* Disks::local_mount_of(const std::string& path) const {
 
 bool Disks::is_local(const std::string& path) const { return local_mount_of(path) != nullptr; }
 
+std::vector<std::string> Disks::local_points() const {
+  std::vector<std::string> points;
+  for (const Mount& mount : mounts_) {
+    if (mount.by_kernel != 0) points.push_back(mount.point);
+  }
+  return points;
+}
+
 bool Disks::differ_at(const std::string& path, const Disks& other) const {
   const Mount* ours = local_mount_of(path);
   const Mount* theirs = other.local_mount_of(path);

@@ -17,6 +17,7 @@ class Disks {
 
   // Whether `path` is on a disk of that host, and not on a file server.
   [[nodiscard]] bool is_local(const std::string& path) const;
+  [[nodiscard]] std::vector<std::string> local_points() const;
   // Whether `path` is local on both hosts, and on two different disks.
   [[nodiscard]] bool differ_at(const std::string& path, const Disks& other) const;
   // Whether that holds for any path.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 
 #include "snapshot/files/tracee.hpp"
@@ -26,6 +27,12 @@ Exemptions::Exemptions(const Journals& journals, const Settings& settings) : jou
   std::ranges::transform(settings.same, std::back_inserter(vouched_for_), resolve_path);
   if (!settings.checkpoint_folder.empty())
     checkpoint_folder_ = resolve_path(settings.checkpoint_folder);
+  for (const char* place :
+       std::to_array<const char*>({std::getenv("TMPDIR"), "/tmp", "/dev/shm"})) {
+    if (!settings.durable || place == nullptr || *place != '/') continue;
+    if (!is_at_or_under(resolve_path("."), resolve_path(place)))
+      cleaned_.push_back(resolve_path(place));
+  }
   if (const char* home = std::getenv("HOME")) hidden_in_home_ = join(resolve_path(home), ".");
   // With several nodes on a machine, an agent's output is a pipe to its parent, the first mpiexec.
   const std::string program = read_link("/proc/self/exe").value_or("");
@@ -66,6 +73,11 @@ bool Exemptions::covers_folder(const std::string& path) const {
 
 bool Exemptions::may_be_carried(const std::string& path) const {
   return !is_vouched_for(path) && !of_this_run_.contains(path) && !image::is_system_file(path);
+}
+
+bool Exemptions::may_be_cleaned(const std::string& path) const {
+  return std::ranges::any_of(cleaned_,
+                             [&](const std::string& place) { return is_at_or_under(path, place); });
 }
 
 bool is_installed(const std::string& path) {

@@ -19,6 +19,9 @@ class Exemptions {
   [[nodiscard]] bool covers(const std::string& path) const;
   // Whether a checkpoint may hold a copy of a file that the job has written there.
   [[nodiscard]] bool may_be_carried(const std::string& path) const;
+  // Whether the job may resume, and a scheduler may have cleaned that place by then: it is $TMPDIR,
+  // /tmp or /dev/shm, and the job does not work in there.
+  [[nodiscard]] bool may_be_cleaned(const std::string& path) const;
   // For the entries that a look-up passes (path_walk.hpp).
   [[nodiscard]] bool covers_any(const std::vector<std::string>& passed) const;
   [[nodiscard]] bool covers_folder(const std::string& path) const;
@@ -27,6 +30,7 @@ class Exemptions {
   const Journals& journals_;
   std::string checkpoint_folder_;
   std::vector<std::string> vouched_for_;
+  std::vector<std::string> cleaned_;
   std::set<std::string> of_this_run_;  // mpiexec's output and lists of hosts.
   std::string hidden_in_home_;  // The user's home folder, and "/.". Empty if that is not known.
 };

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "snapshot/files/tracee.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -145,6 +147,16 @@ bool Grants::revoke_descriptor(pid_t process, int descriptor) {
     }
   }
   return have_all_ended;
+}
+
+std::set<int> Grants::descriptors_of(pid_t thread) const {
+  std::set<int> descriptors;
+  for (const Lane& lane : lanes_) {
+    if (lane.granted.empty() || !Tracee(thread, {}).is_thread_of(lane.process)) continue;
+    for (const auto& [index, file] : lane.granted)
+      descriptors.insert(lane.file->lane().grants[index].descriptor);
+  }
+  return descriptors;
 }
 
 void Grants::on_process_gone(pid_t process) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "snapshot/files/journal/journal.hpp"
 #include "snapshot/files/journal/lane_file.hpp"
@@ -42,6 +43,8 @@ class Grants {
   void on_process_gone(pid_t process);
   // Removes the lanes. A write that is still under way counts as one that was killed.
   void end_version();
+  // Those for which the process of `thread` has a grant.
+  [[nodiscard]] std::set<int> descriptors_of(pid_t thread) const;
 
   [[nodiscard]] bool is_empty() const { return count_ == 0; }
   [[nodiscard]] bool is_lane(FileId file) const;

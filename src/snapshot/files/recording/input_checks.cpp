@@ -58,11 +58,16 @@ bool is_code(const std::string& path, const Status& status) {
   return is_executable && read_at(file.get(), 0, 2, path) == Bytes{std::byte{'#'}, std::byte{'!'}};
 }
 
-// Whether something is at `path` that the job would have taken for an input. An empty file may be a
-// signal for which it waits, and a new program on a search path is not its data.
+bool is_empty_file(const std::string& path) {
+  const Status status = cached_status_of(path).value_or(Status{});
+  return status.is_regular() && status.stamp.size == 0;
+}
+
+// Whether something is at `path` that the job would have taken for an input. An empty file has
+// nothing to read, or may be a signal that it waits for. A new program on a search path is no data.
 bool is_filled(const Absence& absence, const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
-  if (!status || absence.is_polled) return false;
+  if (!status || absence.is_polled || (is_empty_file(path) && absence.was_opened)) return false;
   if (!status->is_regular() || status->stamp.size == 0) return !absence.may_be_awaited;
   return !absence.is_of_search || !is_code(path, *status);
 }
@@ -91,13 +96,15 @@ bool leads_to_copy(const Alias& alias, const std::string& found, std::span<const
 }  // namespace
 
 InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const Disks& disks,
-                         std::vector<NodeRecord> records, bool resumes, JobsEntries own)
+                         std::vector<NodeRecord> records, bool resumes, JobsEntries own,
+                         std::vector<NodeRecord> listed_elsewhere)
     : journals_(journals),
       exemptions_(exemptions),
       disks_(disks),
       records_(std::move(records)),
       resumes_(resumes),
-      own_(std::move(own)) {
+      own_(std::move(own)),
+      listed_elsewhere_(std::move(listed_elsewhere)) {
   // A later run may have other flags.
   const auto is_exempt = [&](const std::string& path) {
     return exemptions.covers_any(walk_path(path));
@@ -150,9 +157,10 @@ std::optional<std::string> InputChecks::place_of(const Absence& absence) const {
   return std::nullopt;
 }
 
-std::optional<InputChecks::Objection> InputChecks::find_added(
-    const MayBeUndone& may_be_undone) const {
+std::optional<InputChecks::Objection> InputChecks::find_added(const MayBeUndone& may_be_undone) {
   if (!resumes_) return std::nullopt;
+  using enum Addition::Kind;
+  additions_.clear();
   const auto object = [](const std::string& path, std::string_view why) {
     return Objection{
         fmt::format("somebody else has added {}{}\n"
@@ -166,23 +174,47 @@ std::optional<InputChecks::Objection> InputChecks::find_added(
     for (const Alias& alias : record.aliases) read.insert(alias.path);
     for (const InputListing& listing : record.listings) listed.insert(listing.folder);
   }
+  const auto is_explained = [&](const NodeRecord& record, const std::string& path) {
+    const std::vector<std::string> passed = walk_path(path);
+    return own_.contains(passed.back()) || record.first_disks.differ_at(passed.back(), disks_) ||
+           exemptions_.covers_any(passed) || exemptions_.covers_folder(passed.back()) ||
+           std::ranges::any_of(passed, may_be_undone);
+  };
+  const auto has_read_in = [&](const std::string& folder) {
+    const auto first = read.lower_bound(folder + '/');
+    return first != read.end() && is_at_or_under(*first, folder);
+  };
+  const auto go_on_with = [&](Addition::Kind kind, NodeId node, const std::string& path) {
+    const std::string folder = parent_of(path);
+    const Status status = cached_status_of(folder).value_or(Status{});
+    additions_.push_back({kind, node, path, folder, status.stamp.modified_ns, has_read_in(folder)});
+  };
   for (const NodeRecord& record : records_) {
-    const auto is_explained = [&](const std::string& path) {
-      const std::vector<std::string> passed = walk_path(path);
-      return own_.contains(passed.back()) || record.first_disks.differ_at(passed.back(), disks_) ||
-             exemptions_.covers_any(passed) || exemptions_.covers_folder(passed.back()) ||
-             std::ranges::any_of(passed, may_be_undone);
-    };
     for (const Absence& absence : record.absences) {
       const std::optional<std::string> path = place_of(absence);
-      if (path && is_filled(absence, *path) && !is_explained(*path) &&
-          !left_folders().is_hidden(walk_path(*path).back()))
+      if (!path || !is_filled(absence, *path) || is_explained(record, *path) ||
+          left_folders().is_hidden(walk_path(*path).back()))
+        continue;
+      if (!is_empty_file(*path))
         return object(*path, ", which the run had looked for and gone on without");
+      additions_.push_back({empty_file, record.node, *path, absence.path});
     }
     for (const InputListing& listing : record.listings) {
+      const bool has_read = has_read_in(listing.folder);
       for (const std::string& path : find_new_inputs(listing, own_, read, listed)) {
-        if (!is_explained(path)) return object(path, " to a folder that the run had listed");
+        if (is_explained(record, path) || (listing.is_repeated && !has_read)) continue;
+        if (has_read && !listing.is_repeated)
+          return object(path, " to a folder that the run had listed");
+        go_on_with(has_read ? in_polled_folder : in_listed_folder, record.node, path);
       }
+    }
+  }
+  const std::set<std::string> listed_here = listed;
+  for (const NodeRecord& record : listed_elsewhere_) listed.insert(record.listings.at(0).folder);
+  for (const NodeRecord& record : listed_elsewhere_) {
+    if (listed_here.contains(record.listings.at(0).folder)) continue;
+    for (const std::string& path : find_new_inputs(record.listings.at(0), own_, {}, listed)) {
+      if (!is_explained(record, path)) go_on_with(in_others_folder, record.node, path);
     }
   }
   return std::nullopt;
@@ -195,17 +227,23 @@ std::optional<InputChecks::Objection> InputChecks::find_objection(const Excuse& 
       if (input.use == Use::closed && (!resumes_ || input.is_live || own_.owns(input) ||
                                        record.first_disks.differ_at(input.path, disks_)))
         continue;
+      // A copy of it has another handle and time. The states of the outputs compare its bytes.
+      if (input.use == Use::updated && resumes_ && own_.contains(input.path)) continue;
       // If an open file has gone, its process reports that.
       const std::optional<FileEdition> found = edition_at(input.path);
       if (!found) continue;
-      const Verdict verdict = compare(input, *found, input.is_touched || own_.contains(input.path));
+      const bool is_unproved = unproved_.contains(input.path);
+      const Verdict verdict =
+          is_unproved ? Verdict::unknown
+                      : compare(input, *found, input.is_touched || own_.contains(input.path));
       if (verdict == Verdict::same && input.use != Use::updated) {
         // From now on the new stamp stands for the checksum, and the file need not be read again.
         const std::uint64_t checksum = input.edition.checksum;
         input.edition = input.edition.has_stamp_of(*found) ? input.edition : *found;
         input.edition.checksum = checksum;
       }
-      if (input.allows(verdict) || is_excused(input, *found) || objection) continue;
+      if (input.allows(verdict) || (!is_unproved && is_excused(input, *found)) || objection)
+        continue;
       objection = {describe(input, *found, verdict)};
       if (!record.present_disks.differ_at(input.path, disks_)) continue;
       objection = {fmt::format("{} here is another file than the one that the job was reading, or "
@@ -217,7 +255,24 @@ std::optional<InputChecks::Objection> InputChecks::find_objection(const Excuse& 
   return objection;
 }
 
-std::optional<InputChecks::Objection> InputChecks::check_ahead(const MayBeUndone& may_be_undone) {
+std::optional<InputChecks::Objection> InputChecks::check_ahead(Forecast& forecast) {
+  const MayBeUndone may_be_undone = std::bind_front(&Forecast::may_change, &forecast);
+  // The undo will move their ctimes, which are all that such files have to go by.
+  for (const NodeRecord& record : records_) {
+    for (const Input& input : record.inputs) {
+      const FileEdition& old = input.edition;
+      if (old.checksum != 0 || input.use == Use::updated ||
+          (input.use == Use::closed && !resumes_) ||
+          old.has_stamp_of(edition_at(input.path).value_or(FileEdition())))
+        continue;
+      // A file that a process holds is noted anew at each checkpoint.
+      const bool is_as_at_checkpoint =
+          !input.may_be_ahead &&
+          (input.use != Use::closed || (!input.is_touched && !own_.contains(input.path)));
+      if (forecast.has_others_change(input.path, old, is_as_at_checkpoint))
+        unproved_.insert(input.path);
+    }
+  }
   if (std::optional<Objection> relinked = find_relinked(may_be_undone)) return relinked;
   if (std::optional<Objection> added = find_added(may_be_undone)) return added;
   return find_objection([&](const Input& input, const FileEdition&) {

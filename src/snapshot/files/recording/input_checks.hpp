@@ -3,9 +3,11 @@
 #include <functional>
 #include <set>
 
+#include "snapshot/files/recording/additions.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/recording/jobs_entries.hpp"
 #include "snapshot/files/recording/node_record.hpp"
+#include "snapshot/files/undo/forecast.hpp"
 #include "snapshot/image/renewals.hpp"
 
 namespace tocsin::snapshot::files {
@@ -34,10 +36,11 @@ class InputChecks {
   using MayBeUndone = std::function<bool(const std::string& path)>;
 
   InputChecks(Journals& journals, const Exemptions& exemptions, const Disks& disks,
-              std::vector<NodeRecord> records, bool resumes, JobsEntries own);
+              std::vector<NodeRecord> records, bool resumes, JobsEntries own,
+              std::vector<NodeRecord> listed_elsewhere = {});
 
   // Before the undo. A file that the undo may change is left for afterwards.
-  [[nodiscard]] std::optional<Objection> check_ahead(const MayBeUndone& may_be_undone);
+  [[nodiscard]] std::optional<Objection> check_ahead(Forecast& forecast);
   // After it. `renewals` lists the files that it has touched, up to a limit.
   [[nodiscard]] std::optional<Objection> check(std::span<const image::Renewal> renewals);
   // For a host that is about to leave: an open input that this host has no copy of, if any.
@@ -45,13 +48,15 @@ class InputChecks {
 
   // Without the inputs that no longer matter.
   [[nodiscard]] const std::vector<NodeRecord>& records() const { return records_; }
+  // After `check`: what the job goes on with for now.
+  [[nodiscard]] const std::vector<Addition>& additions() const { return additions_; }
 
  private:
   using Excuse = std::function<bool(const Input&, const image::FileEdition& found)>;
 
   [[nodiscard]] std::optional<Objection> find_objection(const Excuse& is_excused);
   [[nodiscard]] std::optional<Objection> find_relinked(const MayBeUndone& may_be_undone) const;
-  [[nodiscard]] std::optional<Objection> find_added(const MayBeUndone& may_be_undone) const;
+  [[nodiscard]] std::optional<Objection> find_added(const MayBeUndone& may_be_undone);
   [[nodiscard]] std::optional<std::string> place_of(const Absence& absence) const;
   [[nodiscard]] bool is_as_undo_left_it(const Input& input, const image::FileEdition& found) const;
 
@@ -61,7 +66,10 @@ class InputChecks {
   std::vector<NodeRecord> records_;
   bool resumes_;
   JobsEntries own_;
-  std::set<std::string> undone_;  // The paths that `check_ahead` has left for afterwards.
+  std::vector<NodeRecord> listed_elsewhere_;
+  std::set<std::string> undone_;    // The paths that `check_ahead` has left for afterwards.
+  std::set<std::string> unproved_;  // Those whose ctimes somebody else has moved after the job did.
+  std::vector<Addition> additions_;
 };
 
 // A store through a shared mapping need not move the file's ctime, so another node's checksum of

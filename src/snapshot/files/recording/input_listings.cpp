@@ -12,7 +12,8 @@ namespace {
 
 using Names = std::vector<std::string>;
 
-// A rank that has listed a folder so often polls it. A script may show one, and then use it.
+// A rank that has listed a folder so often may be polling it. A script may show one, and then use
+// it.
 constexpr int listings_of_poll = 3;
 
 std::uint64_t checksum_of_name(std::string_view name) {
@@ -69,29 +70,60 @@ void InputListings::on_test(const Lookup& lookup) {
   constexpr std::size_t threads_max = 1 << 16;
   if (last_tested_.size() == threads_max) last_tested_.clear();
   last_tested_[lookup.thread] = lookup.is_from_working_folder ? "" : lookup.path;
+  const auto unsure = unsure_.find(lookup.thread);
+  if (unsure == unsure_.end()) return;
+  // From a listing, an import goes on to a module, or to the next place on Python's path.
+  if (!is_module(lookup.path) && !lookup.path.ends_with(".zip")) {
+    const std::optional<Status> next = cached_status_of(lookup.path);
+    // A place on that path may be missing, or be there twice.
+    if (!lookup.is_from_working_folder &&
+        (!next || resolve_path(lookup.path) == unsure->second.folder))
+      return;
+    if (lookup.is_from_working_folder || !next->is_folder()) add(unsure->second);
+  }
+  unsure_.erase(unsure);
 }
 
-// For each folder on its path, Python calls `stat` with an absolute name, and then lists it.
+// For each folder on its path, Python calls `stat` with an absolute name, and then lists it. But so
+// does `Path.glob`, and only the thread's next look-up tells the two apart.
 void InputListings::on_listing(const Lookup& lookup, NodeId node, pid_t rank) {
+  if (const auto unsure = unsure_.extract(lookup.thread)) add(unsure.mapped());
   const std::string& folder = lookup.path;
-  const auto known = entries_.find({folder, node});
-  if (known != entries_.end() && known->second.listing.is_polled) return;
+  // The tracer does not keep step with a poll: the names of the third listing stand.
+  if (const auto known = entries_.find({folder, node}); known != entries_.end()) {
+    const Entry& entry = known->second;
+    if (entry.listing.is_polled || (entry.listing.is_repeated && !entry.counts.empty())) return;
+  }
   const std::string tested = std::exchange(last_tested_[lookup.thread], {});
-  const bool may_be_of_import = !tested.empty() && resolve_path(tested) == folder;
-  const std::optional<Names> names = visible_names(folder);
-  if (!names || (may_be_of_import &&
-                 (holds_working_folder(folder) || std::ranges::any_of(*names, is_module))))
-    return;
+  std::optional<Names> names = visible_names(folder);
+  if (!names) return;
+  Call call{folder, node, rank, std::move(*names),
+            !tested.empty() && resolve_path(tested) == folder};
+  if (call.may_be_of_import &&
+      (holds_working_folder(folder) || std::ranges::any_of(call.names, is_module))) {
+    unsure_[lookup.thread] = std::move(call);
+  } else {
+    add(call);
+  }
+}
 
-  const bool spans_versions = known != entries_.end() && known->second.counts.empty();
-  Entry& entry = entries_[{folder, node}];
-  entry.listing = {.folder = folder,
-                   .is_polled = ++entry.counts[rank] == listings_of_poll || spans_versions,
-                   .may_be_of_import = may_be_of_import};
+void InputListings::add(const Call& call) {
+  const auto [known, is_new] = entries_.try_emplace({call.folder, call.node});
+  Entry& entry = known->second;
+  entry.listing = {.folder = call.folder,
+                   .is_polled = entry.listing.is_polled || (!is_new && entry.counts.empty()),
+                   .may_be_of_import = call.may_be_of_import,
+                   .is_repeated = entry.listing.is_repeated};
+  entry.listing.is_repeated |= ++entry.counts[call.rank] == listings_of_poll;
   entry.is_cleared = false;
   if (entry.listing.is_polled) return;
-  for (const std::string& name : *names) entry.listing.names.push_back(checksum_of_name(name));
+  for (const std::string& name : call.names) entry.listing.names.push_back(checksum_of_name(name));
   std::ranges::sort(entry.listing.names);
+}
+
+bool InputListings::is_polled(const std::string& folder, NodeId node) const {
+  const auto known = entries_.find({folder, node});
+  return known != entries_.end() && known->second.listing.is_polled;
 }
 
 void InputListings::on_discard(const Lookup& lookup, NodeId node, pid_t rank) {
@@ -102,6 +134,7 @@ void InputListings::on_discard(const Lookup& lookup, NodeId node, pid_t rank) {
 }
 
 void InputListings::cut() {
+  for (const auto& [thread, call] : std::exchange(unsure_, {})) add(call);
   at_cut_.clear();
   for (auto& [key, entry] : entries_) {
     entry.counts.clear();
@@ -123,6 +156,7 @@ void InputListings::save(NodeRecord& record) const {
 
 void InputListings::restore(std::span<const NodeRecord> records) {
   entries_.clear();
+  unsure_.clear();
   for (const NodeRecord& record : records) {
     for (const InputListing& listing : record.listings)
       entries_[{listing.folder, record.node}] = {listing};
@@ -152,9 +186,26 @@ Names find_new_inputs(const InputListing& listing, const JobsEntries& own,
     }
   }
   const auto was_read = [&](const std::string& name) { return read.contains(join(folder, name)); };
+  const auto is_folder = [&](const std::string& name) {
+    return cached_status_of(join(folder, name)).value_or(Status{}).is_folder();
+  };
+  // Cases that are read alike have the same names inside, unlike the parts of one case.
+  const auto has_inputs_like = [&](const std::string& name, const std::string& old) {
+    const std::string inside = join(folder, old) + '/';
+    const auto first = read.lower_bound(inside);
+    return first != read.end() && first->starts_with(inside) &&
+           cached_status_of(join(join(folder, name), first->substr(inside.size())));
+  };
   const auto counts = [&](const std::string& name) {
     const auto alike = old_by_extension.find(extension_of(name));
     if (alike == old_by_extension.end()) return !is_mixed && old_by_extension.empty();
+    // The lack of an extension is no likeness among folders, such as `system` and a viewer's `VTK`.
+    if (alike->first.empty() && std::ranges::any_of(alike->second, is_folder)) {
+      return !is_mixed && std::ranges::any_of(alike->second, [&](const std::string& old) {
+        return without_digits(old) == without_digits(name) || has_inputs_like(name, old) ||
+               (!is_folder(name) && was_read(old));
+      });
+    }
     return !is_mixed || (std::ranges::all_of(alike->second, was_read) && fits(name, alike->second));
   };
   Names paths;

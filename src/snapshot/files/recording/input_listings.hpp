@@ -9,6 +9,9 @@
 //   passed in a walk, as by du
 //   is any other                              an old name has its extension, or there was none
 //
+// Beside folders, a name with no extension has to differ from an old one only in its digits, or
+// hold a file like one that was read there.
+//
 // Hidden names, logs, modules and libraries never count. Neither does a folder that the job polls,
 // or one that it has listed to clear it, as by `rm -f results/case2_*`, and has read nothing in.
 #pragma once
@@ -32,6 +35,8 @@ class InputListings {
   // `rank` is the first process of the rank that the caller belongs to.
   void on_listing(const Lookup& lookup, NodeId node, pid_t rank);
   void on_discard(const Lookup& lookup, NodeId node, pid_t rank);
+  // Whether the node has listed it on both sides of a checkpoint.
+  [[nodiscard]] bool is_polled(const std::string& folder, NodeId node) const;
 
   // Fixes what `save` will give, while the processes are parked for a checkpoint.
   void cut();
@@ -44,9 +49,19 @@ class InputListings {
     std::map<pid_t, int> counts;  // By rank, since the last checkpoint.
     bool is_cleared = false;  // A rank has gone on from the last listing to remove a name there.
   };
+  struct Call {
+    std::string folder;
+    NodeId node{};
+    pid_t rank = 0;
+    std::vector<std::string> names;
+    bool may_be_of_import = false;
+  };
+
+  void add(const Call& call);
 
   std::map<std::pair<std::string, NodeId>, Entry> entries_;
   std::map<pid_t, std::string> last_tested_;  // By thread.
+  std::map<pid_t, Call> unsure_;              // Likewise. These may yet turn out to be imports.
   std::map<NodeId, std::vector<Entry>> at_cut_;
 };
 

@@ -12,10 +12,6 @@ namespace {
 
 using image::FileEdition;
 
-// Every node would read all of such a file from the server, though its ranks may need only a slice.
-// And its handle and ctime hold on every host, so a checksum helps only if it is staged anew.
-constexpr std::uint64_t served_size_max = 64 << 20;
-
 bool is_worth_reading(const FileEdition& edition) {
   return edition.is_local != 0 || edition.changed_ns == 0 || edition.size <= served_size_max;
 }

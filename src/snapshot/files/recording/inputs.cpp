@@ -100,6 +100,9 @@ void follow_rename(std::map<std::string, std::string>& link_sources, const chang
 
 void Inputs::before(const change::Change& change, NodeId node) {
   const auto* open = std::get_if<change::Open>(&change);
+  if (open == nullptr || may_read(*open)) {
+    for (Addition& addition : additions_) addition.before_use(taken_over_by(change));
+  }
   if (open != nullptr && may_read(*open)) {
     before_reading(open->file, node);
     if (entries_.contains({open->file, node})) note_alias({open->as_given(), open->file}, node);
@@ -134,7 +137,10 @@ void Inputs::note_links(const Lookup& lookup, NodeId node) {
     for (std::string place = lookup.path; place != "/"; place = parent_of(place)) {
       const auto resolved = resolved_.extract({place, node});
       if (!resolved) continue;
-      for (const std::string& path : resolved.mapped()) note_alias({path, place}, node);
+      for (const auto& [path, version] : resolved.mapped()) {
+        // If the job has changed the link before the last cut, no record shows that any longer.
+        if (version == version_ || resolve_path(path) == place) note_alias({path, place}, node);
+      }
     }
   }
   const bool executes = is_execution(lookup);
@@ -145,7 +151,7 @@ void Inputs::note_links(const Lookup& lookup, NodeId node) {
   if (executes || lookup.kind == Lookup::Kind::enters) {
     note_alias({.path = lookup.path, .input = real, .is_entered = !executes}, node);
   } else if (!is_at_or_under(working_folder_, real)) {
-    resolved_[{real, node}].insert(lookup.path);
+    resolved_[{real, node}][lookup.path] = version_;
   }
 }
 
@@ -254,7 +260,7 @@ void Inputs::check_guest(const std::string& path, NodeId node) const {
   }
   if (was_read)
     refuse("is another file than the one that it has read on its first host, or may be");
-  if (edition_at(path) && !is_installed(path) && !is_code(path))
+  if (edition_at(path) && !is_installed(path) && !is_code(path) && !staged_.is_copy(node, path))
     refuse("is on another disk than it was on the rank's first host, where the rank never read it");
 }
 
@@ -269,8 +275,9 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
   entry.is_of_this_disk = true;
   const FileEdition old = entry.input.edition;
   if (!is_new && old.has_stamp_of(*edition) && (old.is_settled != 0 || old.checksum == 0)) {
-    if (!is_logged && !entry.is_code)
-      log_.append(node, version_, entry.input, owned_.belongs_to(path, node));
+    if (is_logged || entry.is_code) return;
+    log_.append(node, version_, entry.input, owned_.belongs_to(path, node));
+    note_reread(entry.input, node);
     return;
   }
 
@@ -292,8 +299,22 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
   entry.is_read_back = false;
   entry.progress = {};
   const bool is_news = !is_logged || has_other_bytes || !old.has_stamp_of(*edition);
-  if (is_news && !entry.is_code)
-    log_.append(node, version_, entry.input, owned_.belongs_to(path, node));
+  if (!is_news || entry.is_code) return;
+  log_.append(node, version_, entry.input, owned_.belongs_to(path, node));
+  if (!is_new) note_reread(entry.input, node);
+}
+
+// Each report is flooded, so they are limited to one in a version, for a few hundred files.
+void Inputs::note_reread(const Input& input, NodeId node) {
+  constexpr std::size_t paths_max = 256;
+  if (version_ == 0 || !journals_.has_other_hosts() || journals_.is_home_shared() ||
+      owned_.belongs_to(input.path, node))
+    return;
+  const bool is_due = input.is_live ? reread_.erase(input.path) > 0
+                                    : reread_.contains(input.path) || reread_.size() < paths_max;
+  if (!is_due) return;
+  if (input.is_live || std::exchange(reread_[input.path], version_) != version_)
+    on_reread_({.version = version_, .node = node, .input = input});
 }
 
 void Inputs::on_changed_by_job(const std::string& path) {
@@ -486,6 +507,26 @@ std::optional<std::string> Inputs::find_changed_since(std::uint64_t version) {
   return changed.empty() ? std::nullopt : std::optional(changed.front());
 }
 
+bool Inputs::has_cleared(const Addition& addition) const {
+  using enum Addition::Kind;
+  const auto& [kind, node, path, sought, folder_modified_ns, has_used_old, has_used_new] = addition;
+  if (kind >= in_listed_folder && has_used_old && !has_used_new) return false;
+  if (kind == in_others_folder || !residents_.first_disks().contains(node) || !status_of(path))
+    return true;
+  if (kind == empty_file) return !absences_.contains(sought, node);
+  if (listings_.is_polled(sought, node)) return true;
+  const auto written = changed_.lower_bound(sought + '/');
+  return kind == in_listed_folder &&
+         ((written != changed_.end() && is_at_or_under(*written, sought)) ||
+          status_of(sought).value_or(Status{}).stamp.modified_ns != folder_modified_ns);
+}
+
+std::optional<std::string> Inputs::find_missed() const {
+  const auto missed =
+      std::ranges::find_if_not(additions_, std::bind_front(&Inputs::has_cleared, this));
+  return missed != additions_.end() ? std::optional(missed->path) : std::nullopt;
+}
+
 void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records) {
   version_ = version;
   budget_ = bytes_per_version;
@@ -498,6 +539,7 @@ void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records)
   absences_.restore(records);
   listings_.restore(records);
   link_sources_.clear();
+  for (std::uint64_t& reported_in : reread_ | std::views::values) reported_in = 0;
   for (const NodeRecord& record : records) {
     for (const Alias& alias : record.aliases) aliases_[{alias.path, record.node}] = {alias};
     for (const MadeName& name : record.made_names) made_names_[name.path] |= name.diverts;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "snapshot/files/recording/absences.hpp"
+#include "snapshot/files/recording/additions.hpp"
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/recording/held_file.hpp"
@@ -12,6 +13,7 @@
 #include "snapshot/files/recording/input_reading.hpp"
 #include "snapshot/files/recording/owned_paths.hpp"
 #include "snapshot/files/recording/read_log.hpp"
+#include "snapshot/files/recording/staged_entries.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -22,18 +24,22 @@ namespace tocsin::snapshot::files {
 //   at a rollback   A file that was opened since the checkpoint will be read again. It has to be
 //                   the same, unless the job has changed it, or has seen it change before.
 //   at an open      On a disk where a node is a guest (disks.hpp), it may read only a file that
-//                   it has made, or a copy of one that it has read before it moved.
+//                   it has made, or a copy of one that it has read before it moved, or that was
+//                   staged on its first host.
 //
 // Programs and libraries are left out, since they have checks of their own.
 class Inputs {
  public:
   Inputs(Journals& journals, const Exemptions& exemptions, const Residents& residents,
-         const OwnedPaths& owned, ReadLog& log)
+         const OwnedPaths& owned, const StagedEntries& staged, ReadLog& log,
+         std::function<void(Reread)> on_reread)
       : journals_(journals),
         exemptions_(exemptions),
         residents_(residents),
         owned_(owned),
-        log_(log) {}
+        staged_(staged),
+        log_(log),
+        on_reread_(std::move(on_reread)) {}
 
   // For each call of `node` that has yet to run. Throws Error if it must not.
   void before(const change::Change& change, NodeId node);
@@ -61,6 +67,10 @@ class Inputs {
   [[nodiscard]] std::optional<std::string> find_changed_since(std::uint64_t version);
   // Replaces all that is known. The open inputs have been checked.
   void restore(std::uint64_t version, std::span<const NodeRecord> records);
+  // At a resume. Rollbacks to later checkpoints keep these.
+  void watch(std::vector<Addition> additions) { additions_ = std::move(additions); }
+  // At the job's end: one of them that the run has not shown to be harmless.
+  [[nodiscard]] std::optional<std::string> find_missed() const;
 
  private:
   struct Entry {
@@ -78,9 +88,11 @@ class Inputs {
   };
   using Key = std::pair<std::string, NodeId>;
 
+  [[nodiscard]] bool has_cleared(const Addition& addition) const;
   void before_reading(const std::string& path, NodeId node);
   void check_guest(const std::string& path, NodeId node) const;
   void note_opened(const std::string& path, NodeId node);
+  void note_reread(const Input& input, NodeId node);
   void note_alias(Alias alias, NodeId node);
   void note_made_name(const change::Change& change);
   void note_held(const HeldFile& held);
@@ -94,8 +106,12 @@ class Inputs {
   const Exemptions& exemptions_;
   const Residents& residents_;
   const OwnedPaths& owned_;
+  const StagedEntries& staged_;
   ReadLog& log_;
+  std::function<void(Reread)> on_reread_;
+  std::map<std::string, std::uint64_t> reread_;  // With the version in which each was reported.
   Absences absences_;
+  std::vector<Addition> additions_;
   InputListings listings_;
   std::uint64_t version_ = 0;
   std::uint64_t budget_ = 0;  // The bytes that `note_opened` may still read in this version.
@@ -108,7 +124,7 @@ class Inputs {
   std::map<Key, AliasEntry> aliases_;
   std::map<Key, AliasEntry> aliases_at_cut_;
   // Paths with symbolic links that a node has resolved, by their real paths. See `note_links`.
-  std::map<Key, std::set<std::string>> resolved_;
+  std::map<Key, std::map<std::string, std::uint64_t>> resolved_;  // Each with its version.
   std::string working_folder_ = resolve_path(".");
   std::map<std::string, std::string> link_sources_;  // By the hard links that this host has made.
   std::map<std::string, bool> made_names_;           // With `MadeName::diverts`.

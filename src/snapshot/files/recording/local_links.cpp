@@ -71,7 +71,9 @@ bool LocalLinks::may_pass(const std::string& entry, NodeId node) {
   if (!owned_.belongs_to(entry, node)) {
     if (owned_.belongs_to_stranger(entry, node)) return false;
     if (is_installed_link(entry)) return true;
-    if (residents_.is_guest(node, entry)) return false;
+    const StagedEntry* staged = staged_.find(node, entry);
+    if (residents_.is_guest(node, entry) && (staged == nullptr || staged->target != target))
+      return false;
   }
   known_[{entry, node}] = {entry, *target};
   return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "snapshot/files/recording/owned_paths.hpp"
+#include "snapshot/files/recording/staged_entries.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -9,12 +10,12 @@ namespace tocsin::snapshot::files {
 //
 // Say that each host links /tmp/fort.10 to its own input, and that B's ranks move to A. Either may
 // change that link, but each may follow it only while it has the text that it gave it, or last
-// found there. A link that a guest has neither made nor followed before is not proved to be its
-// own.
+// found there. Any other link has to be just like one that was staged on its first host.
 class LocalLinks {
  public:
-  LocalLinks(const Residents& residents, const Exemptions& exemptions, const OwnedPaths& owned)
-      : residents_(residents), exemptions_(exemptions), owned_(owned) {}
+  LocalLinks(const Residents& residents, const Exemptions& exemptions, const OwnedPaths& owned,
+             const StagedEntries& staged)
+      : residents_(residents), exemptions_(exemptions), owned_(owned), staged_(staged) {}
 
   // These two are for a call of `node` that has yet to run. They throw Error if it must not.
   void before(const change::Change& change, NodeId node);
@@ -30,6 +31,7 @@ class LocalLinks {
   const Residents& residents_;
   const Exemptions& exemptions_;
   const OwnedPaths& owned_;
+  const StagedEntries& staged_;
   std::map<std::pair<std::string, NodeId>, KnownLink> known_;
 };
 

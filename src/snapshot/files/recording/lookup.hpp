@@ -4,6 +4,8 @@
 
 #include <string>
 
+#include "snapshot/files/file_system.hpp"
+
 namespace tocsin::snapshot::files {
 
 // A system call that is about to look up a path.
@@ -21,6 +23,14 @@ struct Lookup {
   Kind kind = Kind::tests;
   bool is_from_working_folder = false;  // The program gave a path relative to that.
   pid_t thread = 0;
+  bool follows = true;  // A symbolic link at the path's end.
+};
+
+// What a look-up is to find. Unless one of the first two is set, its call runs.
+struct LookupAnswer {
+  std::optional<long> result;
+  std::optional<Status> status;
+  std::vector<std::string> added_files;  // For a listing.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -73,25 +73,15 @@ void UnrecordedWrites::sync(const File& file) {
     recover_lost_writes(last_name_of(way), *outage);
 }
 
-void UnrecordedWrites::let_go_if(const std::function<bool(const File&)>& is_chosen) {
-  for (auto next = files_.begin(); next != files_.end();) {
-    const auto each = next++;
-    if (is_chosen(each->second)) let_go_of(each->first);
-  }
-}
-
 void UnrecordedWrites::let_go_of(FileId id) {
   if (const auto held = files_.extract(id)) sync(held.mapped());
 }
 
-void UnrecordedWrites::let_go_of_hidden() {
-  let_go_if([](const File& file) {
-    return is_hidden_until_closed(shown(path_through(file.opened.get())));
-  });
-}
-
 void UnrecordedWrites::let_go_of_idle(Instant since) {
-  let_go_if([&](const File& file) { return !file.is_mapped && file.last_write <= since; });
+  for (auto next = files_.begin(); next != files_.end();) {
+    const auto& [id, file] = *next++;
+    if (!file.is_mapped && file.last_write <= since) let_go_of(id);
+  }
 }
 
 void UnrecordedWrites::flush() {

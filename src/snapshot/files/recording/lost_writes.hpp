@@ -38,11 +38,11 @@ class UnrecordedWrites {
   // `status` is that of `file`, which is regular.
   void before_write(const std::string& file, const Status& status, Way way);
   [[nodiscard]] bool is_empty() const { return files_.empty(); }
+  [[nodiscard]] bool holds(FileId id) const { return files_.contains(id); }
+  [[nodiscard]] bool is_mapped(FileId id) const { return holds(id) && files_.at(id).is_mapped; }
 
-  // Each of these syncs and closes some files. A file that is open keeps a hidden name after its
-  // removal, which must not outlast the program's own descriptors where the program could notice.
+  // Each of these syncs and closes some files.
   void let_go_of(FileId id);
-  void let_go_of_hidden();
   void let_go_of_idle(Instant since);
   // Syncs all, and closes those that are not mapped.
   void flush();
@@ -57,7 +57,6 @@ class UnrecordedWrites {
   };
 
   static void sync(const File& file);
-  void let_go_if(const std::function<bool(const File&)>& is_chosen);
 
   std::map<FileId, File> files_;
 };

@@ -113,10 +113,14 @@ std::optional<Descriptor> open_to_sync(const Target& target) {
 }
 
 bool holds_only_hidden_files(const std::string& path) {
-  const std::optional<Status> status = is_on_fuse(path) ? status_of(path) : std::nullopt;
-  if (!status || !status->is_folder() || ::access(path.c_str(), R_OK) != 0) return false;
+  const std::optional<Status> status = status_of(path);
+  if (!status || !status->is_folder() || caching_of(path, status->id.device) == Caching::none ||
+      ::access(path.c_str(), R_OK) != 0)
+    return false;
   const std::vector<std::string> names = list_folder(path);
-  return !names.empty() && std::ranges::all_of(names, is_hidden_by_fuse);
+  return !names.empty() && std::ranges::all_of(names, [&](const std::string& name) {
+    return is_hidden_until_closed(join(path, name));
+  });
 }
 
 }  // namespace tocsin::snapshot::files

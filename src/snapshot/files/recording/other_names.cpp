@@ -62,6 +62,12 @@ class Searcher {
     return search_around(edge, parent_of(edge));
   }
 
+  std::optional<std::string> search_apart_from(const std::string& path,
+                                               const std::set<std::string>& known) {
+    is_left_out_ = [&](const std::string& each) { return known.contains(each); };
+    return search_around(path);
+  }
+
   std::optional<std::string> search_nearby(const std::string& path) {
     budget_ = entries_nearby_max;
     const std::string working = read_link("/proc/self/cwd").value_or(path);
@@ -161,6 +167,16 @@ std::optional<std::string> find_twin(FileId id, const std::string& path) {
     return noted->second;
   }
   return Searcher(id).search_nearby(path);
+}
+
+std::set<std::string> find_all_twins(const Status& status, const std::string& path) {
+  std::set<std::string> twins;
+  while (twins.size() + 1 < status.links) {
+    const std::optional<std::string> twin = Searcher(status.id).search_apart_from(path, twins);
+    if (!twin) break;
+    twins.insert(*twin);
+  }
+  return twins;
 }
 
 std::optional<std::string> find_watched_twin(const Status& status, const std::string& path,

@@ -26,7 +26,9 @@ enum class Search { unless_tried, again };
 // Another name of the file at `path`: one that this node has linked, or one nearby: in the same
 // folder, or elsewhere in the working folder. Any other may be somebody's backup.
 [[nodiscard]] std::optional<std::string> find_twin(FileId id, const std::string& path);
-// The same for an ignored `path`: a name that is not ignored.
+// All other names of the file with that `status` at `path`, as far as a search can find them.
+[[nodiscard]] std::set<std::string> find_all_twins(const Status& status, const std::string& path);
+// As `find_twin`, for an ignored `path`: a name that is not ignored.
 [[nodiscard]] std::optional<std::string> find_watched_twin(const Status& status,
                                                            const std::string& path,
                                                            const Journals& journals);

@@ -7,6 +7,8 @@
 #include <chrono>
 #include <ranges>
 
+#include "snapshot/files/recording/path_walk.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -108,8 +110,14 @@ void share_checksums(const std::vector<OutputState*>& states, const auto& is_out
   }
 }
 
+bool are_one_file(const std::string& first, const std::string& second) {
+  const std::optional<Status> status = status_of(first);
+  return status && status->id == status_of(second).value_or(Status()).id;
+}
+
 // A host notes a closed file only when it changes it. So where hosts share a disk, the newest word
-// on a path holds, be that a state or the removal of the file or of a folder above it.
+// on a path holds, be that a state under any of the file's names, or the removal of the file or of
+// a folder above it.
 void drop_outdated(std::vector<OutputState>& own, std::vector<OutputState>& others) {
   std::map<std::pair<std::string, std::string>, bool> is_signed;
   const auto is_on_our_disk = [&](const OutputState& state) {
@@ -118,13 +126,22 @@ void drop_outdated(std::vector<OutputState>& own, std::vector<OutputState>& othe
     return known->second;
   };
   std::map<std::string, std::uint64_t> newest;
+  std::map<std::pair<std::string, std::uint64_t>, std::pair<std::uint64_t, std::string>>
+      newest_by_inode;
   for (const auto* states : {&own, &others}) {
     for (const OutputState& state : *states) {
-      if (is_on_our_disk(state)) newest[state.path] = std::max(newest[state.path], state.version);
+      if (!is_on_our_disk(state)) continue;
+      newest[state.path] = std::max(newest[state.path], state.version);
+      auto& of_inode = newest_by_inode[{state.journal, state.inode}];
+      of_inode = std::max(of_inode, {state.version, state.path});
     }
   }
   const auto is_outdated = [&](const OutputState& state) {
     if (state.use == Use::removed) return true;
+    const auto& [version, name] = newest_by_inode[{state.journal, state.inode}];
+    if (version > state.version && name != state.path && is_on_our_disk(state) &&
+        are_one_file(name, state.path))
+      return true;
     for (std::string path = state.path; path.size() > 1 && is_on_our_disk(state);
          path = parent_of(path)) {
       const auto found = newest.find(path);
@@ -193,8 +210,14 @@ void OutputStates::on_change(const Journal& journal, const std::string& path) {
   known.state.journal = journal.folder();
   known.state.writer = writer_;
   // The job has made it anew, and may yet remove it.
+  missed_.erase(path);
   if (const auto doubt = doubts_.find(path); doubt != doubts_.end() && !doubt->second.found)
     doubts_.erase(doubt);
+}
+
+void OutputStates::on_stores(const std::string& path) {
+  if (const auto known = known_.find(path); known != known_.end())
+    known->second.was_there |= !std::exchange(known->second.is_stale, true);
 }
 
 void OutputStates::on_used(const std::string& path, pid_t family) {
@@ -237,7 +260,11 @@ void OutputStates::before_open(const change::Open& open) {
   if (!has_doubted_inode_ && !doubts_.contains(open.file)) return;
   if ((open.flags & (O_TRUNC | O_EXCL)) != 0 || journals_.is_ignored(open.file)) return;
   const std::optional<Status> file = status_of(open.file);
-  if (!file && (open.flags & O_CREAT) == 0) return;  // The program sees that by itself.
+  if (!file && (open.flags & O_CREAT) == 0) {
+    // HDF5 tries to open a file for writing before it replaces that.
+    if ((open.flags & (O_ACCMODE | O_PATH | O_DIRECTORY)) == O_RDONLY) before_using(open.file);
+    return;  // The program sees by itself that a result has been moved away.
+  }
   for (const auto& [path, doubt] : doubts_) {
     if (!doubt.is_about(file) || (!file && path != open.file)) continue;
     OutputState state = doubt.state;
@@ -246,6 +273,55 @@ void OutputStates::before_open(const change::Open& open) {
     const bool appends = difference == Difference::longer && (open.flags & O_APPEND) != 0;
     if (difference != Difference::none && !appends) refuse(state, difference);
   }
+}
+
+bool OutputStates::is_cleaned(const Doubt& doubt) const {
+  const std::string& path = doubt.state.path;
+  return doubt.is_own && !doubt.found && !exemptions_.covers(path) && !status_of(path);
+}
+
+const OutputState* OutputStates::find_cleaned_under(const std::string& folder) const {
+  const std::string prefix = folder + '/';
+  for (auto each = doubts_.lower_bound(prefix);
+       each != doubts_.end() && each->first.starts_with(prefix); ++each) {
+    if (is_cleaned(each->second)) return &each->second.state;
+  }
+  return nullptr;
+}
+
+void OutputStates::before_lookup(const Lookup& lookup) {
+  using enum Lookup::Kind;
+  if (doubts_.empty() || (lookup.kind != lists && cached_status_of(lookup.path))) return;
+  const std::string path = walk_path(lookup.path).back();
+  if (!exemptions_.may_be_cleaned(path)) return;
+  const auto doubt = doubts_.find(path);
+  const bool is_gone = doubt != doubts_.end() && is_cleaned(doubt->second);
+  if (lookup.kind == discards) {
+    missed_.erase(path);
+    if (is_gone) doubts_.erase(doubt);
+  } else if (is_gone) {
+    missed_.emplace(path, doubt->second.state);
+  } else if (const OutputState* gone = find_cleaned_under(path)) {
+    // A folder that has gone itself is never listed, since its open fails.
+    if (lookup.kind == lists || lookup.kind == resolves) refuse(*gone, Difference::gone);
+    missed_.emplace(path, *gone);
+  }
+}
+
+void OutputStates::before_using(const std::string& path) const {
+  const auto doubt = doubts_.find(path);
+  if (doubt != doubts_.end() && exemptions_.may_be_cleaned(path) && is_cleaned(doubt->second))
+    refuse(doubt->second.state, Difference::gone);
+}
+
+void OutputStates::check_lookups() const {
+  if (!missed_.empty()) refuse(missed_.begin()->second, Difference::gone);
+}
+
+// Otherwise every checkpoint would pass the doubt on, whatever that node does to the file.
+void OutputStates::on_taken_away(const std::string& path) {
+  const auto doubt = doubts_.find(path);
+  if (doubt != doubts_.end() && !doubt->second.is_own && !doubt->second.found) doubts_.erase(doubt);
 }
 
 bool OutputStates::may_have_written(const std::string& path) const {
@@ -399,6 +475,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     if (state.use == Use::removed) removed_[state.path] = state;
   }
   doubts_.clear();
+  missed_.clear();
   has_doubted_inode_ = false;
   std::vector<std::string> warnings;
   for (std::size_t index = states.size(); index-- > 0;) {
@@ -417,7 +494,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     if (differs && is_own && state.use != Use::changed) check(state, warnings);
     // An empty file may be only a mark, which the user may well remove.
     if (differs && !is_open && state.stamp.size > 0) {
-      Doubt& doubt = doubts_[state.path] = {state, status_of(state.path)};
+      Doubt& doubt = doubts_[state.path] = {state, status_of(state.path), is_own};
       doubt.state.checksums = *state.all_checksums;
       doubt.state.use = Use::changed;
       doubt.state.was_gone = !doubt.found;

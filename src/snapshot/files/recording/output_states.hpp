@@ -10,6 +10,7 @@
 #include "snapshot/files/recording/changed_ranges.hpp"
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
+#include "snapshot/files/recording/lookup.hpp"
 #include "snapshot/files/undo/forecast.hpp"
 
 namespace tocsin::snapshot::files {
@@ -80,6 +81,7 @@ class OutputStates {
   struct Doubt {
     OutputState state;
     std::optional<Status> found;  // Once the file differs from this too, the job has replaced it.
+    bool is_own = false;  // Otherwise its ranks run on another host, which may have the file.
 
     [[nodiscard]] bool is_about(const std::optional<Status>& file) const;
   };
@@ -88,12 +90,23 @@ class OutputStates {
   OutputStates(const Journals& journals, const Settings& settings);
 
   void on_change(const Journal& journal, const std::string& path);
+  // The file has been mapped for writing, so neither a call nor its time may show a change.
+  void on_stores(const std::string& path);
   // `family` is its first process.
   void on_used(const std::string& path, pid_t family);
   void on_rename(const std::string& from, const std::string& to);
   void on_new_name(const std::string& path);
   // Throws Error if the job would go on with a file that has been changed.
   void before_open(const change::Open& open);
+  // No user moves scratch files away, so the job must not miss one that has gone. This throws Error
+  // for a listing of its folder. Other look-ups often only precede a removal or a new file, so
+  // `check_lookups` throws unless one has followed.
+  void before_lookup(const Lookup& lookup);
+  void check_lookups() const;
+  // For a call that needs the file itself, as a rename does. Throws Error if it is such a one.
+  void before_using(const std::string& path) const;
+  // A restore has taken the file off this disk, since its node now has it on another host's.
+  void on_taken_away(const std::string& path);
 
   [[nodiscard]] auto all() const {
     return known_ | std::views::values | std::views::transform(&Known::state);
@@ -120,6 +133,9 @@ class OutputStates {
   // False if there is no longer a regular file.
   [[nodiscard]] bool bring_up_to_date(Known& known, std::uint64_t version);
   void update_checksums(Known& known, const Status& status, std::uint64_t version);
+  // A scratch file of this host's ranks that has gone from under `folder`, or null.
+  [[nodiscard]] const OutputState* find_cleaned_under(const std::string& folder) const;
+  [[nodiscard]] bool is_cleaned(const Doubt& doubt) const;
   void check(const OutputState& state, std::vector<std::string>& warnings) const;
 
   const Journals& journals_;
@@ -131,7 +147,8 @@ class OutputStates {
   std::map<std::string, OutputState> removed_;  // A version of zero stands for the next cut.
   // During `save`: of the changed files that have other names.
   std::set<std::uint64_t> linked_inodes_;
-  std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
+  std::map<std::string, Doubt> doubts_;        // By the path that the checkpoint has.
+  std::map<std::string, OutputState> missed_;  // By the path that the job has looked up.
   bool has_doubted_inode_ = false;
 };
 

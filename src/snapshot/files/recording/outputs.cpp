@@ -172,28 +172,31 @@ void Outputs::forget_before(std::uint64_t version) {
     std::erase_if(samples.in_versions, [&](const auto& entry) { return entry.second < version; });
 }
 
-void take_over(ByteView manifest, Journals& journals) {
+std::optional<std::string> open_journals_of(ByteView manifest, Journals& journals) {
   for (const auto& [writer, journal, file] : entries_of(manifest)) {
     if (writer == journals.home().writer()) continue;
     const bool is_reached =
         Journal::is_signed_by(journal, writer) && journals.open(journal) != nullptr;
-    if (!is_reached && !file.empty()) {
-      throw Error(fmt::format(
-          "a lost node held the only copy of {}\n"
-          "  Write to a file system that all nodes share, or name it with --protect-ignore.",
-          file));
-    }
+    if (!is_reached && !file.empty()) return file;
+  }
+  return std::nullopt;
+}
+
+void take_over(ByteView manifest, Journals& journals) {
+  if (const std::optional<std::string> file = open_journals_of(manifest, journals)) {
+    throw Error(fmt::format(
+        "a lost node held the only copy of {}\n"
+        "  Write to a file system that all nodes share, or name it with --protect-ignore.",
+        *file));
   }
 }
 
 std::optional<std::string> find_out_of_reach(ByteView manifest, Journals& journals, JobId job,
-                                             std::span<const NodeId> others,
-                                             const std::string& leaver) {
+                                             std::span<const NodeId> others, NodeId leaver) {
   for (const ManifestEntry& entry : entries_of(manifest)) {
     const Journal* journal = entry.file.empty() ? nullptr : journals.open(entry.journal);
-    if (journal == nullptr) continue;
-    if (leaver != entry.writer &&
-        (journal->is_networked() || !Journal::is_signed_by(entry.journal, leaver)))
+    if (journal == nullptr || journal->is_networked() ||
+        !Journal::is_signed_by(entry.journal, writer_name(job, leaver)))
       continue;
     const std::vector<std::string> listed = journal->writers();
     const std::set<std::string> writers(listed.begin(), listed.end());

@@ -74,15 +74,17 @@ class Outputs {
   std::map<std::string, Samples> samples_;  // By journal.
 };
 
-// Opens the journals that another node's manifest names. Throws Error, naming a file, if one cannot
-// be reached from this host: then it was on the other's own disk.
+// Opens the journals that another node's manifest names. If one cannot be reached from this host,
+// returns a file that the other has written there.
+[[nodiscard]] std::optional<std::string> open_journals_of(ByteView manifest, Journals& journals);
+// The same, but throws Error for such a file.
 void take_over(ByteView manifest, Journals& journals);
 
-// A file in this node's own manifest that the writer `leaver` can reach, and one of `others`
+// A file in this node's own manifest that `leaver` can reach, and one of `others`
 // cannot. They must have opened the journals that they can reach. Throws Error.
 [[nodiscard]] std::optional<std::string> find_out_of_reach(ByteView manifest, Journals& journals,
                                                            JobId job,
                                                            std::span<const NodeId> others,
-                                                           const std::string& leaver);
+                                                           NodeId leaver);
 
 }  // namespace tocsin::snapshot::files

@@ -22,7 +22,13 @@ bool has_file(const std::string& path) {
   return status && (status->is_regular() || status->is_pipe());
 }
 
-[[noreturn]] void refuse(const std::string& path) {
+bool has_entry(const std::string& path) {
+  return status_of(path) && !left_folders().is_hidden(path);
+}
+
+}  // namespace
+
+void refuse_contested(const std::string& path) {
   throw Error(fmt::format(
       "it is using {}, but so does a rank that had another host's disk before the two came to "
       "share one\n"
@@ -30,8 +36,6 @@ bool has_file(const std::string& path) {
       "name it with --same-files.",
       path));
 }
-
-}  // namespace
 
 void OwnedPaths::before(const change::Change& change, NodeId node) {
   if (const auto* rename = std::get_if<change::Rename>(&change)) before_rename(*rename, node);
@@ -42,9 +46,14 @@ void OwnedPaths::before(const change::Change& change, NodeId node) {
     check_use(create->source, node, false);
 }
 
-void OwnedPaths::on_folder_wanted(const std::string& path, NodeId node) {
-  if (belongs_to_stranger(path, node) && status_of(path).value_or(Status{}).is_folder())
-    add_owner(path, {node});
+// What it had in there has gone already.
+void OwnedPaths::give_up(const std::string& path, NodeId node) {
+  for (auto each = owners_.lower_bound(path);
+       each != owners_.end() && each->first.starts_with(path);) {
+    const bool is_own = is_at_or_under(each->first, path) && !each->second.was_there &&
+                        !residents_.are_apart(node, each->second.node, path);
+    each = is_own ? owners_.erase(each) : std::next(each);
+  }
 }
 
 // An owner that has removed a file of its own making has given up the name. But a file that was
@@ -54,14 +63,14 @@ void OwnedPaths::check_use(const std::string& path, NodeId node, bool may_create
     if (owner.is_displaced || !residents_.are_apart(node, owner.node, path) ||
         exemptions_.covers(path))
       continue;
-    if (has_file(path) || (owner.was_there && !may_create)) refuse(path);
+    if (has_file(path) || (owner.was_there && !may_create)) refuse_contested(path);
   }
 }
 
 // A descriptor that is open already is read with no call that is trapped.
 void OwnedPaths::check_not_held(const std::string& path, NodeId node) const {
   for (const HeldFile& held : list_held_()) {
-    if (held.path == path && residents_.are_apart(node, held.node, path)) refuse(path);
+    if (held.path == path && residents_.are_apart(node, held.node, path)) refuse_contested(path);
   }
 }
 
@@ -73,7 +82,7 @@ void OwnedPaths::on_change(const std::string& path, NodeId node) {
   for (auto [each, end] = owners_.equal_range(path); each != end;) {
     Owner& owner = each->second;
     const bool is_stranger = residents_.are_apart(node, owner.node, path);
-    owner.is_displaced = is_stranger && (owner.is_displaced || status_of(path));
+    owner.is_displaced = is_stranger && has_entry(path);
     each = is_stranger && !owner.is_displaced ? owners_.erase(each) : std::next(each);
   }
   add_owner(path, {node, is_there && residents_.is_guest(node, path)});
@@ -105,6 +114,16 @@ bool OwnedPaths::belongs_to(const std::string& path, NodeId node) const {
   });
 }
 
+bool OwnedPaths::has_any_at_or_under(const std::string& path, NodeId node) const {
+  if (belongs_to(path, node)) return true;
+  const std::string folder = path + '/';
+  for (auto each = owners_.lower_bound(folder);
+       each != owners_.end() && each->first.starts_with(folder); ++each) {
+    if (!residents_.are_apart(node, each->second.node, path) && has_entry(each->first)) return true;
+  }
+  return false;
+}
+
 bool OwnedPaths::belongs_to_stranger(const std::string& path, NodeId node) const {
   return std::ranges::any_of(owners_of(owners_, path), [&](const Owner& owner) {
     return residents_.are_apart(node, owner.node, path);
@@ -115,8 +134,7 @@ void OwnedPaths::prune() {
   std::erase_if(owners_, [](const auto& entry) {
     const auto& [path, owner] = entry;
     if (owner.was_there) return false;
-    return !status_of(path) || left_folders().is_hidden(path) ||
-           (owner.is_displaced && has_file(path));
+    return !has_entry(path) || (owner.is_displaced && has_file(path));
   });
 }
 

@@ -28,10 +28,15 @@ class OwnedPaths {
   void before(const change::Change& change, NodeId node);
   // That call is about to change whatever is at `path`. Throws Error if it must not.
   void on_change(const std::string& path, NodeId node);
-  // If another node has made that folder, `mkdir` fails, but `node` goes on as if it had made it.
-  void on_folder_wanted(const std::string& path, NodeId node);
+  // Throws Error if `node` would meet a stranger's file there, or miss one that a stranger has
+  // removed.
+  void check_use(const std::string& path, NodeId node, bool may_create) const;
+  // These two are for a folder that stays as it is.
+  void share(const std::string& path, NodeId node) { add_owner(path, {node}); }
+  void give_up(const std::string& path, NodeId node);
   // Whether `node`, or another that began on its disk, owns `path`.
   [[nodiscard]] bool belongs_to(const std::string& path, NodeId node) const;
+  [[nodiscard]] bool has_any_at_or_under(const std::string& path, NodeId node) const;
   // Whether a node that began on another disk does.
   [[nodiscard]] bool belongs_to_stranger(const std::string& path, NodeId node) const;
   [[nodiscard]] bool has_owner(const std::string& path) const { return owners_.contains(path); }
@@ -50,7 +55,6 @@ class OwnedPaths {
     bool is_displaced = false;  // Its folder or link has since been changed by another node.
   };
 
-  void check_use(const std::string& path, NodeId node, bool may_create) const;
   void check_not_held(const std::string& path, NodeId node) const;
   void before_rename(const change::Rename& rename, NodeId node);
   void add_owner(const std::string& path, Owner owner);
@@ -60,5 +64,8 @@ class OwnedPaths {
   ListHeld list_held_;
   std::multimap<std::string, Owner> owners_;
 };
+
+// Throws the Error that says that two nodes need one path for two different entries.
+[[noreturn]] void refuse_contested(const std::string& path);
 
 }  // namespace tocsin::snapshot::files

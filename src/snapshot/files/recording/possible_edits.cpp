@@ -13,6 +13,11 @@ constexpr std::size_t latest_max = 64;
 }  // namespace
 
 void PossibleEdits::on_changed(std::uint64_t size) {
+  forget_own_writes();
+  suspect(size);
+}
+
+void PossibleEdits::suspect(std::uint64_t size) {
   blocks_ = {};
   end_ = size;
   if (size <= small_file_size_max || ++large_change_count_ <= large_changes_max)
@@ -20,7 +25,7 @@ void PossibleEdits::on_changed(std::uint64_t size) {
 }
 
 void PossibleEdits::on_doubt(std::uint64_t size) {
-  if (size <= small_file_size_max) on_changed(size);
+  if (size <= small_file_size_max) suspect(size);
 }
 
 void PossibleEdits::on_written(const Written& write) {

@@ -18,6 +18,8 @@ class PossibleEdits {
   // Somebody may have, but the file's time cannot tell, as on a file server.
   void on_doubt(std::uint64_t size);
   void on_written(const Written& write);
+  // An edit may have put back what one of this node's writes had left.
+  void forget_own_writes() { latest_.clear(); }
 
   // No write before this offset may go unseen.
   [[nodiscard]] std::uint64_t end() const { return blocks_.empty() ? 0 : end_; }
@@ -27,6 +29,8 @@ class PossibleEdits {
   [[nodiscard]] bool is_own(int file, Extent range) const;
 
  private:
+  void suspect(std::uint64_t size);
+
   Extents blocks_;
   std::uint64_t end_ = 0;
   unsigned large_change_count_ = 0;

@@ -335,8 +335,8 @@ void Reconciler::reconcile(std::vector<std::string>& warnings) {
   undone_ns_ = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   ledger_.start_at(restore_.version);
   spoiled_.clear();
-  // A spare has read none of an earlier run's records. Its turn comes with the next rollback.
-  if (restore_.resumes && restore_.residents.empty()) return;
+  restore_.is_put_off = restore_.resumes && restore_.residents.empty();
+  if (restore_.is_put_off) return;
   std::set<std::string> staying;
   const std::set<std::string> outdated = remove_outdated(staying, warnings);
   meddling_.clear();
@@ -377,6 +377,26 @@ void Reconciler::reconcile(std::vector<std::string>& warnings) {
   for (const CarriedEntry* entry : unfinished | std::views::reverse) restore_traits(*entry);
   for (const CarriedEntry* entry : shared) narrow_rights(*entry);
   restore_ = {};
+}
+
+void Reconciler::catch_up(std::vector<std::string>& warnings) {
+  if (!restore_.is_put_off) return;
+  std::set<std::string> staying;
+  try {
+    look_for_meddling(ledger_.read_all());
+    remove_outdated(staying, warnings);
+  } catch (const Error& error) {
+    warnings.emplace_back(error.what());
+  }
+  looked_at_.clear();
+  meddling_.clear();
+  restore_ = {};
+}
+
+void Reconciler::catch_up_with(const Quiesce& plan, std::vector<std::string>& warnings) {
+  on_new_plan(plan);
+  restore_.is_put_off = true;
+  catch_up(warnings);
 }
 
 std::set<std::string> Reconciler::check_arrival(std::span<NodeRecord> records,

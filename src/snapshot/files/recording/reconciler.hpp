@@ -37,6 +37,11 @@ class Reconciler {
   [[nodiscard]] std::set<std::string> before_undo(JobId saver);
   // If it throws, another host may do.
   void reconcile(std::vector<std::string>& warnings);
+  // A spare has read none of an earlier run's records, so `reconcile` removes nothing there. Call
+  // this once the job has gone on, which shows that no node needs what is left.
+  void catch_up(std::vector<std::string>& warnings);
+  // The same for a host that has joined a job which runs by that plan.
+  void catch_up_with(const Quiesce& plan, std::vector<std::string>& warnings);
 
   // For a host that may get those nodes. Throws if `reconcile` would. Returns the paths that it
   // would make, and takes them out of the records' inputs.
@@ -60,6 +65,7 @@ class Reconciler {
     std::set<std::string> beyond_undo;
     bool resumes = false;
     bool keeps_all = false;
+    bool is_put_off = false;
   };
 
   // What others have done at a path since the node of its note left this disk.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/recording/input_reading.hpp"
 #include "snapshot/files/recording/open_elsewhere.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/undo/reverse.hpp"
@@ -63,7 +64,13 @@ bool has_happened(const Recorder::Call& call) {
 }  // namespace
 
 Recorder::Recorder(Journals& journals, std::function<void(Journal&, const std::string&)> on_change)
-    : journals_(journals), on_change_(std::move(on_change)), contents_(journals, on_change_) {}
+    : journals_(journals),
+      on_change_(
+          [this, on_change = std::move(on_change)](Journal& journal, const std::string& path) {
+            copies_.on_change(path);
+            on_change(journal, path);
+          }),
+      contents_(journals, on_change_) {}
 
 Recorder::Call Recorder::before(const change::Change& change) {
   Call call;
@@ -96,6 +103,8 @@ void Recorder::commit(std::span<const Call* const> calls) try {
 
 void Recorder::after(const Call& call, std::optional<long> result) {
   if (call.written) contents_.after_write(*call.written, result);
+  if (const auto& file = call.changes_ignored)
+    own_ignored_files_.after_change(file->first, file->second);
   if (call.makes_ignored && result.value_or(0) >= 0) after_ignored_creation(*call.makes_ignored);
   if (call.journal == nullptr) return;
   std::set<std::string> folders(call.folders.begin(), call.folders.end());
@@ -105,7 +114,11 @@ void Recorder::after(const Call& call, std::optional<long> result) {
   const std::optional<Sighting> made =
       call.may_create && !failed ? after_creation(call) : std::nullopt;
   if (call.arrival && !failed) contents_.on_arrived(*call.arrival);
-  const bool has_subject = call.subject && !failed && !call.journal->is_networked();
+  // A file server is asked only about a file that may be an input with no checksum.
+  const bool has_subject =
+      call.subject && !failed &&
+      (!call.journal->is_networked() ||
+       cached_status_of(*call.subject).value_or(Status()).stamp.size > served_size_max);
   const std::optional<Status> left = has_subject ? status_of(*call.subject) : std::nullopt;
   call.journal->append_outcome(
       CallEnd{failed, made, left ? std::optional(inode_state_of(*left)) : std::nullopt,
@@ -174,11 +187,13 @@ void Recorder::start_call_if_by_path(const std::string& file, Call& call) {
 
 void Recorder::record(const change::Write& write, Call& call) {
   call.written = contents_.before_write(write);
+  note_if_ignored(write.file, call);
 }
 
 void Recorder::record(const change::Truncate& truncate, Call& call) {
   call.written = contents_.before_truncation(truncate);
   if (call.written) start_call_if_by_path(truncate.file, call);
+  note_if_ignored(truncate.file, call);
 }
 
 void Recorder::record(const change::Map& map, Call&) { contents_.before_mapping(map); }
@@ -190,8 +205,10 @@ void Recorder::record(const change::Unprotect& unprotect, Call&) {
 void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock); }
 
 std::set<FileId> Recorder::end_version() {
+  log_ignored_files();
   links_made_.clear();
   own_ignored_.clear();
+  copies_ = {};
   journals_by_device_.clear();
   spares_.clear();
   ordered_.clear();
@@ -379,6 +396,26 @@ void Recorder::keep_file(const Target& target, Removed& removed, Call& call) {
   if (status.links == 1) call.kept = removed.kept;
 }
 
+void Recorder::note_held(std::span<const HeldFile> held) {
+  std::erase_if(held_ignored_, [](const std::string& path) { return !cached_status_of(path); });
+  for (const HeldFile& file : held) {
+    if (journals_.is_ignored(file.path)) held_ignored_.insert(file.path);
+  }
+}
+
+void Recorder::keep_held_file(const std::string& path, const Status& status) {
+  constexpr std::uint64_t copied_size_max = 64 << 20;  // Users ignore larger files to save room.
+  const Target target{Descriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)), status};
+  Journal* const beside = journals_.find_on(status.id.device);
+  Journal& journal = beside != nullptr ? *beside : journals_.home();
+  std::optional<std::string> kept =
+      beside != nullptr ? journal.keep(target.handle.get(), status.id.inode) : std::nullopt;
+  if (!kept && status.stamp.size <= copied_size_max) kept = keep_copy(target, journal);
+  if (!kept) return;
+  journal.append(RemovedIgnored{path, kept->substr(kept->rfind('/') + 1)});
+  journal.commit();
+}
+
 // One copy serves for all of a file's names: the records of the writes since are undone on it.
 std::optional<std::string> Recorder::spare_of(const Target& target, Journal& journal) {
   std::optional<std::string>& spare =
@@ -407,7 +444,7 @@ void Recorder::record(const change::SetAttributes& set, Call& call) {
 void Recorder::record(const change::SetTimes& set, Call& call) {
   const std::optional<Status> found =
       set.file.starts_with("/proc/") ? examine(set.file) : status_of(set.file);
-  if (found && (found->is_folder() || found->is_symbolic_link())) {
+  if (found && !found->is_regular()) {
     // Only its owner could set the time back.
     const std::optional<Target> target =
         found->attributes.owner == ::geteuid() ? find_target(set.file, journals_) : std::nullopt;
@@ -418,6 +455,7 @@ void Recorder::record(const change::SetTimes& set, Call& call) {
   }
   call.written = contents_.before_write({set.file, [] { return change::to_the_end; }});
   if (call.written) start_call_if_by_path(set.file, call);
+  note_if_ignored(set.file, call);
 }
 
 void Recorder::record(const change::SetExtendedAttribute& set, Call& call) {

@@ -3,6 +3,9 @@
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/claims.hpp"
 #include "snapshot/files/recording/contents.hpp"
+#include "snapshot/files/recording/copies.hpp"
+#include "snapshot/files/recording/held_file.hpp"
+#include "snapshot/files/recording/own_ignored_files.hpp"
 #include "snapshot/files/undo/folder_orders.hpp"
 
 namespace tocsin::snapshot::files {
@@ -15,6 +18,7 @@ class Recorder {
   struct Call {
     std::optional<Contents::Writing> written;
     std::optional<std::string> makes_ignored;
+    std::optional<std::pair<FileId, std::string>> changes_ignored;
     // The rest is for calls by path.
     Journal* journal = nullptr;
     std::uint64_t number = 0;
@@ -28,7 +32,9 @@ class Recorder {
     std::optional<std::string> arrival;  // Where it may put a file that has had no watched name.
     std::vector<std::string> folders;    // Whose entries or time it changes.
 
-    [[nodiscard]] bool is_empty() const { return !written && !makes_ignored && journal == nullptr; }
+    [[nodiscard]] bool is_empty() const {
+      return !written && !makes_ignored && !changes_ignored && journal == nullptr;
+    }
   };
 
   // `on_change` gets each path at which the job changes something, though not for each change.
@@ -50,6 +56,8 @@ class Recorder {
 
   // Returns the files that have been locked since the last call.
   std::set<FileId> end_version();
+  // After a cut.
+  void note_held(std::span<const HeldFile> held);
   void record_lock(const change::Lock& lock);
   [[nodiscard]] Journals& journals() { return journals_; }
   [[nodiscard]] FolderOrders& orders() { return orders_; }
@@ -82,6 +90,13 @@ class Recorder {
   void record_removal(const std::string& path, Call& call, Keep keep);
   void before_ignored_creation(const std::string& path, Call& call);
   void after_ignored_creation(const std::string& path);
+  void note_if_ignored(const std::string& file, Call& call);
+  [[nodiscard]] const std::set<Journal*>& journals_in_reach_of(std::uint64_t device);
+  void log_ignored_files();
+  void log_additions_to(const Status& moved, Journal& journal);
+  void log_possible_move(const std::string& path, const Status& status);
+  void record_if_copied(const std::string& path, const Status& status, bool is_own);
+  void keep_held_file(const std::string& path, const Status& status);
   void record_ignored_removal(const std::string& path, Call& call);
   // For what is about to be renamed to an ignored path.
   void record_departure(const std::string& path, const Status& status, Call& call);
@@ -107,7 +122,10 @@ class Recorder {
   std::map<std::pair<FileId, std::uint64_t>, std::optional<std::string>> spares_;  // By generation.
   std::set<std::string>
       own_ignored_;  // Ignored paths whose files a restored job would put there again.
-  std::map<std::uint64_t, Journal*> journals_by_device_;  // Looked up once in each version.
+  OwnIgnoredFiles own_ignored_files_;
+  Copies copies_;
+  std::set<std::string> held_ignored_;  // At some cut, which a rollback may go back to.
+  std::map<std::uint64_t, std::set<Journal*>> journals_by_device_;  // Found once in each version.
   std::uint64_t call_count_ = 0;
 };
 

@@ -3,11 +3,16 @@
 //
 //   Moving out   What leaves is saved first, since anything may happen to it there.
 //   Moving in    An undo moves it out again. It only removes a file that the job has made since the
-//                cut, since the restored job makes that one again.
+//                cut, since the restored job makes that one again. If somebody else may have
+//                written to it, its bytes are kept. A copy with a later removal counts as a move.
 #include <fmt/format.h>
+
+#include <ranges>
 
 #include "base/image_folder.hpp"
 #include "snapshot/files/recording/recorder.hpp"
+#include "snapshot/files/undo/changed_copies.hpp"
+#include "snapshot/files/undo/returns.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -30,14 +35,19 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   const bool is_own =
       (own_ignored_.erase(rename.path) > 0 || source != nullptr) && !rename.exchanges;
   own_ignored_.erase(rename.to);
-  if (is_own && destination == nullptr && (!replaced || rename.may_replace))
+  if (is_own && destination == nullptr && (!replaced || rename.may_replace)) {
     own_ignored_.insert(rename.to);
+    if (source != nullptr) own_ignored_files_.on_made(rename.path, *moved);
+  }
   if (!start_call(rename.to, call) && !start_call(rename.path, call)) return;
   if (source != destination) call.arrival = source == nullptr ? rename.to : rename.path;
   if (!moved->is_folder() && !rename.exchanges) {
     // Across the edge of --protect-ignore, a file just appears or disappears.
     if (journals_.is_ignored(rename.to)) return record_removal(rename.path, call, Keep::a_copy);
-    if (journals_.is_ignored(rename.path) && is_own) {
+    if (source == nullptr && is_own && moved->is_regular() &&
+        !own_ignored_files_.is_as_left(*moved)) {
+      call.journal->append(MadeIgnored{{moved->id.inode, moved->born_ns}});
+    } else if (source == nullptr && is_own) {
       if (replaced) record_removal(rename.to, call, Keep::a_link);
       call.may_create = rename.to;
       return call.journal->append(Created{rename.to, folder_of(rename.to, *call.journal)},
@@ -45,7 +55,9 @@ void Recorder::record(const change::Rename& rename, Call& call) {
     }
   }
   on_change_(*call.journal, rename.path);
+  if (source == nullptr) log_additions_to(*moved, *call.journal);
   if (moved->is_regular()) contents_.identify(rename.path);
+  if (moved->is_folder()) copies_.on_folder_renamed(rename.path, rename.to);
 
   record_order(rename.path, *call.journal);
   if (rename.exchanges) record_order(rename.to, *call.journal);
@@ -82,25 +94,105 @@ void Recorder::before_ignored_creation(const std::string& path, Call& call) {
 // The record is not synced. Without it, an undo only moves the file back.
 void Recorder::after_ignored_creation(const std::string& path) {
   const std::optional<Status> status = status_of(path);
+  if (status) own_ignored_files_.on_made(path, *status);
   if (!status || status->is_folder() || status->links > 1) return;
-  const auto [known, is_new] = journals_by_device_.try_emplace(status->id.device);
-  if (is_new) known->second = journals_.find_on(status->id.device);
-  if (Journal* journal = known->second)
+  for (Journal* journal : journals_in_reach_of(status->id.device))
     journal->append_outcome(MadeIgnored{{status->id.inode, status->born_ns}});
+}
+
+// Another node may move a file within that device, or from there to the working folder.
+const std::set<Journal*>& Recorder::journals_in_reach_of(std::uint64_t device) {
+  const auto [known, is_new] = journals_by_device_.try_emplace(device);
+  if (is_new) {
+    const FileId home = cached_status_of(journals_.home().path()).value_or(Status()).id;
+    known->second = {journals_.find_on(device),
+                     journals_.is_home_shared() ? journals_.find_on(home.device) : nullptr};
+    known->second.erase(nullptr);
+  }
+  return known->second;
+}
+
+// For a call that changes the contents or the time of `file`.
+void Recorder::note_if_ignored(const std::string& file, Call& call) {
+  if (const auto id =
+          call.written ? std::nullopt : own_ignored_files_.before_change(file, journals_)) {
+    call.changes_ignored = {*id, file};
+    std::ignore = journals_in_reach_of(id->device);  // None may be opened as the version ends.
+  }
+}
+
+void Recorder::log_ignored_files() {
+  for (const auto& [id, file] : own_ignored_files_.take_all()) {
+    const Status& left = file.left;
+    if (left.born_ns == 0 || left.stamp.size == 0) continue;
+    for (Journal* journal : journals_by_device_[left.id.device])
+      journal->append_outcome(LeftIgnored{{left.id.inode, left.born_ns}, left.stamp, file.found});
+  }
+}
+
+// This node may be lost before the version ends.
+void Recorder::log_additions_to(const Status& moved, Journal& journal) {
+  const OwnIgnoredFiles::File* file = own_ignored_files_.find_as_left(moved);
+  if (file != nullptr && file->found)
+    journal.append(LeftIgnored{{moved.id.inode, moved.born_ns}, moved.stamp, file->found});
 }
 
 // `link` and then `unlink` is a rename that never replaces anything.
 void Recorder::record_ignored_removal(const std::string& path, Call& call) {
-  if (own_ignored_.erase(path) > 0 || links_made_.empty()) return;
+  const bool is_own = own_ignored_.erase(path) > 0;
+  if (is_kernel_interface(path) || is_in_image_folder(path)) return;
   const std::optional<Status> status = status_of(path);
-  const auto link = status ? links_made_.lower_bound({status->id, ""}) : links_made_.end();
-  if (link == links_made_.end() || link->second != path) return;
+  if (!status) return;
+  if (!is_own && status->is_regular() && held_ignored_.contains(path))
+    keep_held_file(path, *status);
+  const auto link = links_made_.lower_bound({status->id, ""});
+  if (link == links_made_.end() || link->second != path)
+    return record_if_copied(path, *status, is_own);
+  if (is_own) return;
   const std::string& to = link->first.second;
   if (status_of(to).value_or(Status()).id != status->id || !start_call(to, call)) return;
   call.journal->append(
       Renamed{.path = path, .to = to, .seen = sighting_of(*status), .crosses_edge = true},
       call.number);
   call.takes = {path, status->id};
+}
+
+void Recorder::record_if_copied(const std::string& path, const Status& status, bool is_own) {
+  if (status.is_regular() ? own_ignored_files_.is_as_left(status) : is_own) return;
+  const std::optional<Copies::Copy> copy =
+      copies_.find(path, status, std::bind_front(&Contents::has_burst, &contents_));
+  if (!copy) return is_own ? void() : log_possible_move(path, status);
+  if (copy->id == status.id) return;
+  Journal* journal = journals_.journal_for(copy->path);
+  if (journal == nullptr) return;
+  if (status.is_regular()) contents_.preserve(copy->id, status.stamp.size);
+  MovedByCopy moved{path, copy->path, sighting_of(status), copy->fingerprint};
+  note_place_of_source(moved);
+  if (is_own) journal->append(MadeIgnored{{status.id.inode, status.born_ns}});
+  log_additions_to(status, *journal);
+  journal->append(std::move(moved));
+  journal->commit();
+}
+
+// Only an undo sees whether another node has copied the file, or a copy has been changed. Scratch
+// files are too large to read whole on that chance. Without a fingerprint, the undo keeps the copy
+// and does not move it back. So it does in the journals that are not told which files the job
+// makes.
+void Recorder::log_possible_move(const std::string& path, const Status& status) {
+  constexpr std::uint64_t size_max = 256 << 20;
+  if (!status.is_regular() || status.stamp.size == 0) return;
+  const bool reads_all = journals_.has_other_hosts() && status.stamp.size <= size_max;
+  const std::uint64_t fingerprint = reads_all ? fingerprint_of(path, status).value_or(0) : 0;
+  MovedByCopy moved{.source = path,
+                    .file = sighting_of(status),
+                    .samples = sample_pieces(path, status.stamp.size)};
+  note_place_of_source(moved);
+  const std::set<Journal*>& in_reach = journals_in_reach_of(status.id.device);
+  if (journals_.has_other_hosts()) journals_.open_listed();
+  for (Journal& journal : journals_.opened() | std::views::values) {
+    moved.fingerprint = in_reach.contains(&journal) ? fingerprint : 0;
+    if (in_reach.contains(&journal) || !journal.versions(0).empty()) journal.append_outcome(moved);
+  }
 }
 
 // An undo knows by the OldAttributes record that these have been made (undo/departures.hpp).

@@ -42,6 +42,10 @@ bool Residents::is_disk_per_host(const std::string& path) const {
                              });
 }
 
+bool Residents::knows_other_host() const {
+  return Journal::files_in(home_.path(), "disks.").size() > 1;
+}
+
 void Residents::reset(std::span<const NodeRecord> records) {
   first_disks_.clear();
   has_guests_ = false;

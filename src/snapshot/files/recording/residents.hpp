@@ -22,6 +22,8 @@ class Residents {
   [[nodiscard]] std::optional<Disks> disks_of(NodeId host) const;
   // Whether any host that the job has ever had is known to have another disk at `path`.
   [[nodiscard]] bool is_disk_per_host(const std::string& path) const;
+  // Whether another host has left its list, as one does that joins.
+  [[nodiscard]] bool knows_other_host() const;
   void reset(std::span<const NodeRecord> records);
 
   [[nodiscard]] const Disks& disks() const { return disks_; }

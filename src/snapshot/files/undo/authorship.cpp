@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/checksum.hpp"
 #include "snapshot/files/journal/pieces.hpp"
 
 namespace tocsin::snapshot::files {
@@ -21,6 +22,9 @@ bool has_one_writer(const History& history, const File& file) {
     return history.writer_of(*step) == history.writer_of(*file.bursts.front());
   });
 }
+
+// Then the file's times are exact, and all of its writers have one clock.
+bool is_local(const File& file) { return std::ranges::none_of(file.bursts, &Step::is_cached); }
 
 // What an undo does to one file.
 class Restoration {
@@ -68,6 +72,13 @@ class Restoration {
   OldBytes loaded_;
 };
 
+// For a file that somebody else has changed, and so may have given back an earlier value.
+MatchedBlock by_newest_writes(MatchedBlock block) {
+  block.contested |= block.proven & block.superseded;
+  block.proven &= ~block.superseded;
+  return block;
+}
+
 // Adds each run of unproven bytes in `block`, from its first byte that would be lost to its last.
 void judge(const MatchedBlock& block, Restoration& restoration, Authorship::Verdict& verdict) {
   for (const auto [begin, end] : block.runs(false)) {
@@ -96,6 +107,27 @@ std::vector<const Step*> find_later_saves(const File& file) {
   return later;
 }
 
+// Whether the burst that has made `save` found the file changed after the last write of all earlier
+// bursts. A node may also find a file in the midst of another's write, with a stamp that neither
+// has left, but then the other's burst leaves a later ctime.
+bool follows_foreign_change(const File& file, const Step& save) {
+  const auto is_earlier = [&](const Step* step) {
+    return step->log == save.log ? step->offset < save.offset : step->time <= save.time;
+  };
+  auto earlier = file.bursts | std::views::reverse | std::views::filter(is_earlier);
+  const auto own = std::ranges::find(earlier, save.log, &Step::log);
+  if (own == earlier.end()) return false;
+  const InodeState& found = burst_of(*own).found;
+  if (found.stamp == burst_of(file.bursts.front()).before) return false;
+  return std::ranges::all_of(earlier, [&](const Step* step) {
+    const std::optional<InodeState>& left = step->burst_left;
+    return step == *own || !step->may_have_written ||
+           (left && left->stamp != found.stamp &&
+            std::tie(left->changed_ns, left->stamp.modified_ns) <
+                std::tie(found.changed_ns, found.stamp.modified_ns));
+  });
+}
+
 // A block counts as whole if the record reaches the end of a file of `size` bytes. A small file is
 // saved by whole blocks.
 Extent whole_blocks_in(const OldBytes& old, std::uint64_t size) {
@@ -106,7 +138,8 @@ Extent whole_blocks_in(const OldBytes& old, std::uint64_t size) {
 
 }  // namespace
 
-Authorship::Authorship(const History& history, const Lineage& lineage) : history_(history) {
+Authorship::Authorship(const History& history, const Lineage& lineage)
+    : history_(history), lineage_(lineage) {
   for (std::size_t log = 0; log < history.logs.size(); ++log) {
     for (auto& [file, writes] : read_write_log(history.logs[log]))
       by_inode_.emplace(file.inode, Logged{log, file.born_ns, std::move(writes)});
@@ -140,6 +173,13 @@ std::vector<const Written*> Authorship::writes_to(const File& file) const {
   for (const Logged* logged : logged_for(file)) {
     for (const Written& write : logged->writes.writes) writes.push_back(&write);
   }
+  return writes;
+}
+
+// The job may have read an edit, and written the same bytes back.
+std::vector<const Written*> Authorship::writes_before(const Step& save, const File& file) const {
+  std::vector<const Written*> writes = writes_to(file);
+  std::erase_if(writes, [&](const Written* write) { return write->time_ns > save.saved_ns; });
   return writes;
 }
 
@@ -178,6 +218,22 @@ bool Authorship::is_fully_recorded(const File& file, const Status& status) const
   return caching_writers.size() <= 1;
 }
 
+std::vector<InodeState> Authorship::states_left_by_writes(const File& file) const {
+  std::vector<InodeState> states;
+  for (const Logged* logged : logged_for(file))
+    std::ranges::copy(logged->writes.left, std::back_inserter(states));
+  return states;
+}
+
+std::vector<InodeState> Authorship::states_left_by_job(const File& file) const {
+  std::vector<InodeState> states = states_left_by_writes(file);
+  states.push_back(burst_of(file.bursts.front()).found);
+  for (const Step* step : file.steps) {
+    if (step->left && !history_.is_networked) states.push_back(*step->left);
+  }
+  return states;
+}
+
 // A thread may change a buffer while another writes it. The hashes are then wrong, but the inode
 // shows that only the job has touched the file.
 bool Authorship::may_be_foreign(const File& file, const Status& status) const {
@@ -188,13 +244,7 @@ bool Authorship::may_be_foreign(const File& file, const Status& status) const {
   const auto key_of = [](const InodeState& state) {
     return std::pair(state.stamp, state.changed_ns);
   };
-  own.insert(key_of(burst_of(file.bursts.front()).found));
-  for (const Logged* logged : logged_for(file)) {
-    for (const InodeState& left : logged->writes.left) own.insert(key_of(left));
-  }
-  for (const Step* step : file.steps) {
-    if (step->left) own.insert(key_of(*step->left));
-  }
+  for (const InodeState& left : states_left_by_job(file)) own.insert(key_of(left));
   return !own.contains(key_of(inode_state_of(status))) ||
          std::ranges::any_of(file.bursts, [&](const Step* step) {
            return !own.contains(key_of(burst_of(step).found));
@@ -224,37 +274,61 @@ bool Authorship::was_resized_by_others(const File& file,
   });
 }
 
-void Authorship::find_overwritten(const File& file,
+bool Authorship::follows_foreign_write(const Step& save, const File& file) const {
+  return save.follows_others_write &&
+         std::ranges::all_of(logged_for(file), [&](const Logged* logged) {
+           return logged->writes.writes.empty() ||
+                  Journal::writer_of(history_.logs[logged->log]) == history_.writer_of(save);
+         });
+}
+
+void Authorship::find_overwritten(const File& file, const std::function<Descriptor()>& open,
                                   const std::function<void(int, const Extents&)>& keep) const {
   constexpr std::size_t comparisons_max = 1 << 20;  // Of a record with a write.
   if (file.is_untracked || file.bursts.empty()) return;
-  const std::vector<const Step*> saves = find_later_saves(file);
+  std::vector<const Step*> saves = find_later_saves(file);
   if (saves.empty()) return;
   // A lone writer of a local file saves bytes again only after somebody else's change. In any other
   // case the hashes decide, so they have to be complete.
   const bool is_alone = has_one_writer(history_, file);
   const bool is_shown_by_time = is_alone && !file.bursts.front()->is_cached;
-  for (const Logged* logged : logged_for(file)) {
-    if (!logged->writes.is_exact || (logged->writes.lacks_overwritten && !is_shown_by_time)) return;
-  }
-  const std::vector<const Written*> writes = writes_to(file);
+  const bool lacks_hashes = std::ranges::any_of(logged_for(file), [&](const Logged* logged) {
+    return !logged->writes.is_exact || (logged->writes.lacks_overwritten && !is_shown_by_time);
+  });
+  if (lacks_hashes)
+    std::erase_if(saves, [&](const Step* step) { return !follows_foreign_write(*step, file); });
+  std::set<Stamp> own_stamps;
+  for (const InodeState& left : states_left_by_job(file)) own_stamps.insert(left.stamp);
   Restoration restoration(history_, file, false);
+  const std::size_t write_count = writes_to(file).size();
   std::size_t comparisons = 0;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> edits;  // Their offsets and checksums.
   for (const Step* step : saves | std::views::reverse) {
+    const bool was_changed = is_shown_by_time ? !own_stamps.contains(step->seen.stamp)
+                                              : follows_foreign_change(file, *step);
     // Another node may have been writing those bytes while they were saved.
-    if (!is_alone && step->seen.stamp.size > small_file_size_max) continue;
+    if (!is_alone && !was_changed && step->seen.stamp.size > small_file_size_max) continue;
     const OldBytes old = read_old_bytes(history_, *step);
     const Extent blocks = whole_blocks_in(old, step->seen.stamp.size);
     if (blocks.begin >= blocks.end) continue;
+    // Each node that maps the file has saved the edit, whether or not the job overwrote it later.
+    if (step->follows_others_write) {
+      const Descriptor present = open();
+      if (!edits.emplace(old.offset, checksum(old.bytes)).second ||
+          (present && read_at(present.get(), old.offset, old.bytes.size(), old.path) == old.bytes))
+        continue;
+    }
     const Descriptor copy(
         checked(::memfd_create("overwritten", MFD_CLOEXEC), "examine " + old.path));
     write_at(copy.get(), old.offset, old.bytes, old.path);
     Verdict verdict;
+    const std::vector<const Written*> writes =
+        is_alone || was_changed ? writes_before(*step, file) : writes_to(file);
     PieceMatcher(copy.get(), writes).match(blocks, [&](const MatchedBlock& block) {
-      judge(block, restoration, verdict);
+      judge(was_changed ? by_newest_writes(block) : block, restoration, verdict);
     });
     if (!verdict.unproven.empty()) keep(copy.get(), verdict.unproven);
-    comparisons += writes.size();
+    comparisons += write_count;
     if (comparisons > comparisons_max && !is_shown_by_time) return;
   }
 }
@@ -263,17 +337,21 @@ Authorship::Verdict Authorship::examine(const File& file, int opened, bool loses
   Restoration restoration(history_, file, loses_all);
   Verdict verdict{.at_risk = restoration.at_risk()};
   PieceMatcher matcher(opened, writes_to(file));
+  const Status status = cached_status_of(opened).value_or(Status());
+  const bool is_recorded = is_fully_recorded(file, status);
+  const bool was_changed =
+      is_recorded && is_local(file) &&
+      std::ranges::count(states_left_by_job(file), status.stamp, &InodeState::stamp) == 0;
   std::uint64_t next = 0;  // Two ranges may share a block.
   for (const auto [begin, end] : verdict.at_risk.runs()) {
     if (end <= next || begin > INT64_MAX / 2) continue;
     matcher.match({std::max(begin, next), end}, [&](const MatchedBlock& block) {
-      judge(block, restoration, verdict);
+      judge(was_changed ? by_newest_writes(block) : block, restoration, verdict);
       next = block.offset + piece_size_max;
     });
   }
-  const Status status = cached_status_of(opened).value_or(Status());
   verdict.at_risk.remove({status.stamp.size, UINT64_MAX});
-  if (verdict.unproven.empty() || is_fully_recorded(file, status)) return verdict;
+  if (verdict.unproven.empty() || is_recorded) return verdict;
   verdict.is_foreign = false;
   matcher.find_moved(verdict.unproven);
   return verdict;

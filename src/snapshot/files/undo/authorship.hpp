@@ -8,7 +8,8 @@
 //                     the file mapped, a node was lost in a write or with its cache, writes have
 //                     raced, or an earlier undo was interrupted in the file.
 //
-// Times never make a byte the job's. They can only turn "somebody else's" into "unknown".
+// Times never make a byte the job's. They can only turn "somebody else's" into "unknown". And
+// if they show somebody else's change, a byte that the job had already written over is unknown too.
 #pragma once
 
 #include "snapshot/files/extents.hpp"
@@ -33,14 +34,16 @@ class Authorship {
   // Reads the history's write logs. Both arguments have to outlive this object.
   Authorship(const History& history, const Lineage& lineage);
 
+  [[nodiscard]] const std::deque<File>& files() const { return lineage_.files(); }
   // Null if the step is about no file that the lineage knows.
   [[nodiscard]] const File* file_of(const History::Step& step) const;
   // `opened` reads what is now in the place of `file`. With `loses_all` the undo is about to remove
   // that, and otherwise to take it back to what `file` held at the checkpoint.
   [[nodiscard]] Verdict examine(const File& file, int opened, bool loses_all) const;
   // Finds the bytes that somebody else has put into `file`, and that the job has overwritten since.
-  // `keep` gets a descriptor that has them at their offsets.
-  void find_overwritten(const File& file,
+  // `open` opens the file as it is now, if it can. `keep` gets a descriptor that has them at their
+  // offsets.
+  void find_overwritten(const File& file, const std::function<Descriptor()>& open,
                         const std::function<void(int, const Extents&)>& keep) const;
   // False if `examine` need not be asked whether a file with that status is somebody else's.
   [[nodiscard]] bool may_be_foreign(const File& file, const Status& status) const;
@@ -52,6 +55,10 @@ class Authorship {
   [[nodiscard]] bool is_between_writes(const History::Step& step) const;
   // All of the job's writes to the file. Those of a lost node may yet arrive.
   [[nodiscard]] std::vector<const Written*> writes_to(const File& file) const;
+  // On a file server these are from the nodes' caches.
+  [[nodiscard]] std::vector<InodeState> states_left_by_writes(const File& file) const;
+  // Whether each of the job's changes to the file, which now has that status, is on record.
+  [[nodiscard]] bool is_fully_recorded(const File& file, const Status& status) const;
 
  private:
   struct Logged {
@@ -61,9 +68,15 @@ class Authorship {
   };
 
   [[nodiscard]] std::vector<const Logged*> logged_for(const File& file) const;
-  [[nodiscard]] bool is_fully_recorded(const File& file, const Status& status) const;
+  // Those that can have put the bytes there which an OldBytes step has saved.
+  [[nodiscard]] std::vector<const Written*> writes_before(const History::Step& save,
+                                                          const File& file) const;
+  // Whether the saving node had just seen a write that was not its own, nor can be another node's.
+  [[nodiscard]] bool follows_foreign_write(const History::Step& save, const File& file) const;
+  [[nodiscard]] std::vector<InodeState> states_left_by_job(const File& file) const;
 
   const History& history_;
+  const Lineage& lineage_;
   std::multimap<std::uint64_t, Logged> by_inode_;
   std::map<const History::Step*, const File*> by_step_;
 };

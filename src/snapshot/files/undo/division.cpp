@@ -12,9 +12,11 @@ namespace tocsin::snapshot::files {
 
 using Step = History::Step;
 
-// With an inode, the key that leaves a MadeIgnored record to the node that undoes its file's
-// rename.
+// With an inode, the key that leaves the MadeIgnored and LeftIgnored records to the node that
+// undoes their file's rename.
 constexpr std::string_view made_ignored = "made ignored";
+// The key that leaves all written files to the node that looks for a copy among them.
+constexpr std::string_view any_written = "any written";
 
 Division::Division(const History& history, std::string_view scope,
                    const std::set<std::string>& may_wake)
@@ -37,6 +39,14 @@ Division::Division(const History& history, std::string_view scope,
     }
     if (const auto* made = std::get_if<MadeIgnored>(&step.entry))
       add(hash_of(made->file.inode, made_ignored), KeyUse::passes);
+    if (const auto* left = std::get_if<LeftIgnored>(&step.entry))
+      add(hash_of(left->file.inode, made_ignored), KeyUse::passes);
+    if (const auto* moved = std::get_if<MovedByCopy>(&step.entry)) {
+      always_common_.push_back(index);
+      add_name(moved->copy, KeyUse::changes);
+      if (moved->copy.empty()) add(hash_of(0, any_written), KeyUse::changes);
+      add(hash_of(moved->file.inode, made_ignored), KeyUse::changes);
+    }
     if (step.outcome == History::Outcome::failed) continue;
     add_keys(step, !may_wake.empty() && may_wake.contains(history.writer_of(step)));
   }
@@ -54,12 +64,15 @@ void Division::add_keys(const Step& step, bool is_lock_held) {
                    Sighting seen = step.seen;
                    seen.has_other_names &= !kept_inodes_.contains(seen.inode);
                    change(burst.path, seen);
+                   add(hash_of(0, any_written), KeyUse::passes);
                  },
                  [&](const OldBytes& old) { change(old.path, step.seen); },
                  [&](const OldOrder& old) { add_name(old.path, KeyUse::passes); },
                  [&](const OldNames& old) { add_name(old.path, KeyUse::passes); },
                  [&](const OldExtendedAttribute& old) { add_name(old.path, KeyUse::changes); },
                  [&](const Locked& locked) {
+                   // No step of a share may name a folder that the common pass renames.
+                   add_name(parent_of(locked.path), KeyUse::passes);
                    if (is_lock_held) change(locked.path, {.inode = locked.inode});
                  },
                  [&](const Created& created) {

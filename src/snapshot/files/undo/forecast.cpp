@@ -6,6 +6,8 @@
 
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/kept_folder.hpp"
+#include "snapshot/files/undo/masked_changes.hpp"
+#include "snapshot/files/undo/renewals.hpp"
 #include "snapshot/files/undo/undo.hpp"
 
 namespace tocsin::snapshot::files {
@@ -79,6 +81,31 @@ bool Forecast::may_change(const std::string& path) {
   } catch (const Error&) {
     return true;  // The undo will say what is wrong.
   }
+}
+
+bool Forecast::has_others_change(const std::string& path, const image::FileEdition& noted,
+                                 bool is_as_at_checkpoint) try {
+  if (std::ranges::any_of(histories(),
+                          [](const History& each) { return !each.interruptions.empty(); }))
+    return false;
+  return has_change_after_calls(histories(), path, noted.inode) ||
+         (is_as_at_checkpoint && std::ranges::any_of(histories(), [&](const History& history) {
+            return has_change_before_call(history, noted, [&](std::int64_t changed_ns) {
+              return may_be_of_undo(noted.inode, changed_ns);
+            });
+          }));
+} catch (const Error&) {
+  return false;  // The undo will say what is wrong.
+}
+
+bool Forecast::may_be_of_undo(std::uint64_t inode, std::int64_t changed_ns) const {
+  const auto has_left_it = [&](const image::Renewal& renewal) {
+    return renewal.after.number == inode && renewal.changed_after_ns == changed_ns;
+  };
+  return std::ranges::any_of(journals_.opened() | std::views::values, [&](const Journal& journal) {
+    const std::vector<image::Renewal> renewals = read_renewals(journal, version_);
+    return renewals.size() >= image::renewals_max || std::ranges::any_of(renewals, has_left_it);
+  });
 }
 
 std::optional<Preview> Forecast::preview_if_sure(const std::string& path) {

@@ -2,6 +2,7 @@
 
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/undo/preview.hpp"
+#include "snapshot/image/file_edition.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -21,6 +22,10 @@ class Forecast {
 
   // True when in doubt.
   [[nodiscard]] bool may_change(const std::string& path);
+  // See masked_changes.hpp. `is_as_at_checkpoint` says that no call of the job's has moved the
+  // file's ctime between `noted` and the checkpoint. False when in doubt.
+  [[nodiscard]] bool has_others_change(const std::string& path, const image::FileEdition& noted,
+                                       bool is_as_at_checkpoint);
   // For an output of the checkpoint. Empty when in doubt. The resume may then be refused after its
   // undo, so that is asked to hold what the last run has written (kept_folder.hpp).
   [[nodiscard]] std::optional<Preview> preview(const std::string& path);
@@ -29,6 +34,7 @@ class Forecast {
   // These throw Error.
   const std::vector<History>& histories();
   [[nodiscard]] std::optional<Preview> preview_if_sure(const std::string& path);
+  [[nodiscard]] bool may_be_of_undo(std::uint64_t inode, std::int64_t changed_ns) const;
   [[nodiscard]] bool is_arriving(const std::string& path) const;
   [[nodiscard]] bool lacks_list() const;
   [[nodiscard]] bool has_journal_for(const std::string& path) const;

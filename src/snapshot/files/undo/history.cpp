@@ -84,6 +84,7 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
   // The steps that wait for an end, by call and by inode.
   std::multimap<std::uint64_t, std::size_t> in_calls;
   std::multimap<std::uint64_t, std::size_t> in_bursts;
+  std::size_t first_untimed = steps.size();
   const std::uint64_t committed = read_log_size(Journal::sibling_of(log, "size"));
   const auto on_record = [&](Record record, std::uint64_t offset) {
     if (const auto* end = std::get_if<CallEnd>(&record.entry)) {
@@ -93,6 +94,11 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
         steps[found.mapped()].left = end->left;
         steps[found.mapped()].folders_left_ns = end->folders_left_ns;
       }
+      return;
+    }
+    if (const auto* left = std::get_if<BurstLeft>(&record.entry)) {
+      for (auto [each, end] = in_bursts.equal_range(left->state.inode); each != end; ++each)
+        steps[each->second].burst_left = left->state;
       return;
     }
     if (const auto* end = std::get_if<BurstEnd>(&record.entry)) {
@@ -106,7 +112,19 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
     if (const auto* file = std::get_if<MayBeHidden>(&record.entry))
       return history.may_be_hidden[Journal::writer_of(log)].push_back(*file);
     if (offset >= remainder) return;
+    if (const auto* saved = std::get_if<SavedAt>(&record.entry)) {
+      for (; first_untimed < steps.size(); ++first_untimed) {
+        steps[first_untimed].saved_ns = saved->time_ns;
+        steps[first_untimed].follows_others_write = saved->follows_others_write;
+      }
+      return;
+    }
 
+    if (const auto* transit = std::get_if<Transit>(&record.entry)) {
+      if (in_calls.contains(record.call))
+        steps[in_calls.lower_bound(record.call)->second].transit = *transit;
+      return;
+    }
     const auto* hole = std::get_if<OldHole>(&record.entry);
     const std::uint64_t hole_size =
         hole != nullptr ? std::min<std::uint64_t>(hole->size, old_bytes_max) : 0;
@@ -234,7 +252,8 @@ std::string path_of(const Entry& entry) {
 void add_changed_paths(const History::Step& step, std::set<std::string>& paths) {
   const Entry& entry = step.entry;
   if (std::holds_alternative<CallStart>(entry) || std::holds_alternative<OldOrder>(entry) ||
-      std::holds_alternative<MadeIgnored>(entry))
+      std::holds_alternative<MadeIgnored>(entry) || std::holds_alternative<LeftIgnored>(entry) ||
+      std::holds_alternative<MovedByCopy>(entry) || std::holds_alternative<RemovedIgnored>(entry))
     return;
   paths.insert(path_of(entry));
   if (const auto* renamed = std::get_if<Renamed>(&entry)) paths.insert(renamed->to);

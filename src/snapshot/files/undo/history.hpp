@@ -23,20 +23,25 @@ struct History {
     std::optional<Sighting> made;                 // By its call.
     std::optional<InodeState> left;               // The same.
     std::optional<std::int64_t> folders_left_ns;  // The same.
+    std::optional<Transit> transit;               // Of a CallStart, if the fence can stop its call.
     bool leaves_ignored = false;  // It is a rename from a place that does not go back.
     bool spares_twin = false;  // It is a removal that can be undone without the file's other name.
     bool removes_written = false;  // The job has changed the contents of the file that it removes.
     bool removes_new = false;      // The job has made that file within this history.
     std::uint64_t old_size = 0;    // How many bytes its OldBytes record has.
-    bool was_hole = false;         // The log has an OldHole in place of that record.
+    std::int64_t saved_ns = INT64_MAX;  // They were read by then. See SavedAt.
+    bool follows_others_write = false;  // The same.
+    bool was_hole = false;              // The log has an OldHole in place of that record.
     std::size_t share = 0;  // Numbers the interrupted share that it is in. Zero if there is none.
     // Of its burst.
     Sighting seen;
     bool may_have_new_owner = false;  // Since then.
     bool is_cached = false;
     bool may_have_written = true;
-    bool is_stopped_by_fence = false;  // It has no end, but its node can write no more.
-    std::uint64_t size_left = 0;       // Only if it has an end.
+    bool is_stopped_by_fence = false;            // It has no end, but its node can write no more.
+    std::uint64_t size_left = 0;                 // Only if it has an end.
+    std::optional<InodeState> burst_left;        // See BurstLeft.
+    std::optional<std::int64_t> others_time_ns;  // See others_times.hpp.
   };
 
   // An undo that did not finish.

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "snapshot/files/journal/pieces.hpp"
+#include "snapshot/files/undo/claim.hpp"
 #include "snapshot/files/undo/lease.hpp"
 #include "snapshot/files/undo/place.hpp"
 
@@ -228,6 +229,16 @@ void KeptFolder::keep_emptied(int file, const std::string& name) {
     std::ignore = ::symlink(name.c_str(), (link + std::string(path_suffix)).c_str());
 }
 
+// At the job's end, another node may have emptied the journal already.
+bool KeptFolder::may_yet_be_written(const std::string& link, const std::string& old_path) const {
+  if (!late_writers_) {
+    std::vector<std::string> writers = journal_.writers();
+    writers.push_back(journal_.writer());
+    late_writers_.emplace(std::move(writers), !journal_.is_networked());
+  }
+  return late_writers_->have_open(link, old_path);
+}
+
 void KeptFolder::review_emptied(const std::vector<std::string>& inodes, bool is_final) const {
   const std::string folder = join(path_, removed_folder);
   for (const std::string& inode : inodes) {
@@ -238,8 +249,10 @@ void KeptFolder::review_emptied(const std::vector<std::string>& inodes, bool is_
     const bool is_unused =
         is_final || (!journal_.is_networked() && try_to_lease(open_regular(link).get()));
     const Status status = look_up(link).value_or(Status());
-    if (status.stamp.size > 0 && status.links == 1) {
-      const std::string name = read_link(path_link).value_or("file");
+    const auto old_path = [&] { return read_link(path_link).value_or("file"); };
+    if ((status.stamp.size > 0 && status.links == 1) ||
+        (is_final && may_yet_be_written(link, old_path()))) {
+      const std::string name = old_path();
       const std::string entry = fmt::format("{}{}{}", stem_of(name), replaced_infix, inode);
       write_note(entry, {.names = {name}, .replaced = Stamp()});
       checked(::rename(link.c_str(), join(path_, entry).c_str()), "keep " + name);
@@ -269,8 +282,11 @@ bool KeptFolder::is_asked_to_hold() const { return status_of(join(path_, hold_na
 bool KeptFolder::claim(std::string_view occasion) const {
   const std::string job = journal_.writer().substr(0, journal_.writer().find('-'));
   const std::string path = join(path_, fmt::format("{}{}.{}", claim_prefix, job, occasion));
-  if (!Descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR)))
-    return false;
+  try {
+    if (!try_to_claim(journal_, path)) return false;
+  } catch (const Error&) {
+    return false;  // The disk is full, or the winner has moved the folder.
+  }
   for (const std::string& other : Journal::files_in(path_, claim_prefix)) {
     if (other != path && !other.ends_with(job + ".end")) ::unlink(other.c_str());
   }
@@ -303,7 +319,9 @@ void KeptFolder::drop_rewritten(bool drops_held, const std::function<void()>& on
 void KeptFolder::drop_if_unwritten(const std::string& entry,
                                    const std::function<void()>& on_progress) const {
   const std::optional<Note> note = read_note(entry);
-  Descriptor file = note && note->replaced ? open_regular(join(path_, entry)) : Descriptor();
+  if (!note || !note->replaced || may_yet_be_written(join(path_, entry), note->names.front()))
+    return;
+  Descriptor file = open_regular(join(path_, entry));
   if (!file) return;
   Extents unproven;
   const Status status = status_through(file.get(), entry);
@@ -407,7 +425,8 @@ KeptFile KeptFolder::describe(const std::string& entry, const std::optional<Note
     kept.description = fmt::format("{} has bytes that a rollback has kept", kept.place);
   } else if (note->replaced) {
     kept.description = fmt::format(
-        "{} was written to after a rollback had {}. The old file is {}", kept.path,
+        "{} was {} after a rollback had {}. The old file is {}", kept.path,
+        may_yet_be_written(path, kept.path) ? "still open for writing" : "written to",
         note->replaced == Stamp() ? "removed it" : "put a copy in its place", kept.place);
   } else {
     kept.size = size_of(note->extents);

@@ -6,18 +6,20 @@
 //   .removed/INODE      A file that an undo has emptied and removed, and that somebody may have
 //   open.
 //                       `INODE.path` is a symbolic link to its old path. If it has been written to
-//                       by the end of the run, it becomes NAME.replaced-INODE.
+//                       by the end of the run, or still may be, it becomes NAME.replaced-INODE.
 //   .ENTRY.note         What one of those is, and what would show that it is not needed.
 //   .claim.OCCASION     Whoever creates it looks through the folder on that occasion.
 //   .hold               The resume that is under way may be refused after its undo.
 //
 // Most of it is the job's after all. So bytes are dropped once their file has them again, and a
-// replaced file is dropped at the end if nobody else has written to it. The rest is the user's.
+// replaced file is dropped at the end if nobody else has written to it, or has it open for
+// that. The rest is the user's.
 #pragma once
 
 #include "snapshot/files/extents.hpp"
 #include "snapshot/files/journal/journal.hpp"
 #include "snapshot/files/messages.hpp"
+#include "snapshot/files/undo/other_writers.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -62,6 +64,7 @@ class KeptFolder {
 
   void make() const;
   [[nodiscard]] bool claim(std::string_view occasion) const;
+  [[nodiscard]] bool may_yet_be_written(const std::string& link, const std::string& old_path) const;
   void review_emptied(const std::vector<std::string>& inodes, bool is_final) const;
   void move_out();
   void tidy_up(const Kept& kept) const;
@@ -76,6 +79,7 @@ class KeptFolder {
   const Journal& journal_;
   std::string path_;
   std::vector<std::string> emptied_;  // The inodes that this object has kept by `keep_emptied`.
+  mutable std::optional<LateWriters> late_writers_;
   Descriptor moved_;  // `path_` leads through it once the folder has left the journal.
 };
 

@@ -8,10 +8,10 @@ namespace tocsin::snapshot::files {
 
 // Takes a write lease (fcntl(2)) on a file of a local disk. The kernel grants it only to the file's
 // owner, and only if `file` is its one open descriptor on the host, of any user. Every other `open`
-// then waits until `file` is closed, even one by this process.
-[[nodiscard]] inline bool try_to_lease(int file) {
+// then waits until `file` is closed, even one by this process. A read lease excludes only writers.
+[[nodiscard]] inline bool try_to_lease(int file, int kind = F_WRLCK) {
   // Such an `open` signals the holder. SIGURG is ignored by default, unlike SIGIO.
-  return ::fcntl(file, F_SETSIG, SIGURG) == 0 && ::fcntl(file, F_SETLEASE, F_WRLCK) == 0;
+  return ::fcntl(file, F_SETSIG, SIGURG) == 0 && ::fcntl(file, F_SETLEASE, kind) == 0;
 }
 
 }  // namespace tocsin::snapshot::files

@@ -7,9 +7,11 @@
 #include <ranges>
 
 #include "base/overloaded.hpp"
+#include "snapshot/files/recording/copies.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/undo/departures.hpp"
 #include "snapshot/files/undo/joint_folders.hpp"
+#include "snapshot/files/undo/returns.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
@@ -55,16 +57,29 @@ Pass::Pass(const Journal& journal, const History& history, Rescue& rescue, const
 void Pass::run() {
   for (const Step& step : history_.steps) {
     if (const auto* made = std::get_if<MadeIgnored>(&step.entry)) made_ignored_.insert(made->file);
+    if (const auto* left = std::get_if<LeftIgnored>(&step.entry)) {
+      if (left->found) {
+        found_ignored_[{left->file, left->stamp}] = *left->found;
+      } else {
+        left_ignored_.emplace(left->file, left->stamp);
+      }
+    }
   }
   for (const History::Interruption& interruption : history_.interruptions) {
     const std::optional<Copying>& copy = interruption.copy;
     if (copy && may_be_left(copy->path) && ::unlink(Place(copy->path).c_str()) == 0)
       renewals_.restore_folder_of(copy->path, copy->folder);
   }
+  undo_moves_by_two_nodes();
   for (const Step& step : history_.steps | std::views::reverse) {
     find_predecessors(step);
     if (step.outcome != History::Outcome::failed) undo(step);
+    if (const auto* removed = std::get_if<RemovedIgnored>(&step.entry)) bring_back(step, *removed);
+    const auto* moved = std::get_if<MovedByCopy>(&step.entry);
+    const bool has_copy = moved != nullptr && !moved->copy.empty();
+    if (has_copy) undo_move(*moved);
     progress_.on_undone(step);
+    if (has_copy) progress_.commit();  // The older steps destroy the copy.
   }
   history_.share ? finish_share() : finish();
 }
@@ -184,8 +199,10 @@ void Pass::undo(const Step& step) {
 }
 
 void Pass::undo_burst(const Step& step, const BurstStart& burst) {
+  BurstStart wanted = burst;
+  wanted.before.modified_ns = step.others_time_ns.value_or(burst.before.modified_ns);
   undo_contents(step, journal_.reach(burst.path), burst.before.size,
-                [&](int file) { reverse(burst, file); });
+                [&](int file) { reverse(wanted, file); });
   renewals_.on_touched(burst.path, burst.seen());
 }
 
@@ -295,14 +312,85 @@ bool Pass::prepare_return(const Step& step, const Renamed& renamed) {
 }
 
 // The job has made that file at an ignored path, and will again. Its writes there have no hashes,
-// so its bytes are kept unless its birth and its time show it to be the very file that was renamed.
+// so its bytes are kept unless its birth and its stamp show it to be as the job has left it.
 void Pass::remove_own_arrival(const Step& step, const Renamed& renamed) {
   const Created created{renamed.to, renamed.to_folder};
   const std::optional<Status> status = Place(renamed.to).status();
-  if (renamed.seen.born_ns == 0 || !status || status->stamp != renamed.seen.stamp)
+  if (renamed.seen.born_ns == 0 || !status || status->stamp != renamed.seen.stamp ||
+      !left_ignored_.contains({{renamed.seen.inode, renamed.seen.born_ns}, status->stamp}))
     return undo_creation(step, created);
   undo_by_path(step, created);
   renewals_.on_removed(created.path);
+}
+
+// The job's own new file is treated as in `remove_own_arrival`.
+void Pass::undo_move(const MovedByCopy& moved) {
+  const FileKey file{moved.file.inode, moved.file.born_ns};
+  const bool is_own = made_ignored_.contains(file);
+  const Place copy(moved.copy);
+  const std::optional<Status> status = copy.status();
+  if (!status || is_ignored_(moved.copy) ||
+      (is_own && left_ignored_.contains({file, moved.file.stamp})))
+    return;
+  const Descriptor handle = copy.handle();
+  const bool is_back = !is_own && fingerprint_of(moved.copy, *status) == moved.fingerprint &&
+                       return_to_source(moved, handle.get(), progress_);
+  if (!is_back && status->is_regular()) rescue_.keep_whole(handle.get(), moved.copy);
+  if (is_back) cut_additions(moved.source, moved.file);
+}
+
+// The node that has made such a copy has not preserved it, so it is looked for before any step.
+void Pass::undo_moves_by_two_nodes() {
+  std::optional<Copies> copies;
+  std::vector<const MovedByCopy*> unmatched;
+  for (const Step& step : history_.steps | std::views::reverse) {
+    const auto* removal = std::get_if<MovedByCopy>(&step.entry);
+    if (removal == nullptr || !removal->copy.empty()) continue;
+    if (!copies) {
+      std::set<std::string> paths;
+      for (const Step& each : history_.steps) add_changed_paths(each, paths);
+      std::erase_if(paths, is_ignored_);
+      std::ranges::for_each(paths, std::bind_front(&Copies::on_change, &copies.emplace()));
+    }
+    const Sighting& file = removal->file;
+    if (const auto copy = removal->fingerprint != 0
+                              ? copies->find(file.stamp.size, removal->fingerprint)
+                              : std::nullopt) {
+      MovedByCopy moved = *removal;
+      moved.copy = copy->path;
+      undo_move(moved);
+    } else if (!left_ignored_.contains({{file.inode, file.born_ns}, file.stamp})) {
+      unmatched.push_back(removal);
+    }
+  }
+  rescue_.keep_changed_copies(unmatched);
+}
+
+// The job will add those bytes to the ignored file again. `moved` is the file as it was moved in.
+void Pass::cut_additions(const std::string& path, const Sighting& moved) {
+  const FileKey key{moved.inode, moved.born_ns};
+  Stamp first = moved.stamp;
+  while (const auto earlier = found_ignored_.extract({key, first})) first = earlier.mapped();
+  const Descriptor handle = first.size < moved.stamp.size ? Place(path).handle() : Descriptor();
+  if (!handle || status_through(handle.get(), path).stamp != moved.stamp) return;
+  const Descriptor file = open_to_undo(handle.get(), path, O_WRONLY);
+  if (file)
+    progress_.by_path(path,
+                      [&] { reverse(BurstStart{.path = path, .before = first}, file.get()); });
+  progress_.sync_later(path);
+}
+
+void Pass::bring_back(const Step& step, const RemovedIgnored& removed) {
+  const Place kept(join(parent_of(history_.logs[step.log]), removed.kept));
+  const Descriptor handle = kept.handle();
+  if (!handle || status_of(removed.place)) return;
+  try {
+    make_with_parents(parent_of(removed.place));
+    if (!bin_.link(kept, Place(removed.place))) replacer_.copy_to(handle.get(), removed.place);
+    progress_.sync_later(parent_of(removed.place));
+  } catch (const Error&) {
+    journal_.check_fence();  // Otherwise the restore names the file, if it does need it.
+  }
 }
 
 void Pass::undo_rename(const Step& step, Renamed renamed) {
@@ -328,6 +416,7 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
   }
   if (!prepare_return(step, renamed)) return;
   undo_by_path(step, renamed);
+  if (step.leaves_ignored) cut_additions(renamed.path, renamed.seen);
   renewals_.on_renamed(renamed.to, renamed.path);
   renewals_.on_touched(renamed.path, renamed.seen);
   progress_.sync_later(parent_of(renamed.to));

@@ -38,6 +38,10 @@ class Pass {
   void copy_back(const History::Step& step, Removed removed);
   [[nodiscard]] bool prepare_return(const History::Step& step, const Renamed& renamed);
   void remove_own_arrival(const History::Step& step, const Renamed& renamed);
+  void bring_back(const History::Step& step, const RemovedIgnored& removed);
+  void undo_move(const MovedByCopy& moved);
+  void undo_moves_by_two_nodes();
+  void cut_additions(const std::string& path, const Sighting& moved);
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const History::Step& step, const Kind& record);
@@ -62,6 +66,8 @@ class Pass {
   std::set<FileId> kept_by_others_;
   IsIgnored is_ignored_;
   std::set<FileKey> made_ignored_;
+  std::set<std::pair<FileKey, Stamp>> left_ignored_;
+  std::map<std::pair<FileKey, Stamp>, Stamp> found_ignored_;  // See LeftIgnored::found.
   std::map<FileKey, FileKey> successors_;  // Of the removed files that this undo has made anew.
   std::pair<std::size_t, std::uint64_t> exchange_;  // The log and the call of the last one.
   RemovalBin bin_{journal_};                        // Before `progress_`, which checks the fence.

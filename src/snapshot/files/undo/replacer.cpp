@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 #include "snapshot/files/undo/transit_folder.hpp"
@@ -54,11 +55,31 @@ void Replacer::replace_if_exposed(const Step& step, const std::string& path,
   // A burst that only identifies a file before its removal has counted the journal's link. If the
   // file was written too, the steps of those writes replace it.
   if (step.seen.has_other_names && (!writer_may_wake || !step.may_have_written)) return;
-  if (step.seen.has_other_names) {
+  step.seen.has_other_names ? replace_at_all_names(step, path, size_needed)
+                            : replace(step, path, size_needed);
+}
+
+void Replacer::replace_at_all_names(const Step& step, const std::string& path,
+                                    std::uint64_t size_needed) {
+  const Status status = Place(path).status().value_or(Status());
+  const std::set<std::string> twins = find_all_twins(status, path);
+  // An interrupted undo may have given only some of the names to its copy.
+  const bool may_be_split = !history_.interruptions.empty() && status.id.inode != step.seen.inode;
+  if (twins.size() + 1 < status.links || may_be_split ||
+      !std::ranges::all_of(twins, TransitFolder::can_pass)) {
     throw Error(fmt::format(
-        "a lost node may yet write to {}, which has hard links and so cannot be replaced", path));
+        "a lost node may yet write to {}, which has hard links that cannot all be replaced", path));
   }
   replace(step, path, size_needed);
+  const auto link = [&](const Place& draft) {
+    checked(::link(Place(path).c_str(), draft.c_str()), "make " + draft.name());
+    return draft.status().value_or(Status()).id;
+  };
+  for (const std::string& twin : twins) {
+    with_room(twin, [&] { put_in_place(twin, link, [] { return true; }); });
+    renewals_.on_replaced(twin, status.id.inode);
+    renewals_.on_touched(twin, sighting_of(status));
+  }
 }
 
 void Replacer::free_lock(const Step& step, const Locked& locked) {

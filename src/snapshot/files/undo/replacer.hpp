@@ -48,6 +48,8 @@ class Replacer {
   [[nodiscard]] Descriptor hold(const History::Step& step, const std::string& path) const;
 
  private:
+  void replace_at_all_names(const History::Step& step, const std::string& path,
+                            std::uint64_t size_needed);
   void relink_in_other_versions(const std::string& path, FileId replaced);
   void free_pipe(const Locked& locked, const Status& status);
   void put_in_place(const std::string& path, const std::function<FileId(const Place&)>& make,

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/undo/changed_copies.hpp"
 #include "snapshot/files/undo/lease.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
@@ -18,6 +19,12 @@ using Step = History::Step;
 // How often a file is read again that somebody changes while it is being read.
 constexpr int readings_max = 3;
 constexpr int lease_tries_max = 10;
+
+std::size_t count_kept_links(const Journal& journal, FileId id) {
+  return std::ranges::count_if(journal.versions(0), [&](const std::string& folder) {
+    return status_of(Journal::kept_path(folder, id.inode)).has_value();
+  });
+}
 
 void keep_or_explain(const std::string& path, const std::function<void()>& keep) {
   try {
@@ -108,9 +115,42 @@ void Rescue::lease(int handle, FileId id) {
 
 void Rescue::before_undo(const File& file) {
   if (discards_) return;
-  authorship_.find_overwritten(file, [&](int copy, const Extents& bytes) {
+  const auto open = [&] {
+    if (file.names.empty()) return Descriptor();
+    return Descriptor(
+        open_undelegated(journal_.reach(*file.names.begin()), O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
+  };
+  authorship_.find_overwritten(file, open, [&](int copy, const Extents& bytes) {
     keep_bytes(file, copy, bytes, path_of(file.bursts.back()->entry));
   });
+}
+
+void Rescue::keep_whole(int handle, const std::string& path) {
+  Extents all;
+  all.add({0, status_through(handle, path).stamp.size});
+  if (!discards_ && !all.empty())
+    keep_bytes(unknown_file_, open_to_undo(handle, path, O_RDONLY).get(), all, path);
+}
+
+// A command such as `sed -i` leaves the changed copy in another file, under the same name.
+void Rescue::keep_changed_copies(std::span<const MovedByCopy* const> removals) {
+  const auto all_names_of = [](const File& file) {
+    std::set<std::string> names = file.names;
+    for (const Step* step : file.steps) add_changed_paths(*step, names);
+    return names;
+  };
+  std::set<std::string> of_copies;
+  for (const File* file : find_changed_copies(removals, authorship_))
+    of_copies.merge(all_names_of(*file));
+  if (of_copies.empty()) return;
+  const auto is_of_copy = [&](const std::string& name) { return of_copies.contains(name); };
+  for (const File& file : authorship_.files()) {
+    if (file.names.empty() || std::ranges::none_of(all_names_of(file), is_of_copy)) continue;
+    const std::string& name = *file.names.begin();
+    if (!is_at_or_under(name, journal_.folder()) &&
+        reachable_status_of(name).value_or(Status()).is_regular())
+      keep_whole(Place(name).handle().get(), name);
+  }
 }
 
 void Rescue::before_change(const Step& step, int handle, const std::string& path) {
@@ -126,8 +166,14 @@ void Rescue::before_removal(const Step& step, const std::string& path) {
   const File& file = file_of(step);
   const Place place(path);
   const std::optional<Status> status = discards_ ? std::nullopt : place.status();
-  if (!status || !status->is_regular() || status->links > 1) return;
+  if (!status || !status->is_regular()) return;
   const Descriptor handle = place.handle();
+  if (status->links > 1) {
+    // The links that have kept a removed file for this undo go with its history.
+    if (file.is_old && status->links == 1 + count_kept_links(journal_, status->id))
+      rescue_and_lease(file, handle.get(), path, true);
+    return;
+  }
   const KeptFolder::Names names = names_of(file, path);
   // The undo of its writes has emptied it, unless the job had moved it in with its contents.
   if (status->stamp.size > 0) {

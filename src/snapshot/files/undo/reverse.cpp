@@ -3,10 +3,14 @@
 #include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/limits.h>
+#include <sys/ioctl.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdio>
 #include <cstring>
 #include <ranges>
@@ -21,8 +25,9 @@ constexpr std::size_t copy_block_size = 1 << 20;
 constexpr std::array access_lists{"system.posix_acl_access", "system.posix_acl_default"};
 
 std::array<timespec, 2> times_for(std::int64_t modified_ns) {
-  constexpr std::int64_t second = 1'000'000'000;
-  return {timespec{.tv_nsec = UTIME_NOW}, timespec{modified_ns / second, modified_ns % second}};
+  const std::chrono::nanoseconds time(modified_ns);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);  // It may be before 1970.
+  return {timespec{.tv_nsec = UTIME_NOW}, timespec{seconds.count(), (time - seconds).count()}};
 }
 
 // Only a file's owner may set its time. For anybody else the time stays that of the undo.
@@ -61,6 +66,24 @@ void restore_set_id_bits(int file, const Attributes& old) {
   Attributes now = status_of(file).value_or(Status()).attributes;
   now.mode |= old.mode & set_id;
   if (now == old) ::fchmod(file, old.mode & permission_bits);
+}
+
+// Where the space ends that `fallocate` has reserved beyond the file's end, as far as no hole parts
+// it from `start`. Zero if there is none.
+std::uint64_t end_of_reserved_space(int file, std::uint64_t start) {
+  constexpr std::uint64_t block_size = 4096;
+  const std::uint64_t beyond = cached_status_of(file).value_or(Status()).stamp.size + block_size;
+  alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> bytes{};
+  auto* map = reinterpret_cast<fiemap*>(bytes.data());
+  const fiemap_extent& found = map->fm_extents[0];
+  for (std::uint64_t end = start;; end = found.fe_logical + found.fe_length) {
+    map->fm_start = end;
+    map->fm_length = FIEMAP_MAX_OFFSET - end;
+    map->fm_extent_count = 1;
+    if (::ioctl(file, FS_IOC_FIEMAP, map) != 0 || map->fm_mapped_extents == 0 ||
+        found.fe_logical > end || found.fe_logical + found.fe_length <= end)
+      return end > beyond ? end : 0;
+  }
 }
 
 Descriptor create(const Place& place) {
@@ -170,7 +193,10 @@ Descriptor open_to_undo(int handle, const std::string& path, int access) {
 }
 
 void reverse(const BurstStart& record, int file) {
-  checked(::ftruncate(file, record.before.size), "restore the size of " + record.path);
+  const std::uint64_t size = record.before.size;
+  const std::uint64_t reserved = end_of_reserved_space(file, size);
+  checked(::ftruncate(file, size), "restore the size of " + record.path);
+  if (reserved > size) ::fallocate(file, FALLOC_FL_KEEP_SIZE, size, reserved - size);
   restore_set_id_bits(file, record.found.attributes);
   set_modified(file, record.before.modified_ns);
 }
@@ -193,9 +219,14 @@ void reverse(const OldExtendedAttribute& record, int handle) {
   const std::string way = path_through(handle);
   const char* name = record.name.c_str();
   const std::optional<std::string>& value = record.value;
-  check_attribute_call(value ? ::setxattr(way.c_str(), name, value->data(), value->size(), 0)
-                             : ::removexattr(way.c_str(), name),
-                       record.path);
+  // The user's own attributes need leave to write. An entry that has been made anew may lack it.
+  const mode_t mode = status_through(handle, record.path).attributes.mode & permission_bits;
+  const bool is_closed = record.name.starts_with("user.") && (mode & S_IWUSR) == 0;
+  if (is_closed) ::chmod(way.c_str(), mode | S_IWUSR);
+  const int result = value ? ::setxattr(way.c_str(), name, value->data(), value->size(), 0)
+                           : ::removexattr(way.c_str(), name);
+  if (is_closed) ::chmod(way.c_str(), mode);
+  check_attribute_call(result, record.path);
 }
 
 void reverse(const OldExtendedAttribute& record) {
@@ -270,6 +301,7 @@ bool is_at_new_name(const Renamed& record) {
 void make_pipe_like(const Status& status, const Place& place) {
   checked(::mkfifo(place.c_str(), S_IRUSR | S_IWUSR), "make " + place.name());
   ::lremovexattr(place.c_str(), "system.posix_acl_access");
+  set_modified(place, sighting_of(status));
   set_attributes(place.handle().get(), status.attributes, place.name());
 }
 

@@ -11,6 +11,7 @@
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/hidden_files.hpp"
 #include "snapshot/files/undo/joint_folders.hpp"
+#include "snapshot/files/undo/late_calls.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -158,6 +159,7 @@ void Sharing::survey(const ShareUndo& request, Journal& journal) {
   part.may_wake = std::move(may_wake);
   part.history = read_logs(journal, logs);
   for (const History::Step& step : part.history.steps) add_changed_paths(step, share_paths_);
+  close_fenced_calls(journal, part.history);
   remove_hidden_files_of_lost_nodes(journal, part.history);
   find_lead(part, request.undo.round);
   // Each host may have a disk of its own at one path, but such journals have different leads.

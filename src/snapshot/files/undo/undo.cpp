@@ -1,7 +1,7 @@
 #include "snapshot/files/undo/undo.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <ranges>
 
@@ -9,8 +9,11 @@
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
+#include "snapshot/files/undo/claim.hpp"
 #include "snapshot/files/undo/hidden_files.hpp"
 #include "snapshot/files/undo/joint_folders.hpp"
+#include "snapshot/files/undo/late_calls.hpp"
+#include "snapshot/files/undo/others_times.hpp"
 #include "snapshot/files/undo/pass.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/reverse.hpp"
@@ -23,12 +26,9 @@ constexpr std::string_view waiver_prefix = "waived.";
 
 bool claim(const Journal& journal, JobId job, std::uint64_t round, std::string_view part = "") {
   const std::string path = journal.path(fmt::format("claim.{}.{}{}", job_name(job), round, part));
-  Descriptor claimed;
-  with_room(path, [&] {
-    claimed.reset(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
-    if (!claimed && errno != EEXIST) throw_system_error("make " + journal.name_of(path));
-  });
-  if (!claimed) return false;
+  bool is_claimed = false;
+  with_room(path, [&] { is_claimed = try_to_claim(journal, path); });
+  if (!is_claimed) return false;
   for (const std::string& other : Journal::files_in(journal.path(), "claim.")) {
     if (other != path) ::unlink(other.c_str());
   }
@@ -46,22 +46,6 @@ std::set<std::string> fence(const Journal& journal, JobId job, const std::vector
     RemovalBin::close(journal, writer);
   }
   return may_wake;
-}
-
-// No fence stops a call by path that has passed its check.
-std::optional<std::string> find_call_under_way(const History& history,
-                                               const std::set<std::string>& may_wake) {
-  for (const History::Step& step : history.steps) {
-    const auto* call = std::get_if<CallStart>(&step.entry);
-    if (call != nullptr && step.outcome == History::Outcome::unknown &&
-        may_wake.contains(history.writer_of(step))) {
-      return call->path;
-    }
-  }
-  for (const History::Interruption& undo : history.interruptions) {
-    if (undo.path && may_wake.contains(Journal::writer_of(undo.log))) return undo.path;
-  }
-  return std::nullopt;
 }
 
 // The files that the job has made, and that somebody else has since kept by a hard link.
@@ -112,12 +96,6 @@ bool check_reach(const Journal& journal, std::uint64_t version, bool has_strange
                           has_strangers ? describe_cure(journal, version) : ""));
 }
 
-History& without_call_under_way(History& history, const std::set<std::string>& may_wake) {
-  if (const std::optional<std::string> path = find_call_under_way(history, may_wake))
-    throw_call_under_way(*path);
-  return history;
-}
-
 // Returns the stamps of the files that it has looked at.
 std::map<FileId, Stamp> audit(const Journal& journal, const History& history,
                               const Lineage& lineage, const Authorship& authorship,
@@ -136,8 +114,8 @@ AuditedHistory::AuditedHistory(const Journal& journal, History& history,
                                const IsIgnored& is_ignored, std::set<std::string> may_wake,
                                std::uint64_t version, bool has_strangers)
     : journal_(journal),
-      history_(without_call_under_way(history, may_wake)),
-      may_wake_(std::move(may_wake)),
+      history_(history),
+      may_wake_(stop_late_calls(journal, history, std::move(may_wake))),
       lineage_(history, is_ignored),
       stamps_(audit(journal, history, lineage_, authorship_, version, has_strangers)) {
   if (history.interruptions.empty()) check_made_folders(history, lineage_);
@@ -148,6 +126,7 @@ std::vector<KeptFile> AuditedHistory::undo(const Undo& request) {
     step.is_stopped_by_fence =
         step.outcome == History::Outcome::unknown && authorship_.is_between_writes(step);
   }
+  mark_others_times(journal_, authorship_, history_);
   Rescue rescue(journal_, authorship_, request.discards);
   for (const Lineage::File& file : lineage_.files()) rescue.before_undo(file);
   Pass(journal_, history_, rescue, request,
@@ -182,6 +161,7 @@ void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgn
   if (is_waived || !claim(journal, job, request.round, ".rehearsal")) return;
   const std::set<std::string> may_wake = fence(journal, job, request.lost);
   History history = read_history(journal, request.version);
+  close_fenced_calls(journal, history);
   remove_hidden_files_of_lost_nodes(journal, history);
   if (!history.interruptions.empty()) return;  // The files are in between states already.
   const AuditedHistory audited(journal, history, is_ignored, may_wake, request.version,
@@ -197,6 +177,7 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
   break_name_locks(journal);
   History history = read_history(journal, request.version);
   journal.check_fence();  // A node that has slept may have read the history of a later rollback.
+  close_fenced_calls(journal, history);
   remove_hidden_files_of_lost_nodes(journal, history);
   for (const History::Interruption& interruption : history.interruptions) {
     if (interruption.transit) TransitFolder::close(*interruption.transit);

@@ -15,7 +15,9 @@
 #include "snapshot/family/shifted_vdso.hpp"
 #include "snapshot/family/survey.hpp"
 #include "snapshot/image/fatal_signals.hpp"
+#include "snapshot/image/id_query.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/tracer/families/abandoned_mutexes.hpp"
 #include "snapshot/tracer/families/signal_descriptors.hpp"
 #include "snapshot/tracer/process_variables.hpp"
 
@@ -27,16 +29,9 @@ pid_t status_field(pid_t thread, std::string_view key) {
   return static_cast<pid_t>(image::read_field(path.c_str(), key).value_or(0));
 }
 
-// Tocsin's own filters carry the mark of base/unwatched.hpp, and do not stop.
-bool enters_sandbox(const user_regs_struct& call) {
-  const auto operation = static_cast<int>(call.rdi);
-  return (call.orig_rax == SYS_seccomp && operation == SECCOMP_SET_MODE_FILTER) ||
-         (call.orig_rax == SYS_prctl && operation == PR_SET_SECCOMP) ||
-         call.orig_rax == landlock_restrict_self_number;
-}
-
+// Tocsin's own seccomp filters carry the mark of base/unwatched.hpp, and do not stop.
 bool concerns_family(const user_regs_struct& call) {
-  return call.orig_rax == SYS_uname || call.orig_rax == SYS_socketpair || enters_sandbox(call);
+  return call.orig_rax == SYS_uname || call.orig_rax == SYS_socketpair || unsaved_state_from(call);
 }
 
 }  // namespace
@@ -64,6 +59,7 @@ bool Families::on_forked(pid_t thread, pid_t child) {
 // The parent is still in its fork unless that has been reported.
 void Families::on_started(pid_t process) {
   if (!processes_.contains(process)) add(process, parent_of(process));
+  if (known_pid(process) >= image::id_limit) set_exit_stops(process, true);
 }
 
 void Families::add(pid_t process, pid_t parent) {
@@ -85,6 +81,7 @@ void Families::on_executed(pid_t process) {
   edited_calls_.erase(process);
   if (std::optional<KnownIds>& ids = family->known_ids()) {
     ids->on_executed(process);
+    set_exit_stops(process, false);  // Its new C library has the real ids.
     const image::ClockValues shifts = ids->leads_of(process).shifts;
     processes_.at(process).shifting_code =
         shifts != image::ClockValues{} ? shift_vdso(process, shifts) : image::Range{};
@@ -95,6 +92,10 @@ void Families::on_executed(pid_t process) {
   for (const auto& neighbor : restored_) {
     if (index_of(neighbor->known_ids()->node()) == node) family->settle_beside(*neighbor);
   }
+}
+
+void Families::on_exiting(pid_t thread) const {
+  put_real_id_in_abandoned_mutexes(thread, known_pid(thread));
 }
 
 void Families::on_stopped(pid_t process, bool stopped) {
@@ -252,7 +253,7 @@ std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status
   const bool is_fault = WIFSIGNALED(wait_status) && (entry.mapped().foreign_signals &
                                                      image::set_of(WTERMSIG(wait_status))) != 0;
   if (entry.mapped().has_revealed_sigterm) shield_again(*family);
-  family->on_ended(thread, is_fault);
+  family->on_ended(thread, wait_status, is_fault);
   if (family->is_empty()) restored_.erase(family);
   if (thread == family->first()) return std::nullopt;
   return Ending{family->first(), is_fault};
@@ -267,6 +268,10 @@ bool Families::on_call(pid_t thread, user_regs_struct& registers) {
       static_cast<int>(registers.rdi) == image::PeerQuery::address) {
     if (Family* family = find(process_of(thread)))
       family->socket_pairs().answer(thread, registers.rsi);
+  }
+  if (MappingLocks::concerns(registers)) {
+    const pid_t process = process_of(thread);
+    if (Family* family = find(process)) family->mapping_locks().on_call(process, thread, registers);
   }
   if (const auto sent = signal_sent_by(thread, registers)) on_signal_sent(thread, *sent);
   if (registers.orig_rax == SYS_prctl && static_cast<int>(registers.rdi) == PR_SET_PDEATHSIG)
@@ -312,7 +317,7 @@ void Families::on_returned(pid_t thread, user_regs_struct& call) {
   if (family == nullptr) return;
   if (call.orig_rax == SYS_uname) family->show_old_host_name(thread, call.rdi);
   if (call.orig_rax == SYS_socketpair) family->socket_pairs().on_made(thread, call);
-  if (enters_sandbox(call)) family->on_sandboxed(process);
+  if (const auto state = unsaved_state_from(call)) family->on_unsaved_state(process, *state);
 }
 
 std::optional<int> Families::on_signal(pid_t thread, int signal) {

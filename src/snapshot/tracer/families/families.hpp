@@ -14,8 +14,6 @@
 
 namespace tocsin::snapshot::family {
 
-inline constexpr long landlock_restrict_self_number = 446;  // Older headers lack it.
-
 // Sorts a tracer's processes into families, by descent from the agent's children. A process stays
 // in its family when it leaves its group or loses its parent. The tracer reports each event here.
 class Families {
@@ -29,6 +27,7 @@ class Families {
   [[nodiscard]] bool on_forked(pid_t thread, pid_t child);
   void on_started(pid_t process);
   void on_executed(pid_t process);
+  void on_exiting(pid_t thread) const;
   void on_stopped(pid_t process, bool stopped);
   // Call it once for each signal that `thread` stops for, and the second if that is passed on.
   [[nodiscard]] bool is_from_outside(pid_t thread, int signal);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
 
@@ -15,6 +16,7 @@
 #include "snapshot/family/remote.hpp"
 #include "snapshot/family/survey.hpp"
 #include "snapshot/image/signals.hpp"
+#include "snapshot/tracer/families/abandoned_mutexes.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -26,9 +28,6 @@ constexpr std::string_view container_text =
 constexpr std::string_view user_text =
     "runs as another user or group than mpiexec, which a rollback could not keep; start mpiexec as "
     "that user";
-constexpr std::string_view sandbox_text =
-    "runs in a sandbox of seccomp or Landlock, which a rollback would lift; put mpiexec in the "
-    "sandbox instead";
 
 // Unlike a process's signals to its own threads, it names a sender.
 void send_park_signal(pid_t process, void* stack = nullptr) {
@@ -45,16 +44,6 @@ bool is_our_park_signal(pid_t process) {
   siginfo_t info{};
   return ::ptrace(PTRACE_GETSIGINFO, process, nullptr, &info) == 0 &&
          image::is_park_request(info) && info.si_pid == ::getpid();
-}
-
-// To read the unused holdings would map their pages, and so add those to every image.
-std::optional<Exchange> read_exchange(pid_t thread, std::uint64_t address) {
-  std::optional<Exchange> exchange(std::in_place);
-  for (std::size_t size = 0; size < exchange->used_size();) {
-    size = exchange->used_size();
-    if (!read_remote(thread, address, &*exchange, size)) return std::nullopt;
-  }
-  return exchange;
 }
 
 Succession read_succession(pid_t thread, image::Range payload) {
@@ -76,7 +65,11 @@ Family::Saving::~Saving() { ::fchmod(shard.get(), shard_mode); }
 
 void Family::add(pid_t process, pid_t parent) {
   processes_.try_emplace(process);
-  if (sandboxed_.contains(parent)) sandboxed_.insert(process);
+  if (unsaved_states_.contains(parent)) unsaved_states_[process] = unsaved_states_[parent];
+}
+
+void Family::on_unsaved_state(pid_t process, const UnsavedState& state) {
+  if (UnsavedState& noted = unsaved_states_[process]; !noted.outlasts_exec) noted = state;
 }
 
 void Family::on_executed(pid_t process) {
@@ -84,14 +77,18 @@ void Family::on_executed(pid_t process) {
   if (process == first_) offer_to_oom_killer(process);
   // A signal that was pending is so still. One that was being handled has gone with its thread.
   processes_.at(process) = {};
+  if (const auto state = unsaved_states_.find(process);
+      state != unsaved_states_.end() && !state->second.outlasts_exec)
+    unsaved_states_.erase(state);
 }
 
-void Family::on_ended(pid_t process, bool is_fault) {
+void Family::on_ended(pid_t process, int wait_status, bool is_fault) {
+  wait_statuses_[process] = wait_status;
   is_doomed_ |= is_fault;
   const bool was_parked =
       processes_.at(process).caller || processes_.at(process).stage == Process::Stage::saving;
   processes_.erase(process);
-  sandboxed_.erase(process);
+  unsaved_states_.erase(process);
   if (process == rank_) {
     kill_saved_relatives();
     return release();
@@ -125,7 +122,7 @@ std::string Family::old_host_name_for(pid_t thread) const {
 
 void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
   const Caller caller{thread, address};
-  const std::optional<Exchange> exchange = read_exchange(thread, address);
+  const std::optional<Exchange> exchange = read_remote<Exchange>(thread, address);
   switch (exchange ? exchange->kind : Kind::go_on) {
     case Kind::park_relatives:
       rank_ = process;
@@ -142,6 +139,9 @@ void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
       return answer(caller, std::nullopt);
     case Kind::succession:
       succession_ = read_succession(thread, exchange->payload);
+      return answer(caller, std::nullopt);
+    case Kind::arriving:
+      set_exit_stops(thread, true);
       return answer(caller, std::nullopt);
     case Kind::inherited:
       for (const Endowment::Given& given : exchange->briefing.endowment.descriptors.all()) {
@@ -162,8 +162,9 @@ std::optional<Family::Hindrance> Family::park() {
   if (is_doomed_) return Hindrance{Kind::postponed, "has lost a process"};
   if (hindrance_) return hindrance_;
   if (auto hindrance = await_requested_ends()) return hindrance;
-  if (sandboxed_.contains(rank_)) return Hindrance{Kind::refused, std::string(sandbox_text)};
-  if (!sandboxed_.empty()) return hindrance_in(*sandboxed_.begin(), Kind::refused, sandbox_text);
+  if (unsaved_states_.contains(rank_)) return Hindrance{Kind::refused, unsaved_states_[rank_].text};
+  if (const auto first = unsaved_states_.begin(); first != unsaved_states_.end())
+    return hindrance_in(first->first, Kind::refused, first->second.text);
   if (endowment_ && endowment_->descriptors.count == image::inherited_count_limit) {
     return Hindrance{
         Kind::refused,
@@ -281,17 +282,51 @@ void Family::begin_saving(Caller rank, int file) {
     saving.shard.reset(checked(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "open " + path));
     const auto pids = processes_ | std::views::keys;
     saving.manifest = survey_members({pids.begin(), pids.end()}, first_, rank_);
+    put_wait_statuses(saving.manifest);
     if (known_ids_) known_ids_->hand_down(saving.manifest);
     saving.briefing = {.endowment = endowment_.value_or(Endowment{}),
                        .host_name = old_host_name_.value_or(real_host_name()),
                        .end = Manifest::first_offset};
     path.copy(saving.briefing.file.data(), saving.briefing.file.size() - 1);
     for (const Member& member : saving.manifest.members) saving.briefing.pids.add(member.pid);
-    survey_holdings(saving.manifest, saving.briefing, socket_pairs_);
+    saving.manifest.locked_mappings =
+        mapping_locks_.survey(saving.manifest.members, saving.briefing.endowment);
+    publish(survey_holdings(saving.manifest, saving.briefing.endowment, socket_pairs_));
   } catch (const Error& error) {
     return end_saving(Hindrance{Kind::postponed, error.what()});
   }
   save_next();
+}
+
+// It forgets those of the processes that have been reaped.
+void Family::put_wait_statuses(Manifest& manifest) {
+  const std::map<pid_t, int> noted = std::exchange(wait_statuses_, {});
+  for (Member& member : manifest.members) {
+    if (member.parent && member.wait_status && noted.contains(member.pid))
+      member.wait_status = wait_statuses_[member.pid] = noted.at(member.pid);
+  }
+}
+
+void Family::publish(std::span<const Holding> holdings) {
+  if (holdings.empty()) return;
+  constexpr std::string_view action = "list the files that its processes share";
+  holdings_file_.reset(checked(::memfd_create("holdings", MFD_CLOEXEC), action));
+  if (std::cmp_not_equal(::write(holdings_file_.get(), holdings.data(), holdings.size_bytes()),
+                         holdings.size_bytes()))
+    throw_system_error(action);
+  Briefing& briefing = saving_->briefing;
+  fmt::format_to(briefing.holdings_file.data(), "/proc/{}/fd/{}", ::getpid(), holdings_file_.get());
+  briefing.holding_count = holdings.size();
+}
+
+// As the relatives have left them.
+std::vector<Holding> Family::read_holdings() const {
+  std::vector<Holding> holdings(saving_->briefing.holding_count);
+  if (!holdings.empty()) {
+    checked(::pread(holdings_file_.get(), holdings.data(), std::span(holdings).size_bytes(), 0),
+            "list the files that its processes share");
+  }
+  return holdings;
 }
 
 void Family::save_next() {
@@ -305,7 +340,7 @@ void Family::save_next() {
     return answer(*std::exchange(process.caller, {}), {.kind = Kind::save, .briefing = briefing});
   }
   try {
-    add_holdings(manifest, briefing);
+    add_holdings(manifest, read_holdings());
     briefing.end = manifest.write(shard.get(), briefing.end);
   } catch (const Error& error) {
     return end_saving(Hindrance{Kind::postponed, error.what()});
@@ -333,6 +368,7 @@ void Family::release() {
   rank_ = 0;
   has_checked_rank_ = false;
   hindrance_.reset();
+  holdings_file_.reset();
   saving_.reset();
   for (Process& process : processes_ | std::views::values) {
     process.was_busy = false;
@@ -354,7 +390,7 @@ Family::Hindrance Family::hindrance_in(pid_t process, Kind kind, std::string_vie
 }
 
 void Family::answer(Caller caller, const Exchange& exchange) {
-  write_remote(caller.thread, caller.address, &exchange, exchange.used_size());
+  write_remote(caller.thread, caller.address, &exchange, sizeof exchange);
   ::ptrace(PTRACE_CONT, caller.thread, nullptr, nullptr);
 }
 

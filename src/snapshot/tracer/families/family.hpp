@@ -7,10 +7,13 @@
 #include "base/descriptor.hpp"
 #include "base/time.hpp"
 #include "snapshot/family/exchange.hpp"
+#include "snapshot/family/holdings.hpp"
 #include "snapshot/family/manifest.hpp"
 #include "snapshot/image/socket_pairs.hpp"
 #include "snapshot/tracer/families/injection.hpp"
 #include "snapshot/tracer/families/known_ids.hpp"
+#include "snapshot/tracer/families/mapping_locks.hpp"
+#include "snapshot/tracer/families/unsaved_state.hpp"
 
 namespace tocsin::snapshot::family {
 
@@ -22,12 +25,10 @@ class Family {
   }
 
   void add(pid_t process, pid_t parent);
-  // It has confined itself, by a seccomp filter or by Landlock. Neither can be read back, so the
-  // process and its later children are never saved.
-  void on_sandboxed(pid_t process) { sandboxed_.insert(process); }
+  void on_unsaved_state(pid_t process, const UnsavedState& state);
   void on_executed(pid_t process);
   void on_stopped(pid_t process, bool stopped) { processes_.at(process).is_stopped = stopped; }
-  void on_ended(pid_t process, bool is_fault);
+  void on_ended(pid_t process, int wait_status, bool is_fault);
   // By a signal from outside the job. Nothing shows whether the process means to obey, so it is
   // never saved again. If it outlasts the grace, a checkpoint kills it, and the job goes back.
   void on_asked_to_end(pid_t process, int signal);
@@ -39,6 +40,7 @@ class Family {
   // Zero unless a checkpoint is under way.
   [[nodiscard]] pid_t rank() const { return rank_; }
   [[nodiscard]] image::SocketPairs& socket_pairs() { return socket_pairs_; }
+  [[nodiscard]] MappingLocks& mapping_locks() { return mapping_locks_; }
 
   // Empty unless the family has been restored.
   [[nodiscard]] std::optional<KnownIds>& known_ids() { return known_ids_; }
@@ -105,6 +107,9 @@ class Family {
   [[nodiscard]] std::optional<Hindrance> park();
   [[nodiscard]] std::optional<Hindrance> await_requested_ends() const;
   void begin_saving(Caller rank, int file);
+  void put_wait_statuses(Manifest& manifest);
+  void publish(std::span<const Holding> holdings);
+  [[nodiscard]] std::vector<Holding> read_holdings() const;
   void save_next();
   void on_report(pid_t pid, Caller caller, const Exchange& report);
   void end_saving(const std::optional<Hindrance>& hindrance);
@@ -126,11 +131,16 @@ class Family {
   std::optional<HostName> old_host_name_;  // Programs name files after it.
   std::optional<Endowment> endowment_;
   std::map<pid_t, Process> processes_;
-  std::set<pid_t> sandboxed_;
+  // Of those that have ended, and may yet be zombies. /proc hides the status of one that was not
+  // dumpable.
+  std::map<pid_t, int> wait_statuses_;
+  std::map<pid_t, UnsavedState> unsaved_states_;
   image::SocketPairs socket_pairs_;
+  MappingLocks mapping_locks_;
   std::optional<Hindrance> hindrance_;  // That a relative has met since then.
   std::optional<Saving> saving_;
-  bool is_doomed_ = false;  // A fault has taken one of it, and the agent will kill the rest.
+  Descriptor holdings_file_;  // The rank reads it after the saving.
+  bool is_doomed_ = false;    // A fault has taken one of it, and the agent will kill the rest.
 };
 
 }  // namespace tocsin::snapshot::family

@@ -169,7 +169,9 @@ pid_t Families::known_pid(pid_t real) const {
     const std::optional<pid_t> known = family->known_ids()->known_pid(real);
     if (known && (has_exited(real) || find(process_of(real)) == family.get())) return *known;
   }
-  return real;
+  // A stranger, such as the rank's new agent, must not pass for the process that had its pid.
+  const bool is_namesake = is_taken(real) && !has_exited(real) && find(process_of(real)) == nullptr;
+  return is_namesake ? real + image::id_limit : real;
 }
 
 void Families::answer_id_query(pid_t thread, std::uint64_t address) const {

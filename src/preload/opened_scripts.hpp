@@ -1,0 +1,12 @@
+#pragma once
+
+#pragma GCC visibility push(hidden)
+namespace tocsin::preload {
+
+// The process starts a command, so a file that it has just opened is that command's input.
+void on_command_start();
+// A read of that descriptor has given `size`.
+void on_read(int file, long asked_size, long size);
+
+}  // namespace tocsin::preload
+#pragma GCC visibility pop

@@ -1,0 +1,118 @@
+#include "snapshot/tracer/answered_lookups.hpp"
+
+#include <dirent.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <chrono>
+
+#include "snapshot/family/remote.hpp"
+#include "snapshot/files/recording/staged_view.hpp"
+#include "snapshot/files/tracee.hpp"
+#include "snapshot/tracer/ordered_listings.hpp"
+#include "snapshot/tracer/stops.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr int block_size = 4096;
+
+statx_timestamp time_from(std::int64_t time_ns) {
+  const std::chrono::nanoseconds time(time_ns);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {seconds.count(), static_cast<std::uint32_t>((time - seconds).count())};
+}
+
+struct statx extended_from(const Status& status) {
+  struct statx out {};
+  out.stx_mask = STATX_BASIC_STATS;
+  out.stx_blksize = block_size;
+  out.stx_nlink = status.links;
+  out.stx_uid = status.attributes.owner;
+  out.stx_gid = status.attributes.group;
+  out.stx_mode = static_cast<std::uint16_t>(status.attributes.mode);
+  out.stx_ino = status.id.inode;
+  out.stx_size = status.stamp.size;
+  out.stx_blocks = (status.stamp.size + block_size - 1) / block_size * (block_size / S_BLKSIZE);
+  out.stx_atime = out.stx_mtime = time_from(status.stamp.modified_ns);
+  out.stx_ctime = time_from(status.changed_ns);
+  out.stx_dev_major = major(status.id.device);
+  out.stx_dev_minor = minor(status.id.device);
+  return out;
+}
+
+struct stat plain_from(const struct statx& status) {
+  struct stat out {};
+  out.st_dev = makedev(status.stx_dev_major, status.stx_dev_minor);
+  out.st_ino = status.stx_ino;
+  out.st_nlink = status.stx_nlink;
+  out.st_mode = status.stx_mode;
+  out.st_uid = status.stx_uid;
+  out.st_gid = status.stx_gid;
+  out.st_size = static_cast<off_t>(status.stx_size);
+  out.st_blksize = status.stx_blksize;
+  out.st_blocks = static_cast<blkcnt_t>(status.stx_blocks);
+  out.st_atim = out.st_mtim = {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec};
+  out.st_ctim = {status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec};
+  return out;
+}
+
+// Only files that the user could read were surveyed.
+bool allows(const Attributes& file, std::uint64_t wanted) {
+  const int shift = file.owner == ::geteuid() || ::geteuid() == 0 ? 6
+                    : ::group_member(file.group) != 0             ? 3
+                                                                  : 0;
+  return (wanted & (W_OK | X_OK) & ~(file.mode >> shift)) == 0;
+}
+
+}  // namespace
+
+long answer_with_status(pid_t thread, const user_regs_struct& call, const Status& status) {
+  const auto put = [&](std::uint64_t address, const auto& value) {
+    return family::write_remote(thread, address, &value, sizeof value) ? 0 : -EFAULT;
+  };
+  switch (call.orig_rax) {
+    case SYS_statx:
+      return put(call.r8, extended_from(status));
+    case SYS_newfstatat:
+      return put(call.rdx, plain_from(extended_from(status)));
+    case SYS_stat:
+    case SYS_lstat:
+      return put(call.rsi, plain_from(extended_from(status)));
+    default:
+      return allows(status.attributes, call.orig_rax == SYS_access ? call.rsi : call.rdx) ? 0
+                                                                                          : -EACCES;
+  }
+}
+
+void ListingAdditions::begin(pid_t thread, const std::string& folder,
+                             std::vector<std::string> files) {
+  if (files.empty() && files_.empty()) return;
+  const std::pair key(process_of(thread), folder);
+  files_.erase(key);
+  if (!files.empty()) files_[key] = std::move(files);
+}
+
+void ListingAdditions::on_returned(pid_t thread) {
+  std::optional<user_regs_struct> call = files_.empty() ? std::nullopt : registers_of(thread);
+  if (!call || call->rax != 0) return;
+  const std::string descriptor = Tracee(thread, {}).descriptor(static_cast<int>(call->rdi));
+  const auto found = files_.find({process_of(thread), read_link(descriptor).value_or("")});
+  if (found == files_.end()) return;
+  std::string entries;
+  for (std::vector<std::string>& files = found->second; !files.empty(); files.pop_back()) {
+    const std::string& path = files.back();
+    const std::string next =
+        encode_entry({path.substr(path.rfind('/') + 1), inode_of_missing(path), DT_REG}, INT64_MAX);
+    if (entries.size() + next.size() > static_cast<unsigned>(call->rdx)) break;
+    entries += next;
+  }
+  if (found->second.empty()) files_.erase(found);
+  if (!family::write_remote(thread, call->rsi, entries.data(), entries.size())) return;
+  call->rax = entries.size();
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &*call);
+}
+
+}  // namespace tocsin::snapshot::files

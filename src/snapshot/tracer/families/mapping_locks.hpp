@@ -1,0 +1,40 @@
+// A lock of flock(2) or F_OFD_SETLK belongs to an open file, which a mapping keeps alive after its
+// last descriptor is closed. Then only /proc/locks shows the lock, and not whose it is. Nor does
+// the kernel ever say through which open file a mapping was made. So the tracer takes notes.
+#pragma once
+
+#include <sys/user.h>
+
+#include <bitset>
+#include <map>
+
+#include "snapshot/family/exchange.hpp"
+#include "snapshot/family/manifest.hpp"
+#include "snapshot/image/lock_lines.hpp"
+
+namespace tocsin::snapshot::family {
+
+// For one family.
+class MappingLocks {
+ public:
+  [[nodiscard]] static bool concerns(const user_regs_struct& call);
+  // For a thread of `process` that is stopped at the start of such a call.
+  void on_call(pid_t process, pid_t thread, const user_regs_struct& call);
+  // Call it while the members are parked.
+  [[nodiscard]] std::vector<LockedMapping> survey(const std::vector<Member>& members,
+                                                  const Endowment& endowment);
+
+ private:
+  // Of a shared mapping that was made through a descriptor with locks.
+  struct Note {
+    std::vector<image::LockLine> locks;
+    // The process has mapped the file in no other way, and nobody has changed those locks since.
+    bool is_sure = false;
+  };
+
+  // By inode number, modulo the size. It spares other jobs from reading /proc/locks, which is slow.
+  std::bitset<1 << 14> may_be_locked_;
+  std::map<std::uint64_t, std::map<pid_t, Note>> notes_;  // By inode number.
+};
+
+}  // namespace tocsin::snapshot::family

@@ -1,0 +1,65 @@
+"""An edited input is noticed even where the usual evidence is lacking: a checksum, or the lost host's notes."""
+
+import contextlib
+
+import pytest
+from harness.shared_folder import Mount
+from protecting import needs_images
+from test_protect_refusals import shell
+from test_protect_resuming import ON_DEMAND, STEPS, go_on, save_at
+
+pytestmark = needs_images
+
+EDIT = "sleep 0.05; echo 2 | dd of=server/$(ls server) conv=notrunc; touch -d 2020-01-01 server/*"
+
+
+@pytest.mark.parametrize("call", ["chmod 600 served/input", "mv served/input served/done"], ids=["mode", "name"])
+@pytest.mark.parametrize("edit, status", [(EDIT, 1), ("true", 0)], ids=["edited", "unchanged"])
+def test_a_large_input_on_a_server_that_the_job_has_touched(job, call, edit, status):
+    shell(job, "mkdir server served; truncate -s 65M server/input; touch -d 2020-01-01 server/input")
+    with Mount(job.folder / "server", job.folder / "served", by_paths=True) as mount:
+        job.start("sh", "-c", 'exec "$@" 5<served/input', "sh", STEPS, "@a", f"0:{call}", "@b", flags=ON_DEMAND, under=mount.enter(job.folder))
+        save_at(job, "a")
+        go_on(job, "a", "b")
+        shell(job, edit)
+        job.kill_rank(0)
+        (job.folder / "b").touch()
+        assert job.wait() == status and ("no checksum to tell by" in job.stderr) == bool(status)
+
+
+@pytest.mark.parametrize("earlier", ["true", "chmod 640 served/input"], ids=["first call", "second call"])
+@pytest.mark.parametrize("call", ["chmod 600 served/input", "mv served/input served/done"], ids=["mode", "name"])
+@pytest.mark.parametrize("edit, status", [(EDIT, 1), ("true", 0)], ids=["edited", "unchanged"])
+def test_a_large_input_on_a_server_that_the_job_touches_after_the_edit(job, earlier, call, edit, status):
+    shell(job, "mkdir server served; truncate -s 65M server/input; touch -d 2020-01-01 server/input")
+    with Mount(job.folder / "server", job.folder / "served", by_paths=True) as mount:
+        job.start("sh", "-c", 'exec "$@" 5<served/input', "sh", STEPS, "@a", f"0:{earlier}", "@b", f"0:{call}", "@c", flags=ON_DEMAND,
+                  under=mount.enter(job.folder))
+        save_at(job, "a")
+        go_on(job, "a", "b")
+        shell(job, edit)
+        go_on(job, "b", "c")
+        job.kill_rank(0)
+        if status == 0:  # The second rollback finds the ctime that the first has left.
+            job.wait_for_output("^at c", count=2)
+            job.kill_rank(0)
+        (job.folder / "c").touch()
+        assert job.wait() == status and ("no checksum to tell by" in job.stderr) == bool(status)
+
+
+@pytest.mark.parametrize("edit, status", [("echo new >input", 1), ("touch input", 0)], ids=["edited", "touched"])
+def test_an_input_that_a_lost_host_with_its_own_working_folder_had_read_again(job, edit, status):
+    shell(job, "mkdir work disk0 disk1 disk2; echo old >input")
+    reads = "2:cat ../input"
+    job.plan(STEPS, reads, "@../a", reads, "@../b", ranks=3, nodes=3, flags=[*ON_DEMAND, "--wdir", "work"])
+    with contextlib.ExitStack() as mounts:
+        for node in range(3):
+            mount = mounts.enter_context(Mount(job.folder / f"disk{node}", job.folder / "work", by_paths=True))
+            job.start_node(node, prefix=mount.enter(job.folder))
+        save_at(job, "../a")
+        (job.folder / "a").touch()
+        job.wait_for_output("^at ../b")
+        shell(job, edit)
+        job.kill_nodes(2)
+        (job.folder / "b").touch()
+        assert job.wait() == status and ("since the job read it" in job.stderr) == bool(status)

@@ -1,0 +1,1 @@
+../../support/shell_steps.c

@@ -1,0 +1,1 @@
+../../support/gated_steps.c

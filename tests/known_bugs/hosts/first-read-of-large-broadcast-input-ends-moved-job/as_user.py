@@ -1,0 +1,1 @@
+../../support/as_user.py

@@ -1,1 +1,0 @@
-../../support/constant_table.c

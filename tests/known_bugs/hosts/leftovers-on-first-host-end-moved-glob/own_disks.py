@@ -1,0 +1,1 @@
+../../support/own_disks.py

@@ -1,1 +1,0 @@
-../../support/commands_of_ranks.c

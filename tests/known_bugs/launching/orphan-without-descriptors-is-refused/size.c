@@ -1,1 +1,0 @@
-../../support/world_size.c

@@ -1,1 +1,0 @@
-../../support/printed_steps.c

@@ -1,1 +1,0 @@
-../../support/clean_environment.c

@@ -1,1 +1,0 @@
-../../support/other_build.sh

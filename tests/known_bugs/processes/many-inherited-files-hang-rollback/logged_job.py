@@ -1,1 +1,0 @@
-../../support/logged_job.py

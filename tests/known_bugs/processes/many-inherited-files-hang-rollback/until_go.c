@@ -1,1 +1,0 @@
-../../support/until_go.c

@@ -1,0 +1,1 @@
+../../support/separate_hosts.py

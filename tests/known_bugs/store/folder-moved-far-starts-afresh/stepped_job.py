@@ -1,0 +1,1 @@
+../../support/stepped_job.py
