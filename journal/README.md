@@ -27,6 +27,8 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [full-ports](full-ports.md) | Telling a port that the job keeps full from a bad one, by holding traffic back |
 | [last-resort](last-resort.md) | Leaving out a few nodes for several bad paths, and timing waits by the blocked call |
 | [majority](majority.md) | Eviction by Paxos, and which nodes count towards the quorum |
+| [moving-ranks](moving-ranks.md) | One check before a drain, a hand-over or an exclusion, which passes over the hosts that fail it |
+| [own-views](own-views.md) | Hiding other nodes' entries on a host's own disk, and knowing what was staged on a host that has gone |
 | [joining](joining.md) | Letting a machine into a running job as a new node: the design, what its models rule out, and what building it decided |
 | [saved-acceptor-state](saved-acceptor-state.md) | A leave notice on behalf of a killed agent, so that a job of two nodes survives it |
 | [leases](leases.md) | Stopping a node's processes while it cannot know that it is still in the job |
@@ -87,6 +89,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [fallback-checkpoints](fallback-checkpoints.md) | Keeping a checkpoint from before a hang |
 | [disk-majorities](disk-majorities.md) | Keeping a disk that was left behind from passing its version off as the newest |
 | [salvage](salvage.md) | What nodes without a majority may write before they exit, and why a job without a folder writes nothing |
+| [generated-store](generated-store.md) | Generated histories of the store |
 | [folder-tier](folder-tier.md) | Protecting a job that fills its nodes, by images that go straight to the checkpoint folder |
 | [delta-flushes](delta-flushes.md) | Why every flush is written whole, after 0.3.0 wrote only what had changed |
 | [memory-limits](memory-limits.md) | Leaving the ranks room to grow, and to come back in a rollback |
@@ -151,6 +154,9 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [scale](scale.md) | Where a crash's latency goes on up to 128 machines |
 | [baseline](baseline.md) | The commit that later performance is measured against |
 | [fault-free](fault-free.md) | Performance while nothing fails, against MPICH and Open MPI |
+| [generated-file-jobs](generated-file-jobs.md) | The same random calls on files, unprotected, protected and under faults |
+| [generated-processes](generated-processes.md) | The same random family of processes, unprotected, saved and restored |
+| [closed-list](closed-list.md) | What of a process is saved, and how the rest is noticed |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes in `bugs/` cost together, on the hot paths |
 
 ## Records

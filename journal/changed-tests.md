@@ -771,3 +771,79 @@ A new reader, who had written none of them, compared every test that differs fro
 | d3a084e0 | `open-mpi-cxx-bound-at-once-fails` is gone | Yes. Its two scenarios must now pass |
 | 1af25dab | An inode is reused on a disk of the test's own | Stricter: it no longer skips when the number is taken |
 | 5410e15e | `test_a_node_is_lost_in_its_share` holds the restored ranks until the fault has struck. A test on NFS kills a rank by its pid | Yes. The faults and assertions stay |
+
+## After e21f217d
+
+Five readers, who had made none of the changes, compared each test that lost a line up to deca6963. The verdicts are model-labelled.
+
+| Test | Change | As strict? |
+|---|---|---|
+| Those that c74ed034, a3597044 and 26a9e202 had loosened | Put back | Stricter |
+| `test_a_node_is_lost_in_its_share`, `test_an_evicted_node_keeps_no_later_job_out`, `test_a_node_that_freezes_among_calls_by_path…`, and both history checkers | They no longer avoid or excuse a node that falls silent in a call by path | Stricter. One test in `test_protect_nfs_faults.py` still avoids it, since it makes folders |
+| All in `tests/jobs` | Jobs run as an ordinary user | Yes. They stay root's, with a warning, if no other user can reach the build |
+| `test_control_traffic_and_system_calls_do_not_grow…` | The division by time of 670ec984 is gone. Calls that go by the clock are left out | Stricter in bytes. `ioctl` and `setsockopt` no longer count |
+| `test_a_key_that_is_used_again…` | Sends share no region, so no read is refused | **No.** It no longer takes up a withdrawn offer. That now needs a receiver that has not heard of a revoke, which we could not force |
+| Three others on RDMA | Only receive buffers stay registered | Yes |
+| `test_a_temporary_file_leaves_the_server…` | It was an expected failure | Nearly: it waits up to 20 s |
+| Three on drains and spares | A host that does not fit is passed over | Yes |
+| `test_a_guest_lists_nothing_that_was_staged_only_on_its_new_host` | Replaced, when its fix was undone | **No.** The new one expects the new host's file in a listing. That bug is a known issue |
+| `test_signals_programs_caches_and_outputs_may_appear` | It has the case of 0.3.0 again, beside the polled one | Stricter, once the reader had asked for both |
+| `Slurm.FlagsPrevailOverTheAllocation` | It had asserted the bug | Yes |
+| `test_protect_generated_store.py` | Rewritten, with more faults | Wider. Its exact check of versions was dropped, and put back. **Seeds with mixed memory save before each fault** |
+| Five that need old undo records to be gone | They first make the job drop its older checkpoints | The assertions stay. **None has a stale disk while those are kept** |
+| `test_constants_and_layouts_are_mpichs` | Eight names of MPICH 5 are not compared with MPICH 4 | Yes, but for `MPI_INTEGER16`, whose value changed on purpose |
+
+These came later:
+
+- `test_a_refusal_between_a_departure_and_its_rollback…` lets the stopped tracer answer the check before the drain. It reached the state that it is about in 24 runs of 24.
+- `generated_family.py` opens a file anew to map it, which avoids the open bug `close-after-rollback-unlocks-mapped-file`. Beside each mapping it now makes one that holds a lock alone. The other steps of each seed are as they were.
+- The tests' own disks belong to the ordinary user.
+- `test_full_nodes_need_no_flag…` expects the new wording of a refused drain, and `test_log_size.py` does not follow the journal's links.
+- `test_a_pointer_that_cannot_be_found_does_not_begin_anew[plain]` expected the write to be refused. It now expects both records, in order.
+
+## After a61e0e5b
+
+| Test | Change | As strict? |
+|---|---|---|
+| All that call `freeze_nodes` | Each thread of an agent gets its own SIGSTOP. The others used to run on until one thread got a core. In CI, a "frozen" agent made its folder again in `test_a_node_whose_lock_was_taken…`. A loop of that step showed it in 4 of 8 jobs before, and in none of 8 after | Yes. No assertion changes |
+| `test_stalled_files.py` | The stall begins only once every agent has opened the library. The ranks do not wait for that, so CI once counted two stalled opens. That an agent was the second is inferred | Yes. No assertion changes |
+
+- `test_nothing_is_moved_into_a_folder_that_only_another_node_has` expected a refusal. It now expects the listings of a run without faults.
+- `test_leases.py` no longer expects the paused case to fail, and has `dprintf` among its ways to write. `test_the_monitor_of_a_script_that_was_killed…` has two more cases.
+
+A reader who had made none of them compared the changes from deca6963 up to the fix of `ended-worker-blocks-all-checkpoints`. The verdicts are model-labelled. All were as strict, or went with a removed feature, but for these:
+
+- `test_rare_calls_and_links_of_proc_know_the_old_pid` had lost `sched_getattr`, and `test_protect_whose_inputs.py` two cases. All three are back.
+- `test_a_refusal_between_a_departure_and_its_rollback…` skips its main assertion if it misses its moment.
+
+These came after that reader:
+
+- `test_a_spare_keeps_a_new_file_under_a_name_that_the_job_had_there` removes the old file by `rm -f`, since a spare now drops that file when it joins. Its assertion stays.
+- The tests of a moved rank's listings lost two expectations when a part of their fix was undone. `guest-lists-its-new-hosts-leftovers` is the known issue.
+- `test_protect_replaced_links.py` first passed without its fix, and was corrected.
+
+## After bc7f3ddb
+
+| Test | Change | As strict? |
+|---|---|---|
+| The twelve that limit descriptors, and use `as_lone_user` | Each runs as a user that no other test has. The kernel counts descriptors in flight by user, and compares them with the sender's limit. So another test's job kept the restorers of `test_a_node_leaves_only_if_its_heir_has_the_descriptors` from sending theirs for a minute. Holding 205 in flight gave the same messages, line for line | Yes. No limit or assertion changes |
+| `test_nobody_writes_to_the_spill_disk_through_a_mapping` | It looks during ten checkpoints from when it begins, and not up to the tenth. On an overloaded machine it once began after that, and saw no mapping | Stricter. The assertion stays |
+| `test_a_frozen_writer_that_wakes_changes_nothing` | It compares the device and the inode of the kept file, and not two whole statuses of that one file. Its time of access once moved between the two | Yes. The rest compared a file with itself |
+| `test_files_are_right_through_a_kill_a_full_server…` | It frees the server once the rank is at its next gate, or the job says that it waits for room. On an overloaded machine the job once did that first, as it may, and the test waited for the gate in vain | Yes. A rank that was at the gate must still come again, and the files are compared as before. No second reader has checked it |
+| `test_a_long_command_that_cannot_be_saved…` | The command blocks in a read, and does so before `MPI_Init`. It used to start later and poll, and under load the first try once found it computing. The job names only the first obstacle | The assertions stay. **The command now starts before `MPI_Init`.** No second reader has checked it |
+| `test_a_stop_is_not_seen_though…[ranks paused…]` | The debugger lets all ranks go at once. It failed once in CI, where a wrapper saw its rank stopped. By reading, the first rank to go woke `mpiexec`, which could only send SIGSTOP to one that the debugger still had. A delay of 0.1 s between the ranks did not force that, so a stall of `mpiexec` is not ruled out | Yes. The pause and the assertions stay. No second reader has checked it |
+
+- `harness/leaks.py` also allows [a request that libfabric had yet to read](bugs/queued-request-fails-sanitized-job.md), and a connection whose handle is not reported. `test_leak_check.py` shows that each object of ours which it refused is still refused.
+- `test_a_refusal_between_a_departure_and_its_rollback…` skipped its main assertion if it missed its moment. It now runs the tracer one system call at a time, and holds it once the old rank has died, so it always makes that assertion.
+- `test_a_guest_appends_to_a_log_that_only_its_first_host_had` measures the log by its name again, as well as by a descriptor.
+- `test_a_spare_keeps_a_new_file_under_a_name_that_the_job_had_there` waits for the newcomer to drop the old file, in place of that `rm -f`.
+- `test_own_names.py` tries a library's own `read`, `close` and `dup2` with two arguments and not seven, and no longer `linkat` or `symlinkat`, since [those are ordinary stand-ins again](bugs/tool-hides-sourced-file-from-restart.md). That is laxer than a test of the same day. A second reader (a model) has seen it.
+- The case `silent-node-needs-room-for-whole-file` runs on a file server, since its local disk is cured. `rollback-misses-sendfile-into-large-file` has a file of 257 MiB for the same reason. It is listed as a race: it held in one run of four under heavy load.
+- `test_protect_shared_descriptors.py` also asserts that a byte was written, so its writer goes on until one has been.
+- `test_protect_own_views.py` has one more case of a crowded first host.
+
+A reader who had made none of them compared every changed line from 3a0a3abc to 23b4a618, those of the last section too. The verdicts are model-labelled.
+The size by name, the `rm -f`, the case `dprintf` and the result of `sendfile` were found laxer, and have been mended. These stay laxer: `test_own_names.py`, the two expectations on listings, which are known issues, and `leaks.py`.
+Of 24,960 made-up mixes of leaks, that lets 248 pass, the smallest with four of our objects. Nobody has checked the changes after 23b4a618.
+
+The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths…` could not be put back. On a loaded machine the job did not start within 180 s, twice in one guest, and once in twenty.

@@ -108,3 +108,54 @@ b32fbab against 5f2b0037, in the same way. Latency and the allreduce were not me
 | … creating and renaming | 2,109 (1,039 to 2,178) | 1,073 (1,053 to 2,365) |
 
 The last row has two modes in both builds, so it shows nothing. Flushes, which are whole again, were not timed.
+
+With the later fixes, at 71471e60. Here four ranks make the calls on files at once, 2,000 times each.
+
+| µs | 3982b716 | 71471e60 |
+|---|--:|--:|
+| Latency of 8 B within a node | 0.38 (0.16 to 0.45) | 0.43 (0.33 to 0.43) |
+| Allreduce of 8 B, 16 ranks on 4 nodes | 22 (15 to 24) | 23 (22 to 25) |
+| Under `--protect`: a write that is not to a file | 226 (170 to 231) | 243 (219 to 310) |
+| … appending a line | 20 (17 to 20) | 18 (15 to 18) |
+| … reopening and appending | 295 (210 to 296) | **1,040** (894 to 1,051) |
+| … creating and renaming | 2,805 (2,031 to 2,876) | 3,043 (2,631 to 3,136) |
+| … a write of 100 B into an older file, by one `dd` | 307 (260 to 324) | **495** (473 to 534) |
+| Without it: creating and renaming | 376 (358 to 432) | **465** (432 to 558) |
+
+The write into an older file is guarded against another thread's seek, and an unprotected process reports each name that it writes. Reopening costs more because an `open` now ends the grant of a closed descriptor, whose number it may get while another thread is about to write through it. So each round stops three times, where it stopped once.
+With that taken out in a trial, one rank took 197 µs, against 433 with it and 182 on 0.3.0: one run each, on a loaded machine. With four ranks, five runs each showed nothing: 641 to 983 against 823 to 914. It stays, since it [keeps a write from missing its record](bugs/rollback-misses-write-after-other-threads-seek.md). A program with one thread could do without it.
+Checkpoints and rollbacks were not timed again.
+
+The fixes after a61e0e5b have not been timed in this way. In one run on a loaded machine, 30,000 appends to a file that is mapped for writing took 2.75 s, against 0.19 s before, since each now stops for the tracer.
+
+At 3c66ce13, with nearly all of them, and now also by `bench/checkpoints.py`. The large jobs have 32 ranks of 64 MiB on 8 nodes.
+
+| | 3982b716 | 3c66ce13 |
+|---|--:|--:|
+| Latency of 8 B within a node, µs | 0.15 (0.15 to 0.37) | 0.37 (0.16 to 0.37) |
+| Allreduce of 8 B, 16 ranks on 4 nodes, µs | 19 (18 to 20) | 17 (15 to 22) |
+| A checkpoint's pause, 8 ranks of 16 MiB on 4 nodes, ms | 15 (13 to 15) | **17** (16 to 17) |
+| A rollback of that job, ms | 38 (36 to 38) | 38 (37 to 38) |
+| The pause of a large job, ms | 56 (56 to 58) | 58 (57 to 59) |
+| Its rollback, ms | 123 (119 to 124) | 121 (114 to 122) |
+| With `recovery.h`: the pause, in copies | 1.05 (1.02 to 1.05) | 0.96 (0.94 to 0.96) |
+| … until confirmed, in sends | 2.6 (2.5 to 2.7) | 2.5 (2.4 to 2.5) |
+| `tocsin checkpoint --stop` of a large job, after three others in 6 s, s | 1.3 (1.3 to 1.4) | **3.0** (3.0 to 3.3) |
+| … and its folder then, GiB | 5.5 | **8.3** |
+| Under `--protect`: a write that is not to a file, µs | 169 (151 to 171) | **215** (211 to 215) |
+| … appending a line | 14 (13 to 15) | 14 (12 to 15) |
+| … reopening and appending | 218 (216 to 238) | **809** (808 to 814) |
+| … creating and renaming | 2,669 (2,088 to 2,730) | 2,870 (2,814 to 2,978) |
+| Without it: creating and renaming | 166 (157 to 169) | **197** (188 to 237) |
+
+Latency has its two modes in both builds. The folder is larger by one older checkpoint. Why the stop takes longer was not measured.
+
+Goodput at 32ee6487, by `bench/goodput.py quiet --seconds 20` and `kills --seconds 50`. Each of the latter had two faults, and all files were right.
+
+| Percent, for each run | 3982b716 | 32ee6487 |
+|---|--:|--:|
+| No faults | 88.3, 97.2, 97.6 | 113.3, 92.3, 96.4 |
+| A kill every 30 s | 68.4, 71.3, 71.8 | 73.0, 71.8, 72.0 |
+
+In the first pair the hypervisor held processors back. Runs this short are noisy, and show no change. Without faults, a checkpoint of 32 ranks of 128 MiB paused the job for 0.10 s in both builds.
+Not timed: the larger survey of staged files, and the added calls to an NFS server for each burst of writes.

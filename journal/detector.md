@@ -190,5 +190,5 @@ evidence in itself: `bench/node_loss.py --faults killed` gave 0.05 s (worst 0.20
 - With 200 ms of delay [the 1 s cannot hold](bugs/delay-slows-eviction.md), and the 5 s holds only for one node at a time.
 - A node that dies before its sentinel connections are up, or whose close is lost for good, is evicted as a silent one.
 - Successors are watched two positions deep. A node whose whole surroundings go with it can still take 8 s.
-  When 16 nodes of 32 fall silent, 3 simulated runs of 3,000 take 7 s ([test](../tests/known_bugs/fencing/silent-half-is-evicted-late)).
+- When 16 nodes of 32 fall silent, 3 simulated runs of 3,000 take 7 s, [for another reason](bugs/silent-half-is-evicted-late.md).
 - The proposer's load grows with the job: see [majority.md](majority.md).

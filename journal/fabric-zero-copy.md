@@ -88,4 +88,4 @@ It is the same without checksums. We think that the others write to the socket w
 
 - **The checkpoints' parity still goes by TCP.** The store runs in the agent, where a provider's crash would cost the node and not one rank. It needs a process of its own, or the ranks' endpoints.
 - **With checksums, the target of a put or a get still copies once**, for the reasons in [one-sided](one-sided.md).
-- With `--checksums off`, a stale read could still succeed if verbs gave both the withdrawn key and the freed buffer's address to a new pool of send buffers.
+- With `--checksums off`, a stale read could still succeed if verbs gave both the withdrawn key and the freed buffer's address to a new pool of send buffers ([since fixed](bugs/late-read-gets-other-data.md)).

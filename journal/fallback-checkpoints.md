@@ -21,11 +21,22 @@ Its peak is still two, since the older fallback goes before the next flush is wr
 Once a flush has found no room, such a job keeps only the third fallback: new checkpoints of a job that advances are worth more than the way back from a partial deadlock.
 The undo records reach back to the oldest fallback, so such a job keeps every byte that it overwrites until those ranks call MPI again.
 
-**Not covered.** A loop in which every rank keeps exchanging messages, such as a solver that never converges, is progress as far as any runtime can tell.
-Memory holds one version, so a job without `--checkpoint-dir` has no fallback.
+## Versions that are kept for their age
 
-| Considered for those, and not built | Why |
+**Problem.** Three kinds of doom pass those rules: a loop in which the ranks keep exchanging messages, a rank that has noted a signal and will die of it, and any hang of a job without a folder.
+Nothing at the checkpoint tells them from work. So two more versions stay in the folder, chosen by age alone (`protocol/checkpoints/aged_versions.hpp`).
+
+| Option | Outcome |
 |---|---|
-| Keep one more version by its age, such as an hour | The undo records must reach back as far. A job that rewrites a file of 1 GiB between checkpoints 10 s apart would need 360 GiB for them, where it needs 3. And a longer hang would still pass |
+| Keep one version of a fixed age, whatever it costs | The undo records must reach back as far. A job that rewrites 1 GiB between checkpoints 10 s apart would need 360 GiB for an hour, where it needs 3 |
 | Have a crash loop go back to the start of the run | The same, for the whole run |
-| Keep the version before in memory | Its buffers are those that the next checkpoint fills, so every job would need room for three versions in place of two |
+| Keep the version before in the store's buffers | Every job would need room for three versions in place of two, and two checkpoints of the doom would defeat it |
+| Give a job without a folder a private one on the spill disk | It would reuse the flushes, but a killed node would leave its files behind, which promise 14 forbids |
+| **Keep two by age, and give them up whenever they are not cheap** | Chosen. Cheap means 16 times their size free, and 16 MiB of undo records at most. Any lack of room drops them for good, since a quota may be hidden |
+
+The age doubles from ten minutes, since a hang is often noticed only the next morning.
+
+**Built, and taken out again.** In b1132692 a job without a folder kept them too, as nameless files on the spill disk. A crash loop or a repeated hang went back to one, and so did a command.
+That cured the reproducers, but a rewind within a running job [proved unsafe](bugs/crash-loop-removes-all-results.md).
+
+**Not covered.** A job without a folder has no older version. Nor has one that overwrites or removes more than 16 MiB between checkpoints, or has no room. A hang can outlast any age.

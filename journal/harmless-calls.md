@@ -20,9 +20,36 @@ Most were a model reopening its log, or the undo's own calls.
 
 **Cost.** A step that cannot go through the bin now syncs the undo's progress twice on a file server, where it did once. Rollbacks were not timed.
 
+## The program's calls
+
+A model that replaces a file in every step is in such a call much of the time: with no aim, the fifth pause of a host ended its job.
+
+| Where | Option | Verdict |
+|---|---|---|
+| A local disk | **The undo kills the silent node's tracer, and waits until its processes have gone** | Built. Nodes that share a local disk share a kernel. It costs nothing until then, and covers every call. A lock in the journal shows a tracer that is dead already |
+| A file server | Give the call a path through a link that the fence removes | No help once the request is on its way, which is where a cut cable holds it |
+| | Replace the folder, so that the request's handle is stale | Strands whoever works in it, and that is usually the user's shell |
+| | Rename by a link and then a removal | An open descriptor ends on a hidden name, and a checkpoint would take its file for removed |
+| | A hidden folder beside the name, for each call | Three more calls each, and `rsync` and `find` trip over folders that vanish |
+| | **The tracer makes the call, through one folder in the journal or a draft beside the name** | Built: `tracer/fenced_calls.hpp`. A new file is drafted beside its name, to inherit that folder's group, access list and layout |
+| | The same for the rename of any file | If the whole job is killed between the two renames, the file is left in the journal. That is no loss only for one that is newer than the checkpoint |
+| | The same for `mkdir` | NFS has no rename that refuses to replace an empty folder, and scripts use `mkdir` as a lock |
+| A write to a file with hard links | **The copy takes each of its names** | Built |
+
 ## What is left
 
-The program's `open` that creates or truncates, its `rename` and its `unlink` can do harm, and still end the job. So do these calls of an undo:
+The rename of any file was sent through the passage in a trial. A silent node then ended no job at any step of it. But a node that was killed between the two renames left the file's only copy in the journal, under a number, so that was dropped.
+`test_nor_should_the_rarer_calls` in `test_silent_callers.py` shows three of the calls that are left, and is expected to fail.
+
+Only a file server has these, or a local disk whose nodes are in different pid namespaces. These calls of the program still end the job:
+
+- Any call on a folder, a call that makes a link or a special file, and one that sets a mode, a time or an attribute.
+- The rename of a file that this node has not made since the checkpoint, and `renameat2` with a flag.
+- The removal or replacement of a file that is open on that host, since the client first renames it to a hidden name.
+- `openat2`, and the creation of a file that its owner may not read and write.
+- A write to a file that has a hard link which cannot be found or replaced.
+
+So do these calls of an undo:
 
 - Setting the flags of `chattr`, or the attributes of a file with hard links, a symbolic link or a pipe, which no copy can stand for.
 - Setting the attributes of a folder in which a process works, or that is read-only or holds a read-only folder. Making or renaming a read-only folder: Linux moves a folder to another parent only if it can be written.

@@ -45,7 +45,7 @@ The models check safety alone, and have no sizes. These choices came later.
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| How many seats? | Twice the hosts, with rings and context ids sized by seats. Eight nodes with a return each minute would use them up in eight minutes, and rings over 4,096 seats with 8 members need 500 steps to find a neighbour | Seats are numbered on, up to 4,096 beyond the founders. A newcomer takes a lost node's *place* on the rings, so the graph is the old one again. Its 2,048 context ids lie above the founders', in 32 MiB of the board that stay unallocated |
+| How many seats? | Twice the hosts, with rings and context ids sized by seats. Eight nodes with a return each minute would use them up in eight minutes, and rings over 4,096 seats with 8 members need 500 steps to find a neighbour | Seats are numbered on, up to 4,096 beyond the founders. A newcomer takes a lost node's *place* on the rings, so the graph is the old one again. Its [context ids](bugs/joined-host-runs-out-of-communicators.md) lie above the founders', in 46 MiB of the board that stay unallocated |
 | When may a ballot admit? | Whenever it has a majority. Machines that die while joining could then outnumber the living | Only if every member has promised, and at most half as many as there are members, or four |
 | How does the newcomer get the log? | After its admission. It would be silent for as many round trips as the log has kilobytes, while its witnesses count | Before it claims a seat |
 | Who sends it the plan? | Every voter: 512 messages of several kilobytes to one socket | The first member, and the next if that is evicted |

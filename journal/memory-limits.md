@@ -21,3 +21,21 @@ A node without a disk puts off new parity that does not fit until the ranks are 
 **Cost.** A job whose checkpoints exceed the share writes the rest through the page cache into fresh files, which pauses it for longer than a reused buffer does, and depends on that disk. A size for `--checkpoint-memory` gives the old behaviour.
 
 **Open.** A node without a disk has nowhere to put a confirmed checkpoint, so ranks that outgrow the margin still get something killed.
+
+## What is left when a node has nowhere else to put a checkpoint
+
+**Ranks that outgrow a node with no disk and no shared folder.** The agent [is no longer what the kernel kills](bugs/oom-killer-takes-agents.md). Under real cgroups of 400 MiB, three ranks leapt from 30 MiB to 340.
+A rank was killed, no node was, and the job went back to its checkpoint and finished (`test_ranks_that_outgrow_a_node_without_a_disk_cost_it_no_checkpoint`). The same order of victims holds with a size for `--checkpoint-memory`.
+
+If the peak comes again after each rollback, the job ends as a crash loop. The ranks then need the very pages that hold the confirmed checkpoint, so promise 12 or 22 has to give.
+To drop the checkpoint would finish such a job, but would silently run the rest of it unprotected. That was not built.
+
+**One copy, and the OOM killer on three nodes.** Until the commit, the old version is whole, so no kill loses it. After it, each node overwrites its copy from its parked ranks, and the kernel kills a keeper together with its rank, since they share their memory.
+
+| Considered | Why it cannot work |
+|---|---|
+| Give the keeper memory of its own | That is a second copy, for which there is no room |
+| Have the kernel spare the parked ranks | It kills the agent instead, which loses that node's parity too |
+| Overwrite on two nodes at a time | Halfway, the old version is gone from half of the nodes, and the new one is only in the ranks of the rest. Three kills among those still lose both |
+
+With room for one version and the ranks, any order passes through such a state. The ranks are parked then, so the pressure has to come from another process.

@@ -12,6 +12,6 @@ That server grants one to any open that can read, so nearly all came from the tr
 | Grant no delegations: `fs.leases-enable=0` on the server | Tried once, in emulated machines on a busy host. The rollback took 27 s, against about 100 s for a like job with delegations |
 | Have the tracer keep outputs open only for writing | Not built. A client that has a writer [ignores other hosts' changes](bugs/reopened-file-is-stale-on-nfs4.md) |
 | **The tracer opens with `O_DIRECT`, and then clears the flag** | The client then asks for no delegation. With a program that appends to logs, the dead client held none on any output, and the ranks ran again within the 45 s that were allowed |
-| Make the client hand back what the program's own `O_RDWR` open got, by a passing `O_WRONLY` open | Not built. It would add two calls to each such open |
+| **Make the client hand back what the program's own `O_RDWR` open got, by a passing `O_WRONLY` open** | [Built](bugs/nfs4-rollback-waits-for-lease.md), for the start of each burst of writes |
 
-So the wait stays only for a file that the program itself has opened for reading on the lost host, as Fortran and HDF5 do their outputs. With one such table, the rollback still waited. The manual names the server's setting.
+So the wait stays only for a file that the program itself has opened for reading on the lost host, and has not written through that descriptor. The manual names the server's setting.

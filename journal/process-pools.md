@@ -33,4 +33,5 @@ A new child is still waited for at first, since most are commands that end in a 
 
 ## Not done
 A socket between two members is refused unless each has both ends of the pair, as after a fork. So Python's `forkserver`, the default from 3.14, leaves a job without checkpoints while its pool exists. The job says so after 10 s.
+([That has since been mended.](bugs/python-manager-prevents-checkpoints.md))
 So do the sockets and devices that a child has inherited from libfabric.

@@ -1,17 +1,15 @@
-# Three bad ports end a job whose checkpoint is on disk
+# Bad ports ended a job whose checkpoint was on a shared disk
 
-**Still open:** `tests/known_bugs/network/bad-ports-end-job-that-has-disk`.
+**Showed.** Three hosts with all copies of some shards got bad ports. They were kept until `--outage-timeout` ended the job.
 
-**Showed.** A protected job on nine hosts had its only checkpoint in a folder that all shared. TCP then failed at three hosts, which had all copies in memory of some shards.
-Two were evicted. The job waited for the third, and ended with 75 at `--outage-timeout`, against promise 20. With the same three killed, it went on from the disk.
+**Found by.** A check of promise 20 with network faults (model-run).
 
-**Found by** the check of the promises, at 5f2b0037. d034bf86 has it too.
+**Cause.** The guard that keeps the last holder of a checkpoint counted only copies in memory.
 
-**Cause,** by reading. `might_lose_checkpoint` knows only the copies and the parity in memory, since a node's health report says nothing of the disk.
+**Fix.** Each node reports whether that very version is on a disk where all nodes have seen all parts. If so, it protects nobody.
 
-**Not tried.** A fix has to know that the others can read the version without those hosts. With a disk in each host they cannot, and
-[a node does not know whether its folder is shared](../../docs/checkpoint-store.md#on-disk). A wrong guess would lose a confirmed checkpoint, where the wait loses none.
+**Test.** `test_the_hosts_with_all_copies_in_memory_go_if_the_shared_disk_has_the_checkpoint`, in `tests/jobs/network/test_protect_bad_ports.py`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** One byte in each report.
 
 Reproducers: bad-ports-end-job-that-has-disk

@@ -13,7 +13,7 @@
 **Cost.** A later run waits for its own pipe to bring something or end, as it does after `</dev/null`.
 
 **Left.** A tester found that this wait ends a resume whose pipe stays open and silent, as under `ssh host mpiexec …`, though the program reads nothing. Nothing shows that a rank has
-read the end of a pipe, and a silent pipe may yet bring another case. So it is a [known issue](../../tests/known_bugs/launching/silent-pipe-blocks-resume).
+read the end of a pipe, and a silent pipe may yet bring another case. That was [cured later](silent-pipe-blocks-resume.md).
 
 **Tried.** A resume, though not a finished job, went on after 2 s of silence. That cured the case. But a job that had read its empty input to the end, and was then given
 another that came 5 s late, printed the first case's result with status 0, which is the worse bug. To [trap the reads](offset-moved-by-job-or-caller.md) of descriptor 0 would

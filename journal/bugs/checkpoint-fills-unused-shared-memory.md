@@ -12,4 +12,4 @@
 
 **Cost.** One more call for each 8 MiB.
 
-**Left.** `mincore` cannot tell a hole from a page in swap, so a host with swap still saves every page. So do MPI windows, and nameless files that are open.
+**Left.** `mincore` cannot tell a hole from a page in swap, so a host with swap still saves every page. So do MPI windows, and removed files on a disk that are open. An open memfd keeps its holes by `SEEK_DATA`.

@@ -13,7 +13,7 @@
 |---|---|
 | Wait until the server drops the lock | NFS 3 never does |
 | Distrust `flock` on NFS only | Any file server has to keep a silent client's locks for a while, and a requeued job that is refused once has failed |
-| Ask the holder's host, by connecting to a port that the file names | It would tell the two cases apart from anywhere. But it needs one more open port on each node, and a route between two jobs' hosts. Not built |
+| Ask the holder's host, by connecting to a port that the file names | It would tell the two cases apart from anywhere. But it needs one more open port on each node, and a route between two jobs' hosts. [Built later](suspended-job-loses-its-folder.md), on the node's own port |
 
 **Test.** `test_an_flock_that_outlives_its_host_keeps_no_job_out` in `tests/jobs/protected_runs/test_checkpoint_folder.py`, where the test holds the lock in the server's place.
 The failure and the fix were also seen on real NFS 3 and 4.2.

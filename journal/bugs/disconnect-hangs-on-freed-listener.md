@@ -14,6 +14,6 @@
 
 **Cost.** One more short reduction in each disconnect, and with a pending request a message between each two members.
 
-**Left.** Such a receive still blocks `MPI_Session_finalize`, and `MPI_Finalize` while a session is open. Ranks cannot meet there, since they need not have the same sessions. It may also block a disconnect after a member has died.
+**Since.** Such a receive still blocked the end of a session, so [another way](finalize-with-session-hangs-on-freed-receive.md) has replaced this one.
 
 Reproducers: `disconnect-hangs-on-freed-listener`.

@@ -12,6 +12,6 @@
 
 **Cost.** A drain is refused even if the code has changed on only one of the hosts that stay, a spare too. The pause grows by up to 10 s if the code's file server has stalled.
 
-**Left.** A node that does not answer by then counts as content. One that leaves without a checkpoint, after 30 s, asks nobody.
+**Left.** A node that does not answer by then counts as content. One that leaves without a checkpoint, after 30 s, asks nobody. [Since mended](../moving-ranks.md).
 
 Reproducers: drain-after-edit-of-script-ends-job, drain-ends-job-with-rebuilt-plugin

@@ -12,6 +12,6 @@
 
 **Cost.** That figure is generous, so a drain may be refused that would have worked: it is 568 for 24 ranks, where one short job got by with 290.
 
-**Left.** Spawned processes are not counted. A node that leaves without a checkpoint, after 30 s, asks nobody.
+**Left.** Spawned processes are not counted. A node that leaves without a checkpoint, after 30 s, asks nobody ([since mended](../moving-ranks.md)).
 
 Reproducers: drain-ends-job-short-of-descriptors

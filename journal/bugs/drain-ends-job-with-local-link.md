@@ -12,6 +12,6 @@
 
 **Cost.** It is refused even if that node would have got no ranks.
 
-**Left.** A node that leaves without a checkpoint, after 30 s, asks nobody.
+**Left.** A node that leaves without a checkpoint, after 30 s, asks nobody. [Since mended](../moving-ranks.md).
 
 Reproducers: drain-ends-job-with-local-link

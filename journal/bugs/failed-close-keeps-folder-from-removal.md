@@ -1,16 +1,17 @@
-# After a death, a closed file's folder cannot be removed
+# After a death, a closed file's folder could not be removed
 
 **Showed.** A rank died while a scratch file's shared pointer was in use. The survivors closed and deleted the file, and `rmdir` of its folder failed.
 
-**Found by.** A tester of [an earlier fix](close-after-death-resets-shared-pointer.md).
+**Found by.** A check of [an earlier fix](close-after-death-resets-shared-pointer.md) (model-run).
 
-**Cause.** That fix keeps the pointer's hidden file until the job ends.
+**Cause.** That fix kept the pointer's hidden file until the job ended. A close that fails waits for nobody, so no rank knew when the last survivor was done with the pointer.
 
-**Not fixed**, and no code was tried. A close that fails waits for nobody, so no rank knows when the last survivor is done with the pointer. To make the file at every `MPI_File_open` would cost all programs that never use it.
-The earlier fix stays, since its bug lost data.
+**Fix.** Each failed close sets its rank's byte in the hidden file, and then reads the others. The one that finds every rank done or dead removes the file.
 
-**Test.** [`failed-close-keeps-folder-from-removal`](../../tests/known_bugs/mpi/failed-close-keeps-folder-from-removal), which is expected to fail.
+**Left.** The file still stays until the job ends if it was made after some rank's close, if a rank dies after the last close without having closed, or if two clients of a file server write their bytes at once and one is lost.
 
-**Cost.** None.
+**Test.** `test_the_last_survivor_of_a_failed_close_removes_the_hidden_file` in `tests/jobs/mpi/test_shared_pointer.py`.
+
+**Cost.** Three or four system calls in a close that fails.
 
 Reproducers: failed-close-keeps-folder-from-removal

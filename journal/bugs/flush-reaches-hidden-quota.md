@@ -17,7 +17,12 @@ skips its last `tocsin_recover` could otherwise end before the refusal arrives. 
 
 **Cost.** A job stops even if its outputs are elsewhere, or checked. A program that ends without `tocsin_recover` waits for the flush under way, for 10 s at most.
 
+**A second fix.** After 10 s the hosts agreed on success without a slow disk, and then waited for its flush all the same. A refusal that came in that wait was dropped, and the status was 0. The node that hears it now ends the job with 1.
+
 **Left.** A version that fits keeps its room, like any other file, and the program may then be the one that reaches the quota. A refusal is not seen if the node is lost first,
-or if its disk is so slow that the job has ended without it.
+or if its disk is so slow that the job has ended without it, after about 50 s ([test](../../tests/known_bugs/store/hidden-quota-on-slow-disk-loses-output)).
 
 **Test.** `tests/jobs/checkpoints/test_hidden_quotas.py`.
+
+**Why the unknown outcome is not made a failure.** A node that is lost amid a flush, and one whose disk stalls, look the same whether or not they had reached a quota.
+To stop the job for those would end it for an ordinary fault, against promises 11 and 15.

@@ -13,6 +13,6 @@ What a lost host had read since the checkpoint counts as read, and staged files 
 
 **Cost.** That drain is refused even if the leaver would never have read the file.
 
-**Left.** A staged file that no rank has ever opened or renamed is still missed silently. Nothing that outlives its host knows of it.
+**Left.** A staged file that no rank has ever opened or renamed is still missed silently. Nothing that outlives its host knows of it ([since mended](moved-rank-misses-staged-input.md)).
 
 Reproducers: guest-misses-file-of-its-first-host

@@ -15,4 +15,4 @@ Blocking sends are trapped, since another thread may take the signal.
 **Cost.** Two stops for each `sendmsg`, or `send` on a connection, without `MSG_DONTWAIT`. The library's own links always pass that flag.
 
 **Left.** If another thread takes the signal, a read of `/dev/urandom` or one with `MSG_WAITALL` can still be short, and an endless `epoll_wait` can fail with
-`EINTR` ([test](../../tests/known_bugs/parking/ignored-signal-interrupts-thread)).
+`EINTR` ([since fixed](ignored-signal-interrupts-thread.md)).

@@ -14,6 +14,6 @@ the last confirmed one against those signatures. The answer of a halted checkpoi
 
 **Cost.** Such a departure waits for its tracer, for up to 10 s.
 
-**Left.** It does not check the inputs that are open. It checks nothing if the tracer does not answer by then.
+**Left.** It does not check the inputs that are open. It checks nothing if the tracer does not answer by then. [Since mended](../moving-ranks.md).
 
 Reproducers: late-drain-strands-local-file

@@ -15,7 +15,7 @@ and the test demands that no such socket is opened.
 
 **Cost.** `FI_PROVIDER=tcp` alone no longer exercises libfabric's data path.
 
-**Left.** The provider itself still crashes, if `TOCSIN_EMULATED_FABRIC=1` asks for it, as the other tests do. Its sockets then still leak too ([test](../../tests/known_bugs/parking/helper-inherits-fabric-sockets)). A real fabric is trusted to protect its own headers,
+**Left.** The provider itself still crashes, if `TOCSIN_EMULATED_FABRIC=1` asks for it, as the other tests do. A real fabric is trusted to protect its own headers,
 and to open its descriptors with close-on-exec; none has been tried.
 
 Reproducers: libfabric-corrupt-header-crashes-rank, libfabric-sockets-leak-into-background

@@ -12,6 +12,8 @@
 
 **Cost.** `MPI_File_open` has two more broadcasts and an `lstat`.
 
-**Left.** The pointers still differ if the links cannot be followed, and lie in folders that the nodes do not share.
+**Then.** The pointers still differed if the links could not be followed, and lay in folders that the nodes do not share. So they did for a file that was mounted alone into each rank's container. Records were overwritten, with status 0.
+Now a rank doubts the folder if it holds only a link, is on another device than the file, or is not rank 0's. Rank 0 then makes the hidden file in `MPI_File_open`. If any rank misses that, the pointer is kept in rank 0's memory, under the lock that it serves.
+Such an open costs a file and two more reductions. `test_ranks_that_share_a_file_but_no_folder_have_one_pointer` in `tests/jobs/mpi/test_shared_pointer.py` shows both cases.
 
 Reproducers: linked-file-has-a-shared-pointer-for-each-folder

@@ -14,7 +14,7 @@ sleeps until no other thread of the program is left. The process then exits with
 
 **Cost** Such a process ends up to 20 ms after its last thread.
 
-**Left** A robust mutex that the main thread holds as it leaves is not marked as abandoned ([test](../../tests/known_bugs/parking/main-thread-keeps-robust-mutex)). If another thread has loaded the library, the main thread
+**Left** A robust mutex that the main thread holds as it leaves is not marked as abandoned ([since fixed](main-thread-keeps-robust-mutex.md)). If another thread has loaded the library, the main thread
 does end, and `--protect` refuses the job.
 
 Reproducers: main-thread-exit-is-death

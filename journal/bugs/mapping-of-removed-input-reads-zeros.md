@@ -11,5 +11,3 @@
 **Test.** `test_a_private_view_of_an_open_file_without_a_name_still_shows_that_file` in `tests/jobs/protected_processes/test_protect_workers.py`.
 
 **Cost.** Workers do not share the written pages of such a mapping again.
-
-**Left.** A mapping of a removed file that the process has closed still comes back as anonymous memory.

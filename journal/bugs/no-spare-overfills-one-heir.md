@@ -7,3 +7,5 @@ Placement knew only numbers of ranks. Each host now says how many it can hold, a
 ([joining](../joining.md#when-no-host-has-room)). The nine hosts do have room in all, but ranks that share memory cannot be parted.
 
 Tests: `tests/jobs/protected_jobs/test_protect_joining.py`
+
+Reproducers: no-spare-overfills-one-heir

@@ -20,6 +20,6 @@ one, so the library's own calls, which mean the new, now bypass all that.
 once more. Another process's `stat` or `status` in `/proc` does not change while it is held open.
 
 **Left** A rank that is spawned after a rollback keeps the id that the kernel gives it, even if that is an old one. `process_vm_readv` and
-`ptrace` take only real pids ([test](../../tests/known_bugs/parking/process-vm-readv-needs-real-pid)), and ranks of different `--local-nodes` do not know each other's old ones.
+`ptrace` take only real pids (since fixed), and ranks of different `--local-nodes` do not know each other's old ones.
 
 Reproducers: old-pid-names-another-process, shared-mutex-has-two-owners, script-finds-no-child-by-listing

@@ -16,6 +16,10 @@
 
 **Test.** `test_no_worker_changes_a_version_that_is_only_in_its_dead_rank` in `tests/jobs/protected_jobs/test_protect_one_copy.py`.
 
+The reproducer never touches its shared table, and a checkpoint now skips such pages. So its job no longer needs one copy, and it cannot set up. With the table filled it loses the checkpoint in the first job on 0.3.0, and held for 7 jobs of 7 after the fix.
+
 **Cost.** With one copy, a rank reads the shared memory that it lends once more at each checkpoint. The search knows only glibc's mutexes.
+
+The reproducer no longer sets up. Its table is untouched, so it [is not saved](checkpoint-fills-unused-shared-memory.md), and the job has room for two copies. With the table written first, seven jobs of seven held at 93c85904.
 
 Reproducers: one-copy-is-lost-when-a-mutex-holder-dies

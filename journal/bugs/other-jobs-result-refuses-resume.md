@@ -10,7 +10,7 @@
 
 **Not taken.** Ignoring every folder in which nothing was read would give the old answer for a job that has listed its inputs and has yet to open the first.
 
-**Left.** A job that only looks through such a folder, as by a `glob` that matches nothing, makes the same calls as that job. It is still refused, and needs `--same-files`.
+**Left.** A job that only looks through such a folder, as by a `glob` that matches nothing, makes the same calls as that job. [The rest of its run](empty-stop-file-refuses-resume.md) now tells the two apart.
 
 **Test.** `tests/jobs/protected_runs/test_protect_whose_inputs.py`.
 

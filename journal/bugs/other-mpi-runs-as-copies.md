@@ -24,6 +24,6 @@ twice. A container that does not see Tocsin's folder gets a warning from the dyn
 
 **Left.** A program with another MPI linked in statically [now fails](static-mpi-runs-copies.md).
 A wrapper that clears `LD_PRELOAD` has [its own page](cleared-preload-runs-as-copies.md).
-A Fortran program with Open MPI's folder in `DT_RPATH` gets half of each MPI, and is still stopped by the dynamic linker, with status 127 ([test](../../tests/known_bugs/launching/fortran-with-open-mpi-in-rpath-fails)).
+A Fortran program with Open MPI's folder in `DT_RPATH` has [its own page](fortran-with-open-mpi-in-rpath-fails.md).
 
 Reproducers: other-mpi-runs-as-copies, blank-in-path-runs-copies, blank-in-path-pollutes-helpers-output

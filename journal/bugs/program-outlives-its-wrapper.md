@@ -18,7 +18,5 @@ So, since [a later fix](orphan-killed-before-init-exits-0.md), do a kill and an 
 
 **Cost.** A wrapper that exits with 0 without having run the program, and leaves a monitor, is reported 10 s later than it was.
 
-**Left.** Such a program whose descriptors were closed is refused
-its channel, and says so itself ([test](../../tests/known_bugs/launching/orphan-without-descriptors-is-refused)).
-
+**Left.** A program whose descriptors were closed was [fixed later](orphan-without-descriptors-is-refused.md).
 Reproducers: orphaned-program-hides-late-kill, adopted-wrapper-hides-protected-kill, orphan-crash-before-init-exits-0

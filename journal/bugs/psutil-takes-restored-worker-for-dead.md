@@ -12,4 +12,4 @@
 
 **Cost.** After a restore, `/proc/self/stat` is opened as a copy, like that of any other process. To see newer values, a program must open it again.
 
-**Left.** `readlink /proc/self` and `/proc/self/status` give the real pid. `RLIMIT_CPU` counts from the restore.
+**Left.** `/proc/self/status` gives the real pid. `RLIMIT_CPU` counts from the restore.

@@ -12,6 +12,6 @@
 
 **Cost** A job that starts while a node of an earlier one is still there, if only frozen, adds to that node's copy.
 
-**Left** A file system whose locks do not reach from one host to the other does not protect the copy. A `recovery.h` job that is run again after its end still empties its copies, as `>` would.
+**Left** A file system whose locks do not reach from one host to the other needed [more](refused-twin-empties-output-on-other-host.md). A `recovery.h` job that is run again after its end still empties its copies, as `>` would.
 
 Reproducers: refused-twin-empties-output-dir

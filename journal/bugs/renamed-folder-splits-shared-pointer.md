@@ -15,7 +15,7 @@ The tester then moved the file into the new folder, which passed for the old one
 
 **Cost.** One `stat` in `MPI_File_open`, one in `MPI_File_close`, and one at the pointer's first use.
 
-**Left.** That call fails after a rename on another host of a file server, which the kernel does not follow, and after such a move ([test](../../tests/known_bugs/mpi/file-moved-to-new-folder-loses-shared-pointer)). A rename in the instant between the look and the open, or before a slow rank has left `MPI_File_open`, is missed, and so is a file's move into such a new folder before a rollback.
+**Left.** That call fails after a rename on another host of a file server, which the kernel does not follow, and after such a move ([since fixed without `--protect`](file-moved-to-new-folder-loses-shared-pointer.md)). A rename in the instant between the look and the open, or before a slow rank has left `MPI_File_open`, is missed, and so is a file's move into such a new folder before a rollback.
 The check of the promises showed that this last case overwrites a synced record, with status 0 ([since fixed](restored-rank-begins-shared-pointer-anew.md)). At first a move after the rollback did so too. For one before it, the restored rank cannot tell the new folder from the old one on another host.
 
 Reproducers: renamed-folder-splits-shared-pointer, file-moved-to-new-folder-splits-shared-pointer

@@ -15,6 +15,7 @@ and the script still requeues the job.
 **Cost.** After a reset, that host's output is only in the `--output-dir`. Slurm does not document this use of the variable, so another version may abort as before.
 
 **Left.** Without an `--output-dir`, or with a long input, the job still ends ([test](../../tests/known_bugs/launching/resets-end-slurm-job-without-output-folder)). There a host that stayed would lose its output, and so fail the job, where a single reset now costs only a node.
+To set the variable always was tried with a bare `srun`. The task behind the reset lived, but saw no end of its input, and its later output was dropped with no error. So a host cannot tell that from a paused launcher, and save the job.
 The cure is a second login that takes over the first one's streams. That has not been built: a reset loses bytes in both directions, so every host of
 every job would have to keep and resend its streams, and the launcher would have to tell a broken connection from a dead host or a slow reader.
 

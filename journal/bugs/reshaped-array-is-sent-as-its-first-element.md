@@ -6,7 +6,7 @@
 
 **Cause.** Strides were multiplied by the descriptor's `span`, which gfortran 11 does not set for such an array.
 
-**Fix.** They count elements. gfortran 11 and 12 pack a component, a substring or a real part before such a call, so the two never differ otherwise.
+**Fix.** They count elements, as in MPICH. That is wrong for [a pointer to a component](mpich-f08-pointer-to-component-sends-other-fields.md).
 
 **Test.** `test_an_array_that_an_intrinsic_has_allocated_is_sent_whole` in `tests/jobs/mpi/test_fortran.py`.
 

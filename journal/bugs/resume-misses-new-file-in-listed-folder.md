@@ -14,6 +14,6 @@
 
 **Test.** `tests/jobs/protected_runs/test_protect_whose_inputs.py`.
 
-**Cost.** With `--checkpoint-dir`, the tracer lists a folder when the job first does, and a checkpoint holds 8 bytes for each name. An empty `STOP` that the job has looked for only once now needs `--same-files`.
+**Cost.** With `--checkpoint-dir`, the tracer lists a folder when the job first does, and a checkpoint holds 8 bytes for each name.
 
 Reproducers: `resume-misses-new-file-in-listed-folder`.

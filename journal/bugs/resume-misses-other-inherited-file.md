@@ -1,13 +1,13 @@
 # A resume ignored another inherited file
 
-**Showed.** With `3<>other` in place of `3<>case`, the old case finished with status 0. The reproducer is `resume-misses-other-inherited-file`.
+**Showed.** With `3<>other` in place of `3<>case`, or with a new `3<case`, the old case finished with status 0. With `3>>b` in place of `3>>a`, the results went to `a`. The reproducer is `resume-misses-other-inherited-file`.
 
 **Found by.** A second outside check of 3982b716, on the operator's tools (model-run).
 
-**Cause.** Only files that were open for reading alone were marked.
+**Cause.** Only files that were open for reading alone were marked, and a kind of mark that the folder lacked passed.
 
-**Fix.** Any file that can be read is. An input that only the resume has, and another output such as `3>>b`, still pass: to refuse those without refusing `flock` or `exec 3>&1`, the checkpoint has to say which descriptors the job has used.
+**Fix.** Any file that can be read is marked. A new one is refused if it has a number up to 9, is not empty and holds no lock, which lets `flock FILE mpiexec` pass. Another output may be only the caller's, as after `exec 3>&1 >log`, so the launcher just notes it. The restore is refused if the job has written there, and otherwise the job ends at its first write.
 
-**Test.** `test_a_named_run_is_still_held_to_what_it_asks_for` in `tests/jobs/protected_runs/test_protect_given_inputs.py`.
+**Test.** The last two of `tests/jobs/protected_runs/test_protect_given_inputs.py`.
 
-**Cost.** None.
+**Cost.** A run that is resumed from within a caller's `while read -u 3` loop, but was not begun there, needs `3<&-`.

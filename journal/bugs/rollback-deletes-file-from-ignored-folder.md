@@ -13,6 +13,6 @@ Only a file that this node has made or emptied since the checkpoint is still rem
 
 **Cost.** One look-up when the job creates an ignored file.
 
-**Left.** A move between two file systems is a copy and a removal, and the removal of an ignored file is not undone.
+A move between two file systems has [a fix of its own](rollback-deletes-file-from-inbox-on-other-disk.md).
 
 Reproducers: rollback-deletes-file-from-ignored-folder

@@ -11,5 +11,3 @@
 **Test.** `test_locks_on_files_without_a_name_and_on_pipes_stay_held` in `tests/jobs/protected_processes/test_protect_workers.py`.
 
 **Cost.** A checkpoint reads `fdinfo` for each pipe and socket too.
-
-**Left.** A memfd's seals, and a removed file's times, are not restored.

@@ -13,6 +13,6 @@
 
 **Cost.** One more fork in a restore, for each such session.
 
-**Left.** A process whose parent is in another session, as under a wrapper that adopts orphans, still comes back in its parent's ([test](../../tests/known_bugs/parking/adopted-orphan-loses-its-session)). No fix was tried for that.
+**Left.** A process whose parent is in another session, as under a wrapper that adopts orphans, still comes back in its parent's ([since fixed](adopted-orphan-loses-its-session.md)). No fix was tried for that.
 
 Reproducers: session-without-leader-is-lost

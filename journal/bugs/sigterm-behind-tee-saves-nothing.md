@@ -11,6 +11,12 @@ again, so [no checkpoint is confirmed after lost output](full-disk-loses-output-
 **Tried.** The checkpoint was taken although the pipe had broken. The job was then saved in four runs of four, but in three the resumed job ended with 0 and
 a log that lacked one or two of its 300 lines. That trades time for a wrong answer, so it was undone. A checkpoint would have to hold the undelivered lines.
 
-**Open.** With `--output-dir` only the files there count, and the job is saved. ([test](../../tests/known_bugs/launching/sigterm-behind-tee-saves-nothing))
+**Fix.** If a SIGTERM comes within a second of the broken pipe, what is still in that pipe and all that follows go to a file in the checkpoint folder, which the next job prints first (`agent/output/unprinted_lines.hpp`).
+
+**Test.** `test_a_sigterm_that_also_ends_the_reader_saves_the_job_with_all_its_lines` in `tests/jobs/protected_runs/test_protect_given_inputs.py`.
+
+**Cost.** With `--checkpoint-dir`, `mpiexec ... | head` ends a second later.
+
+**Left.** What the reader had taken and not yet written is lost with it.
 
 Reproducers: sigterm-behind-tee-saves-nothing

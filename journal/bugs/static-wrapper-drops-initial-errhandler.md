@@ -6,4 +6,8 @@
 
 **Cause.** The setting travels only in a variable (`mpi/environment/lifetime.cpp`), and that fix finds just the channel.
 
-**Open** ([test](../../tests/known_bugs/launching/static-wrapper-drops-initial-errhandler)). No fix was tried. One would send the setting over the channel, and so change the protocol.
+**Fix.** The agent also sends it over the channel.
+
+**Test.** `test_the_initial_error_handler_reaches_the_program` in `tests/jobs/binaries/test_static_wrappers.py`. The reproducer is `static-wrapper-drops-initial-errhandler`.
+
+**Cost.** One more field in that protocol.

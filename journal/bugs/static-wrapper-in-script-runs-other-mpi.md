@@ -17,6 +17,6 @@ To watch other MPIs' libraries by inotify: it does not say who opened them, and 
 **Cost.** One datagram for each command that a rank's script runs before `MPI_Init`.
 
 **Left.** If the wrapper's arguments do not name the MPI executable, and that ends between two looks, the job gets only a warning.
-The looks are 10 ms apart at first, then an eighth of the wrapper's age, and at most 1 s.
+[Each start of a program](static-wrapper-runs-jobs-of-one.md) now brings a look.
 
 Reproducers: static-wrapper-in-script-runs-other-mpi

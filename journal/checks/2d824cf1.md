@@ -60,7 +60,7 @@ and rotated logs and bytecode only by name.
 | A resume misses a new input that the run had looked for | Yes | [Cured later](../bugs/look-ups-go-unnoticed.md) |
 | A hidden folder counts among its parent's links | No | [Cured later](../bugs/hidden-folder-is-counted-by-stat.md) |
 | `hidden/..` was found before the job had made `hidden` again | No | Cured by 9952bde4 |
-| A hidden quota still loses the output of a `recovery.h` program | Yes | [Open](../../tests/known_bugs/store/flush-reaches-hidden-quota) |
+| A hidden quota still loses the output of a `recovery.h` program | Yes | [Open](../bugs/flush-reaches-hidden-quota.md) |
 
 ## Ordinary jobs that now need a flag
 

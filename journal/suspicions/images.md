@@ -14,7 +14,7 @@
 | A lower hard `ulimit -s` clamps a resume in silence | Shown. It is [now said](../bugs/lower-stack-limit-is-silent.md) |
 | Removing a hard-linked twin of an output ends a rollback | Of 16 orders of link, removal and the job's change, two show it: the link is both made and removed after the job's last write. Only the ctime has moved, as after an edit whose time was put back. [A checksum now tells them apart](../bugs/idle-chmod-makes-checkpoint-useless.md), in files of up to 64 MiB |
 | A fresh plugin with an older one's name ends a rollback | Shown, if a wrapper compiles it. [Open](../../tests/known_bugs/launching/wrappers-plugin-in-new-folder-ends-job). One that the rank compiles itself counts as generated, also after a restore. To count a wrapper's too would let through a rebuild that it has only copied |
-| A provider's descriptors leak into background commands | Shown with `tcp` and `udp`. [Open](../../tests/known_bugs/parking/helper-inherits-fabric-sockets): they are opened at any time, and to mark every new descriptor would catch those of the program's other threads |
+| A provider's descriptors leak into background commands | Shown with `tcp` and `udp`. [Fixed](../bugs/helper-inherits-fabric-sockets.md) |
 | Departed workers that wait for each other's files deadlock | [Cured](../bugs/departed-worker-holds-up-the-rest.md): while one is departing, `Checkpointer` holds the others for only 5 s of each minute |
 | `forget_before` renames records away before it marks that | Cured: the mark comes first, and is synced ([the undo log](../undo-log.md#what-went-wrong)) |
 | A file that is unlinked between the cut and the sync is not synced | Cured: `Unsynced::sync` syncs the whole file system of an inode that it does not find. A removal drops only inodes of the next version |

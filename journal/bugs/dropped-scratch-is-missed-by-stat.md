@@ -1,0 +1,15 @@
+# A resumed job took its cleaned scratch files for absent
+
+**Showed.** The files under `$TMPDIR` had found no room in `--checkpoint-dir`, and the scheduler removed them after the stop. The resumed job tested for them with `access`, found none, and ended with 0 and a wrong result. 0.3.0 did that too.
+
+**Found by.** The outside check of bc7f3ddb, on the operator's tools (model-run).
+
+**Cause.** Only a listing was checked against the scratch files that had gone.
+
+**Fix.** A look-up of such a file counts too. Since `cp` and `rm -f` also look first, the job ends at its next checkpoint or its end, unless it has replaced or removed the file by then.
+
+**Test.** `test_a_job_does_not_miss_scratch_that_was_left_out_and_then_cleaned`, in `tests/jobs/protected_runs/test_protect_large_scratch.py`.
+
+**Cost.** A job that removes such a file only if it finds it now ends as well, and needs `--protect-ignore`.
+
+Reproducers: dropped-scratch-is-missed-by-stat, and for that cost remove-if-exists-of-cleaned-scratch-fails-job

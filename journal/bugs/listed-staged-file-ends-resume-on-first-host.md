@@ -1,0 +1,11 @@
+# A staged file that a moved rank has listed counts as added at a resume
+
+**Showed.** A rank listed a staged folder on a spare. The job was resumed on its first hosts, and ended with 1: "somebody else has added" the staged file. bc7f3ddb does that too.
+
+**Found by.** A test for [another fix](guests-chmod-is-lost-on-first-host.md) (model-run).
+
+**Cause.** By reading, the names that a checkpoint keeps of a listing are those on the disk, without the missing files that the rank was shown.
+
+**Fix.** Not fixed, and no code was tried. `InputChecks` could pass a file that is in the node's list of staged entries.
+
+**Test.** [`listed-staged-file-ends-resume-on-first-host`](../../tests/known_bugs/hosts/listed-staged-file-ends-resume-on-first-host), which is expected to fail.

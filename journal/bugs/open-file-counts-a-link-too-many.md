@@ -1,0 +1,11 @@
+# An open file counts one link too many
+
+**Showed.** With no fault, `fstat` of an open file that had had several names counted two links, where one was left. So it did on NFS for a file that was replaced and then written.
+
+**Found by.** [The generated file jobs](../generated-file-jobs.md#counts), with seeds 28277 and 28900.
+
+**Cause.** In the first seed, the job moves one name of the file into an ignored folder, removes the other, and writes through its descriptor. The journal then [keeps the file by a link](removed-open-file-still-has-a-link.md).
+
+**Fix.** Not fixed. [One try](removed-file-of-other-user-keeps-a-link.md) cured the first seed.
+
+**Test.** None in CI. `tests/history/run_generated.py --first 28277` shows the first. Simply removing or replacing one of two names gives the right count.
