@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tocsin VERSION 0.3.1 LANGUAGES C CXX Fortran)
+project(Tocsin VERSION 0.4.0 LANGUAGES C CXX Fortran)
 
 option(TOCSIN_EXAMPLES "Build the examples and the flood model" ON)
 # The tests are off because users need not build them or install their packages. Turn them on to
