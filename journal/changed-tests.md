@@ -847,3 +847,8 @@ The size by name, the `rm -f`, the case `dprintf` and the result of `sendfile` w
 Of 24,960 made-up mixes of leaks, that lets 248 pass, the smallest with four of our objects. Nobody has checked the changes after 23b4a618.
 
 The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths…` could not be put back. On a loaded machine the job did not start within 180 s, twice in one guest, and once in twenty.
+
+## Version 0.4
+
+| Test | Change | As strict? |
+|---|---|---|
