@@ -118,7 +118,11 @@ class FolderLock::Shared {
       OpenFolder folder{open_route(), owner};
       if (!folder.handle && errno != ENOENT && stage != Stage::failed)
         throw_system_error("open " + path_);
-      if (use == FolderUse::read && stage != Stage::held) return open_folder(route_, use);
+      if (use == FolderUse::read && stage != Stage::held) {
+        folder = open_folder(route_, use);
+        if (folder.handle && has_new_user(folder)) throw replaced();
+        return folder;
+      }
       if (stage == Stage::held && has_lock(folder, name_)) {
         if (use == FolderUse::write) user_.before_write();
         return folder;
@@ -126,17 +130,19 @@ class FolderLock::Shared {
 
       const bool was_cleared = stage == Stage::held && is_cleared(folder);
       if (use == FolderUse::read && was_cleared) return folder;
-      if (!may_retry || (stage == Stage::held && !was_cleared)) {
-        throw Error(stage == Stage::failed
-                        ? problem
-                        : path_ + " has been replaced, or taken from this node by another job");
-      }
+      if (!may_retry || (stage == Stage::held && !was_cleared))
+        throw stage == Stage::failed ? Error(problem) : replaced();
       enter(Stage::looking);
     }
   }
 
  private:
+  // The lock's file may be gone in `held`, so each use looks for it.
   enum class Stage { looking, making, held, failed, refused };
+
+  [[nodiscard]] Error replaced() const {
+    return Error(path_ + " has been replaced, or taken from this node by another job");
+  }
 
   [[nodiscard]] Descriptor open_route() const {
     return Descriptor(::open(route_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
@@ -154,10 +160,21 @@ class FolderLock::Shared {
   }
 
   // Whether this node's lock went only because somebody removed or emptied the folder.
-  [[nodiscard]] bool is_cleared(const OpenFolder& folder) const {
+  [[nodiscard]] bool is_cleared(const OpenFolder& folder) {
     if (!folder.handle) return true;
     const int handle = folder.handle.get();
-    return flushes_in(handle).empty() || has_lock_of(handle, user_.job);
+    return flushes_in(handle).empty() || (has_lock_of(handle, user_.job) && !has_new_user(folder));
+  }
+
+  // Whether another job has saved a checkpoint there since this node first looked. A job that has
+  // ended leaves no lock, so only this shows it.
+  [[nodiscard]] bool has_new_user(const OpenFolder& folder) {
+    std::set<JobId> users;
+    for (const Flush& flush : flushes_in(folder.handle.get())) users.insert(flush.version.job);
+    users.erase(user_.job);
+    const std::lock_guard lock(mutex_);
+    if (!earlier_users_) earlier_users_ = users;
+    return !std::ranges::includes(*earlier_users_, users);
   }
 
   // Each node makes its file and then looks for other jobs', so of two that start together at least
@@ -187,6 +204,8 @@ class FolderLock::Shared {
         }
         struct stat status {};
         checked(::fstat(file.get(), &status), "examine its lock");
+        // Any time may have passed since `open` found the folder cleared.
+        if (has_new_user(folder)) checked(::unlinkat(handle, name_.c_str(), 0), "remove its lock");
         if (!enter(Stage::held, "", status.st_uid)) ::unlinkat(handle, name_.c_str(), 0);
         return file;
       }
@@ -268,6 +287,7 @@ class FolderLock::Shared {
   std::vector<std::string> obsolete_;  // The locks of evicted nodes, still to be removed.
   // Another job's locks, as any node of ours has found them held. Unset until this node must know.
   std::optional<std::set<std::string>> others_held_;
+  std::optional<std::set<JobId>> earlier_users_;  // See `has_new_user`.
   bool is_released_ = false;
   std::size_t threads_done_ = 0;
 };
