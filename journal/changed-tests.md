@@ -852,3 +852,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 
 | Test | Change | As strict? |
 |---|---|---|
+| `test_a_transfer_that_a_parent_can_divert_saves_the_whole_file` | It asserted the copy of the whole file, which is gone. `test_a_seek_between_the_record_and_the_write_leaves_nothing_behind` takes its place | Stricter: another process does seek in the race, and the rollback's result is checked |

@@ -1,20 +1,27 @@
-# A rollback misses a `sendfile` that another thread has sent elsewhere
+# A rollback missed a `sendfile` that another thread had sent elsewhere
 
-**Showed.** Fifty calls of one byte overlapped another thread's `lseek`, and 46 bytes outlasted the rollback. `splice` was not run.
+**Showed.** Fifty calls of one byte overlapped another thread's `lseek`, and 46 bytes outlasted the rollback. `splice` and `copy_file_range` did the same.
 
 **Found by.** [A reading of the manual's caveats](../checks/caveats.md) (model-run).
 
-**Cause.** Unlike [a `write`](rollback-misses-write-after-other-threads-seek.md), the call does not reserve the range that is recorded for it.
+**Cause.** The call was recorded for the offset that its descriptor had when it stopped, and the kernel then read that offset again.
 
-**Fix, in part.** Such a call, and a `splice` or a `copy_file_range` at its descriptor's offset, first saves the whole file, if the program has threads, or if it starts before the old end and the parent or a child has that file open too, under any number. Its offset is compared afterwards, so that a stray byte is not taken for somebody else's.
-A reservation cannot work: `sendfile` takes no offset for its output, and `cp` asks for far more bytes than it gets.
+**Tried first.** Such a call saved the whole file, if the program had threads or a near relative had the file open. That took a few reads of `/proc` for each call, and made an edit anywhere in the file end the job at a rollback.
+It left out files of over 256 MiB and distant relatives. To trap `lseek` and `close` instead would make a seek with a write take about 150 µs in place of 12, and would still miss a `read`.
+To reserve the range, as [a `write`](rollback-misses-write-after-other-threads-seek.md) does, cannot work, since `cp` asks for far more bytes than it gets.
 
-**Test.** The two new cases of `test_protect_shared_descriptors.py`. `splice` was not run.
+**Fix.** No call that could hit unsaved bytes runs at its descriptor's offset (`reserved_writes.hpp`). `splice` and `copy_file_range` get a pointer to the recorded offset.
+`sendfile` takes none, so its thread reads into a buffer and makes a `pwrite`. An `lseek` then sets the offset. The kernel takes no lock on the offset for these three either, so a race ends as it could unprotected.
+Nobody has to know who shares the offset, and the search for them is gone.
 
-**Cost.** That copy, once between two checkpoints, and a few reads of `/proc` for each such call. The undo then counts the whole file as overwritten, so somebody else's edit anywhere in it ends the job at a rollback, and loses nothing.
-At first that struck a lone process too, which an attack on this fix found (model-run): see `test_a_transfer_that_nobody_can_divert_leaves_a_distant_edit_in_place`.
+**Test.** `tests/snapshot/files/test_moved_offsets.py`, which stops the tracer between the record and the call, and seeks then.
 
-**Still open** ([test](../../tests/known_bugs/files/rollback-misses-sendfile-into-large-file)). A file of over 256 MiB is not saved whole, since each of many nodes that put their parts into one large output would need room for all of it.
-By reading, a call at the file's end is missed too if it is another process that seeks. That looks just like `cat` below its shell. So is any call if the seeker is a more distant relative.
+**Cost.** Only for a file from before the checkpoint that has unsaved bytes. Each is one run, on a busy machine:
 
-Reproducers: rollback-misses-sendfile-after-other-threads-seek, sendfile-makes-far-edit-end-the-job, rollback-misses-sendfile-on-renumbered-descriptor
+| Call | Stops before | After | Time before | After |
+|---|--:|--:|--:|--:|
+| `copy_file_range` of 64 KiB | 2 | 4 | 0.66 ms | 0.33 ms |
+| `sendfile` of 64 KiB | 2 | 12 | 0.47 ms | 0.56 ms |
+| `sendfile` of 128 MiB | 2 | 136 | 167 ms | 235 ms |
+
+Reproducers: rollback-misses-sendfile-after-other-threads-seek, sendfile-makes-far-edit-end-the-job, rollback-misses-sendfile-on-renumbered-descriptor, rollback-misses-sendfile-into-large-file

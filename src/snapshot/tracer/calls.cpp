@@ -20,7 +20,6 @@
 #include "snapshot/files/recording/claims.hpp"
 #include "snapshot/files/recording/sources.hpp"
 #include "snapshot/image/lookup_calls.hpp"
-#include "snapshot/tracer/offset_sharers.hpp"
 #include "snapshot/tracer/removal_rights.hpp"
 #include "snapshot/tracer/tool_wrappers.hpp"
 
@@ -109,8 +108,7 @@ Decoded write_pieces(const Tracee& t, std::optional<std::uint64_t> offset = {}, 
 Decoded transfer_to(const Tracee& t, int file, std::uint64_t size, Source source,
                     std::optional<std::uint64_t> offset = {}) {
   Write write = write_to(t, file, size, std::move(source), offset);
-  if (offset) return write;
-  write.sharers = [thread = t.thread(), file] { return find_offset_sharers(thread, file); };
+  write.is_transfer = true;
   return write;
 }
 

@@ -12,8 +12,26 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-// The descriptor whose file the call may change. Negative if there is none.
-int changed_descriptor(const user_regs_struct& call) {
+bool may_make_writable_descriptor(const user_regs_struct& call) {
+  if (call.orig_rax == SYS_open) return (call.rsi & O_ACCMODE) != O_RDONLY;
+  if (call.orig_rax == SYS_openat) return (call.rdx & O_ACCMODE) != O_RDONLY;
+  return call.orig_rax == SYS_creat || call.orig_rax == image::openat2_number || duplicates(call);
+}
+
+bool is_closed(pid_t thread, int descriptor) {
+  return !read_link(Tracee(thread, {}).descriptor(descriptor)) && errno == ENOENT;
+}
+
+bool are_siblings(pid_t first, pid_t second) {
+  return Tracee(first, {}).is_thread_of(process_of(second));
+}
+
+// A write to a full pipe may sleep for ever. But a call that sleeps has already found its file.
+bool is_asleep(pid_t thread) { return proc_field(thread, "status", "State").starts_with('S'); }
+
+}  // namespace
+
+int DescriptorSwaps::changed_by(const user_regs_struct& call) {
   switch (call.orig_rax) {
     case SYS_write:
     case SYS_pwrite64:
@@ -40,32 +58,13 @@ int changed_descriptor(const user_regs_struct& call) {
   }
 }
 
-bool may_make_writable_descriptor(const user_regs_struct& call) {
-  if (call.orig_rax == SYS_open) return (call.rsi & O_ACCMODE) != O_RDONLY;
-  if (call.orig_rax == SYS_openat) return (call.rdx & O_ACCMODE) != O_RDONLY;
-  return call.orig_rax == SYS_creat || call.orig_rax == image::openat2_number || duplicates(call);
-}
-
-bool is_closed(pid_t thread, int descriptor) {
-  return !read_link(Tracee(thread, {}).descriptor(descriptor)) && errno == ENOENT;
-}
-
-bool are_siblings(pid_t first, pid_t second) {
-  return Tracee(first, {}).is_thread_of(process_of(second));
-}
-
-// A write to a full pipe may sleep for ever. But a call that sleeps has already found its file.
-bool is_asleep(pid_t thread) { return proc_field(thread, "status", "State").starts_with('S'); }
-
-}  // namespace
-
 bool DescriptorSwaps::admits(pid_t thread, const user_regs_struct& call) {
   forget(thread);
   bool must_wait = false;
   if (call.orig_rax == SYS_dup2 || call.orig_rax == SYS_dup3) {
     const int descriptor = swappers_[thread] = static_cast<int>(call.rsi);
     must_wait = is_in_use(thread, descriptor);
-  } else if (const int descriptor = changed_descriptor(call); descriptor >= 0) {
+  } else if (const int descriptor = changed_by(call); descriptor >= 0) {
     must_wait = is_being_swapped(thread, descriptor);
     if (!must_wait) users_[thread] = descriptor;
   } else if (may_make_writable_descriptor(call)) {
@@ -91,10 +90,11 @@ bool DescriptorSwaps::is_closed_one_in_use(pid_t thread) {
 }
 
 bool DescriptorSwaps::uses_closed_descriptor(pid_t thread, const user_regs_struct& call) {
-  constexpr auto writes = std::to_array<long>(
-      {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_ftruncate});
+  constexpr auto writes = std::to_array<long>({SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev,
+                                               SYS_pwritev2, SYS_sendfile, SYS_splice,
+                                               SYS_copy_file_range, SYS_fallocate, SYS_ftruncate});
   return std::ranges::count(writes, static_cast<long>(call.orig_rax)) > 0 &&
-         changed_descriptor(call) >= 0 && is_closed(thread, changed_descriptor(call));
+         changed_by(call) >= 0 && is_closed(thread, changed_by(call));
 }
 
 bool DescriptorSwaps::is_being_swapped(pid_t thread, int descriptor) const {

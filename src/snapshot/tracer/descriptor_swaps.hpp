@@ -25,6 +25,8 @@ class DescriptorSwaps {
  public:
   explicit DescriptorSwaps(Grants& grants) : grants_(grants) {}
 
+  // The descriptor whose file the call may change. Negative if there is none.
+  [[nodiscard]] static int changed_by(const user_regs_struct& call);
   // For any trapped call. False if the thread has to stay stopped for now. Throws Error.
   [[nodiscard]] bool admits(pid_t thread, const user_regs_struct& call);
   // Such a write has to fail at once, since another thread may be about to get that number.

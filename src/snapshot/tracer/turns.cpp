@@ -36,7 +36,7 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
     if (!change) return run_unrecorded(thread, false);
     if (const auto* write = std::get_if<Write>(&*change);
         write != nullptr && reserves(tracee, *write))
-      return resume_until_return(thread);
+      return;
     if (is_any_of<Write, SyncFile, Unprotect>(*change))
       return run_without_lock(thread, std::move(*change));
     // The recorder looks afresh at the file of any other open.
@@ -57,16 +57,22 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
   });
 }
 
-// Every use of an inherited offset stops.
+// True if the call has been dealt with. Every use of an inherited offset stops.
 bool Turns::reserves(const Tracee& tracee, const change::Write& write) const {
   const pid_t thread = tracee.thread();
   if (!write.uses_own_offset || write.size == 0 || host_.reserved.leads(thread) ||
       !recorder_.contents().has_unsaved_bytes(write.file))
     return false;
-  const int flags = tracee.position_of(tracee.integer(0)).flags;
-  return (flags & O_APPEND) == 0 && (flags & O_ACCMODE) != O_RDONLY &&
-         !host_.offsets.is_inherited(thread, tracee.integer(0)) &&
-         host_.reserved.begin(thread, write.size);
+  const int file = DescriptorSwaps::changed_by(registers_of(thread).value_or(user_regs_struct()));
+  const Tracee::Position position = tracee.position_of(file);
+  if ((position.flags & O_APPEND) != 0 || (position.flags & O_ACCMODE) == O_RDONLY ||
+      host_.offsets.is_inherited(thread, file))
+    return false;
+  using enum ReservedWrites::Start;
+  const ReservedWrites::Start start = host_.reserved.begin(thread, write.size, position.offset);
+  if (start == substituted) resume_until_return(thread);
+  if (start == edited) host_.retry(thread);
+  return start != runs_as_it_is;
 }
 
 void Turns::fail_or_hold_on_error(pid_t thread, const std::function<void()>& action) {

@@ -3,7 +3,6 @@
 import itertools
 import os
 import subprocess
-import sys
 import time
 
 import pytest
@@ -669,10 +668,3 @@ def test_a_transfer_that_nobody_can_divert_leaves_a_distant_edit_in_place(new_cl
     overwrite(folder / "out")
     cluster.roll_back(0)
     assert (folder / "out").read_bytes() == b"THE".ljust(1 << 20, b"\0")
-
-
-def test_a_transfer_that_a_parent_can_divert_saves_the_whole_file(new_cluster, folder):
-    (folder / "out").write_bytes(b"o" * (1 << 20))
-    (folder / "source").write_text("ours")
-    new_cluster()[0].shell(f"exec 7<>out; ({sys.executable} -c 'import os; os.sendfile(1, 0, 0, 4)' <source >&7 7>&-); true")
-    assert sum(path.stat().st_size for path in folder.glob(f"{JOURNAL}/*/log.*")) > 1 << 20

@@ -25,9 +25,6 @@ struct Source {
   bool is_file = false;  // Then the call may copy much less than it was asked to.
 };
 
-// Who else could move a descriptor's offset.
-enum class OffsetSharers { none, processes, threads };
-
 struct Write {
   enum class Effect {
     copies,  // From `source`. The call returns how many bytes.
@@ -46,9 +43,7 @@ struct Write {
   bool uses_own_offset = false;  // That of its descriptor, which other processes may share.
   // Only for a write at an inherited offset. Other ranks may first write so many bytes there.
   std::optional<std::uint64_t> pushed_by;
-  // Only for a `sendfile`, `splice` or `copy_file_range` at its descriptor's offset, which cannot
-  // reserve its range (tracer/reserved_writes.hpp). It takes a few reads of /proc.
-  std::function<OffsetSharers()> sharers;
+  bool is_transfer = false;  // A `sendfile`, `splice` or `copy_file_range`.
 };
 
 struct Truncate {

@@ -33,18 +33,6 @@ bool Contents::File::has_been_changed(const Status& now) const {
   return is_exact() && hashes.is_idle() && now.stamp != left.stamp;
 }
 
-// `cat part` at the end of its shell's output copies nothing. Nor does each of many nodes that put
-// their parts into one large file copy all of that.
-bool Contents::File::may_lose_any_byte_to(const change::Write& write, std::uint64_t begin) const {
-  constexpr std::uint64_t size_max = 256 << 20;
-  if (!write.sharers || write.pushed_by || begin == change::to_the_end || first_size > size_max ||
-      saved.contains({0, first_size}))
-    return false;
-  using enum change::OffsetSharers;
-  const change::OffsetSharers sharers = write.sharers();
-  return sharers == threads || (sharers == processes && begin < first_size);
-}
-
 Extent Contents::File::to_save_for(Extent write) const {
   write.end = std::min(write.end, first_size);
   if (saved.contains(write)) return {};
@@ -82,7 +70,6 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   const std::uint64_t end = saturated_sum(begin, bytes);
   const std::uint64_t pushed_end =
       saturated_sum(begin, saturated_sum(write.pushed_by.value_or(0), write.size));
-  if (file->may_lose_any_byte_to(write, begin)) save(id, {0, file->first_size});
   save(id, {begin, std::max(end, pushed_end)});
   file->has_written = true;
   Writing writing{id, write.effect == change::Write::Effect::copies ? write.size : 0,

@@ -137,9 +137,6 @@ class Contents {
     [[nodiscard]] bool is_exact() const;
     // By another node or an outsider, since this node's last write.
     [[nodiscard]] bool has_been_changed(const Status& now) const;
-    // For a write whose descriptor has the offset `begin`: whether to save the whole file first,
-    // since a seek by another thread or process may yet send it anywhere.
-    [[nodiscard]] bool may_lose_any_byte_to(const change::Write& write, std::uint64_t begin) const;
     // Empty if all the old bytes under `write` have been saved.
     [[nodiscard]] Extent to_save_for(Extent write) const;
     [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get()}; }

@@ -118,7 +118,7 @@ void WriteHashes::log_result(Handle handle, const Call& call, std::uint64_t coun
                              const InodeState& left) {
   const change::Write& write = call.change;
   const std::uint64_t end = call.planned.offset + count;
-  const bool was_alone = call.number == call_count_ && !write.pushed_by && !write.sharers;
+  const bool was_alone = call.number == call_count_ && !write.pushed_by && !write.is_transfer;
   const bool has_moved = call.appends
                              ? left.stamp.size != end
                              : write.uses_own_offset && !was_alone && write.offset() != end;
