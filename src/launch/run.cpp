@@ -73,6 +73,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
                          agent::OutputForwarder& output) {
   agent::AgentSettings settings = options.job;
   settings.self = node_at(index);
+  settings.checkpoint_room.location.place = static_cast<std::uint32_t>(index);
   settings.nodes_per_mpiexec = count;
   settings.core_shares = shares[index];
   if (options.libfabric) settings.fabric_host = in_numbers(settings.nodes[index].address);

@@ -157,7 +157,7 @@ CheckpointServer::CheckpointServer(AgentInterface& agent, NodeId self, std::size
                                    const FolderUser& user)
     : agent_(agent),
       self_(self),
-      location_{self, room.location.kernel, room.location.address},
+      location_{self, room.location.kernel, room.location.address, room.location.place},
       worker_count_(Workers::count_for(room.core_count)),
       view_(node_count),
       commit_(self, view_, timeouts),

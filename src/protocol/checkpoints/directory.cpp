@@ -49,6 +49,18 @@ ShardsByNode Directory::by_node() const {
   return shards;
 }
 
+std::uint64_t Directory::most_on_one_node() const {
+  std::map<std::size_t, std::int64_t> steps;  // By node: how many more it has than the one before.
+  for (const Run& run : runs_) {
+    steps[run.first_node] += run.shards_each;
+    steps[std::size_t{run.first_node} + run.node_count] -= run.shards_each;
+  }
+  std::int64_t count = 0;
+  std::int64_t most = 0;
+  for (const auto& [node, step] : steps) most = std::max(most, count += step);
+  return most;
+}
+
 bool Directory::is_within(std::uint32_t shard_count, std::size_t node_count) const {
   std::uint64_t end = 0;
   return std::ranges::all_of(runs_, [&](const Run& run) {

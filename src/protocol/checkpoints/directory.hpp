@@ -24,6 +24,8 @@ class Directory {
   [[nodiscard]] std::optional<NodeId> node_of(std::uint32_t number) const;
   [[nodiscard]] ShardRanges shards_of(NodeId node) const;
   [[nodiscard]] ShardsByNode by_node() const;
+  // The most shards that any one node has. Its cost depends on the runs, and not on the nodes.
+  [[nodiscard]] std::uint64_t most_on_one_node() const;
   // Whether it names only shards and nodes below these counts, each shard at most once.
   [[nodiscard]] bool is_within(std::uint32_t shard_count, std::size_t node_count) const;
 

@@ -43,7 +43,7 @@ ParitySets::ParitySets(const Layout& layout)
     const NodeId node = node_at(index);
     if (!std::ranges::binary_search(layout.without_parity, node)) holders_.push_back(node);
   }
-  if (machines_.are_shared()) std::ranges::sort(holders_, {}, by_machine());
+  if (machines_ != Machines()) std::ranges::sort(holders_, {}, by_machine());
   if (is_coded_) groups_ = form_groups();
 }
 
@@ -106,7 +106,7 @@ std::size_t ParitySets::first_choice_for_copy(NodeId owner, std::size_t copy) co
            holders_.begin();
   };
   const auto stride = [copy](std::size_t count) { return copy * count / (parity_count_max + 1); };
-  return machines_.are_shared() || has_newcomers_
+  return machines_ != Machines() || has_newcomers_
              ? position_of(owner) + stride(holders_.size())
              : position_of(node_at((index_of(owner) + stride(node_count_)) % node_count_));
 }

@@ -13,8 +13,8 @@
 //   copied   Each column is a set of one lane, whose parity is two    2
 //            copies of it.
 //
-// A group takes every n-th node, and copies lie a third of the job apart, so that the nodes of one
-// rack share as few sets as they can.
+// A group takes every n-th node in the order of the machines, and copies lie a third of the job
+// apart, so that neighbours in the host list share as few sets as they can.
 //
 // No set has two nodes of one machine, so any two machines may be lost too. With four nodes on each
 // of six machines, for example, there are four groups of six. Groups of under four are not formed,

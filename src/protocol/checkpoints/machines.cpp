@@ -1,26 +1,44 @@
 #include "protocol/checkpoints/machines.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
-#include <ranges>
 #include <set>
 
 namespace tocsin::checkpoints {
+namespace {
+
+// Returns a function that gives equal numbers to the locations on one machine.
+auto identify_machines(const std::vector<Location>& locations) {
+  const auto differ_in = [&](std::uint64_t Location::*key) {
+    return std::ranges::adjacent_find(locations, std::not_equal_to(), key) != locations.end();
+  };
+  return [by_kernel = differ_in(&Location::kernel),
+          by_address = differ_in(&Location::address)](const Location& location) -> std::uint64_t {
+    if (by_kernel) return location.kernel;
+    return by_address ? location.address : index_of(location.node);
+  };
+}
+
+}  // namespace
 
 Machines::Machines(std::vector<Location> locations) {
-  std::ranges::sort(locations, {}, &Location::node);
-  for (const auto key : {&Location::kernel, &Location::address}) {
-    std::map<std::uint64_t, NodeId> numbers;
-    ShardsByNode nodes;
-    for (const Location& location : locations) {
-      const NodeId number = numbers.emplace(location.*key, node_at(numbers.size())).first->second;
-      const auto index = static_cast<std::uint32_t>(index_of(location.node));
-      append(nodes[number], {index, index});
-    }
-    if (nodes.size() < 2) continue;
-    if (nodes.size() < locations.size()) nodes_ = Directory(nodes);
+  std::ranges::sort(locations, {},
+                    [](const Location& each) { return std::pair(each.place, each.node); });
+  const auto machine_of = identify_machines(locations);
+  std::map<std::uint64_t, NodeId> numbers;
+  for (const Location& location : locations)
+    numbers.emplace(machine_of(location), node_at(numbers.size()));
+  if (numbers.size() == locations.size() && std::ranges::is_sorted(locations, {}, &Location::node))
     return;
+
+  std::ranges::sort(locations, {}, &Location::node);
+  ShardsByNode nodes;
+  for (const Location& location : locations) {
+    const auto index = static_cast<std::uint32_t>(index_of(location.node));
+    append(nodes[numbers.at(machine_of(location))], {index, index});
   }
+  nodes_ = Directory(nodes);
 }
 
 std::size_t Machines::of(NodeId node) const {
@@ -35,9 +53,7 @@ std::size_t Machines::count_among(const std::vector<NodeId>& nodes) const {
 }
 
 std::size_t Machines::most_nodes_on_one() const {
-  std::size_t most = 1;
-  for (const auto& [machine, nodes] : nodes_.by_node()) most = std::max(most, count_of(nodes));
-  return most;
+  return std::max<std::size_t>(nodes_.most_on_one_node(), 1);
 }
 
 }  // namespace tocsin::checkpoints

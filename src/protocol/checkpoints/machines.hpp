@@ -1,4 +1,4 @@
-// Which nodes share a machine, and so are lost together.
+// Which nodes share a machine, and so are lost together, and which machines are neighbours.
 #pragma once
 
 #include <cstdint>
@@ -10,26 +10,32 @@
 
 namespace tocsin::checkpoints {
 
-// What a node says of where it runs. Both are hashes.
+// What a node says of where it runs.
 struct Location {
   NodeId node{};
-  std::uint64_t kernel = 0;   // Of the boot id, which is the same under every name of a machine.
-  std::uint64_t address = 0;  // Of the address at which the others reach it, without the port.
+  std::uint64_t kernel = 0;   // A hash of the boot id, the same under every name of a machine.
+  std::uint64_t address = 0;  // A hash of the address at which others reach it, without the port.
+  // The index that the host list gives it. A host that comes back is a new node in its old place,
+  // and one that was never listed comes after the list.
+  std::uint32_t place = 0;
 
   friend bool operator==(const Location&, const Location&) = default;
-  static auto fields(auto& self) { return std::tie(self.node, self.kernel, self.address); }
+  static auto fields(auto& self) {
+    return std::tie(self.node, self.kernel, self.address, self.place);
+  }
 };
 
 // Nodes with one kernel are one machine. If the whole job has one kernel, nothing can outlive its
 // loss, so each address counts as a machine: a container, say. If it has one address too, as with
 // plain --local-nodes, each node does.
+//
+// Machines are numbered in the order of their places. If hosts a, b and c began as nodes 0 to 2,
+// and b has come back as node 3, then nodes 0, 3 and 2 are machines 0, 1 and 2.
 class Machines {
  public:
-  Machines() = default;  // Each node is a machine.
+  Machines() = default;  // Each node is a machine, in the order of the indices.
   explicit Machines(std::vector<Location> locations);
 
-  // Whether some machine has several nodes.
-  [[nodiscard]] bool are_shared() const { return nodes_ != Directory(); }
   // A number that is equal for the nodes of one machine.
   [[nodiscard]] std::size_t of(NodeId node) const;
   [[nodiscard]] std::size_t count_among(const std::vector<NodeId>& nodes) const;
@@ -44,7 +50,7 @@ class Machines {
 
  private:
   // Assigns nodes to machines as a Directory assigns shards to nodes, so that equal machines take a
-  // few bytes in all. Empty if no machine has several.
+  // few bytes in all, and a few more for each that has come back. Empty if it would say nothing.
   Directory nodes_;
 };
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <span>
 
 #include "base/wire.hpp"
 
@@ -131,6 +132,46 @@ TEST(Layout, ACodedVersionOutlivesAnyRackOfUpToASixthOfALargeJob) {
   for (std::size_t first = 0; first < 512; first += 61) {
     EXPECT_TRUE(sets.can_restore([&](NodeId node) { return index_of(node) - first >= 512 / 6; }));
   }
+}
+
+TEST(Layout, AnyFifthOfTheHostListInARowMayBeLostWhicheverHostsHaveComeBack) {
+  std::mt19937 random(1);
+  for (const std::uint32_t host_count : {20, 30, 50}) {
+    std::vector<Location> hosts;
+    for (std::uint32_t place = 0; place < host_count; ++place)
+      hosts.push_back({node_at(place), place, place, place});
+    Layout layout = layout_of(host_count, host_count, true);
+    for (int joins = 0; joins < 100; ++joins) {
+      NodeId& node = hosts[random() % host_count].node;
+      layout.without_parity.insert(std::ranges::upper_bound(layout.without_parity, node), node);
+      node = node_at(layout.node_count++);
+      ShardsByNode shards;
+      for (const Location& host : hosts) shards[host.node] = {{host.place, host.place}};
+      layout.owners = Directory(shards);
+      layout.machines = Machines(hosts);
+      layout.is_coded = joins % 4 != 0;
+      ASSERT_TRUE(layout.is_valid());
+
+      const ParitySets sets(layout);
+      for (std::uint32_t first = 0; first + host_count / 5 <= host_count; ++first) {
+        const auto lost = std::span(hosts).subspan(first, host_count / 5);
+        ASSERT_TRUE(sets.can_restore([&](NodeId other) {
+          return std::ranges::count(lost, other, &Location::node) == 0;
+        })) << host_count
+            << " hosts, after " << joins + 1 << " joins";
+      }
+    }
+  }
+}
+
+TEST(Machines, AHostThatHasComeBackCostsAFewBytesWhateverTheSizeOfTheJob) {
+  std::vector<Location> hosts;
+  for (std::uint32_t place = 0; place < 12'500; ++place)
+    hosts.push_back({node_at(place), place, place, place});
+  EXPECT_EQ(Machines(hosts), Machines());
+  hosts[6'000].node = node_at(12'500);
+  EXPECT_EQ(Machines(hosts).of(node_at(12'500)), 6'000);
+  EXPECT_LT(wire::encode(Machines(hosts)).size(), 32);
 }
 
 TEST(Layout, TakesAFewWordsWhateverTheSizeOfTheJob) {
