@@ -26,6 +26,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [blame](blame.md) | Fault localisation: telling a bad port from a bad pair, and both from a bad network |
 | [full-ports](full-ports.md) | Telling a port that the job keeps full from a bad one, by holding traffic back |
 | [last-resort](last-resort.md) | Leaving out a few nodes for several bad paths, and timing waits by the blocked call |
+| [limits](limits.md) | Losses that no runtime can prevent, with the proofs and the attempts to refute them |
 | [majority](majority.md) | Eviction by Paxos, and which nodes count towards the quorum |
 | [moving-ranks](moving-ranks.md) | One check before a drain, a hand-over or an exclusion, which passes over the hosts that fail it |
 | [own-views](own-views.md) | Hiding other nodes' entries on a host's own disk, and knowing what was staged on a host that has gone |

@@ -19,10 +19,27 @@ skips its last `tocsin_recover` could otherwise end before the refusal arrives. 
 
 **A second fix.** After 10 s the hosts agreed on success without a slow disk, and then waited for its flush all the same. A refusal that came in that wait was dropped, and the status was 0. The node that hears it now ends the job with 1.
 
-**Left.** A version that fits keeps its room, like any other file, and the program may then be the one that reaches the quota. A refusal is not seen if the node is lost first,
-or if its disk is so slow that the job has ended without it, after about 50 s ([test](../../tests/known_bugs/store/hidden-quota-on-slow-disk-loses-output)).
+**Left.** A version that fits keeps its room, like any other file, and the program may then be the one that reaches the quota.
 
 **Test.** `tests/jobs/checkpoints/test_hidden_quotas.py`.
 
 **Why the unknown outcome is not made a failure.** A node that is lost amid a flush, and one whose disk stalls, look the same whether or not they had reached a quota.
 To stop the job for those would end it for an ordinary fault, against promises 11 and 15.
+
+## A flush that never answers
+
+**Showed.** The flush's own refusal never came, because its disk stalled for 50 s or its node was lost. The status was 0 again.
+
+**Fix.** The program's side is watched instead. The preloaded library already stands in for the writes of the C library and of stdio, in ranks and in their commands.
+It now tells the agent of `ENOSPC` and `EDQUOT` from those, from `close` and from `fsync`, and of a short write to a regular file (`preload/refused_writes.hpp`).
+If a flush may still be writing on any node, the agent lets no further version be committed, and stops the job. The program has 5 s to print an error of its own.
+
+| Rejected | Why |
+|---|---|
+| Probe the disk with a small write, at the job's end or after the loss | A part has no name until it is whole, so its room is free as soon as its node dies. On a stalled disk the probe stalls too |
+| Stop at any refused write | A program may check its writes and go on, and no flush may be to blame |
+
+**Cost.** One comparison after each such call, and an `fstat` after a short write. Jobs of one node now have stdio's tables changed too.
+A program that finds any disk full during a flush is stopped, even if it would have coped.
+
+**Left.** [A write that goes past the C library](../limits.md#a-write-that-nobody-sees-fail). The new tests hold the flush's answer back; none loses a node.

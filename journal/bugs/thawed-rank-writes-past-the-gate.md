@@ -6,7 +6,7 @@
 
 **Cause.** [The gate](thawed-rank-writes-first.md) stands only in the C library's functions. All else runs until something outside the thread is scheduled.
 
-**Open** ([test](../../tests/known_bugs/operating/thawed-rank-writes-past-the-gate)). A timer with a handler [was tried](thawed-rank-overwrites-synced-mpi-file.md), and failed. These were weighed, and not built:
+**A limit** ([proof](../limits.md#a-thawed-rank-without---protect), and `tests/jobs/faults/test_thawed_writes.py`). A timer with a handler [was tried](thawed-rank-overwrites-synced-mpi-file.md), and failed. These were weighed, and not built:
 
 | Option | Against it |
 |---|---|

@@ -55,10 +55,17 @@ class CheckpointServerHost final : store::AgentInterface {
   // For a node that wants to leave beside others. Returns whether none of its parity sets has a
   // member that `is_gone`. If so, it votes for no further layout, in which that might be false.
   [[nodiscard]] bool retire(const checkpoints::NodePredicate& is_gone);
+  // From now on the job commits no version, unless this node is evicted.
+  void stop_committing() {
+    is_retired_ = true;
+    std::ignore = server().freeze_commits();
+  }
   [[nodiscard]] bool is_relied_on() const { return server_ && server_->is_relied_on(); }
   // A flush is under way that may yet turn out to have filled the disk, and so fail the job.
   [[nodiscard]] bool may_fill_disk() const { return is_writing_ && !context_.settings.protect; }
-  // Empty unless one has. Then it is the explanation for the user.
+  // Stops the job, since the flush of that version may have cost it output.
+  void on_disk_filled(const store::Version& version, const std::string& failure) override;
+  // Empty unless a flush has done so. Then it is the explanation for the user.
   [[nodiscard]] const std::string& filled_disk() const { return filled_disk_; }
 
  private:
@@ -71,7 +78,6 @@ class CheckpointServerHost final : store::AgentInterface {
   void log(LogEvent event) override;
   void print(std::string text) override;
   WaitRegistry& waits() override { return context_.waits; }
-  void on_disk_filled(const store::Version& version, const std::string& failure) override;
   void on_writing(bool is_writing) override;
   void on_failure(const Error& error) override;
 

@@ -10,8 +10,8 @@
 #include <ctime>
 
 #include "base/coarse_clock.hpp"
-#include "base/loaded_word.hpp"
 #include "base/raw_system_call.hpp"
+#include "base/stream_tables.hpp"
 
 namespace tocsin {
 
@@ -33,33 +33,19 @@ inline void await_lease(const std::atomic<Instant>& lease) {
   }
 }
 
-// Makes stdio call `Gate` before it empties a buffer. stdio does not call `write` by its exported
-// name, but _IO_file_write, which it finds in a table of functions: one table for byte streams, and
-// one for wide ones. Does nothing if the tables already have a gate.
-template <void (*Gate)()>
+// Makes stdio call `Gate` before it empties a buffer, and `OnFailure` if that fails. Does nothing
+// if stdio already has a gate.
+template <void (*Gate)(), void (*OnFailure)()>
 void gate_streams() {
   using Write = ssize_t(FILE*, const void*, ssize_t);
   static Write* next_write = nullptr;
-  constexpr std::size_t table_size = 21;  // Entries of glibc's struct _IO_jump_t.
-
-  const auto patch = [](dl_phdr_info* object, std::size_t /*size*/, void* entry) {
-    Write* const gated_write = [](FILE* stream, const void* data, ssize_t size) {
-      Gate();
-      return next_write(stream, data, size);
-    };
-    overwrite_loaded_word(object->dlpi_addr, {object->dlpi_phdr, object->dlpi_phnum},
-                          reinterpret_cast<Elf64_Addr>(entry),
-                          reinterpret_cast<Elf64_Addr>(gated_write));
-    return 0;
-  };
   next_write = reinterpret_cast<Write*>(::dlsym(RTLD_DEFAULT, "_IO_file_write"));
-  for (const char* name : {"_IO_file_jumps", "_IO_wfile_jumps"}) {
-    auto* const table = static_cast<Write**>(::dlsym(RTLD_DEFAULT, name));
-    if (table == nullptr || next_write == nullptr) continue;
-    for (Write*& entry : std::span(table, table_size)) {
-      if (entry == next_write) ::dl_iterate_phdr(patch, &entry);
-    }
-  }
+  replace_in_stream_tables<Write>(next_write, [](FILE* stream, const void* data, ssize_t size) {
+    Gate();
+    const ssize_t written = next_write(stream, data, size);
+    if (written < size) OnFailure();
+    return written;
+  });
 }
 
 }  // namespace tocsin

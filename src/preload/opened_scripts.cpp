@@ -18,6 +18,7 @@
 #include "base/script_report.hpp"
 #include "preload/agent_socket.hpp"
 #include "preload/own_libraries.hpp"
+#include "preload/refused_writes.hpp"
 #include "preload/stand_in.hpp"
 #include "preload/write_gate.hpp"
 
@@ -295,7 +296,7 @@ long make_entry(Next& next, auto... values) {
 long close_file(Next& next, long file, auto... rest) {
   sourced_files.on_close(static_cast<int>(file));
   // As in `open_and_report`.
-  return next.is_found() ? next(file, rest...) : ::syscall(SYS_close, file);
+  return report_if_refused(next.is_found() ? next(file, rest...) : ::syscall(SYS_close, file));
 }
 
 long duplicate_file(Next& next, auto... arguments) {

@@ -3,18 +3,22 @@
 // opened_scripts.cpp.
 #include "preload/write_gate.hpp"
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstdlib>
 
 #include "base/lease_gate.hpp"
 #include "preload/kernel_calls.hpp"
+#include "preload/refused_writes.hpp"
 #include "preload/stand_in.hpp"
 
 namespace tocsin::preload {
 namespace {
 
 using Gate = void (*)();
+
+constexpr long write_size_max = 0x7ffff000;  // Linux transfers no more in one call.
 
 std::atomic<Gate> gate = nullptr;
 const std::atomic<Instant>* lease = nullptr;
@@ -29,20 +33,32 @@ const std::atomic<Instant>* map_lease(const char* locator) {
   return board.empty() ? nullptr : reinterpret_cast<std::atomic<Instant>*>(&board[lease_offset]);
 }
 
+void on_stream_failure() { report_if_refused(-1); }
+
 // For wrappers, the commands that a rank runs, and a rank before MPI_Init.
 [[gnu::constructor]] void install_gate() {
   const int saved_errno = errno;
   if (const char* locator = std::getenv(lease_variable)) lease = map_lease(locator);
-  if (lease != nullptr) {
-    gate = [] { await_lease(*lease); };
-    gate_streams<pass_write_gate>();
-  }
+  if (lease != nullptr) gate = [] { await_lease(*lease); };
+  if (begin_reporting_refusals() || lease != nullptr)
+    gate_streams<pass_write_gate, on_stream_failure>();
   errno = saved_errno;
 }
 
 long call_behind_gate(Next& next, auto... arguments) {
   pass_write_gate();
   return next(arguments...);
+}
+
+long transfer_behind_gate(Next& next, auto... arguments) {
+  return report_if_refused(call_behind_gate(next, arguments...));
+}
+
+long write_behind_gate(Next& next, long file, long bytes, long size, auto... rest) {
+  const long written = transfer_behind_gate(next, file, bytes, size, rest...);
+  if (written >= 0 && written < std::min(size, write_size_max))
+    report_if_regular(static_cast<int>(file));
+  return written;
 }
 
 }  // namespace
@@ -53,18 +69,18 @@ void pass_write_gate() {
 
 #define TOCSIN_GATED(name) TOCSIN_STAND_IN(name, call_behind_gate)
 
-TOCSIN_GATED(write)
-TOCSIN_GATED(writev)
-TOCSIN_GATED(pwrite)
-TOCSIN_GATED(pwrite64)
-TOCSIN_GATED(pwritev)
-TOCSIN_GATED(pwritev64)
-TOCSIN_GATED(pwritev2)
-TOCSIN_GATED(pwritev64v2)
-TOCSIN_GATED(sendfile)
-TOCSIN_GATED(sendfile64)
-TOCSIN_GATED(splice)
-TOCSIN_GATED(copy_file_range)
+TOCSIN_STAND_IN(write, write_behind_gate)
+TOCSIN_STAND_IN(writev, transfer_behind_gate)
+TOCSIN_STAND_IN(pwrite, write_behind_gate)
+TOCSIN_STAND_IN(pwrite64, write_behind_gate)
+TOCSIN_STAND_IN(pwritev, transfer_behind_gate)
+TOCSIN_STAND_IN(pwritev64, transfer_behind_gate)
+TOCSIN_STAND_IN(pwritev2, transfer_behind_gate)
+TOCSIN_STAND_IN(pwritev64v2, transfer_behind_gate)
+TOCSIN_STAND_IN(sendfile, transfer_behind_gate)
+TOCSIN_STAND_IN(sendfile64, transfer_behind_gate)
+TOCSIN_STAND_IN(splice, transfer_behind_gate)
+TOCSIN_STAND_IN(copy_file_range, transfer_behind_gate)
 TOCSIN_GATED(truncate)
 TOCSIN_GATED(truncate64)
 TOCSIN_GATED(ftruncate)

@@ -304,6 +304,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       program_.scripts().variable(),
       program_.wrappers().variable(),
+      program_.refused_writes().variable(),
       group_guards_.variable(),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };

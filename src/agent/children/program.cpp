@@ -89,7 +89,8 @@ Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFil
       thread_(context.loop, "program"),
       code_(context, std::bind_front(&Program::on_code_added, this)),
       scripts_(context, thread_, files_),
-      wrappers_(context, thread_) {
+      wrappers_(context, thread_),
+      refused_writes_(context) {
   for (const AppContext& each : contexts_)
     wrappers_.add({each.folder, value_of("PATH=", environment_), each.command});
   thread_.submit("find the program",

@@ -9,6 +9,7 @@
 
 #include "agent/children/async_exec.hpp"
 #include "agent/children/inherited_files.hpp"
+#include "agent/children/refused_writes.hpp"
 #include "agent/code/code_registry.hpp"
 #include "agent/code/pinned_files.hpp"
 #include "agent/code/script_record.hpp"
@@ -29,6 +30,7 @@ class Program {
   [[nodiscard]] CodeRegistry& code() { return code_; }
   [[nodiscard]] ScriptRecord& scripts() { return scripts_; }
   [[nodiscard]] WrapperWatch& wrappers() { return wrappers_; }
+  [[nodiscard]] RefusedWrites& refused_writes() { return refused_writes_; }
   // The command of the program with that MPI_APPNUM. Throws Error if there is no such program.
   [[nodiscard]] const std::vector<std::string>& command(std::uint32_t appnum) const;
   // How long the job took until its first MPI_Init, on any node. Empty until then.
@@ -75,6 +77,7 @@ class Program {
   CodeRegistry code_;
   ScriptRecord scripts_;
   WrapperWatch wrappers_;
+  RefusedWrites refused_writes_;
 };
 
 }  // namespace tocsin::agent

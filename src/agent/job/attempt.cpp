@@ -46,6 +46,7 @@ Attempt::Attempt(const AgentContext& context, Services services, const protocol:
       attribution_(context, placement_, number_),
       termination_(context, recovery, local_processes_, attribution_) {
   crash_loops_.on_recovery(Clock::now(), checkpoints());
+  services.program.refused_writes().report_to(services.checkpoint_server);
   if (number_ > 0) refuse_shadowing_scripts();
 }
 
@@ -139,7 +140,8 @@ bool Attempt::has_delivered_output() {
   if (std::exchange(flushing_count_, count) != count) {
     flush_output([this, count] { flushed_count_ = count; });
   }
-  return flushed_count_ == count && !services_.checkpoint_server.may_fill_disk();
+  return flushed_count_ == count && !services_.checkpoint_server.may_fill_disk() &&
+         services_.program.refused_writes().lets_job_succeed();
 }
 
 ConnectReply Attempt::admit(ProcessId local, std::uint32_t dial_number) {

@@ -35,6 +35,8 @@ WRITER = r"""
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
 #include <tocsin/recovery.h>
 #include <unistd.h>
 char state[2 << 20];
@@ -48,9 +50,14 @@ int main(int count, char** words) {
   tocsin_restore(comm, &version);
   tocsin_checkpoint(comm, 1);
   while (access("go", F_OK) != 0) usleep(1000);
+  const int goes_on = strcmp(words[2], "goes on") == 0;
   FILE* results = fopen("disk/results", "w");
-  fwrite(state, 4096, 1, results);
+  if (strcmp(words[2], "stdio") == 0 || goes_on) fwrite(state, 4096, 1, results);
+  if (strcmp(words[2], "pwrite") == 0) pwrite(fileno(results), state, 4096, 0);
+  if (strcmp(words[2], "command") == 0) system("head -c 4096 /dev/zero >disk/results");
+  if (strcmp(words[2], "direct") == 0) syscall(SYS_write, fileno(results), state, 4096);
   const int is_whole = fclose(results) == 0 && system("test -s disk/results") == 0;
+  while (goes_on) tocsin_checkpoint(comm, 2), pause();
   if (atoi(words[1])) tocsin_recover(&comm, MPI_SUCCESS);
   MPI_Finalize();
   puts(is_whole ? "whole" : "short");
@@ -58,12 +65,12 @@ int main(int count, char** words) {
 """
 
 
-def start(job, preloaded, awaits_flush, mount="mount -t tmpfs -o size=1m none disk", flags=()):
+def start(job, preloaded, awaits_flush, mount="mount -t tmpfs -o size=1m none disk", flags=(), way="stdio"):
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", "quota.so"], input=preloaded, text=True, cwd=job.folder, check=True)
     subprocess.run([tool("mpicc"), "-xc", "-", "-o", "writer"], input=WRITER, text=True, cwd=job.folder, check=True)
     mounted = (f'mkdir disk && {mount} && '
                'ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD="$PWD/quota.so $LD_PRELOAD" exec "$@"')
-    job.start("./writer", int(awaits_flush), flags=flags, under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
+    job.start("./writer", int(awaits_flush), way, flags=flags, under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
 
 
 @pytest.mark.parametrize("awaits_flush", [True, False])
@@ -79,14 +86,35 @@ def test_a_flush_that_runs_into_a_hidden_quota_fails_the_job(job, awaits_flush):
 
 
 def test_so_does_one_whose_slow_disk_refuses_it_only_after_the_program_has_ended(job):
-    """After 10 s the disk counts as slow, and the hosts agree on success without it."""
-    start(job, QUOTA, awaits_flush=False, flags=["--stall-timeout", "1h"])
+    """After 10 s the disk counts as slow, and the hosts agree on success without it. Nobody sees the direct write fail."""
+    start(job, QUOTA, awaits_flush=False, flags=["--stall-timeout", "1h"], way="direct")
     job.wait_until((job.folder / "refused").exists, "the flush to fill the disk")
     (job.folder / "go").touch()
     job.wait_for_output("^short")
     job.wait_until(lambda: any(wait["seconds"] > 12 for wait in json.loads(tocsin(job, "status", "--json").stdout)["waits"]), "a long wait")
     (job.folder / "answer").touch()
     assert job.wait() == 1 and "its output may be short" in job.stderr
+
+
+@pytest.mark.parametrize("way", ["stdio", "pwrite", "command"])
+def test_so_does_one_that_never_hears_of_its_refusal(job, way):
+    start(job, QUOTA, awaits_flush=False, flags=["--stall-timeout", "5s"], way=way)
+    job.wait_until((job.folder / "refused").exists, "the flush to fill the disk")
+    (job.folder / "go").touch()
+    job.wait_until(lambda: job.events("agent_end"), "the job to end")
+    (job.folder / "answer").touch()
+    assert job.wait() == 1 and "its output may be short" in job.stderr
+
+
+def test_no_later_checkpoint_is_confirmed_and_the_job_stops_though_its_program_runs_on(job):
+    """The flush's node might be lost at any time, and another flush then succeed."""
+    start(job, QUOTA, awaits_flush=False, flags=["--stall-timeout", "1h"], way="goes on")
+    job.wait_until((job.folder / "refused").exists, "the flush to fill the disk")
+    (job.folder / "go").touch()
+    job.wait_until(lambda: job.events("agent_end"), "the job to end")
+    (job.folder / "answer").touch()
+    assert job.wait() == 1 and "its output may be short" in job.stderr
+    assert {event["version"] for event in job.events("checkpoint") if event["state"] == "in_memory"} == {1}
 
 
 def test_a_flush_that_sees_the_limit_leaves_room_for_the_output(job):

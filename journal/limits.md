@@ -1,0 +1,27 @@
+# Limits that no runtime can lift
+
+Each of these was listed as a bug that loses data. Each argument names two histories that look alike and need different answers.
+A second reader (a model) tried to refute it, and what stood is [stated with the promises](../docs/promises.md#what-follows-and-what-does-not).
+
+## A thawed rank without `--protect`
+
+In one history the whole job was paused, and must go on (promise 6). In the other only this machine was, and it has been evicted.
+Its memory and its clock may be the same in both, and a thread's next instruction is a store into a mapped file. None of our code runs before that store.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| Survivors make the frozen node's kernel kill its ranks, by a socket with `F_SETSIG` | That would pass a test that uses `SIGSTOP`. But a paused virtual machine takes no packet until its threads run too, and a node that is cut off takes none at all |
+| Arm a timer that kills when the lease ends | It fires in the first history too |
+| Arm one that only stops the rank | `SIGCONT` discards it, and a guest's clock may stand still in the pause |
+| Trap every write, and map no file for writing | That is `--protect`'s tracer, at its cost. And a pause just after the check defeats it too: only the file's server can refuse a late write |
+| Survivors give the file a new inode | That is what `--protect` does. Without its records nobody knows the file, and survivors that have it open run on |
+
+So [the gate in the C library](bugs/thawed-rank-writes-first.md) is the best that an unprotected job can have. `tests/jobs/faults/test_thawed_writes.py` shows that, and that under `--protect` no way of writing gets through.
+
+## A write that nobody sees fail
+
+A flush of `recovery.h` never returns, since its node is lost or its disk has stalled. In one history it had filled a hidden quota, and a write of the program failed.
+In the other it had not, and the job must succeed (promises 11 and 15).
+
+This argument was **refuted**: the program's own process can tell the two apart, and [now does](bugs/flush-reaches-hidden-quota.md#a-flush-that-never-answers).
+It stands only for a write that goes past the C library, from a program that ignores the result.
