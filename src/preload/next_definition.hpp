@@ -47,9 +47,11 @@ class NextDefinition {
     return function_(arguments...);
   }
 
+ protected:
+  Function* function_ = nullptr;
+
  private:
   const char* name_;
-  Function* function_ = nullptr;
 };
 
 }  // namespace tocsin::preload

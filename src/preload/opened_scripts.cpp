@@ -14,6 +14,7 @@
 #include <cstdarg>
 #include <cstddef>
 #include <cstdlib>
+#include <tuple>
 
 #include "base/script_report.hpp"
 #include "preload/agent_socket.hpp"
@@ -282,13 +283,15 @@ int report_rename(int result, int folder, const char* name) {
 // script does not make that the job's own.
 template <std::size_t Index>
 long make_entry(Next& next, auto... values) {
-  const std::array arguments{values...};
-  const auto* name = reinterpret_cast<const char*>(arguments[Index]);
+  const std::tuple arguments{values...};
+  const auto* name = reinterpret_cast<const char*>(std::get<Index>(arguments));
   int folder = AT_FDCWD;
-  if constexpr (Index >= 2) folder = static_cast<int>(arguments[Index - 1]);
+  if constexpr (Index >= 2) folder = static_cast<int>(std::get<Index - 1>(arguments));
   pass_write_gate();
-  const auto result = static_cast<int>(next(values...));
-  if (result >= 0 && (Index == 0 || !has_script_ending(name)))
+  const long result = next(values...);
+  const bool has_made_one =
+      Index == 0 ? static_cast<int>(result) >= 0 : static_cast<int>(result) == 0;
+  if (has_made_one && (Index == 0 || !has_script_ending(name)))
     report_if_script(Index == 0 ? Use::written : Use::placed, folder, name);
   return result;
 }
