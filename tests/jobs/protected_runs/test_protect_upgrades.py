@@ -14,7 +14,8 @@ pytestmark = needs_images
 
 # Made by scripts/build-release.
 RELEASE = ROOT / os.environ.get("TOCSIN_RELEASE", "build-release")
-RELEASE_0_3 = RELEASE / "0.3.0"
+RELEASE_0_3, RELEASE_0_3_1 = RELEASE / "0.3.0", RELEASE / "0.3.1"
+for_each_release = pytest.mark.parametrize("release", [RELEASE, RELEASE_0_3, RELEASE_0_3_1], ids=["0.2.0", "0.3.0", "0.3.1"])
 needs_release = pytest.mark.skipif(not (RELEASE / "bin/mpiexec").exists(), reason="scripts/build-release has not been run")
 
 ON_DISK = ["-n", 2, "--local-nodes", 2, "--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]
@@ -187,8 +188,9 @@ def test_the_last_release_refuses_a_newer_folder(job, model):
 
 
 @needs_release
-def test_a_run_of_0_3_is_handed_over_to_its_copy(job, model, prefix):
-    install(RELEASE_0_3, prefix)
+@pytest.mark.parametrize("release", [RELEASE_0_3, RELEASE_0_3_1], ids=["0.3.0", "0.3.1"])
+def test_a_run_of_0_3_is_handed_over_to_its_copy(job, model, prefix, release):
+    install(release, prefix)
     model.stop_at("a", prefix / "bin/mpiexec")
     install(BUILD, prefix)
     model.finish(prefix / "bin/mpiexec")
@@ -223,7 +225,7 @@ def test_a_new_host_goes_on_under_the_copy_that_it_is_given(job, model, prefix):
 
 
 @needs_release
-@pytest.mark.parametrize("release", [RELEASE, RELEASE_0_3], ids=["0.2.0", "0.3.0"])
+@for_each_release
 def test_this_releases_tools_reach_a_job_that_runs_under_another(job, model, release):
     launcher = model.start(release / "bin/mpiexec", env={"TOCSIN_KEEP_RUNTIME": "0"})
     job.wait_for_output("^at a")
@@ -232,7 +234,7 @@ def test_this_releases_tools_reach_a_job_that_runs_under_another(job, model, rel
 
 
 @needs_release
-@pytest.mark.parametrize("release", [RELEASE, RELEASE_0_3], ids=["0.2.0", "0.3.0"])
+@for_each_release
 def test_a_finished_run_is_not_held_to_what_its_release_did_not_record(job, release):
     def run(*command):
         return job.wait_for_exit(job.launch("sh", "-c", 'exec "$@" 3<input', "sh", *command, *ON_DISK, "true", env={"SSH_FIELD": "zeta"}))
@@ -295,14 +297,14 @@ def test_a_run_whose_programs_are_in_a_file_is_handed_over(job, prefix):
 
 
 @needs_release
-@pytest.mark.parametrize("release", [RELEASE, RELEASE_0_3], ids=["0.2.0", "0.3.0"])
+@for_each_release
 @pytest.mark.parametrize("flags, array", [([], ""), (["-x", "A=1 2", "--wdir=.", "-genv", "B", "3"], "7")], ids=["plain", "flags"])
 def test_the_batch_script_finds_the_run_that_a_releases_script_began(job, model, release, flags, array):
     def submit(source, build, *more):
         return job.launch("bash", source / "examples/protect.sbatch", "-n", 2, *more, *flags, "./model", *STEPS, env={
             "PATH": f"{build}/bin:{os.environ['PATH']}", "SLURM_ARRAY_JOB_ID": array, "SLURM_ARRAY_TASK_ID": array})
 
-    first = submit(release / "source", release)
+    first = submit(release, release)
     job.wait_for_output("^at a")
     processes.send([first.pid, *processes.children(first.pid)], signal.SIGTERM)
     assert job.wait_for_exit(first) == 85
