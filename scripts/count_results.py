@@ -1,4 +1,4 @@
-"""Sums up the reports that scripts/test has left in a folder, and fails if anything did."""
+"""Sums up the reports that scripts/test or scripts/campaign has left in a folder, and fails if anything did."""
 
 import os
 import sys
@@ -45,7 +45,7 @@ def main(folder: Path) -> int:
                 failures.append(f"failed in {report.stem}: {name}  {reason(case)}")
                 failures += [f"  {clue.get('name')}: {clue.get('value')}" for clue in case.iter("property")]
 
-    print(f"{len(needs_full - has_run)} tests run only with --full")
+    print(f"{len(needs_full - has_run)} long tests are left to scripts/campaign")
     never_run = sorted(skip_reasons.keys() - has_run - needs_full)
     for name in never_run:
         print(f"skipped in every stage: {name}  {skip_reasons[name]}")

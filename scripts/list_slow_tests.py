@@ -1,16 +1,20 @@
-"""Usage: python3 scripts/list_slow_tests.py build/reports/build-jobs.xml >tests/slow.txt
+"""Usage: python3 scripts/list_slow_tests.py build/reports/tests.xml >tests/slow.txt
 
-Lists the test functions that scripts/check leaves out, from a report of scripts/test.
+Lists the slow tests in a report of scripts/test, with their seconds. They run first, and scripts/check leaves them out.
 """
 
 import sys
 from xml.etree import ElementTree
 
 QUICK_SECONDS_MAX = 5
+# Each case of these is another program.
+LISTED_BY_CASE = ("test_units", "test_known_bugs")
 
-slow = set()
+slow: dict[str, int] = {}
 for case in ElementTree.parse(sys.argv[1]).iter("testcase"):
-    if float(case.attrib["time"]) > QUICK_SECONDS_MAX:
-        module = case.attrib["classname"].rpartition(".")[2]
-        slow.add(f"{module}.py::{case.attrib['name'].partition('[')[0]}")
-print(*sorted(slow), sep="\n")
+    if (seconds := round(float(case.attrib["time"]))) > QUICK_SECONDS_MAX:
+        module, test = case.attrib["classname"].rpartition(".")[2], case.attrib["name"]
+        name = f"{module}.py::{test if module in LISTED_BY_CASE else test.partition('[')[0]}"
+        slow[name] = max(seconds, slow.get(name, 0))
+for name in sorted(slow):
+    print(slow[name], name)

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+pytest_plugins = ["queueing"]
+
 # No test machine has a fabric, so libfabric's `tcp` provider has to stand in for one.
 os.environ["TOCSIN_EMULATED_FABRIC"] = "1"
 # Hundreds of tests leave a --checkpoint-dir behind, and each would hold 20 MB. Those of upgrades turn it on.
@@ -25,13 +27,19 @@ if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
 def pytest_addoption(parser):
     parser.addoption("--full", action="store_true", help="run the long tests at their full size")
     parser.addoption("--guests", action="store_true", help="run the tests that boot emulated machines too")
-    parser.addoption("--every", type=int, default=1, metavar="N", help="run only every Nth test")
-    parser.addoption("--speed", choices=["quick", "slow"], help="run only the tests that slow.txt leaves out, or lists")
+    parser.addoption("--part", choices=["gate", "campaign"],
+                     help="gate: all but the searches. campaign: the searches, and all that --full makes larger, at that size")
+
+
+@pytest.fixture
+def full(request):
+    return request.config.getoption("--full")
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_configure(config):
-    """pytest's own temporary folder is closed to the ordinary user whom jobs run as."""
+    config.option.full |= config.option.part == "campaign"
+    # pytest's own temporary folder is closed to the ordinary user whom jobs run as.
     if not config.option.basetemp:
         config.scratch = Path(tempfile.mkdtemp(prefix="tests-"))
         config.option.basetemp = config.scratch
@@ -59,8 +67,11 @@ def pytest_sessionfinish(session):
         shutil.rmtree(session.config.scratch, ignore_errors=True)
 
 
+def is_in(part, item):
+    is_search = item.get_closest_marker("search") is not None
+    return not is_search if part == "gate" else is_search or "full" in item.fixturenames
+
+
 def pytest_collection_modifyitems(config, items):
-    if speed := config.getoption("--speed"):
-        slow = set(Path(__file__).with_name("slow.txt").read_text().split())
-        items[:] = [item for item in items if (f"{item.path.name}::{item.originalname}" in slow) == (speed == "slow")]
-    items[:] = items[::config.getoption("--every")]
+    if part := config.getoption("--part"):
+        items[:] = [item for item in items if is_in(part, item)]

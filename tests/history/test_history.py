@@ -19,17 +19,20 @@ def assert_promises_kept(folder, shape, mix, seed, bursts, **options):
 @pytest.mark.parametrize("shape, mix, seed, bursts", [
     ("hosts", "ranks", 1, 25), ("hosts", "ranks", 2, 25), ("hosts", "nodes", 3, 10),
     ("few-hosts", "nodes", 4, 10), ("local", "ranks", 5, 25)])
+@pytest.mark.search
 def test_random_faults_break_no_promise(tmp_path, shape, mix, seed, bursts):
     assert_promises_kept(tmp_path, shape, mix, seed, bursts)
 
 
 @pytest.mark.parametrize("shape, mix, seed, bursts", [("hosts", "ranks", 1, 25), ("local", "ranks", 5, 25)])
+@pytest.mark.search
 def test_random_faults_break_no_promise_when_a_death_revokes_every_group(tmp_path, shape, mix, seed, bursts):
     assert_promises_kept(tmp_path, shape, mix, seed, bursts, default_revokes=True)
 
 
 # By themselves, these seeds draw no transient fault for the end of the job.
 @pytest.mark.parametrize("mix, seed, bursts", [("ranks", 2, 25), ("nodes", 3, 10)])
+@pytest.mark.search
 def test_a_transient_fault_at_the_end_breaks_no_promise(tmp_path, mix, seed, bursts):
     assert_promises_kept(tmp_path, "hosts", mix, seed, bursts, ends_during_transient=True)
 
@@ -51,6 +54,7 @@ def test_a_gray_failure_breaks_no_promise(tmp_path, kind, seed):
 
 
 @pytest.mark.skipif(SANITIZED, reason="a process under a sanitizer cannot be saved")
+@pytest.mark.search
 def test_kills_do_not_show_in_a_protected_program(tmp_path):
     result = run_protected_trial(tmp_path, seed=3, bursts=4, mix="ranks", shape="local")
     assert not result.violations, describe(result.violations)

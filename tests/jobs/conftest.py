@@ -138,11 +138,6 @@ def pytest_runtest_makereport(item):
 
 
 @pytest.fixture
-def full(request):
-    return request.config.getoption("--full")
-
-
-@pytest.fixture
 def run_scenario(run):
     """Runs a scenario of a program built on scenario.hpp, and checks that every survivor passed."""
 

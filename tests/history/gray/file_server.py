@@ -34,7 +34,7 @@ class FileServer:
         subprocess.run([*self.enter(), "cat", *paths], stdout=subprocess.DEVNULL, check=True)
 
     def freeze(self):
-        self._server.send_signal(signal.SIGSTOP)
+        processes.strike(self._server.pid, signal.SIGSTOP)
 
     def thaw(self):
         self._server.send_signal(signal.SIGCONT)

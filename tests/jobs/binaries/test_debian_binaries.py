@@ -43,6 +43,7 @@ def test_netpipe_finds_every_byte_intact(run, nodes, mode):
 
 
 @needs_scalapack
+@pytest.mark.usefixtures("full")
 def test_a_scalapack_tester_finds_no_failure(job, tester):
     assert run_tester(job, SCALAPACK / tester) == 0
     assert re.search("passed", job.stdout, re.IGNORECASE)

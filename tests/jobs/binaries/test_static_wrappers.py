@@ -120,7 +120,7 @@ def test_so_does_one_whose_program_ends_while_the_agent_is_paused(job, built, be
     job.start(*before, "tools/wrapper", ranks=2).wait_for_output("^waiting", count=2)
     job.wait_until(lambda: len(job.events("start")) == 2, "both ranks to be logged")
     ranks, agent = [event["pid"] for event in job.events("start")], job.agent_pid(0)
-    processes.freeze([agent])
+    processes.send([agent], signal.SIGSTOP)
     (job.folder / "go").touch()
     job.wait_until(lambda: all(map(processes.is_gone, ranks)), "the ranks to end")
     processes.send([agent], signal.SIGCONT)

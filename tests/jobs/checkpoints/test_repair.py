@@ -347,6 +347,7 @@ def test_copies_get_past_connections_that_are_reset_or_fall_silent(job, new_netw
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("TOCSIN_STORMS", 2))))
 @pytest.mark.usefixtures("either_loss")
+@pytest.mark.search
 def test_a_storm_of_kills_lands_inside_every_call(job, seed):
     """Kills follow each other faster than repairs, and a checkpoint is taken at every step."""
     rng = random.Random(seed)

@@ -177,6 +177,7 @@ def test_a_death_that_follows_the_rank_ends_the_job(run, number, point, step, no
 
 
 @pytest.mark.parametrize("nodes", [1, 4])
+@pytest.mark.search
 def test_random_kills_with_no_checkpoint_in_between_do_not_end_the_job(job, nodes):
     rng = random.Random(nodes)
     job.start(*checkpoints(last=10), ranks=8, nodes=nodes)

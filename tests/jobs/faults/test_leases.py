@@ -93,7 +93,7 @@ def test_a_stop_is_not_seen_and_is_no_stall(job, new_network, flags):
     network.isolate(0, 1, 2)
     job.wait_until(lambda: stays_still(job, "0.0", "1.0", "2.0"), "the ranks to stop", limit=30)
     time.sleep(3)
-    job.launchers[2].send_signal(signal.SIGSTOP)  # It must not hold its ranks for ever.
+    processes.strike(job.launchers[2].pid, signal.SIGSTOP)  # It must not hold its ranks for ever.
     network.heal()
     job.wait_until(lambda: not any(stays_still(job, f"{rank}.0") for rank in range(3)), "the ranks to go on")
     (job.folder / "stop").touch()
@@ -125,7 +125,7 @@ def test_a_fenced_node_exits_though_a_rank_woke_its_mpiexec_just_after_the_thaw(
     job.start_nodes(program("ticker"), ranks=3, nodes=3, flags=["--stall-timeout", "5s"])
     job.wait_for_output("^running", count=3)
     launcher, agent = job.launchers[2], job.agent_pid(2)
-    os.kill(agent, signal.SIGSTOP)
+    processes.strike(agent, signal.SIGSTOP)
     job.wait_until(lambda: job.events("eviction"), "the eviction")
     assert ctypes.CDLL(None).sigqueue(launcher.pid, signal.SIGCONT, None) == 0
     job.wait_until(lambda: processes.state(launcher.pid) == "T", "mpiexec to stop itself")

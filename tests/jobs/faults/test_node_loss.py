@@ -1,6 +1,5 @@
 """Whole nodes die under load, and the rest go on. bench/node_loss.py measures how soon."""
 
-import os
 import signal
 
 import pytest
@@ -25,7 +24,7 @@ def test_a_machine_that_loses_all_its_programs_is_not_taken_for_a_firewall(job, 
 
 def test_an_agent_alone_is_killed_and_its_ranks_go_with_it(job, new_network):
     load = Load(job, new_network(16))
-    os.kill(job.launchers[4].pid, signal.SIGSTOP)  # Or the supervisor would kill the ranks itself.
+    processes.strike(job.launchers[4].pid, signal.SIGSTOP)  # Or the supervisor would kill the ranks itself.
     ranks = processes.children(job.agent_pid(4))
     job.kill_agents(4)
     job.wait_until(lambda: set(ranks).isdisjoint(job.pids()), "the ranks to go")

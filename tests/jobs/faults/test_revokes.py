@@ -28,7 +28,7 @@ def test_a_revoke_wakes_a_rank_whose_agent_has_yet_to_read_of_the_group(job):
               flags=["--pause-tolerance", "5m", "--stall-timeout", "never"])  # So that its lease lasts.
     job.wait_for_output("^ready", count=2)
     agent = job.agent_pid(1)
-    os.kill(agent, signal.SIGSTOP)
+    processes.strike(agent, signal.SIGSTOP)
     job.wait_until(lambda: processes.state(agent) == "T", "the agent to stop")
     (job.folder / "stopped").touch()
     job.wait_until(lambda: job.events("revoke"), "the notice to be sent")

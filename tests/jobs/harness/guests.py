@@ -152,7 +152,7 @@ class Guests:
 
     def freeze(self, node: int) -> None:
         """Stops the whole guest, and so its network card too."""
-        self._machines[node].send_signal(signal.SIGSTOP)
+        processes.strike(self._machines[node].pid, signal.SIGSTOP)
 
     def thaw(self, node: int) -> None:
         self._machines[node].send_signal(signal.SIGCONT)
@@ -192,7 +192,7 @@ class Guests:
         self._machines[node] = subprocess.Popen(
             [*self._enter_network(), "setpriv", "--pdeathsig", "KILL",
              QEMU, "-nodefaults", "-no-reboot", *(str(word) for option in options for word in option)],
-            stdin=subprocess.DEVNULL)
+            stdin=subprocess.DEVNULL, start_new_session=True)  # The scheduler shares the cores out by session.
         (own / "pid").write_text(str(self._machines[node].pid))
 
     def _folder_of(self, node: int) -> Path:

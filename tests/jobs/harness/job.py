@@ -199,7 +199,7 @@ class Job:
     # Faults
 
     def kill_rank(self, rank, number=signal.SIGKILL):
-        os.kill(self.rank_pid(rank), number)
+        processes.strike(self.rank_pid(rank), number)
 
     def kill_nodes(self, *nodes):
         """Kills all the nodes' processes; their kernel stays up. Agents die first, so they report nothing.
@@ -227,7 +227,7 @@ class Job:
             self._resume_thread.join(HANG_LIMIT)
         (launcher,) = self.launchers
         self.agent_pid(0)  # Wait until mpiexec has started all agents.
-        launcher.send_signal(signal.SIGSTOP)
+        processes.strike(launcher.pid, signal.SIGSTOP)
         self._resume_thread = threading.Thread(target=release, daemon=True)
         self._resume_thread.start()
 
@@ -235,7 +235,7 @@ class Job:
         processes.send([self.agent_pid(node) for node in nodes], signal.SIGKILL)
 
     def freeze_nodes(self, *nodes):
-        processes.freeze(self.node_pids(*nodes))
+        processes.send(self.node_pids(*nodes), signal.SIGSTOP)
 
     def thaw_nodes(self, *nodes):
         # Ranks resume before their agent, so only the expired lease can hold them back.

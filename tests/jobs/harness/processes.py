@@ -4,9 +4,15 @@ import contextlib
 import ctypes
 import math
 import os
+import re
 import subprocess
+import time
 from pathlib import Path
-from signal import SIGSTOP
+from signal import SIGKILL, SIGSTOP
+
+# In seconds. A signal wakes every thread that can take it, so one that still sleeps after this long is held in the kernel.
+HELD_AFTER = 0.1
+STRIKE_LIMIT = 60
 
 
 def text_of(path):
@@ -79,21 +85,48 @@ def with_variable(name, value):
 
 
 def send(pids, signal):
+    """Skips processes that are gone. SIGSTOP and SIGKILL have struck when this returns."""
+    pids = list(pids)
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal)
+    _complete(pids, signal)
 
 
-def freeze(pids):
-    """SIGSTOP goes to one thread, and the others run on until that one gets a core. So each is sent its own.
+def strike(pid, signal):
+    """As `send`, for one process that has to be there."""
+    os.kill(pid, signal)
+    _complete([pid], signal)
 
-    Those of a traced process are not, since its tracer would be told of each.
-    """
-    send(pids, SIGSTOP)
+
+def _complete(pids, signal):
+    """kill(2) only queues a signal, and a thread that waits for a core may yet finish the call that it is in."""
+    if signal not in (SIGSTOP, SIGKILL):
+        return
     for pid in pids:
-        if "\nTracerPid:\t0\n" in read(pid, "status"):
+        # SIGSTOP goes to one thread, and the others run on until that one takes it. A tracer would be told of each of these.
+        if signal == SIGSTOP and "\nTracerPid:\t0\n" in read(pid, "status"):
             for thread in threads(pid)[1:]:
                 ctypes.CDLL(None).tgkill(pid, thread, SIGSTOP)
+    began = time.monotonic()
+    last_ran = dict.fromkeys(pids, began)
+    while True:
+        now = time.monotonic()
+        for pid in list(last_ran):
+            letters = {state(f"{pid}/task/{thread}") for thread in threads(pid)}
+            if "R" in letters and not (signal == SIGSTOP and now - began > 1 and _has_taken_stop(pid)):
+                last_ran[pid] = now
+            elif not letters & {"R", "S", "D"} or now - last_ran[pid] > HELD_AFTER:
+                del last_ran[pid]
+        if not last_ran:
+            return
+        assert now - began < STRIKE_LIMIT, f"signal {signal} has not struck {list(last_ran)}"
+        time.sleep(0.001)
+
+
+def _has_taken_stop(pid):
+    """A tracer or a parent may end a stop before we have seen it."""
+    return not any(int(mask, 16) >> (SIGSTOP - 1) & 1 for mask in re.findall(r"Pnd:\t(\w+)", read(pid, "status")))
 
 
 def resident_bytes(pid):

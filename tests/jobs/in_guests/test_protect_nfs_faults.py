@@ -5,7 +5,7 @@ import signal
 import types
 
 import pytest
-from harness import HANG_LIMIT, program, tool
+from harness import HANG_LIMIT, processes, program, tool
 from protecting import await_rollback, needs_images, pid_of
 
 pytestmark = needs_images
@@ -68,7 +68,7 @@ class Trial:
             return lambda: guests.run(guest, "ip link set eth0 up")
         if fault == "frozen":
             machine = int((guests.folder / f"guests/g{guest}/pid").read_text())
-            os.kill(machine, signal.SIGSTOP)
+            processes.strike(machine, signal.SIGSTOP)
             return lambda: os.kill(machine, signal.SIGCONT)
         guests.power_off(guest)
         return lambda: (guests.boot(guest), guests.start_nfs(guest))

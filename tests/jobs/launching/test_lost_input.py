@@ -8,7 +8,7 @@ import termios
 import time
 
 import pytest
-from harness import SANITIZED, program, tool
+from harness import SANITIZED, processes, program, tool
 
 SUMS = program("sums_input")
 PROTECT = ["--protect", "--checkpoint-every", "100ms", "--protect-ignore", "marks"]
@@ -131,7 +131,7 @@ def test_a_launcher_that_was_stopped_while_no_input_was_needed_gives_the_rest(ne
     launcher.stdin.write(numbers(100).read())
     launcher.stdin.flush()
     job.wait_for_output("^waiting")
-    launcher.send_signal(signal.SIGSTOP)
+    processes.strike(launcher.pid, signal.SIGSTOP)
     job.wait_until(lambda: job.events("wait"), "the silence to be noticed")
     time.sleep(11)
     launcher.send_signal(signal.SIGCONT)

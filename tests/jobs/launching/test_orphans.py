@@ -89,7 +89,7 @@ def test_a_daemon_dies_with_its_agent_and_mpiexec(job, way):
     script = way + ' sh -c "echo \\$\\$ >daemon; exec sleep 999" & until [ -s daemon ]; do sleep 0.02; done; "$0" never 0 0; sleep 999'
     job.start("sh", "-c", script, PROGRAM).wait_for_output("^result")
     daemon, victims = int((job.folder / "daemon").read_text()), [job.launchers[0].pid, job.agent_pid(0)]
-    processes.freeze(victims)
+    processes.send(victims, signal.SIGSTOP)
     processes.send(victims, signal.SIGKILL)
     deadline = time.monotonic() + 60
     while not processes.is_gone(daemon):

@@ -80,7 +80,7 @@ def test_a_pause_of_the_launcher_drops_no_input(site, job):
     while not is_writing():
         size += launcher.stdin.write(bytes(40000)) or 0
         time.sleep(0.05)
-    launcher.send_signal(signal.SIGSTOP)
+    processes.strike(launcher.pid, signal.SIGSTOP)
     os.waitpid(launcher.pid, os.WUNTRACED)
     launcher.send_signal(signal.SIGCONT)
     launcher.stdin.close()
@@ -233,7 +233,7 @@ def test_a_stopped_launcher_gets_the_last_output_or_fails(site, job, lines, stat
     script = f"echo waiting; until [ -e go ]; do sleep 0.05; done; seq {lines}"
     launcher = site.launch(job, "mpiexec", "--hosts", "h0", "--events", "events.jsonl", "sh", "-c", script)
     job.wait_for_output("^waiting")
-    launcher.send_signal(signal.SIGSTOP)
+    processes.strike(launcher.pid, signal.SIGSTOP)
     (job.folder / "go").touch()
     job.wait_until(lambda: job.events("agent_end"), "the job to end")
     time.sleep(1)  # A proxy that does not wait is gone by then.

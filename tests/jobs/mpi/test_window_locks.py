@@ -20,7 +20,7 @@ def test_a_dead_holders_lock_is_not_granted_before_its_death_is_reported(job, he
               ranks=4, flags=["--pause-tolerance", "5m", "--stall-timeout", "never"])
     job.wait_for_output("^ready", count=4)
     agent, holder = job.agent_pid(0), job.rank_pid(0)
-    os.kill(agent, signal.SIGSTOP)
+    processes.strike(agent, signal.SIGSTOP)
     job.wait_until(lambda: processes.state(agent) == "T", "the agent to stop")
     os.kill(holder, signal.SIGKILL)
     job.wait_until(lambda: processes.state(holder) == "Z", "the kernel to free all that the holder had")

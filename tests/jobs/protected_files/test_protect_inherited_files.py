@@ -466,7 +466,7 @@ def test_a_lost_nodes_write_that_was_pushed_on_is_not_taken_for_somebody_elses(j
     writer = job.wait_until(lambda: processes.text_of(job.folder / "writer").strip(), "rank 1 to write")
     job.wait_until(lambda: ") D " in processes.read(int(writer), "stat") or log.stat().st_size >= 256 << 20, "its write to wait")
     tracer = int(re.search(r"TracerPid:\s*(\d+)", processes.read(int(writer), "status"))[1])
-    os.kill(tracer, signal.SIGSTOP)
+    processes.strike(tracer, signal.SIGSTOP)
     job.wait_until(lambda: log.stat().st_size >= 256 << 20 and ") D " not in processes.read(int(writer), "stat"), "the writes to land")
     await_rollback(job, lambda: os.kill(tracer, signal.SIGKILL))
     pass_gate(job)

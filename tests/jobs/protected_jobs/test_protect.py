@@ -134,7 +134,7 @@ def test_a_failure_that_a_fault_has_led_to_is_rolled_back(job, lost, how):
     job.wait_for_output("^begun")
     writer, agent = job.rank_pid(0), job.agent_pid(0)
     # The kernel frees the writer's lock, but the job does not hear of its death yet.
-    os.kill(agent, signal.SIGSTOP)
+    processes.strike(agent, signal.SIGSTOP)
     os.kill(writer, signal.SIGKILL)
     job.wait_for_output("^torn")
     (job.folder / "go").touch()

@@ -44,7 +44,7 @@ def start(job, *flags, ranks, nodes):
 def stop_rank(job, rank):
     """The signal passes through the tracer, and meanwhile the rank could still be parked."""
     pid = pid_of(job, rank)
-    os.kill(pid, signal.SIGSTOP)
+    processes.strike(pid, signal.SIGSTOP)
     job.wait_until(lambda: all(processes.state(thread) in ("t", "T") for thread in os.listdir(f"/proc/{pid}/task")),
                    "the rank to stop")
 

@@ -96,7 +96,7 @@ def test_a_node_that_freezes_as_it_undoes_is_not_taken_for_another_program(job):
         os.kill(pid_of(job, 1), signal.SIGKILL)
         while job.running() and job.stdout.count("written") == runs:
             for tracer in filter(is_writing, tracers):
-                os.kill(tracer, signal.SIGSTOP)
+                processes.strike(tracer, signal.SIGSTOP)
                 job.wait_until(lambda: processes.state(tracer) == "T", "the tracer to stop")
                 if is_writing(tracer):
                     job.freeze_nodes(tracers[tracer])

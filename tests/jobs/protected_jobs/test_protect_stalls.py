@@ -23,7 +23,7 @@ def mount(tmp_path):
 
 @contextlib.contextmanager
 def stalled(mount):
-    os.kill(mount.pid, signal.SIGSTOP)
+    processes.strike(mount.pid, signal.SIGSTOP)
     try:
         yield
     finally:

@@ -42,7 +42,7 @@ def test_a_rank_that_is_saved_at_the_end_of_mpi_init_can_be_restored(job):
     job.wait_for_output("^held")
     checkpoint(job)
     rank = pid_of(job, 0)
-    os.kill(rank, signal.SIGSTOP)
+    processes.strike(rank, signal.SIGSTOP)
     job.wait_until(lambda: "\nState:\tt" in processes.text_of(f"/proc/{rank}/status"), "the rank to stop")
     (job.folder / "go").touch()
     kill_rank(job, 0)

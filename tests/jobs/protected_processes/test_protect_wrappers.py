@@ -611,7 +611,7 @@ def test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_
 def test_a_wrapper_that_stays_stopped_is_killed(job, flags, victim):
     start(job, 'timeout --foreground 1h "$@"; exit', flags=[*flags, "--stall-timeout", "2s"])
     job.wait_for_output("^running")
-    os.kill(named(job, victim), signal.SIGSTOP)
+    processes.strike(named(job, victim), signal.SIGSTOP)
     job.wait_until(lambda: job.events("death"), "the death")
     assert "stayed stopped" in job.events("death")[0]["cause"]
     assert end(job) == (0 if flags else 128 + signal.SIGKILL)

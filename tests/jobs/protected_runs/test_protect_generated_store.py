@@ -287,6 +287,7 @@ class Run:
 
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+@pytest.mark.search
 def test_the_newest_checkpoint_is_always_resumed(job, seed):
     with SmallDisk(job.folder / "disk") as disk:
         run = Run(job, disk, seed)

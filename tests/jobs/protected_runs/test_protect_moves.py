@@ -171,7 +171,7 @@ def test_a_drain_is_refused_if_another_hosts_disk_does_not_answer(next_run):
     newcomer = join(job, 3, [])  # Unlike the first hosts, it takes no part in the drain's checkpoint.
     (agent,) = (event["pid"] for event in job.events("agent_start") if event["node"] == newcomer)
     (tracer,) = job.wait_until(lambda: [pid for pid in processes.children(agent) if "tracer" in processes.read(pid, "comm")], "its tracer")
-    os.kill(tracer, signal.SIGSTOP)
+    processes.strike(tracer, signal.SIGSTOP)
     try:
         assert "does not answer" in tocsin(job, "drain", 1).stderr
     finally:

@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import tool
+from harness import processes, tool
 from harness.processes import text_of
 from protecting import PROTECT, await_checkpoint, kill_rank, needs_images, pid_of, tocsin
 
@@ -94,7 +94,7 @@ def test_stacks_are_merged_and_the_job_goes_on(job, flags):
 def test_a_stopped_rank_is_shown_and_stays_stopped(job):
     start(job, ranks=6, nodes=2, flags=["--stall-timeout", "never"])
     await_stacks(job, TREE)
-    os.kill(pid_of(job, 1), signal.SIGSTOP)
+    processes.strike(pid_of(job, 1), signal.SIGSTOP)
     await_stacks(job, TREE)
     job.wait_until(lambda: "stopped" in tocsin(job, "status").stdout, "the status to show the stop")
     os.kill(pid_of(job, 1), signal.SIGCONT)

@@ -92,11 +92,11 @@ def test_somebody_elses_append_is_named(cluster, server, folder):
 
 
 @pytest.mark.parametrize("first_seed", range(2))
-def test_random_operations_are_undone(cluster, server, folder, first_seed, request):
+def test_random_operations_are_undone(cluster, server, folder, first_seed, full):
     """Nodes take turns, and close their files and look at the folders between turns, as NFS asks of them."""
     operations.populate(server)
     trees, version = {0: tree(server)}, 0
-    for seed in range(first_seed, 200 if request.config.getoption("--full") else 8, 2):
+    for seed in range(first_seed, 200 if full else 8, 2):
         dice = random.Random(seed)
         for node in dice.choices(cluster.nodes, k=3):
             worker = node.worker()

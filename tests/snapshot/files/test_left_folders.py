@@ -59,7 +59,7 @@ def test_the_removal_that_the_job_had_not_reached_is_a_real_one(new_cluster, fol
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_random_calls_after_rollbacks_give_what_they_would_unwatched(new_node, tmp_path, seed, request):
+def test_random_calls_after_rollbacks_give_what_they_would_unwatched(new_node, tmp_path, seed, full):
     """The plain folder gets only the calls that no rollback takes back."""
     dice = random.Random(seed)
     folder, plain_folder = tmp_path / "watched", tmp_path / "plain"
@@ -77,7 +77,7 @@ def test_random_calls_after_rollbacks_give_what_they_would_unwatched(new_node, t
                             f"result = os.stat({name!r}).st_mode", f"result = sorted(os.listdir({os.path.dirname(name) or '.'!r}))"])
 
     hidden_count = 0
-    for version in range(1, 300 if request.config.getoption("--full") else 12):
+    for version in range(1, 300 if full else 12):
         cluster.cut(version)
         workers = [node.worker() for node in cluster.nodes]
         undone = [draw() for _ in range(30)]

@@ -72,7 +72,7 @@ def test_a_tracer_that_dies_as_it_records_one_write_has_not_forgotten_another(ne
     for worker in workers:
         worker("log = os.open('log', os.O_WRONLY | os.O_APPEND)")
     # The tracer then finds both calls at once, and so comes to the second before the first has returned.
-    os.kill(cluster[1].tracer, signal.SIGSTOP)
+    processes.strike(cluster[1].tracer, signal.SIGSTOP)
     wait_until(lambda: processes.state(cluster[1].tracer) == "T")
     for worker in workers:
         worker.send("os.write(log, b'new')")

@@ -50,7 +50,7 @@ def test_a_lost_nodes_locks_on_names_go_with_the_undo(new_cluster, folder):
     def stop_while_locked():
         os.kill(cluster[1].tracer, signal.SIGCONT)
         wait_until(lambda: list((folder / JOURNAL).glob("locks.*/*")))
-        os.kill(cluster[1].tracer, signal.SIGSTOP)
+        processes.strike(cluster[1].tracer, signal.SIGSTOP)
         wait_until(lambda: processes.state(cluster[1].tracer) == "T")
         return list((folder / JOURNAL).glob("locks.*/*"))
 

@@ -43,11 +43,11 @@ int linkat(int a, const char* from, int b, const char* to, int flags) { return c
 
 
 @pytest.mark.parametrize("trait", [WHOLE_SECONDS, JOURNAL_IN_ANOTHER_FILESET], ids=["whole seconds", "another fileset"])
-def test_random_operations_are_undone(new_node, folder, tmp_path, trait, request):
+def test_random_operations_are_undone(new_node, folder, tmp_path, trait, full):
     operations.populate(folder)
     enter = preloading(trait, tmp_path / "trait.so")
     cluster = Cluster(new_node(folder, host, enter=enter) for host in range(2))
-    for seed in range(60 if request.config.getoption("--full") else 2):
+    for seed in range(60 if full else 2):
         dice = random.Random(seed)
         workers = workers_of(cluster)
         for step, index in enumerate(dice.choices(range(2), k=100)):

@@ -20,13 +20,9 @@ SHARED_WORK = [
     "mkdir -p draft; echo $$ >> draft/part; rm -rf final; mv draft final",
     "ln -f log twin; echo $$ >> twin; rm -f log; mv twin log",
 ]
+ROUNDS = 40
 
-
-@pytest.fixture
-def rounds(request):
-    if not request.config.getoption("--full"):
-        pytest.skip("a campaign, for --full: no seed fixes how the nodes interleave")
-    return 40
+pytestmark = [pytest.mark.search, pytest.mark.cores(4)]
 
 
 def await_records(folder, size, work=""):
@@ -36,12 +32,12 @@ def await_records(folder, size, work=""):
 
 
 @pytest.mark.parametrize("work", SHARED_WORK)
-def test_nodes_that_do_the_same_to_one_file(new_cluster, folder, rounds, work):
+def test_nodes_that_do_the_same_to_one_file(new_cluster, folder, work):
     for name in "log", "out", "latest":
         (folder / name).write_text(f"the old {name}\n")
     before = tree(folder, times=True)
     cluster = new_cluster(3)
-    for _ in range(rounds):
+    for _ in range(ROUNDS):
         for node in cluster.nodes * 2:
             node.start("/bin/sh", "-c", f"exec 2> /dev/null; while :; do {work}; done")
         await_records(folder, 50_000, work)
@@ -49,13 +45,13 @@ def test_nodes_that_do_the_same_to_one_file(new_cluster, folder, rounds, work):
         assert tree(folder, times=True) == before
 
 
-def test_random_operations_that_are_killed_anywhere(new_cluster, folder, rounds):
+def test_random_operations_that_are_killed_anywhere(new_cluster, folder):
     cluster = new_cluster(2)
     for index in range(4):
         (folder / str(index)).mkdir()
         operations.populate(folder / str(index))
     before = tree(folder, times=True)
-    for seed in range(rounds):
+    for seed in range(ROUNDS):
         dice = random.Random(seed)
         for index, node in enumerate(cluster.nodes * 2):
             steps = [operations.draw(dice) for _ in range(100)]
@@ -68,11 +64,11 @@ def test_random_operations_that_are_killed_anywhere(new_cluster, folder, rounds)
 
 @pytest.mark.parametrize("work", SHARED_WORK)
 @pytest.mark.parametrize("lost", ["one node", "the job"])
-def test_nodes_that_are_lost_anywhere_are_not_somebody_else(new_node, folder, rounds, work, lost):
+def test_nodes_that_are_lost_anywhere_are_not_somebody_else(new_node, folder, work, lost):
     for name in "log", "out", "latest":
         (folder / name).write_text(f"the old {name}\n")
     before = tree(folder, times=True)
-    for job in range(1, rounds // 2, 2):
+    for job in range(1, ROUNDS // 2, 2):
         cluster = Cluster(new_node(folder, host, job=job, durable=lost == "the job") for host in range(3))
         for node in cluster.nodes * 2:
             node.start("/bin/sh", "-c", f"exec 2> /dev/null; while :; do {work}; done")

@@ -16,8 +16,8 @@ def workers_of(cluster):
 
 
 @pytest.fixture(params=range(4))
-def seeds(request):
-    return range(request.param, 400 if request.config.getoption("--full") else 4, 4)
+def seeds(request, full):
+    return range(request.param, 400 if full else 4, 4)
 
 
 def test_a_rollback_restores_the_folder_as_it_was_at_the_cut(new_node, tmp_path, seeds):

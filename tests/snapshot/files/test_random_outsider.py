@@ -119,8 +119,8 @@ def run_job(seed, folder, nodes):
 
 
 @pytest.mark.parametrize("part", range(5))
-def test_an_outsider_loses_no_byte_and_a_job_left_alone_keeps_none(tmp_path, request, record_property, part):
-    for seed in range(part, 500 if request.config.getoption("--full") else 10, 5):
+def test_an_outsider_loses_no_byte_and_a_job_left_alone_keeps_none(tmp_path, full, record_property, part):
+    for seed in range(part, 500 if full else 10, 5):
         folder = tmp_path / f"seed-{seed}"
         folder.mkdir()
         operations.populate(folder)

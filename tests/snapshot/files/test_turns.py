@@ -99,9 +99,8 @@ while True:
         pass"""
 
 
-def test_full_turns_that_race_for_names_are_undone_after_the_loss_of_a_node(new_node, folder, before, request):
-    if not request.config.getoption("--full"):
-        pytest.skip("a campaign, for --full: no seed fixes how the nodes interleave")
+@pytest.mark.search
+def test_full_turns_that_race_for_names_are_undone_after_the_loss_of_a_node(new_node, folder, before):
     for seed in range(40):
         cluster = Cluster(new_node(folder, host, job=seed + 1) for host in range(3))
         for index, worker in enumerate([node.worker() for node in cluster.nodes * 4]):

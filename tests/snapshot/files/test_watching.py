@@ -231,7 +231,7 @@ def test_a_signal_that_is_ignored_interrupts_no_wait(new_cluster, folder):
 def test_a_process_can_be_stopped_and_continued(new_cluster):
     (node,) = new_cluster().nodes
     worker = node.worker()
-    os.kill(worker.pid, signal.SIGSTOP)
+    processes.strike(worker.pid, signal.SIGSTOP)
     wait_until(lambda: node.request("is_stopped", pid=worker.pid))
     os.kill(worker.pid, signal.SIGCONT)
     assert worker("result = 1") == 1
