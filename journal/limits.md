@@ -25,3 +25,15 @@ In the other it had not, and the job must succeed (promises 11 and 15).
 
 This argument was **refuted**: the program's own process can tell the two apart, and [now does](bugs/flush-reaches-hidden-quota.md#a-flush-that-never-answers).
 It stands only for a write that goes past the C library, from a program that ignores the result.
+
+## Which names a listing was for
+
+`cat *.nc` and `cat a*.nc` make the same calls in a folder that has only `a.nc`. A new `c.nc` matters to the first and not to the second, which is an ordinary job and must resume.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| Stand in for `glob` and `fnmatch`, and record the pattern | Shells and Python match names themselves, and a program may compare them by hand |
+| Go by the order of the calls, or by the extension | [Tried](bugs/resume-misses-second-input-beside-the-first.md): both refuse ordinary jobs |
+| Go back to before the listing | That is a new start, which the user can have by asking |
+
+The result is also not wrong by promise 19: the file came after the listing, so a run without faults misses it too. The best is to say so, which `tests/jobs/protected_runs/test_protect_resume_notices.py` checks.

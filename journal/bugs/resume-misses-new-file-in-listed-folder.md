@@ -10,7 +10,7 @@
 
 **Not taken.** Refusing for every new name would refuse nearly every resume: Python and `ls` list the working folder, where the scheduler then puts a new log.
 
-**Left.** The pattern that a program applies to a listing is not visible, so a new input that looks like none of the old ones is missed.
+**Left.** The pattern that a program applies to a listing is not visible, so a new input that looks like none of the old ones [is only named](resume-misses-second-input-beside-the-first.md).
 
 **Test.** `tests/jobs/protected_runs/test_protect_whose_inputs.py`.
 

@@ -129,11 +129,6 @@ std::optional<std::uint32_t> parse_count_record(std::string_view name) {
   return parsed ? std::optional(count) : std::nullopt;
 }
 
-// All is in the name, so that it can be written to a disk that is full.
-std::string name_of(const Branch& branch) {
-  return fmt::format(".tocsin-branch.{:x}.{:x}", branch.next, branch.restored);
-}
-
 std::optional<Branch> parse_branch_name(std::string_view name) {
   Branch branch;
   std::string_view rest = name;
@@ -217,6 +212,11 @@ std::string name_of(const Flush& flush) {
   return fmt::format("version-{}.ranks-{}.{:x}.{:x}.{:x}", flush.version.label,
                      flush.version.shard_count, flush.version.stamp, flush.begun,
                      static_cast<std::uint64_t>(flush.version.job));
+}
+
+// All is in the name, so that it can be written to a disk that is full.
+std::string name_of(const Branch& branch) {
+  return fmt::format(".tocsin-branch.{:x}.{:x}", branch.next, branch.restored);
 }
 
 std::optional<Flush> parse_flush_name(std::string_view name) {

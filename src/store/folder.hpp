@@ -32,6 +32,7 @@
 namespace tocsin::store {
 
 [[nodiscard]] std::string name_of(const Flush& flush);
+[[nodiscard]] std::string name_of(const Branch& branch);
 [[nodiscard]] std::optional<Flush> parse_flush_name(std::string_view name);
 
 // Only those of versions, and not the start of a run.

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
 #include "launch/checkpoint_folder.hpp"
+#include "launch/remote/launch_commands.hpp"
 #include "store/folder.hpp"
 #include "store/lock_files.hpp"
 
@@ -26,6 +27,19 @@ Examples:
       was in the job to its end, and will be in the next.
 )";
 
+// The records that the branch supersedes stay, so that removing its own restores the old history.
+void record(const store::Branch& branch, const store::Folder& folder) {
+  const std::string path = folder.path();
+  const bool was_stopped = std::filesystem::exists(folder.path() / agent::stopped_mark);
+  // The last job has printed lines after the older checkpoint, which the next one repeats.
+  if (remove_mark(path, agent::stopped_mark) && leave_mark(path, store::name_of(branch))) return;
+  const int error = errno;
+  std::ignore = remove_mark(path, store::name_of(branch));
+  if (was_stopped) std::ignore = leave_mark(path, agent::stopped_mark);
+  errno = error;
+  throw_system_error("write to " + path);
+}
+
 // Records a branch of the run's history, as a job does that goes back to an older version
 // (protocol/checkpoints/history.hpp). Nothing is removed until the next job has resumed.
 std::string rewind(const std::string& path) {
@@ -37,7 +51,7 @@ std::string rewind(const std::string& path) {
   store::PrivateFileTable files;
   const store::Folder folder(std::filesystem::absolute(path), files);
   const store::Folder::Contents contents = folder.list();
-  auto history = checkpoints::History::from_records(contents.branches);
+  const auto history = checkpoints::History::from_records(contents.branches);
   std::map<store::Version, bool> versions;  // Whether this folder has all the parts of each.
   store::Version salvaged;
   for (const store::FoundFlush& found : contents.flushes) {
@@ -64,17 +78,19 @@ std::string rewind(const std::string& path) {
   }
   const store::Version fallback = versions.rbegin()->first;
 
-  // The last job has printed lines after the fallback, which the next one repeats.
-  if (!remove_mark(path, agent::stopped_mark)) throw_system_error("write to " + path);
   // This disk may have been left behind, so the branch voids nothing newer than the disk shows.
-  history.add(
-      {.next = std::max(newest.stamp + 1, history.newest().next), .restored = fallback.stamp});
-  folder.record_history(history);
-  return fmt::format("The run will go on from checkpoint {}, in place of {}.{}", fallback.label,
-                     newest.label,
-                     sees_all_disks ? ""
-                                    : "\nBut if other hosts have a newer one, it goes on from "
-                                      "that. Then rewind on one of those.");
+  const store::Branch branch{.next = std::max(newest.stamp + 1, history.newest().next),
+                             .restored = fallback.stamp};
+  record(branch, folder);
+  return fmt::format(
+      "The run will go on from checkpoint {}, in place of {}.{}\n"
+      "If the job is refused that one, `rm {}` takes this back.",
+      fallback.label, newest.label,
+      sees_all_disks
+          ? ""
+          : "\nBut if other hosts have a newer one, it goes on from that. Then rewind on "
+            "one of those.",
+      launch::shell_word((std::filesystem::path(path) / store::name_of(branch)).string()));
 }
 
 }  // namespace

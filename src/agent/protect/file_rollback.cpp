@@ -183,8 +183,9 @@ void FileRollback::expect(const std::vector<NodeNotes>& notes, const protocol::P
       expect.of_other_nodes.push_back(each.record.local);
       for (const files::InputListing& listing : each.record.listings) {
         if (!listing.is_polled && !listing.is_repeated && listed.insert(listing.folder).second)
-          expect.listed_elsewhere.push_back(
-              {.first_disks = each.record.first_disks, .listings = {listing}});
+          expect.listed_elsewhere.push_back({.node = each.record.node,
+                                             .first_disks = each.record.first_disks,
+                                             .listings = {listing}});
       }
       continue;
     }

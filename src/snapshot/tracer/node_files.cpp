@@ -300,15 +300,8 @@ NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
   held_inodes_.find_again(checks_->records(), quiesced_version_, residents_.disks());
   take_up(checks_->records());
   staged_.catch_up_on_attributes();
-  Work work;
-  const std::vector<Addition>& additions = checks_->additions();
-  if (!additions.empty() && additions.front().kind != Addition::Kind::in_others_folder) {
-    work.answer.warnings.push_back(fmt::format(
-        "somebody else has added {}, where the run had already looked\n"
-        "  It goes on, but will fail at its end if it turns out to have missed that as an input.",
-        additions.front().path));
-  }
-  if (!additions.empty()) inputs_.watch(additions);
+  Work work{.answer = {.warnings = checks_->describe_additions()}};
+  if (!checks_->additions().empty()) inputs_.watch(checks_->additions());
   checks_.reset();
   return work;
 }

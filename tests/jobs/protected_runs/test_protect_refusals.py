@@ -140,3 +140,24 @@ def test_a_core_dump_in_such_a_folder_is_no_reason_to_refuse(start, resumes):
     (job.folder / "b").touch()
     assert job.wait() == 0
     assert (job.folder / "core").read_text() == "older" and (job.folder / "core.1").read_bytes() == dump
+
+
+@pytest.mark.parametrize("since", ["0=two", "0:mv log log.1; mv log.1 log; echo two >> log"], ids=["written", "renamed"])
+def test_for_an_open_output_that_has_been_archived_and_is_now_ignored(start, next_run, since):
+    steps = "0+log", "0=one", "@a", since, RESULT, "@b"
+    job = crash(start(*steps))
+    shell(job, "gzip log")
+    assert_harmless(refused := start(*steps), "Put it back")
+    assert "name it with --protect-ignore" not in refused.stderr
+    assert_harmless(next_run().start(STEPS, *steps, ranks=2, nodes=2, flags=[*ON_DISK, "--protect-ignore", "log"]), f"{job.folder}/log")
+    shell(job, "gunzip log")
+    assert start(*steps).wait() == 0 and (job.folder / "log").read_text() == "one\ntwo\n"
+
+
+def test_but_not_for_an_open_ignored_file_that_the_job_itself_has_removed(next_run):
+    def start():
+        return next_run().start(STEPS, "0>scratch", "0=one", "@a", "0:cat scratch > result; rm scratch", "@b",
+                                flags=[*ON_DISK, "--protect-ignore", "scratch"])
+
+    job = crash(start())
+    assert start().wait() == 0 and (job.folder / "result").read_text() == "one\n"

@@ -1,5 +1,6 @@
 """`tocsin rewind`, and other ways in which a run's checkpoint folder changes between two jobs."""
 
+import re
 import subprocess
 
 import pytest
@@ -43,6 +44,16 @@ def test_a_rewind_passes_over_checkpoints_that_only_a_mirror_has_kept(start):
         pass
     assert "to which the files can go back" in answer.stderr
     assert ends_right(start())
+
+
+def test_a_rewind_can_be_taken_back_if_the_older_checkpoint_does_not_resume(start):
+    for gate in "ab":
+        stop_at(job := start(), gate)
+    advice = re.search("`(rm .*)`", rewind(job).stdout)[1]
+    shell(job, "mv log away")
+    assert start().wait() == 1
+    shell(job, f"mv away log; {advice}")
+    assert ends_right(job := start()) and "resuming from checkpoint 2 " in job.stderr
 
 
 @pytest.mark.parametrize("change", ["true", f"{tool('tocsin')} rewind saved", "rm -r saved; mv backup saved"], ids=["none", "rewind", "backup"])

@@ -9,6 +9,7 @@
 #include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/recording/input_listings.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
+#include "snapshot/files/recording/path_list.hpp"
 #include "snapshot/files/recording/path_walk.hpp"
 
 namespace tocsin::snapshot::files {
@@ -157,6 +158,57 @@ std::optional<std::string> InputChecks::place_of(const Absence& absence) const {
   return std::nullopt;
 }
 
+std::set<std::string> InputChecks::paths_read() const {
+  std::set<std::string> read;
+  for (const NodeRecord& record : records_) {
+    for (const Input& input : record.inputs) read.insert(input.path);
+    for (const Alias& alias : record.aliases) read.insert(alias.path);
+  }
+  return read;
+}
+
+bool InputChecks::is_expected(const NodeRecord& record, const std::string& path) const {
+  const std::vector<std::string> passed = walk_path(path);
+  return own_.contains(passed.back()) || record.first_disks.differ_at(passed.back(), disks_) ||
+         exemptions_.covers_any(passed) || exemptions_.covers_folder(passed.back());
+}
+
+std::vector<std::string> InputChecks::describe_additions() const {
+  std::vector<std::string> warnings;
+  if (!resumes_) return warnings;
+  // Of the hosts that have listed a folder, that of the first node speaks for all.
+  std::map<std::string, NodeId> first_elsewhere;
+  for (const NodeRecord& record : listed_elsewhere_) {
+    const std::string& folder = record.listings.at(0).folder;
+    if (!record.first_disks.differ_at(folder, disks_)) first_elsewhere.emplace(folder, record.node);
+  }
+  const std::set<std::string> read = paths_read();
+  std::set<std::string> entries;
+  for (const NodeRecord& record : records_) {
+    for (const InputListing& listing : record.listings) {
+      const auto other = first_elsewhere.find(listing.folder);
+      if (other != first_elsewhere.end() && other->second < record.node) continue;
+      for (const std::string& path : find_new_entries(listing, own_)) {
+        if (!read.contains(path) && !is_expected(record, path)) entries.insert(path);
+      }
+    }
+  }
+  if (!additions_.empty() && additions_.front().kind != Addition::Kind::in_others_folder) {
+    entries.erase(additions_.front().path);
+    warnings.push_back(fmt::format(
+        "somebody else has added {}, where the run had already looked\n"
+        "  It goes on, but will fail at its end if it turns out to have missed that as an input.",
+        additions_.front().path));
+  }
+  if (!entries.empty()) {
+    warnings.push_back(
+        fmt::format("new in folders that the run has listed ({}): {}\n"
+                    "  It goes on, and sees them only if it looks again.",
+                    entries.size(), list_paths(entries)));
+  }
+  return warnings;
+}
+
 std::optional<InputChecks::Objection> InputChecks::find_added(const MayBeUndone& may_be_undone) {
   if (!resumes_) return std::nullopt;
   using enum Addition::Kind;
@@ -167,18 +219,13 @@ std::optional<InputChecks::Objection> InputChecks::find_added(const MayBeUndone&
                     "  Remove it, or name it with --same-files to go on all the same.",
                     path, why)};
   };
-  std::set<std::string> read;
+  const std::set<std::string> read = paths_read();
   std::set<std::string> listed;
   for (const NodeRecord& record : records_) {
-    for (const Input& input : record.inputs) read.insert(input.path);
-    for (const Alias& alias : record.aliases) read.insert(alias.path);
     for (const InputListing& listing : record.listings) listed.insert(listing.folder);
   }
   const auto is_explained = [&](const NodeRecord& record, const std::string& path) {
-    const std::vector<std::string> passed = walk_path(path);
-    return own_.contains(passed.back()) || record.first_disks.differ_at(passed.back(), disks_) ||
-           exemptions_.covers_any(passed) || exemptions_.covers_folder(passed.back()) ||
-           std::ranges::any_of(passed, may_be_undone);
+    return is_expected(record, path) || std::ranges::any_of(walk_path(path), may_be_undone);
   };
   const auto has_read_in = [&](const std::string& folder) {
     const auto first = read.lower_bound(folder + '/');

@@ -50,6 +50,8 @@ class InputChecks {
   [[nodiscard]] const std::vector<NodeRecord>& records() const { return records_; }
   // After `check`: what the job goes on with for now.
   [[nodiscard]] const std::vector<Addition>& additions() const { return additions_; }
+  // After `check`: warnings that name those, and all else that is new in a listed folder.
+  [[nodiscard]] std::vector<std::string> describe_additions() const;
 
  private:
   using Excuse = std::function<bool(const Input&, const image::FileEdition& found)>;
@@ -57,6 +59,9 @@ class InputChecks {
   [[nodiscard]] std::optional<Objection> find_objection(const Excuse& is_excused);
   [[nodiscard]] std::optional<Objection> find_relinked(const MayBeUndone& may_be_undone) const;
   [[nodiscard]] std::optional<Objection> find_added(const MayBeUndone& may_be_undone);
+  [[nodiscard]] std::set<std::string> paths_read() const;
+  // Whether a new entry at `path` is the job's own, is exempt, or is on another disk than it saw.
+  [[nodiscard]] bool is_expected(const NodeRecord& record, const std::string& path) const;
   [[nodiscard]] std::optional<std::string> place_of(const Absence& absence) const;
   [[nodiscard]] bool is_as_undo_left_it(const Input& input, const image::FileEdition& found) const;
 

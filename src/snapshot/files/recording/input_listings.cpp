@@ -116,7 +116,6 @@ void InputListings::add(const Call& call) {
                    .is_repeated = entry.listing.is_repeated};
   entry.listing.is_repeated |= ++entry.counts[call.rank] == listings_of_poll;
   entry.is_cleared = false;
-  if (entry.listing.is_polled) return;
   for (const std::string& name : call.names) entry.listing.names.push_back(checksum_of_name(name));
   std::ranges::sort(entry.listing.names);
 }
@@ -161,6 +160,17 @@ void InputListings::restore(std::span<const NodeRecord> records) {
     for (const InputListing& listing : record.listings)
       entries_[{listing.folder, record.node}] = {listing};
   }
+}
+
+Names find_new_entries(const InputListing& listing, const JobsEntries& own) {
+  Names paths;
+  if (own.diverts_any(walk_path(listing.folder))) return paths;
+  for (const std::string& name : visible_names(listing.folder).value_or(Names())) {
+    std::string path = join(listing.folder, name);
+    if (!std::ranges::binary_search(listing.names, checksum_of_name(name)) && !own.contains(path))
+      paths.push_back(std::move(path));
+  }
+  return paths;
 }
 
 Names find_new_inputs(const InputListing& listing, const JobsEntries& own,

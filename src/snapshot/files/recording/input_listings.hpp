@@ -1,6 +1,6 @@
 // A job that takes its inputs from a listing, as of inputs/*.nc, must not resume once the user has
 // added one. But nothing tells which names a program was after, and most listings choose no input.
-// So a new name counts only if it looks like an input:
+// So a resume names every new entry, but is refused only for one that looks like an input:
 //
 //   The folder                                A new name counts if
 //   is the working folder or above it, or     the job has read all the old files of its extension,
@@ -65,7 +65,10 @@ class InputListings {
   std::map<NodeId, std::vector<Entry>> at_cut_;
 };
 
-// The paths of the new names that count. The job has `read` those files, and `listed` those
+// The paths of the entries that the listing lacks, and that the job has not made.
+[[nodiscard]] std::vector<std::string> find_new_entries(const InputListing& listing,
+                                                        const JobsEntries& own);
+// Those of them that count. The job has `read` those files, and `listed` those
 // folders.
 [[nodiscard]] std::vector<std::string> find_new_inputs(const InputListing& listing,
                                                        const JobsEntries& own,

@@ -80,7 +80,7 @@ struct Absence {
 // A folder as a logical node has listed it. See input_listings.hpp.
 struct InputListing {
   std::string folder;
-  std::vector<std::uint64_t> names;  // Their checksums, sorted. None once it is polled.
+  std::vector<std::uint64_t> names;  // Their checksums, sorted. A poll leaves them as they are.
   bool is_polled = false;
   bool may_be_of_import = false;  // It was listed in the way in which Python seeks modules.
   bool is_repeated = false;       // One rank has listed it three times, and so may be polling it.

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <ranges>
 
+#include "snapshot/files/recording/path_list.hpp"
 #include "snapshot/files/recording/path_walk.hpp"
 
 namespace tocsin::snapshot::files {
@@ -76,10 +77,12 @@ bool may_go_on(const OutputState& state, Difference difference) {
         "  If they have not, name it with --same-files.",
         state.path));
   }
+  // A process cannot be restored without a file that it had open, ignored or not.
+  const bool has_gone = difference == Difference::gone;
   throw Error(
-      fmt::format("{} {} since the checkpoint, which stands on it\n"
-                  "  Put it back as it was, or name it with --protect-ignore.",
-                  state.path, difference == Difference::gone ? "has gone" : "has been changed"));
+      fmt::format("{} {} since the checkpoint, which stands on it\n  Put it back as it was{}.",
+                  state.path, has_gone ? "has gone" : "has been changed",
+                  has_gone && state.is_open() ? "" : ", or name it with --protect-ignore"));
 }
 
 std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
@@ -481,7 +484,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   for (std::size_t index = states.size(); index-- > 0;) {
     const OutputState& state = states[index];
     const bool is_own = index < own_count;
-    const bool is_open = state.use == Use::appending || state.use == Use::writing;
+    const bool is_open = state.is_open();
     const bool needs_look = refresh.resumes || state.use == Use::changed;
     if (journals_.is_ignored(state.path)) continue;
     // Another host has made it anew.
@@ -507,7 +510,31 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
       known.state.was_gone = false;
     }
   }
+  if (refresh.resumes) name_doubts(refresh, warnings);
   return warnings;
+}
+
+// Where all hosts see the same files, one speaks for them.
+void OutputStates::name_doubts(const Refresh& refresh, std::vector<std::string>& warnings) const {
+  const bool is_home_shared = !doubts_.empty() && journals_.is_home_shared();
+  const bool leads = refresh.runs_any_of({node_at(0)});
+  std::set<std::string> gone;
+  std::set<std::string> changed;
+  for (const auto& [path, doubt] : doubts_) {
+    const bool is_shared = is_home_shared && doubt.state.journal == journals_.home().folder();
+    if ((is_shared ? leads : doubt.is_own) && !exemptions_.covers(path))
+      (doubt.found ? changed : gone).insert(path);
+  }
+  const auto name = [&](const std::set<std::string>& paths, std::string_view fate) {
+    if (paths.empty()) return;
+    warnings.push_back(
+        fmt::format("outputs of this run that have {} ({}): {}\n  It goes on after them, and does "
+                    "not repeat the "
+                    "work that made them.",
+                    fate, paths.size(), list_paths(paths)));
+  };
+  name(gone, "gone");
+  name(changed, "been changed");
 }
 
 // For a file that differs from `state`.

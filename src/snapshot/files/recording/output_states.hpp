@@ -44,6 +44,7 @@ struct OutputState {
   // Not stored. In a restore: the checksums of all of the file's writers.
   std::shared_ptr<const BlockChecksums> all_checksums;
 
+  [[nodiscard]] bool is_open() const { return use == Use::appending || use == Use::writing; }
   static auto fields(auto& self) {
     return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.checksums,
                     self.nodes, self.version, self.was_gone, self.inode, self.changed_ns,
@@ -58,9 +59,9 @@ struct OutputState {
 // them as the undo will leave them, and again once that is done:
 //
 //   changed or gone, and open or its journal is gone    the job ends
-//   changed or gone, and closed                         the job ends only if it opens the file to
-//                                                       go on with it, since users move results
-//                                                       away
+//   changed or gone, and closed                         a warning. The job ends only if it opens
+//                                                       the file to go on with it, since users move
+//                                                       results away
 //   only added to, where the job appends                a warning
 //
 // All that takes the undo records for complete, which agent/protect/journal_verdict.hpp has
@@ -137,6 +138,7 @@ class OutputStates {
   [[nodiscard]] const OutputState* find_cleaned_under(const std::string& folder) const;
   [[nodiscard]] bool is_cleaned(const Doubt& doubt) const;
   void check(const OutputState& state, std::vector<std::string>& warnings) const;
+  void name_doubts(const Refresh& refresh, std::vector<std::string>& warnings) const;
 
   const Journals& journals_;
   Exemptions exemptions_;

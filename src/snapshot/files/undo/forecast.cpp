@@ -25,7 +25,9 @@ bool may_touch(const History& history, const std::string& path, const std::strin
                InodeCache& cache) {
   return is_changed_by_job(history, path) || is_changed_by_job(history, real) ||
          std::ranges::any_of(history.steps, [&](const History::Step& step) {
-           return moves_a_namesake(step, real, cache);
+           const auto* removed = std::get_if<RemovedIgnored>(&step.entry);
+           return moves_a_namesake(step, real, cache) ||
+                  (removed != nullptr && is_at_or_under(removed->place, real));
          });
 }
 
@@ -57,8 +59,14 @@ const std::vector<History>& Forecast::histories() {
   for (const Journal& journal : journals_.opened() | std::views::values) {
     if (hints_.drops_records || has_waiver(journal, version_)) continue;
     histories.push_back(read_history(journal, version_));
-    // This corrects the paths of the steps.
+    // This corrects the paths of the steps, and marks as failed those at paths that are now
+    // ignored.
     std::ignore = Lineage(histories.back(), std::bind_front(&Journals::is_ignored, &journals_));
+    std::erase_if(histories.back().steps, [this](const History::Step& step) {
+      const std::string path = path_of(step.entry);
+      return step.outcome == History::Outcome::failed && !path.empty() &&
+             journals_.is_ignored(path);
+    });
   }
   return histories_.emplace(std::move(histories));
 }

@@ -72,10 +72,13 @@ Status status_through(int handle, const std::string& path) {
 }
 
 void throw_changed_by_others(const std::string& path) {
-  throw Error(
-      fmt::format("somebody else has changed {}, and a rollback would undo that\n"
-                  "  If that file need not go back with the job, name it with --protect-ignore.",
-                  shown(path)));
+  // A process cannot be restored without a file that it had open, ignored or not.
+  throw Error(fmt::format(
+      "somebody else has changed {}, and a rollback would undo that\n  {}", shown(path),
+      may_be_left(path)
+          ? "If that file need not go back with the job, name it with --protect-ignore."
+          : "It has gone. Put it back. --protect-ignore helps only if the job had it closed at the "
+            "checkpoint."));
 }
 
 void throw_call_under_way(const std::string& path) {
