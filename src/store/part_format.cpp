@@ -11,7 +11,8 @@
 namespace tocsin::store {
 namespace {
 
-constexpr FormatName format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '5'};
+constexpr FormatName format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '6'};
+constexpr FormatName format_5{'T', 'O', 'C', 'S', 'I', 'N', 'P', '5'};
 constexpr FormatName format_3{'T', 'O', 'C', 'S', 'I', 'N', 'P', '3'};
 constexpr std::uint64_t index_size_max = 1 << 30;
 
@@ -29,6 +30,16 @@ struct PartIndex {
   static auto fields(auto& self) { return std::tie(self.flush, self.seat); }
 };
 
+// Release 0.3 wrote this. Its layouts have no racks.
+struct PartIndex5 : PartIndex {
+  static auto fields(auto& self) {
+    auto& layout = self.seat.layout;
+    return std::tie(self.flush, layout.id, layout.node_count, layout.without_parity,
+                    layout.is_coded, layout.owners, layout.machines, layout.has_wide_groups,
+                    layout.has_newcomers, self.seat.node, self.seat.manifests, self.seat.parity);
+  }
+};
+
 // Release 0.2 wrote this. Its layouts have no `machines`, and so count each node as one.
 struct PartIndex3 : PartIndex {
   static auto fields(auto& self) {
@@ -41,6 +52,7 @@ struct PartIndex3 : PartIndex {
 
 std::optional<PartIndex> decode_index(const FormatName& name, ByteView encoded) {
   if (name == format_3) return wire::decode<PartIndex3>(encoded);
+  if (name == format_5) return wire::decode<PartIndex5>(encoded);
   return wire::decode<PartIndex>(encoded);
 }
 
@@ -57,7 +69,7 @@ bool describes(const PartIndex& index, const Flush& flush, NodeId node) {
 std::pair<Seat, std::uint64_t> read_head(const ReadAt& read_at, const Flush& flush, NodeId node) {
   FormatName name{};
   read_at(0, std::as_writable_bytes(std::span(name)));
-  if (name != format && name != format_3)
+  if (name != format && name != format_5 && name != format_3)
     throw Error("it is damaged, or from another version of Tocsin");
   const Bytes encoded = read_index(read_at);
   std::optional<PartIndex> index = decode_index(name, encoded);

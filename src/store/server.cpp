@@ -9,6 +9,7 @@
 #include "base/event_loop_thread.hpp"
 #include "base/overloaded.hpp"
 #include "protocol/checkpoints/memory_coordinator.hpp"
+#include "protocol/checkpoints/rack_cover.hpp"
 #include "store/client.hpp"
 #include "store/client_socket.hpp"
 #include "store/disk_warnings.hpp"
@@ -61,6 +62,7 @@ class CheckpointServer final : public ServerInterface {
   void on_close(ProcessId process);
   void after_round();
   void step();
+  void measure_capacity(const std::vector<Holding>& held);
   void carry_out(CommitProtocol::Effects effects);
   [[nodiscard]] Work current_work() const;
   void publish();
@@ -125,6 +127,7 @@ class CheckpointServer final : public ServerInterface {
   std::optional<std::size_t> expected_ranks_;
   std::optional<std::uint64_t> room_;
   DecisionId room_measured_for_;
+  std::optional<std::pair<Version, std::uint32_t>> capacity_measured_for_;  // And in which view.
   Work reported_work_;
   Timer work_timer_{loop_, [this] {
                       reported_work_ = current_work();
@@ -157,7 +160,7 @@ CheckpointServer::CheckpointServer(AgentInterface& agent, NodeId self, std::size
                                    const FolderUser& user)
     : agent_(agent),
       self_(self),
-      location_{self, room.location.kernel, room.location.address, room.location.place},
+      location_(room.location),
       worker_count_(Workers::count_for(room.core_count)),
       view_(node_count),
       commit_(self, view_, timeouts),
@@ -165,7 +168,9 @@ CheckpointServer::CheckpointServer(AgentInterface& agent, NodeId self, std::size
       disk_(context_, timeouts, user, node_count),
       workers_({self_, loop_, agent_, view_, holdings_, chains_,
                 std::bind_front(&Encoder::keep_p, &encoder_)},
-               worker_count_) {}
+               worker_count_) {
+  location_.node = self;
+}
 
 void CheckpointServer::adopt_process(ProcessId process, Descriptor socket) {
   loop_.post([this, process, held = std::make_shared<Descriptor>(std::move(socket))] {
@@ -360,7 +365,9 @@ void CheckpointServer::step() {
                .flush = flusher_.progress(),
                .work = reported_work_,
                .is_closed = is_closed_};
-  if (needs_locations(watermarks, view_)) own.locations = {location_};
+  const bool has_racks = location_.rack != 0 || watermarks.encoding.racks != Racks();
+  if (has_racks) measure_capacity(own.held);
+  if (has_racks || needs_locations(watermarks, view_)) own.locations = {location_};
   loader_.report(own);
   if (own.encoded && std::exchange(room_measured_for_, own.encoded) != own.encoded)
     room_ = buffers_.tight_limit();
@@ -368,9 +375,22 @@ void CheckpointServer::step() {
   carry_out(commit_.step(Clock::now(), time_of_day(), std::move(own)));
 }
 
+// The root needs it with the first shard of each version, and again when ranks move.
+void CheckpointServer::measure_capacity(const std::vector<Holding>& held) {
+  Version newest = commit_.watermarks().committed.version();
+  for (const Holding& holding : held) newest = std::max(newest, holding.version);
+  const std::pair occasion(newest, view_.number());
+  if (std::exchange(capacity_measured_for_, occasion) == occasion) return;
+  const auto [memory, disk] = buffers_.capacity(Margin::wide);
+  location_.room = memory + disk;
+}
+
 void CheckpointServer::carry_out(CommitProtocol::Effects effects) {
   // First, so that the log never shows a consequence before its cause.
-  for (LogEvent& event : effects.events) agent_.log(std::move(event));
+  for (LogEvent& event : effects.events) {
+    if (event.kind == rack_warning) agent_.print(event.cause);
+    agent_.log(std::move(event));
+  }
   if (effects.report) peers_.send(effects.report->first, std::move(effects.report->second), {});
   for (const NodeId child : effects.send_watermarks_to)
     peers_.send(child, commit_.watermarks(), {});

@@ -53,6 +53,12 @@ std::uint64_t room_needed(const Load& load, std::size_t node_count, const Machin
   return room_for_two_copies(load, node_count, machines) + before + before / 8;
 }
 
+std::uint64_t room_in(const Layout& layout, const Load& load, const Watermarks& watermarks) {
+  const std::size_t lane_count = layout.is_coded ? layout.ring_size_min() - parity_count_max : 1;
+  return (watermarks.is_short_of_memory ? 1 : 2) * own_copy(load) +
+         2 * load.others_bytes_max * parity_count_max / lane_count;
+}
+
 std::uint64_t room_after_departure(const Load& load, std::size_t node_count,
                                    const Watermarks& watermarks) {
   const Machines& machines = watermarks.encoding.machines;

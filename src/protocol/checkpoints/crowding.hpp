@@ -25,6 +25,9 @@ struct Load {
 // For two copies, with enough to spare for the loss of a node.
 [[nodiscard]] std::uint64_t room_needed(const Load& load, std::size_t node_count,
                                         const Machines& machines);
+// What it needs for versions in that layout, and as many copies of its own as the job keeps now.
+[[nodiscard]] std::uint64_t room_in(const Layout& layout, const Load& load,
+                                    const Watermarks& watermarks);
 // What the node needs once another has left, if the job is to keep as many copies as it does now.
 [[nodiscard]] std::uint64_t room_after_departure(const Load& load, std::size_t node_count,
                                                  const Watermarks& watermarks);

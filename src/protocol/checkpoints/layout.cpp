@@ -1,6 +1,7 @@
 #include "protocol/checkpoints/layout.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tocsin::checkpoints {
 namespace {
@@ -10,18 +11,25 @@ constexpr std::size_t lanes_max = 255;
 
 std::size_t group_count(const Layout& layout) {
   const std::size_t holder_count = layout.node_count - layout.without_parity.size();
-  return std::max(layout.machines.most_nodes_on_one(),
-                  holder_count / (layout.has_wide_groups ? wide_group_size_min : group_size_min));
+  const std::size_t rack_size = layout.has_narrow_groups ? layout.racks.most_nodes_in_one() : 0;
+  return std::max({layout.machines.most_nodes_on_one(),
+                   (rack_size + parity_count_max - 1) / parity_count_max,
+                   holder_count / (layout.has_wide_groups ? wide_group_size_min : group_size_min)});
 }
 
 }  // namespace
+
+std::size_t Layout::ring_size_min() const {
+  return (node_count - without_parity.size()) / group_count(*this);
+}
 
 bool Layout::is_valid() const {
   const bool are_nodes_valid =
       std::ranges::adjacent_find(without_parity, std::greater_equal()) == without_parity.end() &&
       (without_parity.empty() || index_of(without_parity.back()) < node_count);
   if (!are_nodes_valid || version().shard_count > shard_count_max ||
-      !machines.is_within(node_count) || !owners.is_within(version().shard_count, node_count)) {
+      !machines.is_within(node_count) || !racks.is_within(node_count) ||
+      !owners.is_within(version().shard_count, node_count)) {
     return false;
   }
   if (!is_coded) return true;
@@ -38,7 +46,8 @@ ParitySets::ParitySets(const Layout& layout)
       has_newcomers_(layout.has_newcomers),
       group_count_(group_count(layout)),
       columns_(layout.owners.by_node()),
-      machines_(layout.machines) {
+      machines_(layout.machines),
+      racks_(layout.racks) {
   for (std::size_t index = 0; index < node_count_; ++index) {
     const NodeId node = node_at(index);
     if (!std::ranges::binary_search(layout.without_parity, node)) holders_.push_back(node);
@@ -82,6 +91,22 @@ bool ParitySets::can_restore(const NodePredicate& remains) const {
                              [&](const auto& column) { return has_column(column.first, remains); });
 }
 
+std::vector<Stripe> ParitySets::stripes() const {
+  std::vector<Stripe> stripes;
+  if (!is_coded_) {
+    for (const auto& [owner, shards] : columns_) {
+      const std::vector<NodeId> holders = copies_of(owner).holders;
+      stripes.emplace_back(Stripe{holders, holders.size()}).nodes.push_back(owner);
+    }
+  }
+  for (const Group& group : groups_) {
+    std::vector<NodeId> members = group.members();
+    if (std::ranges::any_of(members, [this](NodeId node) { return columns_.contains(node); }))
+      stripes.push_back({std::move(members), parity_count_max});
+  }
+  return stripes;
+}
+
 bool ParitySets::has_column(NodeId owner, const NodePredicate& remains) const {
   return remains(owner) || std::ranges::all_of(covering(owner), [&](const ParitySet& set) {
            const auto known = std::ranges::count_if(set.lanes, remains, &Lane::owner);
@@ -106,13 +131,13 @@ std::size_t ParitySets::first_choice_for_copy(NodeId owner, std::size_t copy) co
            holders_.begin();
   };
   const auto stride = [copy](std::size_t count) { return copy * count / (parity_count_max + 1); };
-  return machines_ != Machines() || has_newcomers_
+  return machines_ != Machines() || racks_ != Racks() || has_newcomers_
              ? position_of(owner) + stride(holders_.size())
              : position_of(node_at((index_of(owner) + stride(node_count_)) % node_count_));
 }
 
-// The holder at `position` or after it, cyclically, that shares no machine with one of `taken`. If
-// all do, the first that is not one of them.
+// The holder at `position` or after it, cyclically, that shares no machine with one of `taken`, and
+// if possible no rack with two. If all share a machine, the first that is not one of `taken`.
 NodeId ParitySets::choose_holder(std::size_t position, const std::vector<NodeId>& taken) const {
   const auto at = [this](std::size_t index) { return holders_[index % holders_.size()]; };
   const auto machine_of = std::bind_front(&Machines::of, &machines_);
@@ -123,15 +148,18 @@ NodeId ParitySets::choose_holder(std::size_t position, const std::vector<NodeId>
   std::size_t start = position;
   for (std::size_t skips = 0; skips < taken.size() && !is_apart(at(start)); ++skips)
     start += std::ranges::equal_range(holders_, machine_of(at(start)), {}, machine_of).size();
-  for (std::size_t index = start; index < start + holders_.size(); ++index) {
-    if (is_apart(at(index))) return at(index);
+  for (std::size_t turn = 0; turn < 2 * holders_.size(); ++turn) {
+    const NodeId node = at(start + turn);
+    if (is_apart(node) && (turn >= holders_.size() || !would_overfill_rack(node, taken)))
+      return node;
   }
   while (std::ranges::count(taken, at(position)) > 0) ++position;
   return at(position);
 }
 
 // Deals the nodes out like cards. A machine has no more nodes than there are groups, so its holders
-// go to different ones, and each of its guests finds one that is left.
+// go to different ones, and each of its guests finds one that is left. In its first time
+// round, a guest also passes over the groups that have two nodes of its rack.
 std::vector<ParitySets::Group> ParitySets::form_groups() const {
   std::vector<Group> groups(group_count_);
   std::size_t dealt = 0;
@@ -139,10 +167,12 @@ std::vector<ParitySets::Group> ParitySets::form_groups() const {
   const auto machine_of = std::bind_front(&Machines::of, &machines_);
   for (const auto& [owner, shards] : columns_) {
     if (can_hold_parity(owner)) continue;
-    for (std::size_t index = dealt++;; ++index) {
-      Group& group = groups[index % groups.size()];
-      if (std::ranges::count(group.ring, machine_of(owner), machine_of) > 0 ||
-          std::ranges::count(group.guests, machine_of(owner), machine_of) > 0) {
+    const std::size_t first = dealt++;
+    for (std::size_t turn = 0;; ++turn) {
+      Group& group = groups[(first + turn) % groups.size()];
+      const std::vector<NodeId> members = group.members();
+      if (std::ranges::count(members, machine_of(owner), machine_of) > 0 ||
+          (turn < groups.size() && would_overfill_rack(owner, members))) {
         continue;
       }
       group.guests.push_back(owner);
@@ -150,6 +180,19 @@ std::vector<ParitySets::Group> ParitySets::form_groups() const {
     }
   }
   return groups;
+}
+
+std::vector<NodeId> ParitySets::Group::members() const {
+  std::vector<NodeId> all = ring;
+  all.insert(all.end(), guests.begin(), guests.end());
+  return all;
+}
+
+bool ParitySets::would_overfill_rack(NodeId node, const std::vector<NodeId>& stripe) const {
+  const std::optional<std::size_t> rack = racks_.of(node);
+  return rack && std::cmp_greater_equal(
+                     std::ranges::count(stripe, rack, std::bind_front(&Racks::of, &racks_)),
+                     parity_count_max);
 }
 
 std::vector<ParitySet> ParitySets::group_of(NodeId member) const {

@@ -19,6 +19,9 @@
 // No set has two nodes of one machine, so any two machines may be lost too. With four nodes on each
 // of six machines, for example, there are four groups of six. Groups of under four are not formed,
 // and copies serve instead. Two machines can only outlive the loss of one.
+//
+// Where racks are named, groups may be narrower, so that none has over two nodes of a rack. Four
+// racks of five nodes make groups of seven, seven and six.
 #pragma once
 
 #include <cstdint>
@@ -28,6 +31,7 @@
 
 #include "protocol/checkpoints/directory.hpp"
 #include "protocol/checkpoints/machines.hpp"
+#include "protocol/checkpoints/racks.hpp"
 #include "protocol/checkpoints/version.hpp"
 
 namespace tocsin::checkpoints {
@@ -50,15 +54,20 @@ struct Layout {
   Machines machines;
   bool has_wide_groups = false;
   bool has_newcomers = false;  // Nodes have joined, so most indices may be those of evicted ones.
+  Racks racks;
+  bool has_narrow_groups = false;  // There are half as many as the largest rack has nodes.
 
   [[nodiscard]] const Version& version() const { return id.version; }
+  // How many nodes hold parity in the smallest group, if it is coded.
+  [[nodiscard]] std::size_t ring_size_min() const;
   // For one that came from a file or from another node.
   [[nodiscard]] bool is_valid() const;
 
   friend auto operator<=>(const Layout&, const Layout&) = default;
   static auto fields(auto& self) {
     return std::tie(self.id, self.node_count, self.without_parity, self.is_coded, self.owners,
-                    self.machines, self.has_wide_groups, self.has_newcomers);
+                    self.machines, self.has_wide_groups, self.has_newcomers, self.racks,
+                    self.has_narrow_groups);
   }
 };
 
@@ -75,6 +84,12 @@ struct ParitySet {
   std::vector<NodeId> holders;  // Of P, and then of Q. Fewer in a job of one or two nodes.
 };
 
+// A group, or an owner and the holders of its copies. Any `parity_count` of its nodes may be lost.
+struct Stripe {
+  std::vector<NodeId> nodes;
+  std::size_t parity_count = 0;
+};
+
 using NodePredicate = std::function<bool(NodeId)>;
 
 // The parity sets of a layout.
@@ -88,11 +103,15 @@ class ParitySets {
   // The shards that are neither on a node that `remains`, nor can be rebuilt from those.
   [[nodiscard]] ShardRanges lost_shards(const NodePredicate& remains) const;
   [[nodiscard]] bool can_restore(const NodePredicate& remains) const;
+  // Those that have shards.
+  [[nodiscard]] std::vector<Stripe> stripes() const;
 
  private:
   struct Group {
     std::vector<NodeId> ring;    // The members that hold parity.
     std::vector<NodeId> guests;  // Those that cannot. Each has a lane in every one of the sets.
+
+    [[nodiscard]] std::vector<NodeId> members() const;
   };
 
   [[nodiscard]] bool has_column(NodeId owner, const NodePredicate& remains) const;
@@ -100,6 +119,7 @@ class ParitySets {
   [[nodiscard]] std::size_t first_choice_for_copy(NodeId owner, std::size_t copy) const;
   [[nodiscard]] NodeId choose_holder(std::size_t position, const std::vector<NodeId>& taken) const;
   [[nodiscard]] std::vector<Group> form_groups() const;
+  [[nodiscard]] bool would_overfill_rack(NodeId node, const std::vector<NodeId>& stripe) const;
   [[nodiscard]] std::vector<ParitySet> group_of(NodeId member) const;
   [[nodiscard]] bool can_hold_parity(NodeId node) const;
   // The key by which `holders_` is sorted.
@@ -113,6 +133,7 @@ class ParitySets {
   std::size_t group_count_;
   ShardsByNode columns_;
   Machines machines_;
+  Racks racks_;
   std::vector<NodeId> holders_;  // The nodes that can hold parity, machine by machine.
   std::vector<Group> groups_;    // Empty unless it is coded.
 };

@@ -20,11 +20,20 @@ auto identify_machines(const std::vector<Location>& locations) {
   };
 }
 
+void sort_by_site(std::vector<Location>& locations) {
+  std::ranges::sort(locations, {},
+                    [](const Location& each) { return std::pair(each.place, each.node); });
+  std::map<std::uint64_t, std::uint32_t> first_places;
+  for (const Location& location : locations) first_places.emplace(location.rack, location.place);
+  std::ranges::stable_sort(locations, {}, [&](const Location& each) {
+    return std::pair(each.rack != 0 ? first_places.at(each.rack) : each.place, each.rack);
+  });
+}
+
 }  // namespace
 
 Machines::Machines(std::vector<Location> locations) {
-  std::ranges::sort(locations, {},
-                    [](const Location& each) { return std::pair(each.place, each.node); });
+  sort_by_site(locations);
   const auto machine_of = identify_machines(locations);
   std::map<std::uint64_t, NodeId> numbers;
   for (const Location& location : locations)

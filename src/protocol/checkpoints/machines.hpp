@@ -18,10 +18,13 @@ struct Location {
   // The index that the host list gives it. A host that comes back is a new node in its old place,
   // and one that was never listed comes after the list.
   std::uint32_t place = 0;
+  std::uint64_t rack = 0;  // A hash of its rack's name, or 0 if that has none.
+  std::uint64_t room =
+      UINT64_MAX;  // The bytes that it could give to checkpoints, in a job with racks.
 
   friend bool operator==(const Location&, const Location&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.node, self.kernel, self.address, self.place);
+    return std::tie(self.node, self.kernel, self.address, self.place, self.rack, self.room);
   }
 };
 
@@ -31,6 +34,7 @@ struct Location {
 //
 // Machines are numbered in the order of their places. If hosts a, b and c began as nodes 0 to 2,
 // and b has come back as node 3, then nodes 0, 3 and 2 are machines 0, 1 and 2.
+// All the machines of a rack come where its first one does.
 class Machines {
  public:
   Machines() = default;  // Each node is a machine, in the order of the indices.
