@@ -63,6 +63,7 @@ struct AgentSettings {
   std::vector<AppContext> app_contexts;
 
   NodeId self{};
+  std::string rack;  // The name of this node's. Empty if it has none.
   // If this node has joined a running job: the views up to the one that admitted it, and how long
   // the job had run by then.
   std::vector<protocol::ViewChange> history;

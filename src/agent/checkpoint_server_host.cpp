@@ -25,7 +25,8 @@ checkpoints::Location location_of(const AgentSettings& settings) {
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   return {settings.self, boot.empty() ? address_hash : checksum(std::as_bytes(std::span(boot))),
-          address_hash, settings.checkpoint_room.location.place};
+          address_hash, settings.checkpoint_room.location.place,
+          settings.rack.empty() ? 0 : checksum(std::as_bytes(std::span(settings.rack))) | 1};
 }
 
 // The members of every parity set in which `node` has a lane or holds parity.

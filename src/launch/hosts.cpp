@@ -7,6 +7,7 @@
 #include <cctype>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/error.hpp"
 #include "launch/files.hpp"
@@ -22,11 +23,20 @@ void check_count(std::size_t count) {
   if (count > node_count_max) throw Error(fmt::format("more than {} hosts", node_count_max));
 }
 
-// Splits a line at commas and white space outside brackets, and drops its comment.
+bool is_quote(char letter) { return letter == '"' || letter == '\''; }
+
+// Splits a line at commas and white space outside brackets and quoted values, and drops its
+// comment.
 std::vector<std::string> split_entries(std::string_view text) {
   std::vector<std::string> entries(1);
   bool in_brackets = false;
+  char open_quote = 0;
   for (const char letter : text) {
+    if (open_quote != 0 || (is_quote(letter) && entries.back().ends_with('='))) {
+      if (open_quote == 0 || letter == open_quote) open_quote = open_quote == 0 ? letter : '\0';
+      entries.back() += letter;
+      continue;
+    }
     if (letter == '#') break;
     const bool space = std::isspace(static_cast<unsigned char>(letter)) != 0;
     // "slots = 4" is one entry.
@@ -89,21 +99,52 @@ void apply_attribute(std::string_view entry, HostSlots& host) {
   } else if (key == "max_slots" || key == "max-slots" || key == "slots_max" || key == "slots-max") {
     host.slots_max = parse_slots(value, entry);
   } else {
-    throw Error(
-        fmt::format("`{}` is not supported in a host list, which takes slots= and max_slots=\n"
-                    "  For the whole job, there are --bind-to, --interface, --port and --ssh.",
-                    entry));
+    throw Error(fmt::format(
+        "`{}` is not supported in a host list, which takes slots=, max_slots= and rack=\n"
+        "  For the whole job, there are --bind-to, --interface, --port and --ssh.",
+        entry));
   }
+}
+
+bool names_rack(std::string_view entry) {
+  constexpr std::string_view key = "rack=";
+  return std::ranges::equal(entry.substr(0, key.size()), key, {},
+                            [](unsigned char letter) { return std::tolower(letter); });
+}
+
+std::string parse_rack(std::string_view entry) {
+  std::string value = checked_rack_name(entry.substr(entry.find('=') + 1));
+  if (value.size() > 1 && is_quote(value.front()) &&
+      value.find(value.front(), 1) == value.size() - 1)
+    return checked_rack_name(value.substr(1, value.size() - 2));
+  if (value.find_first_of("\"'=[]") == value.npos) return value;
+  throw Error(fmt::format(
+      "`{}` does not name one rack\n  Write it as in `h[0-7] rack=a`, or `rack=\"Row 7\"`.",
+      entry));
 }
 
 // The names in the result may still hold ranges.
 std::vector<HostSlots> parse_line(std::string_view line) {
   std::vector<HostSlots> patterns;
   bool follows_count = false;
+  bool follows_rack = false;
+  std::size_t racked_count = 0;  // So many of `patterns` have their rack.
+  const auto misplaced = [&](std::string_view word) {
+    return Error(fmt::format(
+        "`{}` comes after the rack of {}, and has none of its own\n"
+        "  Put rack= after all of its hosts, and a name with spaces or commas in quotes.",
+        word, patterns[racked_count - 1].name));
+  };
   for (const std::string& entry : split_entries(line)) {
     if (follows_count && entry.find('@') != entry.npos) break;  // Grid Engine's queue.
     follows_count = !patterns.empty() && entry.find_first_not_of("0123456789") == entry.npos;
-    if (follows_count) {
+    if (std::exchange(follows_rack, names_rack(entry)) && follows_count) throw misplaced(entry);
+    if (follows_rack) {
+      const std::string rack = parse_rack(entry);
+      if (racked_count == patterns.size())
+        throw Error(fmt::format("`{}` must follow its hosts, as in `h[0-7] rack=a`", entry));
+      while (racked_count < patterns.size()) patterns[racked_count++].rack = rack;
+    } else if (follows_count) {
       patterns.back().slots = parse_slots(entry, patterns.back().name);
     } else if (!patterns.empty() && entry.find('=') != entry.npos) {
       apply_attribute(entry, patterns.back());
@@ -114,6 +155,8 @@ std::vector<HostSlots> parse_line(std::string_view line) {
       if (mark != entry.npos) patterns.back().slots = parse_slots(entry.substr(mark + 1), entry);
     }
   }
+  if (racked_count > 0 && racked_count < patterns.size())
+    throw misplaced(patterns[racked_count].name);
   return patterns;
 }
 
@@ -130,6 +173,20 @@ std::vector<std::string> names_of(const std::vector<HostSlots>& hosts) {
 }
 
 }  // namespace
+
+std::string checked_rack_name(std::string_view name) {
+  if (name.empty()) throw Error("a rack needs a name, as in `rack=a`");
+  if (name.size() > name_size_max)
+    throw Error(fmt::format("a rack's name can have {} bytes at most", name_size_max));
+  // In UTF-8, the control characters beyond ASCII and the no-break space are C2 80 to C2 A0.
+  unsigned char previous = 0;
+  for (const unsigned char letter : name) {
+    if (letter < ' ' || letter == 0x7f ||
+        (std::exchange(previous, letter) == 0xc2 && letter <= 0xa0))
+      throw Error(fmt::format("the rack's name {:?} has an invisible character", name));
+  }
+  return std::string(name);
+}
 
 std::vector<std::string> expand_numbers(std::string_view list) {
   std::vector<std::string> numbers;
@@ -154,6 +211,7 @@ std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) 
   std::vector<HostSlots> hosts;
   std::map<std::string, std::size_t> positions;
   std::set<std::string> excluded;
+  std::map<std::string, std::string> racks;
   while (!text.empty()) {
     const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
@@ -161,6 +219,10 @@ std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) 
       if (!host.slots) host.slots = host.slots_max;
       for (const std::string& name : expand(host.name)) {
         if (host.slots == 0) excluded.insert(name);
+        if (!host.rack.empty() && racks.try_emplace(name, host.rack).first->second != host.rack) {
+          throw Error(fmt::format("{} cannot be in both rack `{}` and rack `{}`", name, racks[name],
+                                  host.rack));
+        }
         host.name = name;
         const auto [position, is_new] = positions.try_emplace(name, hosts.size());
         if (is_new || repeats == Repeats::are_nodes) {
@@ -174,6 +236,7 @@ std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) 
   }
   std::erase_if(hosts, [&](const HostSlots& host) { return excluded.contains(host.name); });
   if (hosts.empty()) throw Error("the list names no host");
+  for (HostSlots& host : hosts) host.rack = racks[host.name];
   return hosts;
 }
 
@@ -197,6 +260,7 @@ std::vector<HostSlots> HostFlags::read(Repeats repeats) const {
     if (found == known.end()) continue;  // The file may have another name for it.
     if (!host.slots) host.slots = found->slots;
     if (!host.slots_max) host.slots_max = found->slots_max;
+    if (host.rack.empty()) host.rack = found->rack;
   }
   return chosen;
 }

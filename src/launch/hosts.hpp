@@ -17,6 +17,7 @@ struct HostSlots {
   std::string name;
   std::optional<std::uint32_t> slots;      // How many ranks it is meant for, if the list says.
   std::optional<std::uint32_t> slots_max;  // It may not be oversubscribed beyond this.
+  std::string rack;                        // Empty unless the list names one.
 };
 
 // What a host that is named more than once stands for.
@@ -32,7 +33,8 @@ enum class Repeats { are_slots, are_nodes };
 //   h 4 all.q@h UNDEFINED      Grid Engine; LSF's LSB_MCPU_HOSTS has the first two words
 //   h h h h                    PBS and LSF, on four lines
 //
-// A host that is anywhere given no slots is left out.
+// A host that is anywhere given no slots is left out. `rack=NAME` goes for the hosts before it on
+// its line, and `rack="Row 7"` may have spaces.
 [[nodiscard]] std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats);
 
 // What the flags before one program say of its hosts. Several lists add up, and so do several
@@ -48,6 +50,9 @@ struct HostFlags {
   // Only the launcher may have the files.
   [[nodiscard]] std::vector<HostSlots> read(Repeats repeats) const;
 };
+
+// Returns `name`, if it is fit to be a rack's and to be shown on a terminal.
+[[nodiscard]] std::string checked_rack_name(std::string_view name);
 
 // "08-10,3" is 08, 09, 10 and 3.
 [[nodiscard]] std::vector<std::string> expand_numbers(std::string_view list);

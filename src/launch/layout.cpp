@@ -156,8 +156,10 @@ class Planner {
       if (!list.empty() && host_lists_.front().empty())
         throw Error("if a later program names its hosts, the first must too");
       for (const HostSlots& host : list) {
-        if (positions_.try_emplace(host.name, layout_.hosts.size()).second || is_first)
+        if (positions_.try_emplace(host.name, layout_.hosts.size()).second || is_first) {
           layout_.hosts.push_back(host.name);
+          layout_.listed_hosts.push_back({host.name, host.rack});
+        }
       }
     }
     if (!uses_allocation()) return;

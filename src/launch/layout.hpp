@@ -38,6 +38,13 @@ struct LayoutRequest {
   std::optional<bool> ranks_by_node;
 };
 
+struct ListedHost {
+  std::string name;
+  std::string rack;  // Empty unless the list names one.
+
+  static auto fields(auto& self) { return std::tie(self.name, self.rack); }
+};
+
 // The launcher works this out once, and sends it to every host.
 struct Layout {
   std::vector<std::string> hosts;  // Empty means this machine alone.
@@ -47,10 +54,12 @@ struct Layout {
   std::uint32_t spare_nodes = 0;
   std::vector<std::uint32_t> block_sizes;  // See protocol::JobShape.
   std::vector<std::uint32_t> ranks_of_program;
+  std::vector<ListedHost>
+      listed_hosts;  // As `hosts`, but no host that fails to start is taken out.
 
   static auto fields(auto& self) {
     return std::tie(self.hosts, self.through_slurm, self.may_resume_elsewhere, self.spare_nodes,
-                    self.block_sizes, self.ranks_of_program);
+                    self.block_sizes, self.ranks_of_program, self.listed_hosts);
   }
 };
 

@@ -137,6 +137,8 @@ std::vector<Flag> flags_for(Given& given) {
     {{"--node-index"}, {"INDEX"}, "Which of the hosts this machine is, from 0",
      number_into(options.host_index, 0, node_count_max)},
     {{"--join"}, {}, "Ask the running job to let this machine in, as a new node", [&](auto) { options.joins = true; }},
+    {{"--rack"}, {"NAME"}, "With --join or --node-index, this machine's rack, as by rack= in a host file",
+     [&](Words values) { options.rack = checked_rack_name(values[0]); }},
     {{"--readmit"}, {}, "Under ssh or Slurm, bring each lost host back in once it answers again", [&](auto) { options.readmits = true; }},
     {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",
      text_into(options.key_path)},
@@ -359,6 +361,11 @@ void check_hosts(const RunOptions& options) {
     throw Error(
         "--join needs the job's own command, with its --hosts or --hostfile, and its --key-file");
   }
+  if (!options.rack.empty() && !options.is_started_alone()) {
+    throw Error(
+        "--rack is for one machine, with --join or --node-index\n"
+        "  Give each host's rack in the host file, as in `h[0-7] rack=a`.");
+  }
   if (!options.host_index) return;
   if (options.hosts.empty()) throw Error("--node-index needs --hosts or --hostfile");
   if (!options.interface.empty()) {
@@ -441,6 +448,7 @@ void take_programs(const std::vector<agent::AppContext>& programs, RunOptions& o
 void take_layout(const Layout& layout, RunOptions& options) {
   agent::AgentSettings& job = options.job;
   options.hosts = layout.hosts;
+  options.listed_hosts = layout.listed_hosts;
   options.through_slurm = layout.through_slurm;
   options.may_resume_elsewhere = layout.may_resume_elsewhere;
   job.spare_nodes = layout.spare_nodes;
@@ -502,6 +510,7 @@ Layout layout_of(const RunOptions& options) {
   for (const agent::AppContext& context : job.app_contexts)
     layout.ranks_of_program.push_back(context.rank_count);
   if (job.app_contexts.empty()) layout.ranks_of_program = {job.rank_count};
+  layout.listed_hosts = options.listed_hosts;
   return layout;
 }
 

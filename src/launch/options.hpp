@@ -23,9 +23,11 @@ struct RunOptions {
   // Complete except for the job id, the key, the nodes and the per-node settings.
   agent::AgentSettings job;
 
-  std::vector<std::string> hosts;     // Empty means this machine alone.
-  bool may_resume_elsewhere = false;  // See Layout.
-  std::uint32_t local_nodes = 1;      // On each host.
+  std::vector<std::string> hosts;        // Empty means this machine alone.
+  bool may_resume_elsewhere = false;     // See Layout.
+  std::vector<ListedHost> listed_hosts;  // Likewise.
+  std::string rack;                      // This host's, by --rack.
+  std::uint32_t local_nodes = 1;         // On each host.
   std::optional<std::uint32_t> host_index;
   bool is_launched = false;  // A launcher has started this host, and has told it `inherited`.
   bool joins = false;        // This machine asks to be let into a job that is running.

@@ -25,6 +25,7 @@
 #include "launch/cores/allowance.hpp"
 #include "launch/cores/shares.hpp"
 #include "launch/files.hpp"
+#include "launch/host_sites.hpp"
 #include "launch/idle_fabric.hpp"
 #include "launch/job_parameters.hpp"
 #include "launch/library_variables.hpp"
@@ -73,7 +74,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
                          agent::OutputForwarder& output) {
   agent::AgentSettings settings = options.job;
   settings.self = node_at(index);
-  settings.checkpoint_room.location.place = static_cast<std::uint32_t>(index);
+  locate_in_site(options, index, settings);
   settings.nodes_per_mpiexec = count;
   settings.core_shares = shares[index];
   if (options.libfabric) settings.fabric_host = in_numbers(settings.nodes[index].address);

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <numeric>
 #include <regex>
+#include <sstream>
 #include <thread>
 
 #include "base/error.hpp"
@@ -114,6 +115,22 @@ std::optional<Allocation> slurm_allocation() {
   }
   if (allocation.hosts.empty()) return std::nullopt;
   return allocation;
+}
+
+// The address "top.leaf.h7.example" has the pattern "switch.switch.node". A host's name may have
+// dots.
+std::string rack_in_slurm_topology() {
+  const char* address = std::getenv("SLURM_TOPOLOGY_ADDR");
+  if (address == nullptr) return {};
+  const char* pattern = std::getenv("SLURM_TOPOLOGY_ADDR_PATTERN");
+  std::istringstream parts(address);
+  std::string rack;
+  for (auto levels =
+           std::ranges::count(std::string_view(pattern != nullptr ? pattern : address), '.');
+       levels > 0; --levels) {
+    if (!std::getline(parts, rack, '.') || parts.eof()) return {};
+  }
+  return rack;
 }
 
 std::optional<std::uint32_t> seconds_left_in_allocation() {

@@ -14,6 +14,10 @@ namespace tocsin::launch {
 // Empty outside sbatch and salloc. Throws Error.
 [[nodiscard]] std::optional<Allocation> slurm_allocation();
 
+// The lowest switch, or the block, that Slurm's topology gives for the host of this task. Empty if
+// it gives none.
+[[nodiscard]] std::string rack_in_slurm_topology();
+
 // A shell command that prints one field of this job, such as "%L", or nothing if squeue fails.
 // `suffix` names a component of a heterogeneous job, as in its variables.
 [[nodiscard]] std::string squeue_command(std::string_view field, std::string_view suffix = "");

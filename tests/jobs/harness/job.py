@@ -64,11 +64,16 @@ class Job:
             *SHORT_OUTAGE, *flags, *command, **options)
         return self
 
-    def plan(self, *command, ranks, nodes, flags=(), network=None):
-        """Prepares for `start_node`. Without a network, the hosts are loopback addresses."""
+    def plan(self, *command, ranks, nodes, flags=(), network=None, racks=()):
+        """Prepares for `start_node`. Without a network, the hosts are loopback addresses. `racks` has each one's, or None."""
         first = ipaddress.ip_address("127.1.0.0") + random.SystemRandom().randrange(250 << 16)
         self.hosts = network.addresses if network else [str(first + node) for node in range(nodes)]
-        self._plan = (network, ["-n", ranks, "--hosts", ",".join(self.hosts), *SHORT_OUTAGE, *flags], command)
+        hosts = ["--hosts", ",".join(self.hosts)]
+        if any(racks):
+            lines = (f"{host} rack={rack}\n" if rack else f"{host}\n" for host, rack in zip(self.hosts, racks))
+            (self.folder / "hosts").write_text("".join(lines))
+            hosts = ["--hostfile", "hosts"]
+        self._plan = (network, ["-n", ranks, *hosts, *SHORT_OUTAGE, *flags], command)
         self.make_key("key")
         return self
 

@@ -75,6 +75,7 @@ class Site:
         self._write("etc/ssh/sshd_config", SSHD_CONFIG)
         self._write("etc/ssh/ssh_config", "")
         self._write("etc/slurm/slurm.conf", SLURM_CONFIG.format(last=self.hosts[-1]))
+        self._write("etc/slurm/topology.conf", "")
         self._write("home/.bashrc", "")
         script = (f"{overlay(DAEMONS / 'usr', '/usr')} && {overlay(self.folder / 'etc', '/etc')} && "
                   "mount -t tmpfs -o mode=755 run /run && mkdir /run/sshd /run/munge && echo && exec cat")
@@ -109,7 +110,11 @@ class Site:
         self.wait_until(lambda: self.logs().count("listening on 0.0.0.0") == len(self.hosts), "sshd")
         return self
 
-    def start_slurm(self):
+    def start_slurm(self, topology=None):
+        """`topology` is the text of a topology.conf."""
+        if topology:
+            self._write("etc/slurm/topology.conf", topology)
+            self._write("etc/slurm/slurm.conf", SLURM_CONFIG.format(last=self.hosts[-1]) + "TopologyPlugin=topology/tree\n")
         self.on_login("/usr/sbin/mungekey", "--keyfile=/run/munge/key")
         self._start(self.login, "/usr/sbin/munged", "--foreground", "--force", "--key-file=/run/munge/key",
                     "--seed-file=/run/munge/seed")
