@@ -38,7 +38,9 @@ NodeSnapshot StatusHistory::snapshot(Attempt& attempt,
                         .evictions = evictions_,
                         .revokes = revokes_,
                         .in_memory = checkpoints.in_memory,
-                        .on_disk = checkpoints.on_disk};
+                        .on_disk = checkpoints.on_disk,
+                        .rack = context_.settings.rack,
+                        .checkpoint_layout = checkpoint_server.inventory().committed};
 
   for (const protocol::Placement::Block& block : attempt.placement().blocks()) {
     snapshot.placement.push_back({block.host, block.count});

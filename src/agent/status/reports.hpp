@@ -99,6 +99,10 @@ struct NodeSnapshot {
   std::optional<TimeLost> time_lost;        // Set if the job is protected.
   std::vector<board::RankBlock> placement;  // Sent only together with the JobInfo.
 
+  // These two are sent at the end of the StatusReply.
+  std::string rack;
+  checkpoints::Layout checkpoint_layout;  // The committed one. Only together with the JobInfo.
+
   [[nodiscard]] bool lists_as_evicted(std::size_t index) const {
     return std::ranges::count(evictions, index, &FailureEntry::subject) > 0;
   }
@@ -153,6 +157,14 @@ struct StatusReply {
   std::optional<JobInfo> job_info;
   CommandResult result;
 
+  static auto fields(auto& self) {
+    return std::tie(self.snapshot, self.job_info, self.result, self.snapshot.rack,
+                    self.snapshot.checkpoint_layout);
+  }
+};
+
+// What an agent of release 0.3 sends. A run that it has stored goes on under that release.
+struct StatusReply03 : StatusReply {
   static auto fields(auto& self) { return std::tie(self.snapshot, self.job_info, self.result); }
 };
 

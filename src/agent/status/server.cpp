@@ -102,7 +102,10 @@ void StatusServer::reply(std::uint64_t number, StatusReply answer, bool with_job
   for (LiveProcess& process : answer.snapshot.processes) {
     process.stopped = stop_signature(process.pid, context_.watcher).has_value();
   }
-  if (!with_job_info) answer.snapshot.placement.clear();
+  if (!with_job_info) {
+    answer.snapshot.placement.clear();
+    answer.snapshot.checkpoint_layout = {};
+  }
   ClientConnection& client = found->second;
   client.stream.send(
       authenticator_.seal(StatusAuthenticator::Step::reply, client.session, wire::encode(answer)));

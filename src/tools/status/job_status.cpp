@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/checkpoints/tolerance.hpp"
+
 namespace tocsin::tools::status {
 namespace {
 
@@ -43,6 +45,30 @@ void classify_nodes(const JobPoll& poll, const Snapshots& snapshots, const NodeS
     NodeStatus& node = nodes.at(eviction.subject);
     node = {node.name, Health::evicted, eviction.cause, eviction.time_ns};
   }
+}
+
+std::optional<CanLose> judge_checkpoint(const checkpoints::Layout& layout,
+                                        const std::vector<NodeStatus>& nodes) {
+  if (!layout.id || !layout.is_valid()) return std::nullopt;
+  const checkpoints::Tolerance tolerance = checkpoints::tolerance_of(layout, [&](NodeId node) {
+    return index_of(node) >= nodes.size() || nodes[index_of(node)].health != Health::evicted;
+  });
+  // Over several racks, the layout goes rack by rack, and not by the host list.
+  std::set<std::string_view> racks;
+  for (const NodeStatus& node : nodes) {
+    if (node.health != Health::evicted) racks.insert(node.rack);
+  }
+  const std::size_t neighbours = racks.size() == 1 ? tolerance.neighbours : 0;
+  CanLose can_lose{tolerance.machines, std::max(tolerance.machines, neighbours)};
+  // A node that has joined since the layout was made holds nothing of it.
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].rack.empty()) continue;
+    bool& is_safe = can_lose.racks.try_emplace(nodes[index].rack, true).first->second;
+    const std::optional<std::size_t> rack = layout.racks.of(node_at(index));
+    if (index < layout.node_count && (!rack || tolerance.exposed_racks.contains(*rack)))
+      is_safe = false;
+  }
+  return can_lose;
 }
 
 // The original process of each world rank.
@@ -139,6 +165,9 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
   // A node that has joined has not seen the whole run, and the lowest index is the oldest.
   if (!snapshots.empty()) status.time_lost = snapshots.front()->time_lost;
   classify_nodes(poll, snapshots, *newest, status.nodes);
+  for (const NodeSnapshot* snapshot : snapshots)
+    status.nodes.at(index_of(snapshot->node)).rack = snapshot->rack;
+  status.can_lose = judge_checkpoint(poll.first.checkpoint_layout, status.nodes);
   status.waits = list_waits(poll, status.nodes);
   const std::vector<ProcessId> world = world_of(poll.first);
   find_dead_ranks(world, snapshots, status);

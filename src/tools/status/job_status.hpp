@@ -27,6 +27,7 @@ struct NodeStatus {
   std::string why;                   // Empty if all is well.
   std::int64_t evicted_ns = 0;       // Since 1970.
   std::vector<std::uint32_t> ranks;  // Of its live processes.
+  std::string rack;                  // Empty if it has none, or did not answer.
 };
 
 struct DeadRank {
@@ -39,6 +40,13 @@ struct DeadRank {
 struct NodeWait {
   std::uint32_t node = 0;
   LongWait wait;
+};
+
+// What the checkpoint in memory can lose now. Each of these counts by itself.
+struct CanLose {
+  std::size_t hosts = 0;
+  std::size_t hosts_in_a_row = 0;     // Neighbours in the host list.
+  std::map<std::string, bool> racks;  // Whether it can lose each of those that have a name.
 };
 
 struct JobStatus {
@@ -55,6 +63,7 @@ struct JobStatus {
   std::map<std::uint32_t, DeadRank> dead;  // By world rank.
   store::Confirmation in_memory;
   store::Confirmation on_disk;
+  std::optional<CanLose> can_lose;
   std::optional<WaitForAnalysis> wait_for;
   std::optional<agent::SlowHost> slow_host;
   std::vector<NodeWait> waits;  // Of the nodes that answered, longest first.

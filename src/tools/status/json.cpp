@@ -15,6 +15,16 @@ Json describe(const store::Confirmation& checkpoint) {
   return {{"version", checkpoint.version.label}, {"time_ns", checkpoint.heard}};
 }
 
+Json describe(const CanLose& can_lose) {
+  Json json{{"hosts", can_lose.hosts},
+            {"hosts_in_a_row", can_lose.hosts_in_a_row},
+            {"racks", Json::array()},
+            {"exposed_racks", Json::array()}};
+  for (const auto& [name, is_safe] : can_lose.racks)
+    json[is_safe ? "racks" : "exposed_racks"].push_back(name);
+  return json;
+}
+
 Json describe(const WaitForAnalysis& wait_for) {
   constexpr std::array kinds{"other", "send", "receive", "collective"};
   constexpr std::array activity_names{"running", "waiting", "finalizing", "stopped",
@@ -50,7 +60,9 @@ std::string as_json(const JobStatus& status) {
             {"dead_ranks", Json::array()},
             {"deaths", Json::array()},
             {"checkpoint",
-             {{"in_memory", describe(status.in_memory)}, {"on_disk", describe(status.on_disk)}}},
+             {{"in_memory", describe(status.in_memory)},
+              {"on_disk", describe(status.on_disk)},
+              {"can_lose", status.can_lose ? describe(*status.can_lose) : Json()}}},
             {"waiting", status.wait_for ? describe(*status.wait_for) : Json()},
             {"waits", Json::array()},
             {"nodes", Json::array()}};
@@ -83,6 +95,7 @@ std::string as_json(const JobStatus& status) {
     const NodeStatus& node = status.nodes[index];
     json["nodes"].push_back({{"index", index},
                              {"name", node.name},
+                             {"rack", node.rack.empty() ? Json() : Json(node.rack)},
                              {"state", health_names[static_cast<std::size_t>(node.health)]},
                              {"why", node.why},
                              {"ranks", node.ranks}});

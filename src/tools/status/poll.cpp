@@ -54,6 +54,7 @@ class NodeQuery {
     }
     const auto content = authenticator_.open(StatusAuthenticator::Step::reply, session_, *message);
     std::optional<StatusReply> reply = content ? wire::decode<StatusReply>(*content) : std::nullopt;
+    if (content && !reply) reply = wire::decode<agent::status::StatusReply03>(*content);
     const Reachability reachability = reply ? Reachability::answered : Reachability::rejected;
     end({reachability, std::move(reply)});
   }

@@ -94,6 +94,26 @@ std::string ranks_section(const JobStatus& status) {
                  lines);
 }
 
+std::string racks_named(Lines names) {
+  const std::size_t total = names.size();
+  names.resize(std::min(total, ranges_max));
+  return fmt::format("rack{} {}", total == 1 ? "" : "s", agent::list_with_rest(names, total));
+}
+
+Lines can_lose_lines(const CanLose& can_lose) {
+  Lines safe;
+  Lines exposed;
+  for (const auto& [name, is_safe] : can_lose.racks) (is_safe ? safe : exposed).push_back(name);
+  std::string text =
+      can_lose.hosts == 0 ? "can lose no host" : "can lose any " + counted(can_lose.hosts, "host");
+  if (can_lose.hosts_in_a_row > can_lose.hosts)
+    text += fmt::format(", or {} in a row of the host list", can_lose.hosts_in_a_row);
+  if (!safe.empty())
+    text += (safe.size() == 1 ? ", or " : ", or one of ") + racks_named(std::move(safe));
+  if (exposed.empty()) return {text};
+  return {text, "is not safe from the loss of " + racks_named(std::move(exposed))};
+}
+
 std::string checkpoint_section(const JobStatus& status) {
   Lines parts;
   for (const auto& [checkpoint, where] :
@@ -102,7 +122,9 @@ std::string checkpoint_section(const JobStatus& status) {
     parts.push_back(fmt::format("{} {}{}", checkpoint.version.label, where,
                                 ago(status, static_cast<std::int64_t>(checkpoint.heard))));
   }
-  return section("Checkpoint", parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, "; ")));
+  return section(
+      "Checkpoint", parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, "; ")),
+      status.in_memory.version && status.can_lose ? can_lose_lines(*status.can_lose) : Lines());
 }
 
 std::string recoveries(const JobStatus& status) {

@@ -10,9 +10,11 @@ from storing import ON_DEMAND, checkpoint
 pytestmark = needs_images
 
 
-def start(job, hosts):
-    """Each rank holds enough for its checkpoints to have parity, and not copies."""
-    job.start_nodes(program("fills_memory"), job.folder, 5, ranks=hosts, nodes=hosts, flags=ON_DEMAND)
+def start(job, racks, flags=(), mebibytes=5):
+    """`racks` has each host's, or None. Each rank holds enough for its checkpoints to have parity, and not copies."""
+    job.plan(program("fills_memory"), job.folder, mebibytes, ranks=len(racks), nodes=len(racks), racks=racks, flags=[*ON_DEMAND, *flags])
+    for node in range(len(racks)):
+        job.start_node(node)
     job.wait_for_output("^holding")
     return Hosts(job)
 
@@ -34,7 +36,9 @@ def survive_loss_of(job, lost):
 
 
 def test_a_fifth_of_the_host_list_may_be_lost_after_hosts_have_come_back(job):
-    hosts = start(job, 20)
+    hosts = start(job, [None] * 20)
     for host in (1, 10):
         reboot(job, hosts, host)
+    checkpoint(job)
+    assert "can lose any 2 hosts, or 4 in a row of the host list\n" in tocsin(job, "status").stdout
     survive_loss_of(job, [0, 1, 2, 3])
