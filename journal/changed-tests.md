@@ -852,6 +852,7 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 
 | Test | Change | As strict? |
 |---|---|---|
+| `three-killed-keepers-lose-the-one-copy` | Replaced by `tests/jobs/protected_jobs/test_protect_lost_copy.py`, with the same fault | No: it asked for [the impossible](limits.md#one-copy-and-the-oom-killer). The job now has to begin again, and end with the right files |
 | `test_so_does_one_whose_slow_disk_refuses_it_only_after_the_program_has_ended` | Its program writes by a direct system call. A refused `fwrite` now stops the job before the disk counts as slow | Yes: it reaches the same late refusal, and a new test has the `fwrite` |
 | `thawed-rank-writes-past-the-gate` | Replaced by `tests/jobs/faults/test_thawed_writes.py` | No: it asked for [the impossible](limits.md#a-thawed-rank-without---protect). All three ways of writing are now checked under `--protect` |
 | `test_a_transfer_that_a_parent_can_divert_saves_the_whole_file` | It asserted the copy of the whole file, which is gone. `test_a_seek_between_the_record_and_the_write_leaves_nothing_behind` takes its place | Stricter: another process does seek in the race, and the rollback's result is checked |

@@ -37,3 +37,18 @@ It stands only for a write that goes past the C library, from a program that ign
 | Go back to before the listing | That is a new start, which the user can have by asking |
 
 The result is also not wrong by promise 19: the file came after the listing, so a run without faults misses it too. The best is to say so, which `tests/jobs/protected_runs/test_protect_resume_notices.py` checks.
+
+## One copy, and the OOM killer
+
+The store has room for one version and a little more. At some moment the old version stops being whole, and the store then holds no more of the new one than that little.
+The rest is only in the ranks' memory, which is what the OOM killer takes. If it does so on more nodes than the little has parity for, neither version can be rebuilt.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| Overwrite node by node, or stripe by stripe | A restore needs one version whole. The order changes only which moment is the worst |
+| Spend the little room on a third parity | Each parity covers one more node, and a peak that comes from the job's hosts strikes all of them. Covering all is a second copy |
+| Keep the keeper alive when its rank is killed | The kernel kills all who share the memory, and goes on killing until it is free |
+| Take no further checkpoint | Then one fault costs the whole run, which is the very loss at stake |
+
+What can be done is to go on without the checkpoint. A job with a folder goes back to the version on disk. One without now keeps its undo records from the start, within the budget of
+[versions that are kept for their age](fallback-checkpoints.md#versions-that-are-kept-for-their-age), and begins again. To keep them whatever they cost could fill the program's disk, and a job that needed one copy only later has dropped them already.

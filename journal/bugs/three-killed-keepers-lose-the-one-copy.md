@@ -6,7 +6,7 @@
 
 **Cause.** A keeper shares its rank's memory, so the OOM killer ends both. Parity covers two nodes.
 
-**Fix.** Not fixed. These were weighed, and none was built. Between the confirmation and the end of the copy, a node's share exists only in its ranks, and that is most of what the kernel can free.
+**Fix.** The loss [cannot be prevented](../limits.md#one-copy-and-the-oom-killer), but the job now begins again in place of ending. These were weighed, and none was built. Between the confirmation and the end of the copy, a node's share exists only in its ranks, and that is most of what the kernel can free.
 
 | Option | Against it |
 |---|---|
@@ -18,4 +18,6 @@
 
 The ranks are parked meanwhile, so the peak has to come from another program. A shared `--checkpoint-dir` avoids this tier.
 
-**Test.** [`three-killed-keepers-lose-the-one-copy`](../../tests/known_bugs/store/three-killed-keepers-lose-the-one-copy), which is expected to fail.
+**Test.** `tests/jobs/protected_jobs/test_protect_lost_copy.py`.
+
+**Cost.** A job with one copy and no folder keeps up to 16 MiB of undo records that it used to drop.

@@ -102,7 +102,16 @@ void Protection::settle(store::Stamp next, const std::function<void(std::uint64_
     settled_ = version;
     done(version.stamp);
   };
+  // This search finds nothing, but makes the lost version void, which frees what is left of it.
+  const auto start_again = [=, this] {
+    settled_ = {};
+    store_.load({.search = next, .accepts_older = true, .accepts_none = true}, lifetime_,
+                [on_found](const store::Response& found) {
+                  on_found(found.version, found.status.search_result.failure);
+                });
+  };
   store_.settle(next, lifetime_, [=, this](const store::Version& version, const std::string& loss) {
+    if (!loss.empty() && older_.may_start_again()) return start_again();
     if (loss.empty() || !has_checkpoint_folder(context_.settings)) return on_found(version, loss);
     store_.load(
         {.search = next, .accepts_older = true, .undoes_files = true}, lifetime_,
@@ -296,7 +305,7 @@ void Protection::on_confirmed(const store::Version& version, Instant taken, Dura
                                      !store_.has_spilled());
   if (current_->checkpointer->uses_folder()) departure_.note_images_in_folder(version);
   const bool uses_disk = has_checkpoint_folder(context_.settings);
-  older_.on_confirmed(version.stamp);
+  older_.on_confirmed(version.stamp, current_->checkpointer->keeps_one_copy());
   const store::Confirmed confirmed = store_.confirmed();
   // Flushes skip versions and pause, unless one is awaited.
   const bool is_awaited = current_->checkpointer->halted_at() ||

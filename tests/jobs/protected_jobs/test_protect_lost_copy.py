@@ -1,0 +1,42 @@
+"""A job's only copy is lost if the OOM killer strikes three nodes while it is being made (journal/limits.md). SIGKILL stands in for that."""
+
+import signal
+
+from harness import processes
+from protected_jobs.test_protect_one_copy import FILLS, RANKS, before_the_copy, go_on_to_the_end, needs_root, start
+from protecting import kill_rank, needs_images, pid_of
+from recovering import confirmed
+from storing import WITH_SHOWN_MEMORY, checkpoint, keepers, show_spare
+
+pytestmark = [needs_images, needs_root]
+
+
+def kill_ranks_and_keepers(job, keeper_count, preparation=":"):
+    (job.folder / "model").write_text(f'#!/bin/sh\n{preparation}\nexec {FILLS} "$@"\n')
+    (job.folder / "model").chmod(0o755)
+    show_spare(job, 500)
+    start(job, WITH_SHOWN_MEMORY, "./model")
+    with before_the_copy(job):
+        processes.send([*keepers(job)[:keeper_count], *(pid_of(job, rank) for rank in range(RANKS))], signal.SIGKILL)
+
+
+def test_the_copy_outlives_two_keepers(job):
+    kill_ranks_and_keepers(job, 2)
+    go_on_to_the_end(job)
+    assert confirmed(job, "restored") == [2]
+
+
+def test_a_job_that_has_lost_it_says_so_and_begins_again_with_its_files(job):
+    kill_ranks_and_keepers(job, 3, "echo began >>log")
+    job.wait_for_output("^holding stage=0", count=2)
+    assert 0 in {event["version"] for event in job.events("rollback")}
+    checkpoint(job)
+    assert kill_rank(job, 0)["version"] > 0
+    go_on_to_the_end(job)
+    assert job.stderr.count("is lost, so the job begins again") == 1 and (job.folder / "log").read_text() == "began\n" * RANKS
+
+
+def test_it_ends_if_the_way_to_its_start_would_have_taken_much_room(job):
+    (job.folder / "large").write_bytes(b"x" * (20 << 20))
+    kill_ranks_and_keepers(job, 3, '[ "$TOCSIN_RANK" != 0 ] || rm large')
+    assert job.wait() == 1 and "checkpoint 2 is lost" in job.stderr and "begins again" not in job.stderr
