@@ -275,10 +275,20 @@ Lineage::File& Lineage::meet(const std::string& path, const Sighting& seen) {
   return *file;
 }
 
+// A call gets its time before it runs. So a file's creation may be recorded before another node's
+// removal of the file whose inode it then takes, and the last record need not be the holder's.
 Lineage::File* Lineage::find_by_inode(const Sighting& seen) const {
   const auto found = by_inode_.find(seen.inode);
-  const bool is_it = found != by_inode_.end() && !found->second->last.has_other_birth_than(seen);
-  return is_it ? found->second : nullptr;
+  if (found == by_inode_.end()) return nullptr;
+  const auto may_be_it = [&](const File* file) { return !file->last.has_other_birth_than(seen); };
+  File* const last_seen = found->second.back();
+  for (File* file : found->second | std::views::reverse) {
+    if (may_be_it(file) && !file->names.empty() && file->last.inode == seen.inode &&
+        file->folder_of_logs == last_seen->folder_of_logs) {
+      return file;
+    }
+  }
+  return may_be_it(last_seen) ? last_seen : nullptr;
 }
 
 void Lineage::note(File& file, const Sighting& seen) {
@@ -288,7 +298,9 @@ void Lineage::note(File& file, const Sighting& seen) {
   file.last = seen;
   file.steps.push_back(step_);
   file.is_of_earlier_job = is_of_earlier_job_;
-  by_inode_[seen.inode] = &file;
+  std::vector<File*>& holders = by_inode_[seen.inode];
+  std::erase_if(holders, [&](const File* other) { return other == &file || other->names.empty(); });
+  holders.push_back(&file);
 }
 
 void Lineage::give(const std::string& path, Name name) {
@@ -326,8 +338,7 @@ void Lineage::on_surprise(const std::string& path) {
 }
 
 const Lineage::File* Lineage::file_with(std::uint64_t inode) const {
-  const auto found = by_inode_.find(inode);
-  return found != by_inode_.end() ? found->second : nullptr;
+  return find_by_inode({.inode = inode});
 }
 
 }  // namespace tocsin::snapshot::files

@@ -75,7 +75,8 @@ class Lineage {
   IsIgnored is_ignored_;
   std::deque<File> files_;
   std::map<std::string, Name> names_;
-  std::map<std::uint64_t, File*> by_inode_;
+  // The files that were seen with each number and may still have it, in the order of those records.
+  std::map<std::uint64_t, std::vector<File*>> by_inode_;
   std::map<std::string, std::string> made_names_;  // Until something else has the old name.
   std::vector<std::pair<History::Step*, const File*>> removals_;  // Those that spare a twin.
   std::optional<std::string> surprise_;
