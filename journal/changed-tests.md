@@ -856,3 +856,7 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_so_does_one_whose_slow_disk_refuses_it_only_after_the_program_has_ended` | Its program writes by a direct system call. A refused `fwrite` now stops the job before the disk counts as slow | Yes: it reaches the same late refusal, and a new test has the `fwrite` |
 | `thawed-rank-writes-past-the-gate` | Replaced by `tests/jobs/faults/test_thawed_writes.py` | No: it asked for [the impossible](limits.md#a-thawed-rank-without---protect). All three ways of writing are now checked under `--protect` |
 | `test_a_transfer_that_a_parent_can_divert_saves_the_whole_file` | It asserted the copy of the whole file, which is gone. `test_a_seek_between_the_record_and_the_write_leaves_nothing_behind` takes its place | Stricter: another process does seek in the race, and the rollback's result is checked |
+| `harness/leaks.py`, `test_leak_check.py` | A leak passes only if no frame of its stack is ours. It used to go by totals. The test leaks real objects, where it had made-up reports | Stricter: no mix of our leaks can pass |
+| `test_own_names.py` | `read`, `close`, `dup2`, `linkat` and `symlinkat` get seven arguments again, since the stand-ins now pass them on | As strict as before it was cut down |
+| All that stop or kill a process | The function returns once every thread has stopped or died, or is held in the kernel | Yes. No assertion changes |
+| Eight functions, and `test_races.py` | Marked `search`, so `scripts/campaign` runs them, and the gate does not | Yes. They are divided by kind: each draws the moments of its faults against the clock |

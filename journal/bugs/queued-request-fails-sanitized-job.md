@@ -12,10 +12,9 @@ On the loopback interface each such request is 12 blocks of 676 bytes, so the ra
 A flood of connections to a rank as it ended showed a second way to fail. In 2 of 6 jobs that leaked [silent connections](silent-connection-fails-sanitized-job.md), one handle was not reported, as in 7 blocks of 1,464 bytes.
 A stale pointer to that handle is the likely cause, but was not looked for.
 
-**Fix.** In the harness. `harness/leaks.py` allows both kinds of connection, with up to two handles missing, and still nothing else. At first any number could be missing, and a second reader (a model) showed that 20 leaked lists of providers then passed. The provider's source for accepting and closing was read for a third kind, and none was found.
+**Fix.** In the harness. It first allowed both kinds of connection by their totals of blocks and bytes, but 248 of 24,960 made-up mixes of our own leaks then passed too. The provider's thread allocates what it leaks, so `harness/leaks.py` now has LeakSanitizer unwind through the library, and refuses any stack with a frame of ours.
 
-**Test.** `tests/jobs/network/test_leak_check.py`, with the measured figures. That program also left each kind of object open in turn. An endpoint, a queue, an address table and each kind of `fi_info` fail the check, from one to twenty of them, alone or beside the provider's leaks.
-LeakSanitizer reported no open region, domain or fabric, so the check never saw those.
+**Test.** `tests/jobs/network/test_leak_check.py` leaks silent connections, and each kind of our objects, in a real program.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A tool finds the next definition by `dlsym`, which passes by a stand-in that has only a hidden version.
 
-**Fix.** `read`, `close`, `dup2`, `linkat` and `symlinkat` are ordinary stand-ins again. Tools wrap those, and a library hardly has its own. If it has one of the first three, ours passes on six arguments, and touches no memory unless the first is a descriptor of an endless device.
+**Fix.** `read`, `close`, `dup2`, `linkat` and `symlinkat` are ordinary stand-ins again. Tools wrap those, and a library hardly has its own. If it has, ours passes on up to sixteen arguments, and `read` touches no memory unless the first is a descriptor of an endless device.
 
 **Test.** `test_a_preloaded_tool_hides_from_us_no_use_of_a_file` in `tests/jobs/same_code/test_changed_scripts.py`.
 
