@@ -860,3 +860,6 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_own_names.py` | `read`, `close`, `dup2`, `linkat` and `symlinkat` get seven arguments again, since the stand-ins now pass them on | As strict as before it was cut down |
 | All that stop or kill a process | The function returns once every thread has stopped or died, or is held in the kernel | Yes. No assertion changes |
 | Eight functions, and `test_races.py` | Marked `search`, so `scripts/campaign` runs them, and the gate does not | Yes. They are divided by kind: each draws the moments of its faults against the clock |
+| `generated_family.py` | It maps through the descriptors that it locks, where it opened each file anew to avoid a bug. Locked files are mapped before or after the lock, once or twice, and closed at a later step. So each seed draws another history | Stricter, but a mapped memfd or named file now stays open too |
+| `test_a_lock_does_not_pass_to_another_mapping_of_its_file` | It has a third mapping, whose descriptor is closed, and also asserts that the lock has come back | Stricter |
+| The case `close-after-rollback-unlocks-mapped-file` | It is cured, and in `test_protect_kernel_state.py`. What is left of it is `commands-exit-unlocks-mapped-file` | Yes |

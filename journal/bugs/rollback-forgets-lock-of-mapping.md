@@ -16,6 +16,6 @@ To tie every mapping to any locked descriptor of its file was rejected: a lock w
 
 **Cost.** One more `statx` for each such lock. A checkpoint reads `/proc/locks` if the family maps a file that it has locked. The manifest has a new field.
 
-**Left.** The kernel never says through which open file a mapping was made, and the tracer sees neither `close` nor a private mapping. So a `close` after the rollback still unlocks a file that was locked after it was mapped, is mapped privately, or has no name ([test](../../tests/known_bugs/processes/close-after-rollback-unlocks-mapped-file)). In those cases a lock of `F_OFD_SETLK`, and any lock on a nameless file, is lost even if the `close` came before the checkpoint.
+**Since.** These notes missed a file that was locked after it was mapped, is mapped privately, or has no name. [A later fix](close-after-rollback-unlocks-mapped-file.md) covers those.
 
 **Tried since.** The tracer remembered the descriptor of the latest shared mapping until its number was used again, and tied a later lock on it to the file's only mapping. That cured the reproducer, but tied a lock wrongly: a process maps a file, maps it again through a second open file, unmaps that view, and locks the second. After a rollback its `close` no longer unlocked, so it could wait for itself. The tracer does not see `munmap`. A wider test with three files failed too, for a cause that was not sought, and each `open` paid for an `lstat`. The change was dropped.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_lock_does_not_pass_to_another_mapping_of_its_file` in `tests/jobs/protected_processes/test_protect_kernel_state.py`.
 
-**Left.** Otherwise a rollback drops the lock, as in 0.3.0. To keep it, the tracer would have to follow each mapping's address.
+**Since.** Otherwise a rollback dropped the lock, until [the tracer followed each mapping's address](close-after-rollback-unlocks-mapped-file.md).

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -68,6 +69,7 @@ constexpr auto diverted = std::to_array<IdCall>({
     {if_negative(SYS_clock_gettime), {owned_clock}},
     {if_negative(SYS_clock_getres), {owned_clock}},
     {{SYS_timer_create}, {owned_clock, event}},
+    {{SYS_getsockopt, {{{1, UINT32_MAX, SOL_SOCKET}, {2, UINT32_MAX, SO_PEERCRED}}}}, {}, true},
 });
 
 constexpr auto undiverted = std::to_array<IdCall>({
@@ -173,6 +175,25 @@ void put_known_senders(pid_t caller, const user_regs_struct& read, const IdView&
 
 }  // namespace
 
+void edit_credentials(pid_t caller, const user_regs_struct& call,
+                      const std::function<pid_t(pid_t)>& edit) {
+  const std::optional<msghdr> message = read_remote<msghdr>(caller, call.rsi);
+  if (!message || message->msg_controllen < CMSG_LEN(sizeof(ucred)) || is_raw(caller, call)) return;
+  for (std::uint64_t offset = 0; offset + CMSG_LEN(sizeof(ucred)) <= message->msg_controllen;) {
+    const std::uint64_t address = image::as_argument(message->msg_control) + offset;
+    cmsghdr header{};
+    if (!read_remote(caller, address, &header, sizeof header) || header.cmsg_len < sizeof header ||
+        header.cmsg_len > INT_MAX)
+      return;
+    if (header.cmsg_level == SOL_SOCKET && header.cmsg_type == SCM_CREDENTIALS) {
+      edit_result<pid_t>(caller, address + CMSG_LEN(0), [&](pid_t& pid) {
+        if (pid > 0) pid = edit(pid);
+      });
+    }
+    offset += CMSG_ALIGN(header.cmsg_len);
+  }
+}
+
 std::vector<image::CallPattern> undiverted_id_calls() {
   std::vector<image::CallPattern> patterns(undiverted.size());
   std::ranges::transform(undiverted, patterns.begin(), &IdCall::pattern);
@@ -210,6 +231,11 @@ void put_known_ids(pid_t caller, user_regs_struct& call, const IdView& view) {
       return;
     case SYS_read:
       return put_known_senders(caller, call, view);
+    case SYS_getsockopt:
+      if (read_remote<socklen_t>(caller, call.r8) < sizeof(pid_t)) return;
+      return edit_result<pid_t>(caller, call.r10, [&](pid_t& pid) {
+        if (pid > 0) pid = view.known_pid(pid);
+      });
     case SYS_fcntl:
       return put_known_owner(caller, call, view);
     case SYS_fork:

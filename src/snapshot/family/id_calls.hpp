@@ -27,4 +27,8 @@ namespace tocsin::snapshot::family {
 // As such a call returns, or a fork, or one that takes a signal.
 void put_known_ids(pid_t caller, user_regs_struct& call, const IdView& view);
 
+// For a sendmsg, or a recvmsg that has succeeded. Edits the pid in each SCM_CREDENTIALS in place.
+void edit_credentials(pid_t caller, const user_regs_struct& call,
+                      const std::function<pid_t(pid_t)>& edit);
+
 }  // namespace tocsin::snapshot::family

@@ -33,7 +33,7 @@ bool is_well_formed(const Manifest& manifest) {
     if (parent && (*parent >= index || !is_alive(*parent))) return false;
   }
   for (const LockedMapping& mapping : manifest.locked_mappings) {
-    if (!std::ranges::all_of(mapping.members, is_alive) ||
+    if (!std::ranges::all_of(mapping.views, is_alive, &LockedMapping::View::member) ||
         (mapping.open && !is_alive(mapping.open->member)))
       return false;
   }

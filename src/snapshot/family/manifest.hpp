@@ -73,14 +73,20 @@ struct LockedMapping {
     static auto fields(auto& self) { return std::tie(self.member, self.number); }
   };
 
+  // One of those mappings.
+  struct View {
+    std::uint32_t member = 0;
+    std::uint64_t file_address = 0;  // As Region::file_address.
+
+    static auto fields(auto& self) { return std::tie(self.member, self.file_address); }
+  };
+
   std::string path;
-  std::vector<std::uint32_t> members;
+  std::vector<View> views;
   std::optional<Open> open;        // A descriptor of that open file, if one is left.
   std::vector<image::Lock> locks;  // If none is.
 
-  static auto fields(auto& self) {
-    return std::tie(self.path, self.members, self.open, self.locks);
-  }
+  static auto fields(auto& self) { return std::tie(self.path, self.views, self.open, self.locks); }
 };
 
 struct Manifest {

@@ -11,6 +11,7 @@
 #include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
+#include "snapshot/image/old_peers.hpp"
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/thread_files.hpp"
 #include "snapshot/image/vdso.hpp"
@@ -73,6 +74,7 @@ void arrive(const Arrival* arrival) {
   if (can_divert()) {
     patch_frequent_calls();
     divert_calls();
+    renew_peers();
   }
 
   starting_count = 1;

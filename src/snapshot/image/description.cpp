@@ -90,6 +90,9 @@ void check_memory(const Description& image) {
                 (region.file < image.mapped_files.size() &&
                  (!fills_file || image.mapped_files[region.file].is_nameless())),
             "a region's file");
+    require(region.descriptor == -1 || (region.kind == Region::Kind::file &&
+                                        image.find_open_file(region.descriptor) != nullptr),
+            "a region's descriptor");
     std::uint64_t lowest_run = region.range.start;
     for (const Range& run : runs.first(region.run_count)) check_range(run, lowest_run, lowest);
     runs = runs.subspan(region.run_count);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -15,6 +16,7 @@
 #include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
+#include "snapshot/image/old_peers.hpp"
 #include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/old_senders.hpp"
 #include "snapshot/image/priority_futex.hpp"
@@ -53,6 +55,7 @@ enum class Use : std::uint8_t {
   copies_signalfd,
   reads_signalfd,
   remaps,
+  uses_credentials,
 };
 
 struct Rule {
@@ -68,6 +71,11 @@ constexpr Rule unless_zero(long number, Use use, std::uint32_t index = 0) {
 
 constexpr Rule for_priority_futex(std::uint32_t command) {
   return {Use::uses_priority_futex, 0, {SYS_futex, {{{1, 0x7f, command}}}}};
+}
+
+constexpr Rule for_credentials(long number, std::uint32_t option) {
+  return {
+      Use::uses_credentials, 0, {number, {{{1, UINT32_MAX, SOL_SOCKET}, {2, UINT32_MAX, option}}}}};
 }
 
 constexpr std::uint32_t negative = 1U << 31;
@@ -125,6 +133,8 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::copies_signalfd, 0, {SYS_fcntl, {{{}, {1, UINT32_MAX, F_DUPFD_CLOEXEC}}}}},
     {Use::reads_signalfd, 0, {SYS_read}},
     {Use::remaps, 0, {SYS_mremap}},
+    for_credentials(SYS_getsockopt, SO_PEERCRED),
+    for_credentials(SYS_setsockopt, SO_PASSCRED),
 });
 
 // The other calls with a deadline may give it in processor time, which is always behind.
@@ -303,6 +313,8 @@ long translate(SystemCall call, const Rule& rule, Caller caller) {
       return read_signalfd(call, caller);
     case Use::remaps:
       return remap_as_one(call);
+    case Use::uses_credentials:
+      return use_credentials(call);
     case Use::lists_folder:
       return list_folder(call);
     case Use::uses_priority_futex:

@@ -73,7 +73,6 @@ class Draft {
   Table<Inode> open_inodes;  // Of each open file. They are not written.
   Table<std::byte> blob;
   std::span<const Inode> shared_inodes;  // See Exclusions.
-  bool has_protection_keys = false;      // The saving thread may then be unable to read some pages.
 
  private:
   // Calls `visit(table, capacity)` for each table, with the capacity that the next draft gives it.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/kcmp.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -135,6 +136,16 @@ std::uint32_t count_with_number(const Draft& draft, std::size_t offset, int numb
   return count;
 }
 
+// The kernel does not show which edges it has yet to report, but only whether it has any event.
+bool is_spent(int set, const OpenFile::Interest& interest) {
+  constexpr std::uint32_t modes = EPOLLONESHOT | EPOLLET | EPOLLWAKEUP | EPOLLEXCLUSIVE;
+  if ((interest.events & ~modes) == 0) return true;
+  if ((interest.events & (EPOLLET | EPOLLONESHOT)) != EPOLLET) return false;
+  pollfd member{.fd = interest.holder, .events = static_cast<short>(interest.events & ~modes)};
+  pollfd whole{.fd = set, .events = POLLIN};
+  return raw::poll(&member, 1, 0) > 0 && raw::poll(&whole, 1, 0) == 0;
+}
+
 // Its lines are such as "tfd: 5 events: 19 data: 5 pos:0 ino:61af sdev:7".
 MaybeObstacle describe_epoll(Draft& draft, OpenFile& file) {
   const std::size_t offset = draft.blob.size();
@@ -153,6 +164,7 @@ MaybeObstacle describe_epoll(Draft& draft, OpenFile& file) {
                                static_cast<std::uint32_t>(interest.number),
                                count_with_number(draft, offset, interest.number)};
     interest.holder = find_member(draft, slot, take_number(inode, 16));
+    interest.is_spent = interest.holder >= 0 && is_spent(file.number, interest) ? 1 : 0;
     if (interest.holder < 0) find_member_among_relatives(slot, interest);
     draft.add_object(interest);
   }
@@ -190,7 +202,8 @@ MaybeObstacle describe_kernel_object(Draft& draft, OpenFile& file, std::string_v
   if (name.ends_with("[eventfd]")) {
     file.kind = OpenFile::Kind::event;
     value = read_field(path.c_str(), "eventfd-count:", 16);
-    file.other = value && is_semaphore(file.number, *value) ? 1 : 0;
+    const auto shown = read_field(path.c_str(), "eventfd-semaphore:");
+    file.other = (shown ? *shown != 0 : value && is_semaphore(file.number, *value)) ? 1 : 0;
   } else if (name.ends_with("[signalfd]")) {
     file.kind = OpenFile::Kind::signals;
     value = read_field(path.c_str(), "sigmask:", 16);

@@ -17,6 +17,7 @@
 
 #include <array>
 #include <cstdint>
+#include <utility>
 
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/file_edition.hpp"
@@ -43,13 +44,14 @@ struct NumaHome {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'J'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'K'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
   ClockReadings clocks;
-  std::uint64_t entry = 0;           // The address of arrive() in the saved process.
-  std::uint64_t thread_pointer = 0;  // The main thread's.
+  std::uint64_t entry = 0;            // The address of arrive() in the saved process.
+  std::uint64_t thread_pointer = 0;   // The main thread's.
+  std::uint64_t protection_keys = 0;  // See allocated_keys().
   std::uint64_t cores = 0;  // A hash of those that it was started on, if it has NUMA homes.
   Slice numa_homes;         // An array, in order of address.
   Slice working_folder;
@@ -82,7 +84,14 @@ struct Region {
     // Another part of such a mapping, which the process has written. The image also has the file's
     // bytes beneath it (covered_pages.hpp).
     covers_file = 1 << 13,
+    sealed = 1 << 14,  // By mseal(2).
   };
+  static constexpr std::pair<Flag, int> advice_by_flag[] = {
+      {huge_pages, MADV_HUGEPAGE},
+      {no_huge_pages, MADV_NOHUGEPAGE},
+      {no_fork, MADV_DONTFORK},
+      {wipe_on_fork, 18 /* MADV_WIPEONFORK */},
+      {no_dump, MADV_DONTDUMP}};
 
   Range range;
   Kind kind = Kind::anonymous;
@@ -94,7 +103,11 @@ struct Region {
   // As mbind(2) has set them.
   std::int64_t memory_policy = 0;
   std::uint64_t memory_nodes = 0;
+  std::int32_t descriptor = -1;  // Through which it was mapped, if known (mapping_origins.hpp).
+  std::uint32_t protection_key = 0;
 
+  // Where its mapping has, or would have, the file's first byte.
+  [[nodiscard]] std::uint64_t file_address() const { return range.start - file_offset; }
   [[nodiscard]] bool writes_to_file() const {
     return kind == Kind::file && (flags & shared) != 0 && (flags & may_write) != 0;
   }
@@ -157,6 +170,8 @@ struct OpenFile {
     std::uint64_t data = 0;
     std::int32_t holder = 0;    // The number under which the process has that open file now, or -1.
     std::int32_t relative = 0;  // If only a relative has it, under that number: its pid.
+    // It is one-shot and has fired, or edge-triggered and has reported its file's present state.
+    std::uint64_t is_spent = 0;
   };
   struct ExtendedAttribute {
     Slice name;

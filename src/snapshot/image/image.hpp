@@ -46,6 +46,9 @@ struct Relatives {
   // So is the memory that it shares with them: an index among the image's mapped files, and the
   // descriptor to map.
   std::span<const std::pair<int, int>> memories;
+  // And so are the open files whose locks its mappings hold: an index among the image's regions,
+  // and the descriptor to map.
+  std::span<const std::pair<int, int>> origins;
   // Those of the whole family. Without them, they are computed from the image.
   std::optional<ClockValues> clock_shifts;
 };

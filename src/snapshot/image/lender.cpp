@@ -148,10 +148,7 @@ Lender::Piece Lender::take(const Region& region, Range& run, std::uint64_t offse
     if (excluded != tables_->excluded.end()) keep_out(*excluded);
   }
   if (piece.is_lent && is_shared(region)) {
-    // A protection key may forbid this thread to search the run.
-    const std::optional<Range> pages =
-        draft_.has_protection_keys ? run : find_held_robust_mutex(run);
-    if (pages) keep_out(*pages);
+    if (const std::optional<Range> pages = find_held_robust_mutex(run)) keep_out(*pages);
   }
   if (piece.is_lent) tables_->runs.push_back({offset, run.start, piece.range.size()});
   run.start = piece.range.end;

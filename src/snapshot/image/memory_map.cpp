@@ -34,10 +34,10 @@ MapsLine parse_maps_line(std::string_view line) {
 
 std::uint32_t parse_flags(std::string_view words) {
   constexpr std::pair<std::string_view, Region::Flag> names[] = {
-      {"gd", Region::grows_down},     {"nr", Region::no_reserve}, {"hg", Region::huge_pages},
-      {"nh", Region::no_huge_pages},  {"dc", Region::no_fork},    {"wf", Region::wipe_on_fork},
-      {"dd", Region::no_dump},        {"mw", Region::may_write},  {"lo", Region::locked},
-      {"lf", Region::locked_on_fault}};
+      {"gd", Region::grows_down},      {"nr", Region::no_reserve}, {"hg", Region::huge_pages},
+      {"nh", Region::no_huge_pages},   {"dc", Region::no_fork},    {"wf", Region::wipe_on_fork},
+      {"dd", Region::no_dump},         {"mw", Region::may_write},  {"lo", Region::locked},
+      {"lf", Region::locked_on_fault}, {"sl", Region::sealed}};
   std::uint32_t flags = 0;
   while (!words.empty()) {
     const std::string_view word = take_word(words);

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 
 #include "base/trusted_links.hpp"
@@ -14,6 +15,7 @@
 #include "snapshot/image/mapped_files.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/parking.hpp"
+#include "snapshot/image/protection_keys.hpp"
 #include "snapshot/image/restore_descriptors.hpp"
 #include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/restore_memory.hpp"
@@ -53,15 +55,23 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
   TOCSIN_ASSERT(system_call(SYS_gettid) == real_pid());
   if (start.pid == 0) note_start();
   raise_soft_limits();
-  const Description image = Description::read(file, offset);
+  Description image = Description::read(file, offset);
   check_processor(image, start.processor);
+  allocate_keys(image.header.protection_keys);
 
   DescriptorTable descriptors(image, file, relatives.pids);
   const auto on_heap = std::make_unique<Arrival>();  // The program's stack may be small.
   Arrival& arrival = *on_heap;
   for (const int descriptor : passed) arrival.passed.push_back(descriptors.keep(descriptor));
-  // Each mapped file, and then the image's.
+  // Each mapped file, the open files that regions have in common with relatives, and then the
+  // image's.
   std::vector<int> sources = open_mapped_files(image, descriptors, relatives.memories);
+  std::map<int, int> kept_origins;
+  for (const auto& [region, descriptor] : relatives.origins) {
+    const auto [kept, is_new] = kept_origins.try_emplace(descriptor);
+    if (is_new) kept->second = sources.emplace_back(descriptors.keep(descriptor));
+    image.regions.at(region).descriptor = kept->second;
+  }
   sources.push_back(descriptors.keep(file));
   for (const auto& [number, descriptor] : relatives.opened) descriptors.adopt(number, descriptor);
   descriptors.open_all();

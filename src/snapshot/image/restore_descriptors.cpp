@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
@@ -313,15 +314,37 @@ void DescriptorTable::install() {
   }
 }
 
+// A spent interest is added first, and its event is taken out. That may take out the events of
+// interests that a relative has added to a shared set, so those are then added afresh.
 void DescriptorTable::register_interests(const OpenFile& file) const {
-  OpenFile::Interest interest;
-  for (ByteView rest = image_.bytes(file.details); rest.size() >= sizeof interest;
-       rest = rest.subspan(sizeof interest)) {
-    std::memcpy(&interest, rest.data(), sizeof interest);
-    // A relative that shares the set may have added this already.
-    if (interest.holder >= 0 && interest.relative == 0)
+  const auto for_each_interest = [&](const auto& visit) {
+    OpenFile::Interest interest;
+    for (ByteView rest = image_.bytes(file.details); rest.size() >= sizeof interest;
+         rest = rest.subspan(sizeof interest)) {
+      std::memcpy(&interest, rest.data(), sizeof interest);
+      if (interest.holder >= 0) visit(interest);
+    }
+  };
+  bool can_take_events = true;
+  for_each_interest([&](const auto& interest) { can_take_events &= interest.relative == 0; });
+  std::size_t count = 0;
+  bool has_spent = false;
+  for_each_interest([&](OpenFile::Interest interest) {
+    ++count;
+    if (interest.is_spent == 0 || !can_take_events) return;
+    // Only an event disables a one-shot interest.
+    pollfd member{.fd = interest.holder, .events = POLLIN | POLLOUT};
+    if ((interest.events & EPOLLONESHOT) != 0 && raw::poll(&member, 1, 0) > 0)
+      interest.events |= EPOLLIN | EPOLLOUT;
+    add_to_epoll_set(file.number, interest.holder, interest);
+    has_spent = true;
+  });
+  for (epoll_event event{}; has_spent && count > 0; --count)
+    ::epoll_wait(file.number, &event, 1, 0);
+  for_each_interest([&](const OpenFile::Interest& interest) {
+    if (interest.relative == 0 && (interest.is_spent == 0 || !can_take_events))
       add_to_epoll_set(file.number, interest.holder, interest);
-  }
+  });
 }
 
 void add_to_epoll_set(int set, int member, const OpenFile::Interest& interest) {
@@ -330,8 +353,9 @@ void add_to_epoll_set(int set, int member, const OpenFile::Interest& interest) {
   const int flags = ::fcntl(interest.number, F_GETFD);
   const Descriptor displaced(has_moved ? unwatched_dup(interest.number) : -1);
   if (has_moved) renumber(member, interest.number, 0);
-  ::epoll_ctl(set == interest.number ? displaced.get() : set, EPOLL_CTL_ADD, interest.number,
-              &event);
+  const int target = set == interest.number ? displaced.get() : set;
+  ::epoll_ctl(target, EPOLL_CTL_DEL, interest.number, &event);  // A relative may have added it.
+  ::epoll_ctl(target, EPOLL_CTL_ADD, interest.number, &event);
   if (displaced) renumber(displaced.get(), interest.number, flags);
   if (has_moved && !displaced) ::close(interest.number);
 }

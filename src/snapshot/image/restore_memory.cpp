@@ -17,7 +17,8 @@
 namespace tocsin::image {
 namespace {
 
-constexpr int guard_install = 102;                // MADV_GUARD_INSTALL, which Linux 6.13 added.
+constexpr int guard_install = 102;  // MADV_GUARD_INSTALL, which Linux 6.13 added.
+constexpr long mseal_number = 462;  // Linux 6.10 added it. An older one leaves the memory unsealed.
 constexpr std::uint64_t read_size_max = 1 << 30;  // A read returns less than 2 GiB.
 // The kernel refuses one request for more than the host's memory, but merges many into one mapping.
 constexpr std::uint64_t request_size_max = 256 << 20;
@@ -55,8 +56,7 @@ class MemorySteps {
     if ((region.flags & Region::unwritten) != 0)
       fill_file(region, std::exchange(runs, {}), offsets);
     if (region.covered_size() > 0) fill_covered_pages(region);
-    const std::optional<std::uint64_t> place =
-        sources_.staged != nullptr ? sources_.staged->place_of(region) : std::nullopt;
+    const std::optional<std::uint64_t> place = loaded_place_of(region);
     const bool borrows = borrows_huge_pages(region, runs);
     if (place) {
       script_.call(SYS_mremap,
@@ -72,9 +72,23 @@ class MemorySteps {
     if (!runs.empty() && region.protection != (PROT_READ | PROT_WRITE)) {
       script_.call(SYS_mprotect, {range.start, range.size(), region.protection});
     }
+    // The kernel gives memory that can only be executed a key of its own.
+    if ((image_.header.protection_keys >> (region.protection_key % 64) & 1) != 0) {
+      script_.call(SYS_pkey_mprotect,
+                   {range.start, range.size(), region.protection, region.protection_key});
+    }
     if ((region.flags & Region::locked) != 0) {
       script_.call_and_ignore_result(SYS_mlock2, {range.start, range.size(), region.mlock_flags()});
     }
+  }
+
+  // A pool has mapped its files through descriptors of its own, which have no locks. A descriptor
+  // that the image lacks has been given for its locks.
+  [[nodiscard]] std::optional<std::uint64_t> loaded_place_of(const Region& region) const {
+    const OpenFile* origin = image_.find_open_file(region.descriptor);
+    const bool holds_locks = origin != nullptr ? origin->locks.size > 0 : region.descriptor >= 0;
+    if (sources_.staged == nullptr || holds_locks) return std::nullopt;
+    return sources_.staged->place_of(region);
   }
 
   void map_for_reading(const Region& region, std::span<const Range> runs) {
@@ -100,6 +114,7 @@ class MemorySteps {
   void fill_file(Region region, std::span<const Range> runs, const std::uint64_t* offsets) {
     if (runs.empty()) return;
     region.flags |= Region::shared;
+    region.descriptor = -1;
     map(region, PROT_READ | PROT_WRITE);
     read_runs(runs, offsets, /*has_huge_pages=*/false);
   }
@@ -150,10 +165,11 @@ class MemorySteps {
                             (sources_.mapped_files[region.file] >= 0 || needs_own_file(region) ||
                              !image_.mapped_files[region.file].is_nameless());
     if (!is_of_file) flags |= MAP_ANONYMOUS;
-    const bool opens =
-        is_of_file && sources_.mapped_files[region.file] < 0 && !needs_own_file(region);
+    const bool opens = is_of_file && sources_.mapped_files[region.file] < 0 &&
+                       !needs_own_file(region) && region.descriptor < 0;
     std::uint64_t file = is_of_file ? sources_.mapped_files[region.file] : -1;
     if (opens) file = open(region);
+    if (is_of_file && region.descriptor >= 0) file = region.descriptor;
     if (needs_own_file(region)) file = sources_.free_number;
     for (std::uint64_t done = 0; done < region.range.size(); done += request_size(region)) {
       const std::uint64_t start = region.range.start + done;
@@ -179,13 +195,7 @@ class MemorySteps {
   }
 
   void advise_as_saved(const Region& region) {
-    constexpr std::pair<Region::Flag, int> advice_by_flag[] = {
-        {Region::huge_pages, MADV_HUGEPAGE},
-        {Region::no_huge_pages, MADV_NOHUGEPAGE},
-        {Region::no_fork, MADV_DONTFORK},
-        {Region::wipe_on_fork, 18 /* MADV_WIPEONFORK */},
-        {Region::no_dump, MADV_DONTDUMP}};
-    for (const auto& [flag, advice] : advice_by_flag) {
+    for (const auto& [flag, advice] : Region::advice_by_flag) {
       if ((region.flags & flag) != 0) advise(region.range, advice);
     }
   }
@@ -267,7 +277,7 @@ void add_memory_steps(Script& script, const Description& image, const MemorySour
       const std::span<const Range> runs = rest.first(region.run_count);
       const bool is_of_vdso =
           region.kind == Region::Kind::vdso || region.kind == Region::Kind::vdso_data;
-      const bool is_loaded = sources.staged != nullptr && sources.staged->place_of(region);
+      const bool is_loaded = steps.loaded_place_of(region).has_value();
       if (is_loaded == loaded && (!is_of_vdso || !sources.keeps_vdso))
         steps.add_region(region, runs, offsets);
       rest = rest.subspan(runs.size());
@@ -280,6 +290,10 @@ void add_memory_steps(Script& script, const Description& image, const MemorySour
       area.size() > 0)
     script.call(SYS_munmap, {area.start, area.size()});
   add_regions(/*loaded=*/false);
+  for (const Region& region : image.regions) {
+    if ((region.flags & Region::sealed) != 0)
+      script.call_and_ignore_result(mseal_number, {region.range.start, region.range.size()});
+  }
 }
 
 std::uint64_t size_of_memory_steps(const Description& image) {
@@ -288,7 +302,7 @@ std::uint64_t size_of_memory_steps(const Description& image) {
   const std::uint64_t steps_per_read = image.header.numa_homes.size > 0 ? 5 : 2;
   std::uint64_t size = page_size + steps_per_read * read_count * sizeof(Script::Step);
   for (const Region& region : image.regions) {
-    size += (18 + region.range.size() / request_size(region)) * sizeof(Script::Step);
+    size += (20 + region.range.size() / request_size(region)) * sizeof(Script::Step);
     if (region.covered_size() > 0)
       size += (1 + region.range.size() / read_size_max) * 8 * sizeof(Script::Step);
     if (region.kind == Region::Kind::file) size += image.mapped_files[region.file].path.size + 16;

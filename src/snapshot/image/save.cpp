@@ -7,11 +7,13 @@
 #include "snapshot/image/arrival.hpp"
 #include "snapshot/image/children.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/mapping_origins.hpp"
 #include "snapshot/image/numa_homes.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/protection_keys.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/save_descriptors.hpp"
@@ -57,6 +59,7 @@ MaybeObstacle fill_tables(Draft& draft, int file, const Exclusions& exclusions) 
   if (auto obstacle = note_working_folder(draft)) return obstacle;
   if (auto obstacle = list_descriptors(draft, exclusions.descriptors, file)) return obstacle;
   if (auto obstacle = list_memory(draft, exclusions)) return obstacle;
+  find_mapping_origins(draft);
   note_numa_homes(draft);
   return check_room_for_restore(draft);
 }
@@ -64,8 +67,10 @@ MaybeObstacle fill_tables(Draft& draft, int file, const Exclusions& exclusions) 
 // Not inlined, so that the frame of save() holds nothing that a restored process must destroy.
 [[gnu::noinline]] MaybeObstacle write_all(int file, const Exclusions& exclusions, const Loan* loan,
                                           std::uint64_t& end) {
-  Header header{
-      .processor = start.processor, .clocks = ClockReadings::now(), .entry = as_argument(arrive)};
+  Header header{.processor = start.processor,
+                .clocks = ClockReadings::now(),
+                .entry = as_argument(arrive),
+                .protection_keys = allocated_keys()};
   for (const Thread* thread = departure.saver; thread != nullptr; thread = thread->next) {
     if (thread->saved_id == start.pid) header.thread_pointer = thread->thread_pointer;
     if (thread->uses_amx) return amx_obstacle();
@@ -126,6 +131,7 @@ MaybeObstacle park(NewChildren children) {
 
 Saved save(int file, const Exclusions& exclusions, std::uint64_t offset, const Loan* loan) {
   const SignalSet blocked = set_blocked(all_signals);
+  const std::uint32_t key_rights = set_key_rights(all_key_rights);
   Thread self;
   self.save();
   self.next = parked_threads();
@@ -145,6 +151,7 @@ Saved save(int file, const Exclusions& exclusions, std::uint64_t offset, const L
   resume_old_inodes();
   departure.saver = nullptr;
   requeue_all_signals(self);
+  set_key_rights(key_rights);
   set_blocked(blocked);
   return saved;
 }

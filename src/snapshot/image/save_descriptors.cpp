@@ -14,6 +14,7 @@
 #include "snapshot/image/offset_use.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
+#include "snapshot/image/old_peers.hpp"
 #include "snapshot/image/old_senders.hpp"
 #include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/proc.hpp"
@@ -192,6 +193,7 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
   }
   end_listings();
   note_signal_descriptors(draft);
+  note_peers(draft);
   return std::nullopt;
 }
 

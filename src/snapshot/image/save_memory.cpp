@@ -79,8 +79,7 @@ class MemoryLister {
       } else if (key == "Anonymous:" || key == "Swap:") {
         has_written_pages_ |= take_number(rest) > 0;
       } else if (key == "ProtectionKey:") {
-        has_protection_key_ = take_number(rest) != 0;
-        draft_.has_protection_keys |= has_protection_key_;
+        mapping_.region.protection_key = take_number(rest);
       } else if (key == "VmFlags:") {  // The last line about a mapping.
         mapping_.region.flags |= parse_flags(rest);
         note_memory_policy(mapping_.region);
@@ -109,6 +108,13 @@ class MemoryLister {
     if (mapping_.name == "[vsyscall]" || mapping_.name == "[uprobes]") return std::nullopt;
     if (whole.end > address_space_end) {
       return lasting("has memory above 128 TiB, which cannot be saved; let the kernel place it");
+    }
+    const Region& region = mapping_.region;
+    if ((region.flags & Region::sealed) != 0 && (region.protection & PROT_READ) == 0 &&
+        has_written_pages_) {
+      return lasting(
+          "has sealed memory that it may not read, which cannot be saved; have the program leave "
+          "it readable");
     }
     for (Range piece = whole; piece.start < whole.end; piece = {piece.end, whole.end}) {
       if (starts_in({&draft_.area, 1}, piece)) continue;
@@ -232,8 +238,7 @@ class MemoryLister {
   // pages after they have been listed. The first segment of a library shows what it is.
   bool is_of_code() {
     const Region& region = mapping_.region;
-    const bool has_header = region.file_offset == 0 && !has_protection_key_ &&
-                            can_read(region.range.start) &&
+    const bool has_header = region.file_offset == 0 && can_read(region.range.start) &&
                             std::memcmp(region.range.pointer(), ELFMAG, SELFMAG) == 0;
     if (has_header || (region.protection & PROT_EXEC) != 0) last_removed_code_ = mapping_.inode;
     return mapping_.inode == last_removed_code_;
@@ -251,7 +256,7 @@ class MemoryLister {
 
   // Pages with no access hold the file's bytes too. Those beyond its end cannot be read.
   [[nodiscard]] Range readable_part(Range piece) const {
-    if (is_anonymous_shared(mapping_.name) || has_protection_key_) return piece;
+    if (is_anonymous_shared(mapping_.name)) return piece;
     const auto protection = static_cast<int>(mapping_.region.protection);
     raw::mprotect(piece.pointer(), piece.size(), protection | PROT_READ);
     Range unknown = piece;
@@ -332,7 +337,7 @@ class MemoryLister {
     const Region& whole = mapping_.region;
     const bool is_in_use =
         whole.range.contains(as_argument(this)) || whole.range.contains(as_argument(&errno));
-    if (is_in_use || is_of_hugetlbfs_ || has_protection_key_) return 0;
+    if (is_in_use || is_of_hugetlbfs_) return 0;
     covers_bytes_ = covers_bytes_ || read_covered_page(whole, page) != PageBytes{};
     return covers_bytes_ ? Region::covers_file : 0U;
   }
@@ -351,7 +356,7 @@ class MemoryLister {
   [[nodiscard]] bool was_only_read(const Region& region, std::uint64_t page,
                                    std::uint64_t entry) const {
     if (region.kind != Region::Kind::anonymous || (region.protection & PROT_READ) == 0 ||
-        has_protection_key_ || (entry & (page_present | page_exclusive)) != page_present)
+        (entry & (page_present | page_exclusive)) != page_present)
       return false;
     const std::span words(reinterpret_cast<const std::uint64_t*>(page),
                           page_size / sizeof(std::uint64_t));
@@ -386,7 +391,6 @@ class MemoryLister {
   MapsLine mapping_;
   bool has_written_pages_ = false;
   bool covers_bytes_ = false;  // A written page so far lies over bytes that are not zero.
-  bool has_protection_key_ = false;
   bool is_of_hugetlbfs_ = false;
   bool is_marked_guarded_ = false;  // Only newer kernels say so of a mapping.
   std::uint64_t last_inode_ = 0;    // Of the newest mapped file in the draft.

@@ -226,8 +226,8 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end, Lender* le
   writer.flush();
   writer.pad_to(layout.padded(writer.size()));
   // A page fault that waits for a disk would hold the address space, so only memory is mapped.
-  const bool may_map = raw::fcntl(file, F_GET_SEALS) >= 0 && !is_in_folder &&
-                       can_have_huge_shards() && !draft.has_protection_keys;
+  const bool may_map =
+      raw::fcntl(file, F_GET_SEALS) >= 0 && !is_in_folder && can_have_huge_shards();
   for (std::size_t size_class = 0; size_class < PageLayout::class_count; ++size_class) {
     if (!layout.has_class(size_class)) continue;
     const Range* runs = draft.runs.data();

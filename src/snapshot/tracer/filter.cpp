@@ -17,6 +17,7 @@
 #include "snapshot/files/listed_folders.hpp"
 #include "snapshot/image/call_timeout.hpp"
 #include "snapshot/image/lookup_calls.hpp"
+#include "snapshot/image/mapping_origins.hpp"
 #include "snapshot/image/offset_use.hpp"
 #include "snapshot/tracer/calls.hpp"
 #include "snapshot/tracer/change_times.hpp"
@@ -62,6 +63,10 @@ Code verdict(WatchedCall::When when) {
       return {load_argument(3),
               BPF_STMT(BPF_ALU | BPF_AND | BPF_K, unwatched_mapping_flags),
               if_equal(unwatched_mapping_flags, 0, 1),
+              allow,
+              load_argument(3),
+              BPF_STMT(BPF_ALU | BPF_AND | BPF_K, image::probe_mapping_flags),
+              if_equal(image::probe_mapping_flags, 0, 1),
               allow,
               load_argument(3),
               BPF_STMT(BPF_ALU | BPF_AND | BPF_K, MAP_SHARED | MAP_ANONYMOUS),

@@ -51,10 +51,12 @@ class Guests:
             return f"the guests' network cannot be made here: {error}"
         return None
 
-    def __init__(self, folder: Path, size: int, memory: str = "2G", numa_nodes: Sequence[str] = ()) -> None:
+    def __init__(self, folder: Path, size: int, memory: str = "2G", numa_nodes: Sequence[str] = (),
+                 processor: str = "Westmere") -> None:
         """`numa_nodes` are sizes that add up to `memory`. The core is on the first."""
         self._numa_nodes = numa_nodes
         self._memory = memory
+        self._processor = processor
         self.folder = folder
         self.nodes = range(size)
         self.addresses = [f"198.18.0.{node + 1}" for node in self.nodes]
@@ -176,7 +178,7 @@ class Guests:
         # Without no_timer_check, the kernel panics at boot if a busy host holds its first ticks up.
         kernel_flags = "console=ttyS0 quiet panic=-1 no_timer_check tsc=reliable mitigations=off init_on_alloc=0"
         options = [
-            ("-accel", "tcg,tb-size=256"), ("-cpu", "Westmere"), ("-m", self._memory), ("-display", "none"),
+            ("-accel", "tcg,tb-size=256"), ("-cpu", self._processor), ("-m", self._memory), ("-display", "none"),
             ("-kernel", SYSTEM / "vmlinuz"), ("-initrd", SYSTEM / "initrd.img"), ("-serial", f"file:{own}/console"),
             ("-append", f'{kernel_flags} guest={node} scripts="{SCRIPTS}" shared="{self.folder}"'),
             ("-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"),

@@ -7,6 +7,7 @@ Processes appear there by their places in the family, so all runs of a seed must
 import ctypes
 import errno
 import fcntl
+import itertools
 import json
 import mmap
 import os
@@ -24,7 +25,7 @@ import zlib
 ROUNDS, STEPS, PLACES = 5, 70, 6
 # Descriptors have fixed numbers, above those of the MPI library.
 ORDERS, ORDERS_WRITER, REPORTS, REPORTS_WRITER, OUTBOX, INBOX = 200, 210, 220, 221, 222, 223
-NUMBERS = range(300, 324)
+NUMBERS, LOCKS = range(300, 324), 400
 SIGNALS = [signal.SIGUSR1, signal.SIGUSR2, signal.SIGIO, signal.SIGRTMIN + 1]
 FILES, FILE_SIZE, PAGE = ("named", "removed", "memfd"), 16384, 4096
 READ_WRITE, DONT_DUMP, DO_DUMP, PEEK_OFFSET = 3, 16, 17, 42
@@ -103,7 +104,7 @@ class Member:
         return self.random.choice([number for number, kind in sorted(self.kinds.items()) if not kinds or kind in kinds])
 
     def free_number(self):
-        """Like dup2, this may close another file. A removed file stays open while it is mapped, or it would be refused."""
+        """Like dup2, this may close another file. A file stays open while it is mapped: a removed one would be refused, and a lock could be any of its mappings'."""
         return self.random.choice([number for number in NUMBERS if all(number != each["pin"] for each in self.mappings)])
 
     def adopt(self, descriptor, kind):
@@ -238,22 +239,32 @@ class Member:
         number = self.pick(*FILES) if self.random.random() < 0.5 else -1
         size = FILE_SIZE if number >= 0 else self.random.choice([4, 200, 1200]) * PAGE
         if number >= 0:
-            # The file is opened anew, so no later lock is the mapping's: see known_bugs/processes/close-after-rollback-unlocks-mapped-file.
-            with open(f"/proc/self/fd/{number}", "r+b") as file:
-                address = call(libc.mmap, 0, size, READ_WRITE, sharing, file.fileno(), 0)
+            address = call(libc.mmap, 0, size, READ_WRITE, sharing, number, 0)
         else:
             address = call(libc.mmap, 0, size, READ_WRITE, sharing | mmap.MAP_ANONYMOUS, -1, 0)
             ctypes.memset(address, 1, self.random.choice([1, size]))
         self.mappings.append({"address": address, "rights": [READ_WRITE] * (size // PAGE),
                               "grower": self.pids[self.place] if (number, sharing) == (-1, mmap.MAP_PRIVATE) else None,
-                              "pin": number if (self.kinds.get(number), sharing) in PINNED else None,
-                              "lock": self.map_locked_file()})
+                              "pin": number, "lock": self.map_locked_file()})
 
     def map_locked_file(self):
-        """Only the mapping holds the lock."""
-        with open(f"lock{self.random.getrandbits(64)}", "w+b") as file:
-            fcntl.flock(file, self.random.choice([fcntl.LOCK_SH, fcntl.LOCK_EX]))
-            return file.name, call(libc.mmap, 0, PAGE, 0, self.random.choice([mmap.MAP_SHARED, mmap.MAP_PRIVATE]), file.fileno(), 0)
+        """The lock comes before or after one or two mappings. The descriptor is closed by a later step, if at all."""
+        name, number = f"lock{self.random.getrandbits(64)}", next(n for n in itertools.count(LOCKS) if outcome(os.fstat, n) == "EBADF")
+        move(os.open(name, os.O_RDWR | os.O_CREAT), number)
+        os.set_inheritable(number, False)  # See known_bugs/processes/commands-exit-unlocks-mapped-file.
+        views, sharing = [], self.random.choice([mmap.MAP_SHARED, mmap.MAP_PRIVATE])
+        locks_first, how = self.random.random() < 0.5, self.random.choice([fcntl.LOCK_SH, fcntl.LOCK_EX])
+        if locks_first:
+            fcntl.flock(number, how)
+        for _ in range(self.random.choice([1, 2])):
+            views.append(call(libc.mmap, 0, PAGE, 0, sharing, number, 0))
+        fcntl.flock(number, how)
+        return {"name": name, "views": views, "number": number}
+
+    def do_close_locked_file(self):
+        lock = self.random.choice(self.mappings)["lock"]
+        number, lock["number"] = lock["number"], -1
+        os.close(number)
 
     def pick_pages(self):
         mapping = self.random.choice(self.mappings)
@@ -287,7 +298,9 @@ class Member:
         mapping = self.random.choice(self.mappings[3:])
         self.mappings.remove(mapping)
         call(libc.munmap, mapping["address"], len(mapping["rights"]) * PAGE)
-        call(libc.munmap, mapping["lock"][1], PAGE)
+        for view in mapping["lock"]["views"]:
+            call(libc.munmap, view, PAGE)
+        os.close(mapping["lock"]["number"])
 
     # Looking, which changes nothing
 
@@ -319,7 +332,7 @@ class Member:
         total = 0
         for index, rights in enumerate(mapping["rights"]):
             total = zlib.crc32(ctypes.string_at(mapping["address"] + index * PAGE, 128 if rights else 0), total)
-        with open(mapping["lock"][0]) as file:
+        with open(mapping["lock"]["name"]) as file:
             second_lock = outcome(fcntl.flock, file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         return total, second_lock, next(rights for start, end, rights in areas if start <= mapping["address"] < end)
 
@@ -333,9 +346,6 @@ class Member:
                     [call(libc.prctl, getter, 0, 0, 0, 0) for getter, _ in CONTROLS], sorted(signal.sigpending())]
         return [ids, settings, *(self.describe_descriptor(*each) for each in sorted(self.kinds.items())),
                 *(self.describe_mapping(each, areas) for each in self.mappings)]
-
-
-PINNED = [("removed", mmap.MAP_SHARED), ("removed", mmap.MAP_PRIVATE), ("memfd", mmap.MAP_PRIVATE)]
 
 
 class Rank:

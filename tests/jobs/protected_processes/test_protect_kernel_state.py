@@ -313,9 +313,153 @@ def test_a_lock_does_not_pass_to_another_mapping_of_its_file(job):
 file, view = lock_and_map("table")
 os.close(file)
 libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, os.open("table", os.O_RDONLY), 0)
+libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_SHARED, closed := os.open("table", os.O_RDONLY), 0), os.close(closed)
 gate(), gate(), gate()
+assert is_locked("table")
 libc.munmap(view, 1)
 assert not is_locked("table")
+""")
+
+
+MAPPING = """
+libc.mmap.restype = ctypes.c_void_p
+def map_file(file, rights=mmap.PROT_READ):
+    return ctypes.c_void_p(libc.mmap(None, 8192, rights, mmap.{sharing}, file, 0))
+def make(name):
+    os.write(file := os.open(name, os.O_CREAT | os.O_RDWR), b"t" * 8192)
+    return file
+"""
+
+
+@pytest.mark.parametrize("sharing", ["MAP_SHARED", "MAP_PRIVATE"])
+@pytest.mark.parametrize("kind", ["flock", "F_OFD_SETLK"])
+def test_each_mapping_comes_back_through_its_own_descriptor(job, kind, sharing):
+    run_through_checkpoint_and_rollbacks(job, (LOCKING + MAPPING).format(kind=kind, sharing=sharing) + """
+files = {name: make(name) for name in ["plain", "twice", "advised", "written", "removed", "late", "apart"]}
+views = {name: [map_file(file, 3 if name == "written" else 1)] for name, file in files.items()}
+views["twice"].append(map_file(files["twice"]))
+libc.madvise(views["advised"][0], 8192, mmap.MADV_SEQUENTIAL), libc.madvise(views["advised"][0], 4096, mmap.MADV_DONTDUMP)
+ctypes.memset(views["written"][0], ord("w"), 1), libc.mprotect(views["written"][0], 8192, mmap.PROT_READ)
+others = {name: os.open(name, os.O_RDWR) for name in files}
+os.unlink("removed")
+strangers = [map_file(other) for other in others.values()]
+for name, file in files.items():
+    if name != "late": lock(others[name] if name == "apart" else file)
+gate(), gate(), gate()
+lock(files["late"])
+assert ctypes.string_at(views["written"][0], 2) == b"wt"
+libc.munmap(strangers[-1], 8192), os.close(others.pop("apart"))
+assert not is_locked("apart")
+for name, other in others.items():
+    os.close(files[name])
+    for view in views[name]:
+        assert fails(lock, other), name
+        libc.munmap(view, 8192)
+    lock(other)
+""")
+
+
+@pytest.mark.parametrize("sharing", ["MAP_SHARED", "MAP_PRIVATE"])
+def test_a_closed_files_lock_stays_with_all_its_mappings(job, sharing):
+    run_through_checkpoint_and_rollbacks(job, (LOCKING + MAPPING).format(kind="flock", sharing=sharing) + """
+views, others = {}, {}
+for name in "named", "removed":
+    file, others[name] = make(name), os.open(name, os.O_RDWR)
+    views[name] = map_file(file), map_file(file)
+    lock(file), os.close(file)
+os.unlink("removed")
+gate(), gate(), gate()
+for name, other in others.items():
+    for view in views[name]:
+        assert fails(lock, other), name
+        libc.munmap(view, 8192)
+    lock(other)
+""")
+
+
+def test_a_workers_inherited_mapping_keeps_its_parents_lock(job):
+    run_through_checkpoint_and_rollbacks(job, (LOCKING + MAPPING).format(kind="flock", sharing="MAP_PRIVATE") + """
+view = map_file(file := make("table"))
+def only_map():
+    os.close(file)
+    yield
+worker = Worker(only_map)
+lock(file), gate(), gate(), gate()
+libc.munmap(view, 8192), os.close(file)
+assert is_locked("table")
+worker.finish()
+assert not is_locked("table")
+""")
+
+
+def test_a_mappings_lock_that_may_be_anybodys_is_named(job):
+    start(job, (LOCKING + MAPPING).format(kind="F_OFD_SETLK", sharing="MAP_PRIVATE") + """
+map_file(file := make("table")), lock(file), os.close(file), gate()
+""", flags=["--checkpoint-every", "200ms"])
+    job.wait_until(lambda: "keep its descriptor open" in job.stderr, "the lock to be named")
+    assert not any(event["state"] == "saved" for event in job.events("checkpoint"))
+
+
+def test_sealed_memory_stays_sealed(job):
+    run_through_checkpoint_and_rollbacks(job, """
+MSEAL, libc.mmap.restype = 462, ctypes.c_void_p
+page = ctypes.c_void_p(libc.mmap(None, 4096, 3, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0))
+ctypes.memset(page, ord("s"), 1), libc.mprotect(page, 4096, mmap.PROT_READ)
+has_seals = libc.syscall(MSEAL, page, ctypes.c_long(4096), ctypes.c_long(0)) == 0
+for _ in range(3):
+    gate()
+    assert ctypes.string_at(page, 1) == b"s" and (libc.mprotect(page, 4096, mmap.PROT_READ) != 0) == has_seals
+""")
+
+
+def test_an_epoll_set_repeats_no_event_that_it_has_given(job):
+    run_through_checkpoint_and_rollbacks(job, """
+quiet, busy = select.epoll(), select.epoll()
+(edge, edge_inlet), (shot, peer), (waiting, inlet) = os.pipe(), socket.socketpair(), os.pipe()
+peer.close(), os.write(inlet, b"."), os.write(edge_inlet, b".")
+quiet.register(edge, select.EPOLLIN | select.EPOLLET)
+for each in quiet, busy:
+    each.register(shot, select.EPOLLIN | select.EPOLLONESHOT)
+assert len(quiet.poll(0)) == 2 and len(busy.poll(0)) == 1
+def idle():
+    yield
+worker = Worker(idle)
+busy.register(waiting, select.EPOLLIN | select.EPOLLET | select.EPOLLONESHOT)
+for _ in range(3):
+    gate()
+    assert quiet.poll(0) == [] and busy.poll(0) == [(waiting, select.EPOLLIN)]
+    os.read(edge, 1), os.write(edge_inlet, b"."), busy.modify(waiting, select.EPOLLIN | select.EPOLLET | select.EPOLLONESHOT)
+    assert quiet.poll(0) == [(edge, select.EPOLLIN)]
+quiet.modify(shot, select.EPOLLIN | select.EPOLLONESHOT)
+assert len(quiet.poll(0)) == 1
+worker.finish()
+""")
+
+
+def test_a_socket_shows_its_peers_and_senders_by_their_old_pids(job):
+    run_through_checkpoint_and_rollbacks(job, """
+def peer_of(end):
+    return struct.unpack("3i", end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+(listener := socket.socket(socket.AF_UNIX)).bind(path := os.path.abspath("door")), listener.listen()
+rank = os.getpid()
+def talk():
+    listener.close(), (end := socket.socket(socket.AF_UNIX)).connect(path)
+    for _ in range(3):
+        yield
+        assert peer_of(end) == rank
+        end.sendmsg([b"a"], [(socket.SOL_SOCKET, socket.SCM_CREDENTIALS, struct.pack("3i", os.getpid(), os.getuid(), os.getgid()))])
+        end.send(b"b")
+    yield
+worker = Worker(talk)
+end = listener.accept()[0]
+end.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+for _ in range(3):
+    gate()
+    worker.step()
+    assert peer_of(end) == worker.pid and peer_of(socket.socketpair()[0]) == rank
+    for _ in b"ab":
+        assert struct.unpack("3i", end.recvmsg(1, 99)[1][0][2])[0] == worker.pid
+worker.finish()
 """)
 
 

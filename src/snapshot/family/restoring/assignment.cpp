@@ -115,12 +115,16 @@ void await_relatives(const Assignment& assignment) {
   for (const auto& [number, descriptor] : assignment.opened) {
     opened.emplace_back(number, ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
   }
-  std::vector<std::pair<int, int>> memories;
-  memories.reserve(assignment.memories.size());
-  for (const auto& [index, descriptor] : assignment.memories)
-    memories.emplace_back(index, descriptor);
+  const auto as_pairs = [](const std::vector<Assignment::Opened>& list) {
+    std::vector<std::pair<int, int>> pairs;
+    pairs.reserve(list.size());
+    for (const auto& [index, descriptor] : list) pairs.emplace_back(index, descriptor);
+    return pairs;
+  };
   image::restore(assignment.shard, members[assignment.member].offset, assignment.passed,
-                 {pids, opened, memories, assignment.clock_shifts}, staged);
+                 {pids, opened, as_pairs(assignment.memories), as_pairs(assignment.origins),
+                  assignment.clock_shifts},
+                 staged);
 }
 
 }  // namespace
@@ -131,6 +135,7 @@ std::vector<int> Estate::descriptors() const {
   all.push_back(reports);
   for (const OpenedFile& opened : files.descriptors) all.push_back(opened.descriptor);
   for (const OpenedFile& memory : files.memories) all.push_back(memory.descriptor);
+  for (const OpenedFile& origin : files.origins) all.push_back(origin.descriptor);
   return all;
 }
 
@@ -142,6 +147,7 @@ std::vector<int> Assignment::descriptors() const {
                            estate->tree.barrier_writing});
   for (const Opened& file : opened) all.push_back(file.descriptor);
   for (const Opened& memory : memories) all.push_back(memory.descriptor);
+  for (const Opened& origin : origins) all.push_back(origin.descriptor);
   return all;
 }
 

@@ -55,6 +55,7 @@ struct Assignment {
   std::vector<int> passed;
   std::vector<Opened> opened;
   std::vector<Opened> memories;  // Here `number` is an index among the image's mapped files.
+  std::vector<Opened> origins;   // And here among its regions.
   // Set for a restorer that executes early (restorer.hpp): the shard's size and checksum, which it
   // has yet to verify. `passed` then holds only the channel to the agent.
   std::optional<Unverified> unverified;
@@ -66,7 +67,7 @@ struct Assignment {
   static auto fields(auto& self) {
     return std::tie(self.manifest, self.member, self.pids, self.clock_shifts, self.shard,
                     self.orders, self.reports, self.passed, self.opened, self.memories,
-                    self.unverified, self.estate);
+                    self.origins, self.unverified, self.estate);
   }
 };
 

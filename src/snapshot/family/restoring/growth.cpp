@@ -78,6 +78,9 @@ void take_share(Assignment& assignment) {
   for (const auto& [member, number, descriptor] : estate.files.descriptors) {
     if (member == assignment.member) assignment.opened.push_back({number, descriptor});
   }
+  for (const auto& [member, index, descriptor] : estate.files.origins) {
+    if (member == assignment.member) assignment.origins.push_back({index, descriptor});
+  }
   for (const auto& [member, index, descriptor] : estate.files.memories) {
     if (member == assignment.member) assignment.memories.push_back({index, descriptor});
   }

@@ -48,6 +48,7 @@ class SharedFiles {
     for (const LockedMapping& mapping : manifest_.locked_mappings) {
       if (can_tie || !mapping.open) open_locked(mapping);
     }
+    if (can_tie) tie_inherited_mappings();
     return std::move(opened_);
   }
 
@@ -145,37 +146,77 @@ class SharedFiles {
       opened_.memories.push_back({each.member, each.number, descriptor});
   }
 
-  // Only for a file that has a name.
-  void open_locked(const LockedMapping& mapping) {
-    std::vector<OpenedFile> mappers;
-    bool writes = std::ranges::any_of(mapping.locks, [](const image::Lock& lock) {
-      return lock.command == F_OFD_SETLK && lock.is_exclusive != 0;
-    });
-    for (const std::uint32_t member : mapping.members) {
+  // The regions of those views, but for the ones whose origin is known already.
+  [[nodiscard]] std::vector<OpenedFile> regions_of(const LockedMapping& mapping) const {
+    std::vector<OpenedFile> found;
+    for (const auto& [member, file_address] : mapping.views) {
       const image::Description& image = images_[member];
-      const std::vector<bool> is_written = image::find_written_mappings(image);
-      for (int index = 0; index < std::ssize(image.mapped_files); ++index) {
-        const image::MappedFile& file = image.mapped_files[index];
-        if (file.is_nameless() || image.text(file.path) != mapping.path) continue;
-        mappers.push_back({member, index});
-        writes = writes || is_written[index];
+      for (int index = 0; index < std::ssize(image.regions); ++index) {
+        const image::Region& region = image.regions[index];
+        if (region.kind == image::Region::Kind::file && region.descriptor < 0 &&
+            region.file_address() == file_address &&
+            image.text(image.mapped_files[region.file].path) == mapping.path)
+          found.push_back({member, index});
       }
     }
-    if (mappers.empty()) return;
+    return found;
+  }
+
+  void open_locked(const LockedMapping& mapping) {
+    const std::vector<OpenedFile> regions = regions_of(mapping);
+    if (regions.empty()) return;
     int descriptor = -1;
     if (const auto& open = mapping.open) {
       const OpenFile& file = original_of({open->member, open->number});
-      if (file.kind != OpenFile::Kind::named || file.other >= 0) return;  // The caller's lock.
+      // It is the caller's, or a second one of a nameless file, which the first has to make.
+      if (file.other >= 0) return;
       descriptor = descriptor_for(open->member, file);
     } else {
-      const image::Description& first = images_[mappers[0].member];
-      descriptor = image::open_mapped_file(first, first.mapped_files[mappers[0].number],
-                                           writes ? O_RDWR : O_RDONLY)
-                       .release();
+      descriptor = open_anew(mapping, regions).release();
+      if (descriptor < 0) return;
       image::take_locks(mapping.locks, mapping.path, descriptor);
     }
-    for (const OpenedFile& each : mappers)
-      opened_.memories.push_back({each.member, each.number, descriptor});
+    for (const OpenedFile& each : regions)
+      opened_.origins.push_back({each.member, each.number, descriptor});
+  }
+
+  // Empty for a nameless file of which no member has a descriptor, so that none can meet its lock.
+  Descriptor open_anew(const LockedMapping& mapping, const std::vector<OpenedFile>& regions) {
+    const image::Description& first = images_[regions[0].member];
+    const image::MappedFile& file = first.mapped_files[first.regions[regions[0].number].file];
+    if (file.is_nameless()) {
+      for (std::uint32_t member = 0; member < images_.size(); ++member) {
+        if (const auto* open =
+                image::find_descriptor_of(images_[member], file.nameless, mapping.path))
+          return image::open_shared_memory(descriptor_for(member, *open));
+      }
+      return {};
+    }
+    const auto needs_writer = [](const image::Lock& lock) {
+      return lock.command == F_OFD_SETLK && lock.is_exclusive != 0;
+    };
+    const auto is_written = [this](const OpenedFile& each) {
+      return images_[each.member].regions[each.number].writes_to_file();
+    };
+    const bool writes = std::ranges::any_of(mapping.locks, needs_writer) ||
+                        std::ranges::any_of(regions, is_written);
+    return image::open_mapped_file(first, file, writes ? O_RDWR : O_RDONLY);
+  }
+
+  // A member may have inherited a mapping, and closed the locked descriptor that another still has.
+  void tie_inherited_mappings() {
+    for (std::uint32_t member = 0; member < images_.size(); ++member) {
+      const image::Description& image = images_[member];
+      for (const image::Region& region : image.regions) {
+        const OpenFile* file = image.find_open_file(region.descriptor);
+        if (file == nullptr || file->locks.size == 0) continue;
+        LockedMapping mapping{.path = image.text(image.mapped_files[region.file].path),
+                              .open = {{member, region.descriptor}}};
+        for (std::uint32_t other = 0; other < images_.size(); ++other)
+          mapping.views.push_back({other, region.file_address()});
+        open_locked(mapping);
+      }
+    }
   }
 
   // Opens a member's descriptor here, unless that has been done because it is shared.

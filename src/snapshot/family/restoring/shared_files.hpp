@@ -21,8 +21,10 @@ struct FamilyFiles {
   std::vector<OpenedFile> descriptors;
   // See image/shared_memory.hpp. Here `number` is an index among the image's mapped files.
   std::vector<OpenedFile> memories;
+  // See image::Relatives. Here `number` is an index among the image's regions.
+  std::vector<OpenedFile> origins;
 
-  static auto fields(auto& self) { return std::tie(self.descriptors, self.memories); }
+  static auto fields(auto& self) { return std::tie(self.descriptors, self.memories, self.origins); }
 };
 
 // Opens once what several members had open or mapped, for them to inherit. `images` has one for

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/image/memory_map.hpp"
@@ -104,18 +105,23 @@ struct Strangers {
 // One member's mappings of one file.
 struct View {
   std::string path;
-  std::uint64_t address = 0;  // At which the lowest has, or would have, the file's first byte.
-  bool is_one = true;         // All are parts of one mapping.
+  std::set<std::uint64_t> addresses;  // See Region::file_address.
   bool is_all_shared = true;
 };
 using Views = std::map<pid_t, View>;
 
-// A relative that has the file at another address than the lock's owner has not inherited it.
-bool is_view_of(const View& view, const Views& views, pid_t owner) {
-  return !views.contains(owner) || views.at(owner).address == view.address;
-}
-
 }  // namespace
+
+void MappingLocks::Note::update_views(pid_t process, std::uint64_t inode) {
+  auto old = std::exchange(views, {});
+  for_each_mapping(process, [&](const image::MapsLine& each) {
+    if (each.inode.number != inode) return;
+    const std::uint64_t address = each.region.file_address();
+    const bool is_shared = (each.region.flags & image::Region::shared) != 0;
+    views.try_emplace(address, old.contains(address) ? old[address] : is_shared ? newest : Locks());
+  });
+  newest.clear();
+}
 
 bool MappingLocks::concerns(const user_regs_struct& call) {
   const auto command = static_cast<int>(call.rsi);
@@ -130,18 +136,23 @@ void MappingLocks::on_call(pid_t process, pid_t thread, const user_regs_struct& 
   const auto status = files::cached_status_of(fmt::format("/proc/{}/fd/{}", thread, descriptor));
   if (!status) return;
   const std::uint64_t inode = status->id.inode;
-  if (!maps) may_be_locked_.set(inode % may_be_locked_.size());
+  if (!maps) {
+    may_be_locked_.set(inode % may_be_locked_.size());
+    takers_.insert(process);
+  }
   if (!maps && !notes_.contains(inode)) return;
 
   const Locks locks = locks_of(thread, descriptor);
   if (maps && !locks.empty()) {
-    bool is_first = true;
-    for_each_mapping(thread, [&](const auto& each) { is_first &= each.inode.number != inode; });
     Note& note = notes_[inode][process];
-    note = {locks, is_first || (note.is_sure && note.locks == locks)};
+    note.update_views(process, inode);
+    note.is_sure = note.views.empty() || (note.is_sure && note.locks == locks);
+    note.locks = note.newest = locks;
   } else if (const auto notes = notes_.find(inode); notes != notes_.end()) {
-    for (auto& [mapper, note] : notes->second)
+    for (auto& [mapper, note] : notes->second) {
       note.is_sure &= maps ? mapper != process : locks.empty();
+      if (maps && mapper == process) note.update_views(process, inode);
+    }
   }
 }
 
@@ -156,9 +167,9 @@ std::vector<LockedMapping> MappingLocks::survey(const std::vector<Member>& membe
     for_each_mapping(member.pid, [&](const image::MapsLine& each) {
       if (each.inode.number == 0 || !may_be_locked_[each.inode.number % may_be_locked_.size()])
         return;
-      const View own{std::string(each.name), each.region.range.start - each.region.file_offset};
-      View& view = files[each.inode].try_emplace(member.pid, own).first->second;
-      view.is_one &= view.address == own.address;
+      View& view = files[each.inode][member.pid];
+      view.path = each.name;
+      view.addresses.insert(each.region.file_address());
       view.is_all_shared &= (each.region.flags & image::Region::shared) != 0;
     });
   }
@@ -176,17 +187,19 @@ std::vector<LockedMapping> MappingLocks::survey(const std::vector<Member>& membe
   std::optional<Strangers> strangers;
   for (const auto& [file, views] : files) {
     notes_.insert(old_notes.extract(file.number));
-    const std::map<pid_t, Note>& notes = notes_[file.number];
+    std::map<pid_t, Note>& notes = notes_[file.number];
+    for (auto& [mapper, note] : notes) note.update_views(mapper, file.number);
     // Zero for a stranger's lock.
     const auto owner_of = [&](const LockLine& lock) {
       for (const auto& [mapper, note] : notes) {
         if (std::ranges::count(note.locks, lock) > 0) return mapper;
       }
-      return index_of(lock.taker) < pids.size() ? lock.taker : 0;
+      return takers_.contains(lock.taker) ? lock.taker : 0;
     };
+    // A lock of F_OFD_SETLK names no taker.
     Locks closed;
     for (const LockLine& lock : of_host) {
-      if (lock.file == file && owner_of(lock) != 0) closed.push_back(lock);
+      if (lock.file == file && (owner_of(lock) != 0 || lock.taker == -1)) closed.push_back(lock);
     }
     if (closed.empty()) continue;
     const std::vector<Holder> holders = of_family[file];
@@ -197,27 +210,37 @@ std::vector<LockedMapping> MappingLocks::survey(const std::vector<Member>& membe
     }
 
     LockedMapping mapping{.path = views.begin()->second.path};
-    for (const LockLine& lock : closed) mapping.locks.push_back(lock.lock);
-    for (const auto& entry : views) {
-      const pid_t pid = entry.first;
-      const View& view = entry.second;
-      const auto is_held = [&, &views = views](const LockLine& lock) {
-        return is_view_of(view, views, owner_of(lock));
-      };
+    std::set<std::uint64_t> held;
+    for (const LockLine& lock : closed) {
+      const pid_t owner = owner_of(lock);
+      if (owner == 0) {
+        throw Error(fmt::format(
+            "maps {}, which has a lock of F_OFD_SETLK that no descriptor shows; have the program "
+            "keep its descriptor open",
+            mapping.path));
+      }
+      mapping.locks.push_back(lock.lock);
+      std::set<std::uint64_t> own;
+      for (const auto& [address, locks] : notes[owner].views) {
+        if (std::ranges::count(locks, lock) > 0) own.insert(address);
+      }
+      // A relative that has the file at another address than the owner has not inherited it.
+      for (const auto& [pid, view] : own.empty() ? views : Views()) {
+        if (pid == owner || !views.contains(owner))
+          own.insert(view.addresses.begin(), view.addresses.end());
+      }
+      held.merge(own);
+    }
+    for (const auto& [pid, view] : views) {
       const bool is_open = closed.empty() && view.is_all_shared && notes.contains(pid) &&
                            notes.at(pid).is_sure && holders.size() == 1 &&
                            holders[0].locks == notes.at(pid).locks;
       if (is_open) mapping.open = {index_of(holders[0].process), holders[0].descriptor};
-      if (is_open || std::ranges::any_of(closed, is_held)) mapping.members.push_back(index_of(pid));
+      for (const std::uint64_t address : view.addresses) {
+        if (is_open || held.contains(address)) mapping.views.push_back({index_of(pid), address});
+      }
     }
-    // If the wrong one of two mappings got the lock, the program could wait for itself.
-    const auto is_clear = [&, &views = views](std::uint32_t member) {
-      const View& view = views.at(pids[member]);
-      const auto note = notes.find(pids[member]);
-      return view.is_one || (view.is_all_shared && note != notes.end() && note->second.is_sure);
-    };
-    if (!mapping.members.empty() && std::ranges::all_of(mapping.members, is_clear))
-      found.push_back(std::move(mapping));
+    if (!mapping.views.empty()) found.push_back(std::move(mapping));
   }
   return found;
 }

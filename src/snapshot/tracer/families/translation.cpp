@@ -44,6 +44,12 @@ void Families::translate_call(pid_t thread, user_regs_struct& call) {
   named_pids_.translate(thread, call, [&] { return view_of_proc(thread); });
   if (call.orig_rax == SYS_write && static_cast<int>(call.rdi) == image::IdQuery::address)
     answer_id_query(thread, call.rsi);
+  if (call.orig_rax == SYS_sendmsg) {
+    edit_credentials(thread, call, [&](pid_t known) {
+      Family* family = find(process_of(thread));
+      return family != nullptr ? real_id(*family, known) : known;
+    });
+  }
 
   const image::SystemCall original = call_in(call);
   bool is_edited = false;
@@ -61,6 +67,10 @@ void Families::translate_call(pid_t thread, user_regs_struct& call) {
 }
 
 void Families::translate_result(pid_t thread, user_regs_struct& call) {
+  const bool has_message = call.orig_rax == SYS_sendmsg ||
+                           (call.orig_rax == SYS_recvmsg && static_cast<long>(call.rax) >= 0);
+  if (has_message && !restored_.empty())
+    edit_credentials(thread, call, std::bind_front(&Families::known_pid, this));
   const auto edited = edited_calls_.extract(thread);
   const bool takes_signals = call.orig_rax == SYS_rt_sigtimedwait || call.orig_rax == SYS_read;
   if (!edited && (!takes_signals || restored_.empty())) return;

@@ -8,8 +8,10 @@ int main(void) {
   if (system("echo hello >table")) return 9;
   const int file = open("table", O_RDONLY);
   if (mmap(NULL, 1, PROT_READ, MAP_SHARED, file, 0) == MAP_FAILED || flock(file, LOCK_EX)) return 9;
-  gate("a"), gate("b");
+  FILE* const command = popen("exec cat", "w");
   close(file);
+  gate("a"), gate("b");
+  pclose(command);
   printf("second lock %d\n", flock(open("table", O_RDONLY), LOCK_EX | LOCK_NB));
   return MPI_Finalize();
 }
