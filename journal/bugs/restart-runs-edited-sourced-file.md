@@ -12,4 +12,4 @@
 
 **Cost.** Without `--protect`, one datagram for each name that a process writes. At first that [held too many files](restart-refused-for-jobs-own-step-file.md).
 
-**Left.** A file of another name that `csh` sources, or that Python runs by `exec`, looks like any input.
+**Later.** [`csh` and Python's `exec`](restart-runs-edited-file-of-python-exec.md) are covered too.

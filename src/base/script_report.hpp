@@ -27,8 +27,9 @@ struct ScriptReport {
     }
     bool operator==(const Edition&) const = default;
   };
-  // `placed` is a link or a rename to a name without a script's ending.
-  enum class Use : std::uint64_t { read, written, placed };
+  // `placed` is a rename to a name without a script's ending. `linked` is the same for a symbolic
+  // link or a file that has other names, and the making of either.
+  enum class Use : std::uint64_t { read, written, placed, linked };
 
   Use use = Use::read;
   std::uint64_t device = 0;

@@ -19,6 +19,7 @@
 #include "base/script_report.hpp"
 #include "preload/agent_socket.hpp"
 #include "preload/own_libraries.hpp"
+#include "preload/python_exec.hpp"
 #include "preload/refused_writes.hpp"
 #include "preload/stand_in.hpp"
 #include "preload/write_gate.hpp"
@@ -86,18 +87,65 @@ std::uint64_t searcher_of(std::string_view path) {
              : static_cast<std::uint64_t>(is_in_search_path(path));
 }
 
-[[gnu::noinline]] void send_report(Use use, int folder, const char* name) {
-  Path path = absolute_path(folder, name);
-  if (std::string_view(name).ends_with(".pyc")) turn_bytecode_into_source(path);
+bool is_kernels(const char* path) {
+  const auto is_in = [&](const char* folder) {
+    return std::strncmp(path, folder, std::strlen(folder)) == 0;
+  };
+  return is_in("/proc/") || is_in("/sys/") || (is_in("/dev/") && !is_in("/dev/shm/"));
+}
+
+bool is_link(const Path& path) {
+  struct stat status {};
+  return ::syscall(SYS_newfstatat, AT_FDCWD, path.data(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
+         (S_ISLNK(status.st_mode) || (S_ISREG(status.st_mode) && status.st_nlink > 1));
+}
+
+void send_report(Use use, Path& path) {
   struct stat status {};
   if (is_systems(path.data()) || !kernel::get_status(path.data(), status) ||
       !(S_ISREG(status.st_mode) || (S_ISDIR(status.st_mode) && use == Use::placed))) {
     return;
   }
+  if (use == Use::placed && is_link(path)) use = Use::linked;
   ScriptReport report{use, status.st_dev, ScriptReport::Edition::of(status),
                       searcher_of(path.data())};
   std::array parts{iovec{&report, sizeof report}, iovec{path.data(), std::strlen(path.data())}};
   agent.send(parts);
+}
+
+// Returns whether that has changed the path.
+bool resolve_links(Path& path) {
+  const auto file =
+      static_cast<int>(::syscall(SYS_openat, AT_FDCWD, path.data(), O_PATH | O_CLOEXEC));
+  if (file < 0) return false;
+  const std::uint64_t before = hash_of(path.data());
+  std::array<char, 32> link{};
+  std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", file);
+  path = {};
+  kernel::read_link(link.data(), std::span(path).first(path.size() - 1));
+  ::syscall(SYS_close, file);
+  return hash_of(path.data()) != before;
+}
+
+// The job may point a link on the way to a sourced file elsewhere, which makes that path its own.
+// It has not thereby written the file, so that is reported under its real path too.
+[[gnu::noinline]] void send_report(Use use, int folder, const char* name) {
+  Path path = absolute_path(folder, name);
+  if (std::string_view(name).ends_with(".pyc")) turn_bytecode_into_source(path);
+  send_report(use, path);
+  if (use == Use::read && !has_script_ending(path.data()) && !is_systems(path.data()) &&
+      resolve_links(path))
+    send_report(use, path);
+}
+
+// A module's bytecode and a package's metadata are no such files.
+[[gnu::noinline]] void watch_python(int folder, const char* name) {
+  const int error = errno;
+  const Path path = absolute_path(folder, name);
+  if (!is_systems(path.data()) && !is_kernels(path.data()) &&
+      std::strstr(path.data(), "/lib/python") == nullptr)
+    watch_for_exec(path, [](const char* run) { send_report(Use::read, AT_FDCWD, run); });
+  errno = error;
 }
 
 // A shell may have sourced a file of any name, which the job then rewrites for its next attempt. So
@@ -112,15 +160,17 @@ bool is_newly_written(std::string_view name) {
 void report_if_script(Use use, int folder, const char* name) {
   if (!agent.is_found()) return;
   if (use != Use::placed && !has_script_ending(name) &&
-      !(use == Use::read ? std::string_view(name).ends_with(".pyc") : is_newly_written(name)))
+      !(use == Use::read ? std::string_view(name).ends_with(".pyc") : is_newly_written(name))) {
+    if (use == Use::read && is_python()) watch_python(folder, name);
     return;
+  }
   const int error = errno;
   send_report(use, folder, name);
   errno = error;
 }
 
 // Tells `. env.conf` from `./model <input`. A shell has a file that it sources under its first
-// number only for a moment: bash reads it whole, and dash moves it above 9. A redirection's file
+// number only for a moment: bash reads it whole, and dash and csh move it up. A redirection's file
 // goes to a number that a script can name, by dup2, or has that number and stays open for a
 // command. For `$(<step)` a shell reads until nothing comes. For `exec {fd}<list` bash does just
 // what dash does to source, so in bash only a read of exactly the file's size counts.
@@ -171,13 +221,6 @@ class SourcedFiles {
         (!is_bash_ || asked_size_ == status.st_size) && !is_kernels(path_.data()))
       send_report(Use::read, AT_FDCWD, path_.data());
     errno = error;
-  }
-
-  static bool is_kernels(const char* path) {
-    const auto is_in = [&](const char* folder) {
-      return std::strncmp(path, folder, std::strlen(folder)) == 0;
-    };
-    return is_in("/proc/") || is_in("/sys/") || (is_in("/dev/") && !is_in("/dev/shm/"));
   }
 
   bool is_shell_ = false;  // Which has one thread. In other programs nothing here is written.
@@ -241,7 +284,8 @@ const char* script_among(std::span<char* const> arguments) {
                                             next_renameat, next_renameat2);
   agent.find(script_socket_variable);
   if (!agent.is_found()) return;
-  constexpr auto shells = std::to_array<std::string_view>({"sh", "bash", "dash", "ksh", "zsh"});
+  constexpr auto shells =
+      std::to_array<std::string_view>({"sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh"});
   if (std::ranges::count(shells, program_invocation_short_name) > 0) {
     sourced_files.enable();
     ::pthread_atfork(on_command_start, nullptr, nullptr);
@@ -338,7 +382,12 @@ int our_renameat2(int from_folder, const char* from, int folder, const char* to,
 [[gnu::alias("openat")]] int our_openat64(int folder, const char* name, int flags,
                                           ...) asm("openat64");
 [[gnu::alias("fopen")]] FILE* our_fopen64(const char* name, const char* mode) asm("fopen64");
+// A program that is built with _FORTIFY_SOURCE calls these where it gives no mode, as tcsh does.
+int our_checked_open(const char* name, int flags) asm("__open_2");
+[[gnu::alias("__open_2")]] int our_checked_open64(const char* name, int flags) asm("__open64_2");
 #pragma GCC visibility pop
+
+int our_checked_open(const char* name, int flags) { return our_open(name, flags, mode_t{0}); }
 
 int our_open(const char* name, int flags, ...) {
   va_list rest;

@@ -45,16 +45,6 @@ bool is_regular(const std::string& path) {
   return fs::is_regular_file(path, ignored);
 }
 
-// With links resolved, and its inode. Empty if the file has another name there.
-std::string real_folder_of(const fs::path& path) {
-  std::error_code ignored;
-  const fs::path real = fs::canonical(path, ignored);
-  struct stat status {};
-  if (real.filename() != path.filename() || ::stat(real.parent_path().c_str(), &status) < 0)
-    return "";
-  return fmt::format("{} {}", real.parent_path().string(), status.st_ino);
-}
-
 // Other files on the command line are the program's data, which it may well change.
 bool is_script(const std::string& word) {
   if (!is_regular(word)) return false;
@@ -143,14 +133,11 @@ bool PinnedFiles::has_other_file(const std::string& path) const {
   return entry != entries_.end() && is_regular(path) && !is_unchanged(path, entry->second.status);
 }
 
-bool PinnedFiles::has_same_folder(const std::string& path) const {
+bool PinnedFiles::has_same_inode(const std::string& path) const {
   const auto entry = entries_.find(path);
-  return entry != entries_.end() && !entry->second.folder.empty() &&
-         entry->second.folder == real_folder_of(path);
-}
-
-void PinnedFiles::forget_folder(const std::string& path) {
-  if (const auto entry = entries_.find(path); entry != entries_.end()) entry->second.folder.clear();
+  struct stat now {};
+  return entry != entries_.end() && entry->second.status && ::stat(path.c_str(), &now) == 0 &&
+         now.st_dev == entry->second.status->st_dev && now.st_ino == entry->second.status->st_ino;
 }
 
 void PinnedFiles::probe() const {
@@ -165,7 +152,6 @@ bool PinnedFiles::verify(const std::string& path, Entry& entry) {
   entry.checksum_here = checksum_of_code(file.get());
   if (!entry.checksums.contains(entry.checksum_here)) return false;
   entry.status = status;
-  if (entry.kind == Kind::script && !has_script_ending(path)) entry.folder = real_folder_of(path);
   if (entry.kind == Kind::library) entry.tls_size = tls_size_of_file(file.get());
   const bool can_redirect = (entry.kind == Kind::executable || entry.kind == Kind::library) &&
                             path.find('\n') == std::string::npos;

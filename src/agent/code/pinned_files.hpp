@@ -54,10 +54,8 @@ class PinnedFiles {
   [[nodiscard]] std::string find_foreign_file() const;
   // Whether `path` now leads to another file or edition than was added.
   [[nodiscard]] bool has_other_file(const std::string& path) const;
-  // Whether `path` still ends in the same folder, where the job cannot have changed the file.
-  [[nodiscard]] bool has_same_folder(const std::string& path) const;
-  // The job has written or placed a file of that name, in some folder.
-  void forget_folder(const std::string& path);
+  // Whether it leads to the very file that was added, in any edition.
+  [[nodiscard]] bool has_same_inode(const std::string& path) const;
   // Returns once the file systems have answered for every file.
   void probe() const;
 
@@ -70,7 +68,6 @@ class PinnedFiles {
     std::optional<struct stat> status;         // From when the file last matched one of those.
     Descriptor pinned;                         // The file that `status` describes.
     std::size_t tls_size = 0;
-    std::string folder;  // Of a sourced file, without links. It may be empty.
   };
 
   Entry* track(const board::CodeFile& file);

@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 using board::CodeFile;
 using Kind = CodeFile::Kind;
+using Use = ScriptReport::Use;
 
 // A job that writes scripts without end must not fill the agents' memory. Further ones are taken
 // for the user's, so a change to one refuses a restart.
@@ -34,6 +35,12 @@ std::uint64_t checksum_as_reported(const ScriptReport& report, const std::string
   const std::uint64_t checksum = checksum_of_code(file.get());
   ::fstat(file.get(), &status);
   return ScriptReport::Edition::of(status) == report.edition ? checksum : checksum_of_lost_edition;
+}
+
+bool is_reported_file(const fs::path& path, const ScriptReport& report) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 && status.st_dev == report.device &&
+         status.st_ino == report.edition.inode;
 }
 
 // The name by which a search finds the script: "physics" for physics.py and physics/__init__.py.
@@ -75,19 +82,19 @@ void ScriptRecord::on_datagram(std::string_view datagram) {
 }
 
 void ScriptRecord::on_report(const ScriptReport& report, const std::string& path) {
-  if (report.use == ScriptReport::Use::placed) return release_files_at(path, report.use);
-  if (report.use == ScriptReport::Use::written) {
+  if (report.use == Use::placed || report.use == Use::linked) return release_files_at(path, report);
+  if (report.use == Use::written) {
     const bool is_script = has_script_ending(path) || is_held(path);
     if (is_script && written_.size() < written_max) add_and_announce({Kind::generated, path});
-    release_same_file(report.edition.inode, path);
-    return release_files_at(path, report.use);
+    release_same_file(report);
+    return release_files_at(path, report);
   }
   // Of other names than a script's, only later writes are noted. Of earlier ones the time must
   // tell.
   const bool may_be_generated = !has_script_ending(path) && report.edition.modified_ns >= start_ns_;
   if (may_be_generated || written_.contains(path) || !read_here_.insert(path).second) return;
   note_way_to(path);
-  if (!has_script_ending(path)) sourced_here_.emplace(report.edition.inode, path);
+  read_by_inode_.emplace(report.edition.inode, path);
   if (on_shadowing_ && report.searcher != 0) check_for_shadowing(report, path);
   thread_.submit(
       "read a script", [=, this, files = files_](const store::DiskThread::Context& task) {
@@ -101,44 +108,44 @@ void ScriptRecord::on_report(const ScriptReport& report, const std::string& path
 
 // A job that links a folder of scripts into its working folder has not written those scripts.
 void ScriptRecord::note_way_to(const std::string& path) {
-  if (has_script_ending(path)) return;
-  for (fs::path entry = path; entry.has_relative_path(); entry = entry.parent_path())
+  for (fs::path entry = path; entry.has_relative_path(); entry = entry.parent_path()) {
     ways_[entry.filename()].emplace(entry.parent_path(), path);
+    if (has_script_ending(path)) return;
+  }
 }
 
 // The job has written, linked or renamed something to `entry`, which may be a held file or on the
 // way to one, under another path. Say, a new folder `restart`, where a wrapper has sourced
-// ~/scratch/restart/state.
-void ScriptRecord::release_files_at(const fs::path& entry, ScriptReport::Use use) {
+// ~/scratch/restart/state. A link on that other path may have been moved by now.
+void ScriptRecord::release_files_at(const fs::path& entry, const ScriptReport& report) {
   const auto ways = ways_.find(entry.filename());
   if (ways == ways_.end()) return;
-  for (const Way& way : ways->second) {
-    if (written_.contains(way.second)) continue;
-    thread_.submit("compare paths",
-                   [=, this, files = files_](const store::DiskThread::Context& task) {
-                     std::error_code ignored;
-                     const bool is_placed = use == ScriptReport::Use::placed;
-                     const bool is_link = is_placed && fs::is_symlink(entry, ignored);
-                     if (!is_link && entry.filename() == fs::path(way.second).filename())
-                       files->forget_folder(way.second);
-                     if (!fs::equivalent(entry.parent_path(), way.first, ignored)) return;
-                     // Each rank's wrapper may make the same link again, even after a user's edit.
-                     if (is_placed && !files->has_other_file(way.second)) return;
-                     if (is_link && files->has_same_folder(way.second)) return;
-                     release(way.second, *files, task);
-                   });
+  for (const auto& [folder, held] : ways->second) {
+    if (written_.contains(held)) continue;
+    thread_.submit("compare paths", [this, entry, report, folder = fs::path(folder), held = held,
+                                     files = files_](const store::DiskThread::Context& task) {
+      std::error_code ignored;
+      const bool is_link = report.use == Use::linked;
+      if (!fs::equivalent(entry.parent_path(), folder, ignored) &&
+          (is_link || !is_reported_file(folder / entry.filename(), report)))
+        return;
+      // Each rank's wrapper may make the same link again, even after a user's edit. Behind a
+      // symbolic link, the file stays held under its real path.
+      if (report.use != Use::written && !files->has_other_file(held)) return;
+      if (is_link && !fs::is_symlink(entry, ignored) && files->has_same_inode(held)) return;
+      release(held, *files, task);
+    });
   }
 }
 
-// The job has written a file that may be a held one under another name, as through a hard link.
-void ScriptRecord::release_same_file(std::uint64_t inode, const std::string& written) {
-  const auto [first, last] = sourced_here_.equal_range(inode);
+// The job has written a file that may be a held one under another name, as through a link.
+void ScriptRecord::release_same_file(const ScriptReport& written) {
+  const auto [first, last] = read_by_inode_.equal_range(written.edition.inode);
   for (auto each = first; each != last; ++each) {
     if (written_.contains(each->second)) continue;
     thread_.submit("compare files", [this, written, held = each->second,
                                      files = files_](const store::DiskThread::Context& task) {
-      std::error_code ignored;
-      if (fs::equivalent(written, held, ignored)) release(held, *files, task);
+      if (is_reported_file(held, written)) release(held, *files, task);
     });
   }
 }

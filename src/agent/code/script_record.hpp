@@ -45,8 +45,8 @@ class ScriptRecord {
   using Way = std::pair<std::string, std::string>;  // A folder, and a held file at or below it.
 
   void note_way_to(const std::string& path);
-  void release_files_at(const std::filesystem::path& entry, ScriptReport::Use use);
-  void release_same_file(std::uint64_t inode, const std::string& written);
+  void release_files_at(const std::filesystem::path& entry, const ScriptReport& report);
+  void release_same_file(const ScriptReport& written);
   // Runs on `thread_`.
   void release(const std::string& path, PinnedFiles& files, const store::DiskThread::Context& task);
   void on_datagram(std::string_view datagram);
@@ -68,7 +68,7 @@ class ScriptRecord {
   std::set<board::CodeFile> known_;
   std::multimap<std::string, const board::CodeFile*> known_by_module_;
   std::map<std::string, std::set<Way>> ways_;  // By the name in the folder that leads to the file.
-  std::multimap<std::uint64_t, std::string> sourced_here_;  // By inode number.
+  std::multimap<std::uint64_t, std::string> read_by_inode_;  // Those of `read_here_`.
   std::function<void(const std::string&)> on_shadowing_;
   std::size_t unjudged_count_ = 0;
 };

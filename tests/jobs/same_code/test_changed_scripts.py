@@ -50,7 +50,8 @@ def test_a_python_module(job, edit, status, is_compiled):
 
 
 @pytest.mark.parametrize("call, name", [("sh step.sh", "step.sh"), (". ./step.sh", "step.sh"), ("./step", "step"),
-                                        (". ./env.conf", "env.conf"), ("bash -c 'source settings'", "settings")])
+                                        (". ./env.conf", "env.conf"), ("bash -c 'source settings'", "settings"),
+                                        ("tcsh -fc 'source settings'", "settings")])
 def test_a_script_that_a_wrapper_calls(job, call, name):
     (job.folder / name).write_text("#!/bin/sh\necho old\n")
     (job.folder / name).chmod(0o700)
@@ -79,6 +80,34 @@ def test_a_file_that_bash_reads_by_its_number_may_change(job, reading):
     assert restart(job) == 0 and "case 20" in job.stdout
 
 
+@pytest.mark.parametrize("reading", ["cat <list", "echo <list; cat list", "set x=`cat list`; echo $x", "(cat) <list", "cat list; exec cat <list"])
+def test_so_may_one_that_csh_only_redirects(job, reading):
+    (job.folder / "list").write_text("1\n")
+    (job.folder / "job.csh").write_text(reading + "\n")
+    start(job, f"tcsh -f job.csh; {WAIT}")
+    (job.folder / "list").write_text("another\n")
+    assert restart(job) == 0 and "another" in job.stdout
+
+
+@pytest.mark.parametrize("use, text, status", [
+    ("exec(open(name).read())", "dt = {}\n", 127),
+    ("exec(pathlib.Path(name).read_text(encoding='utf-8-sig').strip())", "\ufeff# \u00e9\r\ndt = {}\r\n", 127),
+    ("code = compile(open(name, 'rb').read(), name, 'exec'); open('wrapper.py').read(); exec(code)", "dt = {}\n", 127),
+    ("exec(compile(ast.parse(open(name).read()), name, 'exec'))", "dt = {}\n", 127),
+    ("import runpy; runpy.run_path(name)", "dt = {}\n", 127),
+    ("eval(open(name).read())", "[{}, 2]\n", 0),
+    ("ast.parse(open(name).read()); import json", "dt = {}\n", 0),
+    ("text = open(name).read(); exec('dt = 5')", "dt = {}\n", 0),
+], ids=["exec", "other-text", "compiled", "tree", "runpy", "literal", "parsed", "read"])
+@pytest.mark.parametrize("options", ["", "-X dev"])
+def test_a_file_of_any_name_counts_if_python_runs_it(job, use, text, status, options):
+    (job.folder / "settings.conf").write_text(text.format(1))
+    (job.folder / "wrapper.py").write_text(f"import ast, pathlib\nname = 'settings.conf'\n{use}\n")
+    start(job, f"{sys.executable} -W ignore {options} wrapper.py; {WAIT}")
+    (job.folder / "settings.conf").write_text(text.format(20))
+    assert restart(job) == status and ("settings.conf is not what it was" in job.stderr) == (status != 0)
+
+
 @pytest.mark.parametrize("wrapped", ["read", "close", "dup2"])
 @pytest.mark.parametrize("edited, status", [("settings", 127), ("step", 0)])
 def test_a_preloaded_tool_hides_from_us_no_use_of_a_file(job, wrapped, edited, status):
@@ -103,7 +132,8 @@ def test_a_file_whose_text_a_shell_substitutes_may_change(job):
                                     "rm latest; mv new latest", "rm old/state; ln new/state old/state",
                                     f"rm old/state; {sys.executable} -c 'import os; os.link(\"new/state\", \"old/state\")'",
                                     "rm latest; cp new/state old; ln -s old latest", "rm -r old; mv new old; ln -sfn old latest",
-                                    "ln old/state other; cat new/state >other; ln -sfn old latest"])
+                                    "ln old/state other; cat new/state >other; ln -sfn old latest",
+                                    "cat new/state >latest/state; ln -sfn new latest", "sed -i s/1/20/ latest/state; ln -sfn new latest"])
 def test_the_job_may_replace_a_sourced_file_by_any_path(job, update):
     for folder, step in ("old", 1), ("new", 20):
         (job.folder / folder).mkdir()
@@ -136,6 +166,21 @@ def test_nor_does_one_that_is_made_again_after_the_edit(job, link, path, edit):
     await_reads(job, 0, 2)
     subprocess.run(f"{edit}; touch edited", shell=True, cwd=job.folder, check=True)
     job.wait_for_output("^linked")
+    assert restart(job) == 127 and "new one" not in job.stdout
+
+
+@pytest.mark.parametrize("link, path", [("ln -sfn case/env settings", "./settings"), ("ln -sfn case/env.sh settings", "./settings"),
+                                        ("cp first.sh other/env; ln -sfn case config", "config/env"),
+                                        ("rm -f env; ln case/env env", "./env")], ids=["renamed", "script", "namesake", "hard"])
+def test_whatever_the_link_is_called_and_whatever_else_the_job_writes(job, link, path):
+    subprocess.run("mkdir case other; echo 'echo old' | tee case/env case/env.sh", shell=True, cwd=job.folder, check=True)
+    (job.folder / "first.sh").write_text(PADDING)
+    (job.folder / "last.sh").write_text(PADDING)
+    relink = f"until [ -e edited ]; do sleep 0.02; done; {link}; . ./last.sh"
+    start(job, f"if [ $TOCSIN_RANK = 0 ]; then {link}; . {path}; . ./first.sh; ({relink}) & fi; {WAIT}")
+    await_reads(job, 0, 2)
+    subprocess.run("echo 'echo the new one' | tee case/env case/env.sh; touch edited", shell=True, cwd=job.folder, check=True)
+    await_reads(job, 0, 4)
     assert restart(job) == 127 and "new one" not in job.stdout
 
 
