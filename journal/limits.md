@@ -52,3 +52,37 @@ The rest is only in the ranks' memory, which is what the OOM killer takes. If it
 
 What can be done is to go on without the checkpoint. A job with a folder goes back to the version on disk. One without now keeps its undo records from the start, within the budget of
 [versions that are kept for their age](fallback-checkpoints.md#versions-that-are-kept-for-their-age), and begins again. To keep them whatever they cost could fill the program's disk, and a job that needed one copy only later has dropped them already.
+
+## A folder that has gone
+
+In one history the checkpoint folder is moved to another file system, and the job crashes at once. In the other the job crashes, and the user makes a backup and removes the folder, to start afresh as the manual says.
+`mv` does just that across file systems, so every disk is the same in both. Only the job could have seen the order, and it had no time to.
+
+The wider claim, that no moved folder can be told from a removed one, was **refuted**: [a job that runs can look, and a hard link shows whether the folder still exists](bugs/folder-moved-far-starts-afresh.md).
+The link needs a place on the folder's file system that does not move with it. If the working folder is elsewhere, the job has been given none, and promise 14 lets it leave nothing in other folders. Then a crash within 2 s of the move leaves only the search.
+
+## Code that looks like input
+
+A program may give any bytes that it reads the power of code: a namelist, a formula, a script for an interpreter of its own. The calls are those for a steering file, whose edit must not end a restart.
+Without `--protect` a restart is a new run of the job's code on the files as they are, so reading the edited file is what the same command would do.
+
+That this covers Python's `exec`, `csh` and a sourced file behind a link was **refuted**. Those interpreters show which texts they run: see [Python and csh](bugs/restart-runs-edited-file-of-python-exec.md), and [links](bugs/linked-folder-releases-sourced-file.md).
+
+## A program that nobody saw
+
+A static wrapper clears the environment, closes its descriptors, and starts a program of its own choosing, which ends while the agent is paused.
+In one history that was `hostname` in a container, an ordinary job. In the other it ran on another MPI, as a job of one. Both leave a status of 0, and no code of ours ran in either.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| Fail whenever no rank has joined behind such a wrapper | That fails the first history, and `mpiexec rclone ...` |
+| Follow the wrapper with ptrace, or give it a seccomp filter that reports `execve` | Either takes the privileges from a setuid program, and containers are started through one (`starter-suid`, `newuidmap`). A perf event is dropped at such a program |
+| Watch MPI libraries with inotify, whose events wait for a paused agent | An event names no process, so another user's job would fail this one. A container has its own libraries |
+| Read the name of the dead process | It is 15 bytes without a path, and is the wrapper's own if that forks |
+
+These were reasoned through, and not built. So the job [fails on any evidence](bugs/unseen-program-behind-static-wrapper-runs-alone.md), and otherwise warns. `tests/jobs/binaries/test_static_wrappers.py` has both.
+
+## A command that runs twice
+
+A node is lost just before a command such as `mail` takes effect, or just after. The survivors see the same in both, and the effect lies outside anything that a rollback can read or undo.
+To skip the command loses it in the first history, and to repeat it doubles it in the second. A checkpoint after each command would only narrow the window.

@@ -12,6 +12,9 @@
 
 **Cost.** Such a newcomer lists the user's folders above the missing one.
 
-**Left.** The search covers one `mv` within a folder on the path (`launch/renamed_folder.hpp`). After a move to somewhere else, the two folders have to be merged by hand.
+**Later.** That search covered one `mv` within a folder on the path. If the undo records [show that the folder has been moved](folder-moved-far-starts-afresh.md), a newcomer now makes the wider search too.
+If that fails, and the folder is known to exist, it is refused, and a symbolic link under the old name lets it in. The test is the last of `tests/jobs/protected_runs/test_protect_rewinds.py`.
+
+**Left.** Beyond the wider search, a folder on another file system than the working folder cannot be told from another host's own disk. The two folders then have to be merged by hand, and a resume refuses until they are.
 
 Reproducers: join-after-rename-splits-checkpoint-folder

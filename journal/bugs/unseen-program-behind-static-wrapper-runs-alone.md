@@ -12,4 +12,4 @@
 
 **Cost.** One more socket in each agent until a rank joins. A program that is started without `mpiexec` reads its ancestors' status in `MPI_Init`.
 
-**Left.** A program that then runs on another MPI, or in a container with its own pids or network, still has to be seen. It has no code of ours, or no way to the agent.
+**Left.** A program that then runs on another MPI, or in a container with its own pids or network, still has to be seen. It has no code of ours, or no way to the agent. [That cannot be helped](../limits.md#a-program-that-nobody-saw).

@@ -8,6 +8,7 @@
 
 #include "agent/network/endpoint.hpp"
 #include "agent/protect/case_marking.hpp"
+#include "agent/protect/folder_watch.hpp"
 #include "agent/topics.hpp"
 #include "base/checksum.hpp"
 #include "base/copy_bytes.hpp"
@@ -183,6 +184,10 @@ store::ServerInterface& CheckpointServerHost::server() {
     store::DiskTimeouts timeouts{.outage = settings.outage_timeout};
     if (settings.stall_timeout)
       timeouts.slow = std::min(timeouts.slow, *settings.stall_timeout / 3);
+    const auto watch =
+        has_checkpoint_folder(settings)
+            ? std::make_shared<FolderWatch>(*settings.protect, settings.job, settings.self)
+            : nullptr;
     const store::FolderUser user{
         .job = settings.job,
         .checked_folder = settings.protect ? settings.protect->checked_folder : "",
@@ -191,8 +196,14 @@ store::ServerInterface& CheckpointServerHost::server() {
               return protect && !protect->folder.empty() ? mark_case(*protect, job) : "";
             },
         .before_write =
-            [protect = settings.protect, job = settings.job] {
-              if (protect && !protect->folder.empty()) renew_case(*protect, job);
+            [protect = settings.protect, job = settings.job, watch] {
+              if (!watch) return;
+              renew_case(*protect, job);
+              watch->before_write();
+            },
+        .on_renewal =
+            [watch](bool is_last) {
+              if (watch) watch->on_renewal(is_last);
             },
         .on_refusal =
             [this](const std::string& text) {

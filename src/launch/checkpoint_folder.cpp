@@ -11,6 +11,7 @@
 
 #include "agent/children/input_record.hpp"
 #include "agent/protect/case_marking.hpp"
+#include "agent/protect/folder_watch.hpp"
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
 #include "launch/case_marks.hpp"
@@ -307,7 +308,18 @@ void follow_folder_of_running_job(RunOptions& options) {
            (JobRecord::read(place).journal_name == name_journal(options, describe(options)) &&
             !store::await_vacancy(handle.get(), std::nullopt));
   };
-  folder = find_renamed_folder(folder, is_it).value_or(folder);
+  std::optional<fs::path> found = find_renamed_folder(folder, is_it);
+  const std::string journal = locate_journal(options, name_journal(options, describe(options)));
+  const bool is_held = !found && agent::is_folder_held(journal);
+  const bool is_renamed = !found && snapshot::files::inspect_journal(journal).is_folder_renamed;
+  if (is_held || is_renamed) found = find_folder_further_away(folder, is_it);
+  if (!found && is_held && is_renamed) {
+    throw Error(
+        fmt::format("the --checkpoint-dir {} has been moved while the job ran\n"
+                    "  Leave a symbolic link to it under that name, and join again.",
+                    folder));
+  }
+  folder = found.value_or(folder);
 }
 
 // Only the host that leads looks far for a missing folder, which spares a shared file server.
@@ -319,8 +331,12 @@ void note_journal(const CheckedFolder& folder, RunOptions& options, bool leads) 
   settings.journal_state.later_file =
       snapshot::files::find_later_file(settings.journal, settings.folder, settings.ignored_paths);
   settings.has_begun = folder.has(snapshot::files::list_copy_name);
-  if (!settings.has_begun && !settings.journal_state.versions.empty())
-    settings.renamed_to = find_new_name(settings.folder, folder.journal_name(), leads);
+  snapshot::files::JournalState& state = settings.journal_state;
+  if (settings.has_begun || state.versions.empty()) return;
+  settings.renamed_to = find_new_name(settings.folder, folder.journal_name(), leads);
+  const bool has_saved = *state.versions.rbegin() != 0;
+  state.is_folder_renamed =
+      has_saved && (state.is_folder_renamed || agent::is_folder_held(settings.journal));
 }
 
 // Unpacking a backup sets the results back, but leaves the marks that the backup does not have. It

@@ -83,11 +83,13 @@ std::optional<fs::path> find_folder_further_away(
   };
   std::error_code error;
   const fs::path whole = fs::weakly_canonical(path, error);
-  const std::optional<dev_t> device = device_of_usable_folder(whole);
+  fs::path start = whole;
+  while (start.has_relative_path() && !fs::exists(start, error)) start = start.parent_path();
+  const std::optional<dev_t> device = device_of_usable_folder(start);
   if (!device) return std::nullopt;
   int folders_left = 5'000;
   int names_left = 100'000;
-  for (std::deque<Step> steps{{whole, {}}}; !steps.empty(); steps.pop_front()) {
+  for (std::deque<Step> steps{{start, {}}}; !steps.empty(); steps.pop_front()) {
     const auto& [place, from] = steps.front();
     if (--folders_left < 0) break;
     if (device_of_usable_folder(place) != device) continue;

@@ -78,6 +78,7 @@ class FolderLock::Shared {
       if (is_held && std::exchange(written_count, live_count) != live_count)
         update_lock(folder.get(), name_, live_count);
       if (is_held) ::utimensat(folder.get(), name_.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+      user_.on_renewal(is_last);
       lock.lock();
       renewing_since_.reset();
     }

@@ -39,6 +39,8 @@ struct FolderUser {
   std::function<std::string()> on_held = [] { return std::string(); };
   // Called likewise before each write there.
   std::function<void()> before_write = [] {};
+  // Called likewise every few seconds, and when this node lets go of the folder. It must not throw.
+  std::function<void(bool is_last)> on_renewal = [](bool) {};
   // Another job holds the folder, so this one must end. May be called on any thread.
   std::function<void(const std::string& text)> on_refusal = [](const std::string&) {};
   // Tells the job's other nodes of lock files that are held here, and returns those that any node

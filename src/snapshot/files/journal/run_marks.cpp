@@ -24,7 +24,6 @@ constexpr std::string_view active_prefix = "active.";
 constexpr std::string_view stopped_prefix = "stopped.";
 constexpr std::string_view latest_prefix = "latest.";
 constexpr std::string_view pruning_suffix = ".prunes";
-constexpr const char* renamed_mark = "renamed";
 
 void mark_in(const Journal& journal, const std::string& name) {
   with_room(journal.path(), [&] {

@@ -13,7 +13,8 @@
 //   latest.WRITER           Left at a clean stop too.
 //   latest.WRITER.prunes    That node has removed an older file, and with it all earlier jobs'
 //                           `latest` marks. A backup that brings one back brings the file too.
-//   renamed                 The checkpoint folder has been renamed while the latest job ran.
+//   renamed, held.JOB.NODE  What has become of the checkpoint folder. See
+//                           agent/protect/folder_watch.hpp.
 //
 // A copy that was made while a node was active may lack the records of changes that it has, or the
 // other way round. One that was made after a clean stop is as good as the original,
@@ -27,6 +28,8 @@
 #include "snapshot/files/journal/journal_state.hpp"
 
 namespace tocsin::snapshot::files {
+
+inline constexpr const char* renamed_mark = "renamed";
 
 // Changes nothing. Throws Error.
 [[nodiscard]] JournalState inspect_journal(const std::string& folder);

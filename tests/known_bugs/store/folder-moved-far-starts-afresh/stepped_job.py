@@ -1,1 +1,0 @@
-../../support/stepped_job.py
