@@ -86,3 +86,17 @@ These were reasoned through, and not built. So the job [fails on any evidence](b
 
 A node is lost just before a command such as `mail` takes effect, or just after. The survivors see the same in both, and the effect lies outside anything that a rollback can read or undo.
 To skip the command loses it in the first history, and to repeat it doubles it in the second. A checkpoint after each command would only narrow the window.
+
+## A pointer to a component, in MPICH's `mpi_f08`
+
+The library gets a descriptor. These two were printed, with the size of the block on the heap, and are the same in every field:
+
+| Argument | Built by | Element | Span | Stride | Bounds | Block |
+|---|---|--:|--:|--:|---|--:|
+| A pointer to `cells%x`, for two records of 8 bytes | gfortran 12 | 4 | 8 | 1 | 1:2 | 24 |
+| Two integers from `reshape`, where the stack had held an 8 | gfortran 11 | 4 | 8 | 1 | 1:2 | 24 |
+
+The second works on MPICH, so it can be neither refused nor read by its span. gfortran 11 is worse still: it describes the pointer as an array of whole records, which a program may also send.
+
+Only the compiler tells the rows apart, so the argument was **refuted** for a program whose files name it, and [that is used](bugs/mpich-f08-pointer-to-component-sends-other-fields.md).
+It stands for files that do not, and for gfortran 14, which itself leaves the span unset in an array and in its sections.

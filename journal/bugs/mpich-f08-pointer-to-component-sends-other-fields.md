@@ -16,13 +16,16 @@
 | 12.2 | None |
 | 14.4 | Those arrays, and their sections too |
 
-**Fix, in part.** In every such case the data is on the heap. So the span is believed if the data lies in a loaded object or on the calling thread's stack.
+**First fix.** In every such case the data is on the heap. So the span is believed if the data lies in a loaded object or on the calling thread's stack.
 
-**Not fixed** for records on the heap, or on another thread's stack. A section of a reshaped array whose span happens to be 8 has the very descriptor of a pointer to a component of records of 8 bytes, within a block of the same size.
-So neither the descriptor nor the allocator can tell them apart. These binaries are built for MPICH, and those that are right there must be right here. Our own `mpifort` does not have the fault.
+**Second fix.** For records on the heap, or on another thread's stack, [neither the descriptor nor the allocator can tell](../limits.md#a-pointer-to-a-component-in-mpichs-mpi_f08), but the compiler can.
+The span is believed if every loaded file with Fortran in it names GCC 12, and no other, in its `.comment` section. It has to be all of them, since one library may allocate the array that another passes. `strip` keeps that section, and Debian's packages lose it.
+gfortran 13 was not at hand, and so is not trusted.
 
-**Test.** `test_a_pointer_to_a_component_leaves_the_other_components_alone` in `tests/jobs/mpi/test_fortran.py`. [The known issue's](../../tests/known_bugs/mpi/mpich-f08-pointer-to-component-sends-other-fields) now allocates its records, and is expected to fail.
+**Left.** Any other binary behaves as on MPICH. Our own `mpifort` does not have the fault.
 
-**Cost.** One `dladdr` for each look at an array whose span exceeds its element.
+**Test.** `test_a_pointer_to_a_component_leaves_the_other_components_alone` and the next, in `tests/jobs/mpi/test_fortran.py`.
+
+**Cost.** One `dladdr` for each look at an array whose span exceeds its element. At the first such array on the heap, a thread reads the names in each loaded file.
 
 Reproducers: mpich-f08-pointer-to-component-sends-other-fields, reshaped-local-array-is-sent-with-wrong-stride

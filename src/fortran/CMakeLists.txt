@@ -5,7 +5,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp *.f90)
 add_library(mpifort SHARED ${sources} ${generated}/entry_points.cpp
                            ${generated}/mpich_f08.cpp ${generated}/mpi_handles.f90)
 target_include_directories(mpifort PRIVATE ${PROJECT_SOURCE_DIR}/src ${generated})
-target_link_libraries(mpifort PUBLIC mpi PRIVATE ${CMAKE_DL_LIBS})
+target_link_libraries(mpifort PUBLIC mpi PRIVATE tocsin_base ${CMAKE_DL_LIBS})
 target_link_options(mpifort PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                                     LINKER:--no-undefined)
 set_target_properties(mpifort PROPERTIES

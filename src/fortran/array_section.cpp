@@ -8,6 +8,8 @@
 #include <cstring>
 #include <span>
 
+#include "fortran/known_compiler.hpp"
+
 namespace tocsin::fortran {
 namespace {
 
@@ -42,11 +44,13 @@ bool is_static(const std::byte* address) {
 // The bytes that a stride of one stands for. In a pointer to a component, as after p => cells%x,
 // that is the record's size, which `span` holds. But gfortran leaves any bits in the `span` of an
 // array that an intrinsic has allocated, as in a = reshape(...), and copies them to its sections.
-// So `span` can be believed only for memory that is not on the heap.
+// So on the heap `span` can be believed only from a version that is known not to do that.
 std::ptrdiff_t unit_of(const ArrayDescriptor& array) {
   const auto element = static_cast<std::ptrdiff_t>(array.element_size);
-  return array.span > element && (is_on_own_stack(array.base) || is_static(array.base)) ? array.span
-                                                                                        : element;
+  const bool has_span =
+      array.span > element &&
+      (is_on_own_stack(array.base) || is_static(array.base) || is_all_from_gfortran_12());
+  return has_span ? array.span : element;
 }
 
 // The last extent of an assumed-size array is negative, and such an array has no gaps.

@@ -1,4 +1,5 @@
 ! Built with MPICH's mpi_f08. Sums one field of an array of records, through a dummy argument that is a pointer.
+! With an argument it does so on the heap too.
 ! Then sends an array whose span some versions of gfortran leave as the stack had it: the size of a record.
 program field
   use mpi_f08
@@ -7,11 +8,16 @@ program field
     integer :: x, y
   end type
   type(cell), target, save :: static(4)
+  type(cell), target, allocatable :: allocated(:)
   integer :: plain(4) = [1, 2, 3, 4]
 
   call MPI_Init()
   call use_cells(static)
   call use_the_stack()
+  if (command_argument_count() > 0) then
+    allocate (allocated(4))
+    call use_cells(allocated)
+  end if
   call fill_the_stack()
   call use_reshaped()
   call MPI_Finalize()

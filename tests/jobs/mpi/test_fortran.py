@@ -72,6 +72,13 @@ def test_a_pointer_to_a_component_leaves_the_other_components_alone(run, tmp_pat
     assert job.stdout == "2 4 6 8 -1 -2 -3 -4\n" * 6
 
 
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich") or not shutil.which("gfortran-12"), reason="needs MPICH and gfortran 12, and no sanitizer")
+@pytest.mark.parametrize("flags", [["-O0"], ["-O2", "-s"], ["-static-libgfortran"]], ids=["plain", "stripped", "static"])
+def test_so_does_one_on_the_heap_if_gfortran_12_has_built_the_program(run, tmp_path, flags):
+    job = run(compiled("mpifort.mpich", "component_pointer.f90", tmp_path, "-fc=gfortran-12", *flags), "heap", ranks=2)
+    assert job.stdout == "2 4 6 8 -1 -2 -3 -4\n" * 8
+
+
 @pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
 def test_an_array_that_an_intrinsic_has_allocated_is_sent_whole(run, tmp_path):
     if not shutil.which("gfortran-11"):
