@@ -86,9 +86,11 @@ void Cluster::free_group(ContextId group) {
   }
 }
 
-std::shared_ptr<const std::optional<NodeId>> Cluster::join(Duration lifetime) {
+std::shared_ptr<const std::optional<NodeId>> Cluster::join(Duration lifetime,
+                                                           std::optional<NodeId> predecessor) {
   const protocol::SeatClaim claim{random_.bits(), "newcomer.example", Bytes(16)};
-  const auto joiner = std::make_shared<Joiner>(Joiner{{options_.nodes, claim}, now() + lifetime});
+  const auto joiner =
+      std::make_shared<Joiner>(Joiner{{options_.nodes, claim}, now() + lifetime, predecessor});
   ask_to_join(joiners_[claim.nonce] = joiner);
   return {joiner, &joiner->seat};
 }
@@ -117,7 +119,8 @@ void Cluster::send_join_request(const std::shared_ptr<Joiner>& joiner, NodeId me
   };
   transmit([=, this, request = joiner->applicant.request()] {
     machine(member).submit([=, this](protocol::Node& node, Instant local_time) {
-      transmit(std::bind_front(on_reply, node.on_join_request(local_time, request)));
+      transmit(std::bind_front(on_reply,
+                               node.on_join_request(local_time, request, joiner->predecessor)));
     });
   });
 }

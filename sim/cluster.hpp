@@ -55,8 +55,9 @@ class Cluster {
 
   // Starts a machine that asks the job to let it in, for at most `lifetime`. The result is set once
   // it has a seat and runs. If it is admitted only after it has given up, its node is dead from the
-  // start.
-  std::shared_ptr<const std::optional<NodeId>> join(Duration lifetime = 1h);
+  // start. `predecessor` is the node that its host ran before it restarted.
+  std::shared_ptr<const std::optional<NodeId>> join(Duration lifetime = 1h,
+                                                    std::optional<NodeId> predecessor = {});
   void observe_newcomers(std::function<void(NodeId)> observer) {
     newcomer_observers_.push_back(std::move(observer));
   }
@@ -100,6 +101,7 @@ class Cluster {
   struct Joiner {
     protocol::Applicant applicant;
     Instant gives_up;
+    std::optional<NodeId> predecessor;
     std::optional<NodeId> seat;
   };
   void ask_to_join(const std::shared_ptr<Joiner>& joiner);

@@ -66,6 +66,9 @@ class Machine final : public SimulatedNetwork::Port {
   // Until when the node's data has been held back, or is going to be.
   [[nodiscard]] Instant traffic_held_until() const { return traffic_held_until_; }
 
+  [[nodiscard]] std::optional<protocol::NetworkWait> network_wait() const {
+    return node_->network_wait(local_time());
+  }
   // How long the protocols report having waited for the network.
   [[nodiscard]] Duration network_wait_length() const;
 

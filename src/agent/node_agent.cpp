@@ -26,6 +26,10 @@ constexpr Duration exit_deadline = 1s;
 // processes that have been killed cannot be reaped before their tracer has seen them go.
 constexpr Duration tracer_patience = 2s;
 
+// How long nodes may have been out of reach before SIGTERM stops waiting for them. After a shorter
+// cut the notice is served as usual, and no work is lost.
+constexpr Duration outage_patience = 10s;
+
 constexpr Duration refresh_interval = 250ms;
 
 // How long a leaving node waits for the others to acknowledge its leave notice. This outlasts a
@@ -230,6 +234,7 @@ void NodeAgent::run_once() {
   const std::vector<Welcome> welcomes = std::exchange(welcomes_, {});
   flush();
   for (const Welcome& welcome : welcomes) job_.on_welcome(welcome);
+  if (!is_over()) leave_if_cut_off();
   if (!is_over()) {
     job_.advance();
     if (const auto notice = job_.attempt().termination().take_notice()) print_message(*notice);
@@ -244,6 +249,7 @@ void NodeAgent::run_once() {
     if ((result || due_departure_) && resources_.note_saving) resources_.note_saving();
   }
   if (is_over()) job_.attempt().local_processes().remove_exited();
+  if (checkpoint_server_.is_salvaging() && resources_.note_saving) resources_.note_saving();
   if (shutdown_) {
     shutdown_->advance();
     flush();  // This iteration may be the last.
@@ -304,6 +310,7 @@ void NodeAgent::refresh() {
                            .is_port_busy = rates.machine >= protocol::thresholds::busy_port_rate &&
                                            rates.job >= protocol::thresholds::busy_job_rate,
                            .survives_evictions = job_.survives_evictions(),
+                           .checkpoint_need = job_.checkpoint_need(),
                            .on_same_machine = on_same_machine_});
   if (!is_over()) network_wait_.update(now);
   log_wait_.update(log_.busy_since());
@@ -477,6 +484,8 @@ void NodeAgent::apply_view(const protocol::ViewChanged& change) {
   for (const protocol::Eviction& eviction : change.evictions) {
     if (eviction.node == context_.settings.self) continue;  // MustExit follows.
     if (!is_over()) evicted_.push_back(eviction.node);
+    has_evicted_silent_ |= eviction.cause == protocol::EvictionCause::silent ||
+                           eviction.cause == protocol::EvictionCause::frozen;
     if (protection_) protection_->files().on_eviction(eviction);
     if (protection_) protection_->arrivals().on_checked(eviction.node);
     if (protection_) protection_->departure().on_eviction(eviction.node);
@@ -498,6 +507,8 @@ void NodeAgent::on_probe_result(NodeId node, protocol::ProbeResult result) {
 
 void NodeAgent::conclude(const JobResult& result) {
   if (is_over()) return;
+  if (!result.is_success() && result.status != 128 + SIGINT && is_checkpoint_divided())
+    checkpoint_server_.salvage();
   shutdown_.emplace(context_, result, stopped_alone_);
   // Without a launcher, the shell has seen the program's status already.
   const bool is_unseen = !resources_.singleton || job_.attempt().local_processes().is_terminated();
@@ -548,10 +559,39 @@ void NodeAgent::leave(JobResult departure) {
   protocol_deadline_.start(Duration::zero());
 }
 
+std::optional<protocol::NetworkWait> NodeAgent::outage() const {
+  std::optional<protocol::NetworkWait> wait = node_.network_wait(Clock::now());
+  return wait && wait->stops_the_job() ? wait : std::nullopt;
+}
+
+bool NodeAgent::is_checkpoint_divided() {
+  return checkpoint_server_.confirmed().has_folder &&
+         (outage() || (has_evicted_silent_ && checkpoint_server_.server().would_lose_version({})));
+}
+
+// A drain or a stop needs every node, and SIGKILL may come long before the outage timeout.
+void NodeAgent::leave_if_cut_off() {
+  const bool is_job_stopping = protection_ && protection_->demands().termination();
+  if (!has_notice_ && !is_job_stopping) return;
+  const std::optional<protocol::NetworkWait> wait = outage();
+  if (!wait) return;
+  if (resources_.note_saving) resources_.note_saving();
+  if (Clock::now() - wait->since < outage_patience) return;
+  checkpoint_server_.salvage();
+  const bool has_folder = checkpoint_server_.confirmed().has_folder;
+  leave({static_cast<std::uint8_t>(is_job_stopping ? fenced_status : 128 + SIGTERM),
+         fmt::format(
+             "{} has left the job because of SIGTERM, while {} did not answer{}", describe_self(),
+             wait->holders.empty() ? "a majority of the nodes" : "nodes that hold the checkpoint",
+             has_folder ? "\nIt writes its part of the newest checkpoint to the folder first."
+                        : "")});
+}
+
 void NodeAgent::on_signal(int signal) {
   const auto status = static_cast<std::uint8_t>(128 + signal);
   was_signalled_ |= signal != SIGCHLD;
   if (was_signalled_ && resources_.input_spool) resources_.input_spool->end().on_stop_signal();
+  has_notice_ |= signal == SIGTERM || signal == save_signal;
   if (signal == SIGINT) last_flush_.skip();
   if (signal == SIGCHLD) {
     while (const auto change = next_child_change())
@@ -560,7 +600,7 @@ void NodeAgent::on_signal(int signal) {
     // A SIGTERM to all of the node's processes arrives twice, because the supervisor forwards its
     // own.
     const bool is_leaving = leave_timeout_.running() && signal != SIGINT;
-    if (exit_deadline_.running()) return;
+    if (exit_deadline_.running() || (signal != SIGINT && checkpoint_server_.is_salvaging())) return;
     exit_deadline_.start(is_leaving ? leave_timeout(context_.settings) : exit_deadline);
   } else if (resources_.singleton && job_.attempt().local_processes().processes().size() <= 1) {
     // It was sent to the program's process group. The job ends if the program does.

@@ -70,6 +70,13 @@ class NodeAgent {
   void conclude(const JobResult& job_result);
   void give_up(const Error& error);
   void leave(JobResult departure);
+  // After SIGTERM, a job that cannot reach enough of its nodes is not waited for.
+  void leave_if_cut_off();
+  // The wait for those nodes, if there is one.
+  [[nodiscard]] std::optional<protocol::NetworkWait> outage() const;
+  // Whether nodes that are out of reach may hold the rest of a checkpoint that this job cannot
+  // flush.
+  [[nodiscard]] bool is_checkpoint_divided();
   [[nodiscard]] bool is_over() const { return shutdown_ || departure_; }
   [[nodiscard]] bool may_exit();
   [[nodiscard]] std::string describe_self() const {
@@ -124,12 +131,14 @@ class NodeAgent {
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};
   bool was_signalled_ = false;
+  bool has_notice_ = false;  // It has got SIGTERM, or `save_signal`.
   PortMeter port_meter_{context_.settings.nodes[index_of(context_.settings.self)].address};
   NetworkWaitTracker network_wait_{context_};
   Timer refresh_;
-  std::set<NodeId> stopped_alone_;  // Those that have ended their part without an agreement.
-  std::vector<NodeId> evicted_;     // While the job ran.
-  bool has_job_died_ = false;       // With its supervisor.
+  std::set<NodeId> stopped_alone_;   // Those that have ended their part without an agreement.
+  std::vector<NodeId> evicted_;      // While the job ran.
+  bool has_evicted_silent_ = false;  // A node that may still be running.
+  bool has_job_died_ = false;        // With its supervisor.
   bool protocols_stopped_ = false;
   bool out_of_time_ = false;
 };

@@ -164,10 +164,17 @@ struct NetworkWait {
     silent_node,  // A neighbor does not answer, and has not been evicted yet.
     data_link,
     network,  // The same, and most paths from this node are bad.
+    holders,  // Nodes that do not answer are not evicted, since the checkpoint would go with them.
   };
   Kind kind = Kind::majority;
   NodeId peer{};  // The silent node, or the far end of the data link.
   Instant since;
+  std::vector<NodeId> holders;
+
+  // Until it ends, the job can neither save a checkpoint nor agree on anything.
+  [[nodiscard]] bool stops_the_job() const {
+    return kind == Kind::majority || kind == Kind::holders;
+  }
 };
 
 struct Effects {

@@ -313,10 +313,11 @@ void Node::on_probe_result(Instant now, NodeId node, ProbeResult result) {
   membership_.on_probe_result(now, node, result);
 }
 
-JoinReply Node::on_join_request(Instant now, const JoinRequest& request) {
+JoinReply Node::on_join_request(Instant now, const JoinRequest& request,
+                                std::optional<NodeId> predecessor) {
   // The id shows that this is no replay of a request to an earlier job with the same key.
   if (request.job == settings_.job && request.has_caught_up && !is_leaving_)
-    membership_.consensus().on_claim(now, request.claim);
+    membership_.consensus().on_claim(now, {request.claim, predecessor});
   return reply_to(request, settings_.job, membership_.log());
 }
 
@@ -331,7 +332,7 @@ void Node::report_stalled_link(Instant now, NodeId node, Instant since) {
 
 void Node::set_workload(Instant now, const Workload& workload) {
   membership_.paths().set_workload(now, workload);
-  membership_.consensus().set_survives_evictions(workload.survives_evictions);
+  membership_.consensus().set_workload(workload);
 }
 
 bool Node::is_dead(ProcessId process) const {

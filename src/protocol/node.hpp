@@ -110,7 +110,9 @@ class Node final : private Flood::NoticeSender,
              const Vote& vote);
 
   // Answers a machine that asks to be let in. The caller has authenticated the request.
-  [[nodiscard]] JoinReply on_join_request(Instant now, const JoinRequest& request);
+  // `predecessor` is the last node that had the machine's address.
+  [[nodiscard]] JoinReply on_join_request(Instant now, const JoinRequest& request,
+                                          std::optional<NodeId> predecessor = {});
   // Asks to be evicted at once. Keep driving the node until `MustExit`, or for a short while.
   void leave();
   // Call about once a second for as long as a connection attempt or a data link to `node` makes no
@@ -121,7 +123,7 @@ class Node final : private Flood::NoticeSender,
   void set_workload(Instant now, const Workload& workload);
   // What the node's port has received and sent in the last second, for anybody. Call it as often.
   void set_port_rate(Instant now, PortRate rate) { membership_.paths().set_port_rate(now, rate); }
-  // Keep this up to date, so that the last copy of a checkpoint is not evicted for a bad path.
+  // Keep this up to date, so that the last copy of a checkpoint is not evicted.
   void set_inventory(checkpoints::Inventory inventory) {
     membership_.consensus().set_inventory(std::move(inventory));
   }

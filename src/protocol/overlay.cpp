@@ -38,11 +38,13 @@ void Overlay::draw_rings(std::size_t count) {
     rings_.emplace_back(place_count_, static_cast<std::uint64_t>(job_) + (ring << 32));
 }
 
+// Evictions come first, so that a node which replaces another needs no new place.
 void Overlay::apply(const ViewChange& change) {
-  for (const Admission& admission : change.admissions) add(admission.node);
   std::vector<NodeId> evicted(change.evictions.size());
   std::ranges::transform(change.evictions, evicted.begin(), &Eviction::node);
   remove(evicted);
+  for (const Admission& admission : change.admissions) add(admission.node);
+  if (!change.admissions.empty() && contains(self_)) neighbors_ = neighbors_of(self_);
 }
 
 void Overlay::add(NodeId node) {

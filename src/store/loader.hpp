@@ -15,6 +15,8 @@ class Loader {
   void advance();
   // Fills in the fields that concern a search.
   void report(Progress& progress) const;
+  // Of the parts that this node has read for the current order. Empty if there are none.
+  [[nodiscard]] const Layout& layout() const { return layout_; }
   void consent() { report_.history_accepted = context_.watermarks().history.revision; }
 
  private:

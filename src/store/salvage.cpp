@@ -59,8 +59,8 @@ void salvage(const ServerContext& context, Disk& disk, const std::function<void(
   };
   disk.run("write a checkpoint to", task, [=, &context](const std::string& failure) {
     if (*has_written) {
-      context.agent.log(
-          checkpoint_event(confirmed, "salvaged", "it has no majority, and wrote its own part"));
+      context.agent.log(checkpoint_event(
+          confirmed, "salvaged", "too few nodes answer for a flush, so it wrote its own part"));
     } else if (!failure.empty()) {
       context.agent.print(
           fmt::format("checkpoint {} did not reach the disk: {}", confirmed.label, failure));

@@ -1,4 +1,5 @@
-// What a node writes to the checkpoint folder when it exits for want of a majority.
+// What a node writes to the checkpoint folder when it exits while others are out of reach: a
+// majority, or those that hold the rest of the checkpoint.
 //
 // A flush needs every node of the view, so these nodes cannot make one. Each writes its own part of
 // the confirmed version instead, into a folder whose name all derive from the layout. Nothing is

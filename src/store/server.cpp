@@ -22,6 +22,7 @@
 #include "store/progress_display.hpp"
 #include "store/relay.hpp"
 #include "store/request_handler.hpp"
+#include "store/stored_parts_watch.hpp"
 
 namespace tocsin::store {
 namespace {
@@ -119,6 +120,7 @@ class CheckpointServer final : public ServerInterface {
   Disk disk_;
   Flusher flusher_{context_, disk_};
   Loader loader_{context_, disk_};
+  StoredPartsWatch stored_parts_{context_, disk_};
   RequestHandler requests_{context_, fetcher_, loader_, disk_};
   std::map<ProcessId, ClientSocket> clients_;
 
@@ -341,6 +343,7 @@ void CheckpointServer::step() {
   const Watermarks& watermarks = commit_.watermarks();
   disk_.use_folder(watermarks.folder, false);
   loader_.advance();
+  stored_parts_.advance(loader_.layout());  // Before the flusher's slow removals.
   flusher_.advance();
   agent_.on_writing(flusher_.is_writing());
   holdings_.drop_obsolete(watermarks);
@@ -421,10 +424,8 @@ Work CheckpointServer::current_work() const {
 void CheckpointServer::publish() {
   const Watermarks& watermarks = commit_.watermarks();
   if (confirmed_.in_memory.version != watermarks.in_memory.version) buffers_.age();
-  Inventory inventory{watermarks.committed, holdings_.shards_of(watermarks.committed.version())};
-  const checkpoints::Writers& writers = watermarks.writers;
-  inventory.is_on_shared_disk = writers.flush.version == watermarks.committed.version() &&
-                                writers.share_folder && !writers.are_outdated(view_);
+  Inventory inventory{watermarks.committed, holdings_.shards_of(watermarks.committed.version()),
+                      stored_parts_.parts()};
   const auto renew = [](Confirmation& known, const Version& version) {
     if (known.version != version) known = {version, time_of_day()};
   };

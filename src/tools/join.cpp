@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <poll.h>
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "launch/hosts.hpp"
 #include "launch/remote/join_socket.hpp"
@@ -26,9 +28,15 @@ Examples:
 
 // Returns the host's first new node.
 std::size_t bring_in(status::StatusClient& client, const std::string& host) {
-  // All nodes of a host hang on one login, which the launcher would end.
-  if (const auto nodes = status::live_nodes_of(host, client.latest()); !nodes.empty()) {
-    const std::size_t node = index_of(nodes.front());
+  // All nodes of a host hang on one login, which the launcher would end. But if they
+  // have fallen silent with the checkpoint, the job keeps them until their host joins again.
+  const std::vector<NodeId> old_nodes = status::live_nodes_of(host, client.latest());
+  const auto is_silent = [&](NodeId node) {
+    const auto& snapshot = client.latest().snapshot;
+    return std::ranges::count(snapshot.suspects, node) > 0 && !snapshot.waits.empty();
+  };
+  if (!std::ranges::all_of(old_nodes, is_silent)) {
+    const std::size_t node = index_of(old_nodes.front());
     const bool has_several = client.latest().job_info.value().nodes[node].name != host;
     throw Error(fmt::format(
         "{} is in the job already, as node {}{}", host, node,
@@ -47,8 +55,9 @@ std::size_t bring_in(status::StatusClient& client, const std::string& host) {
   for (pollfd answer{.fd = launcher.get(), .events = POLLIN};
        ::poll(&answer, 1, poll_milliseconds) <= 0;) {
     std::ignore = client.renew();
-    if (const auto nodes = status::live_nodes_of(host, client.latest()); !nodes.empty())
-      return index_of(nodes.front());
+    for (const NodeId node : status::live_nodes_of(host, client.latest())) {
+      if (std::ranges::count(old_nodes, node) == 0) return index_of(node);
+    }
   }
   const std::string reason = launch::receive_text(launcher.get());
   throw Error(reason.empty() ? "the job's mpiexec has ended" : reason);

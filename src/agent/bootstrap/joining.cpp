@@ -211,9 +211,9 @@ JoinServer::JoinServer(const AgentContext& context, const std::vector<JobParamet
 }
 
 bool JoinServer::answer(int socket, const SocketAddress& sender, ByteView datagram) const {
-  std::optional<Application> application = open<Application>(authenticator_, datagram);
+  const std::optional<Application> application = open<Application>(authenticator_, datagram);
   if (!application) return false;
-  protocol::JoinRequest& request = application->request;
+  const protocol::JoinRequest& request = application->request;
   const AgentSettings& settings = context_.settings;
   const Instant now = Clock::now();
   Answer answer{.reply = {request.claim.nonce},
@@ -228,11 +228,9 @@ bool JoinServer::answer(int socket, const SocketAddress& sender, ByteView datagr
              std::cmp_greater(answer.ticket.job_age_ms - shown.job_age_ms, ticket_lifetime / 1ms)) {
     answer.was_stale = true;
   } else {
-    // A machine that has come back quickly waits for the eviction of its old self.
     const auto old_self =
         node_with(SocketAddress::from_bytes(request.claim.address), settings.nodes);
-    request.has_caught_up &= !old_self || context_.node.is_evicted(*old_self);
-    answer.reply = context_.node.on_join_request(now, request);
+    answer.reply = context_.node.on_join_request(now, request, old_self);
     if (settings.protect)
       answer.journal_name = std::filesystem::path(settings.protect->journal).filename();
   }

@@ -105,6 +105,16 @@ bool Job::survives_evictions() const {
          attempt_->attribution().status_flags().has(protocol::StatusFlag::handles_errors);
 }
 
+protocol::CheckpointNeed Job::checkpoint_need() const {
+  using enum protocol::CheckpointNeed;
+  if (rollback_ != nullptr) return any;
+  const LocalProcesses& processes = attempt_->local_processes();
+  if (!processes.all_finalizing_or_ended()) return newest;
+  if (!attempt_->placement().has_ranks(context_.settings.self)) return unknown;
+  const protocol::StatusFlags flags = attempt_->attribution().status_flags();
+  return flags.has(protocol::StatusFlag::handles_errors) && !flags.cut_short() ? none : newest;
+}
+
 bool Job::take_spawn_requested() { return attempt_->spawner().take_spawn_requested(); }
 
 protocol::KnownDeaths Job::known_deaths() {

@@ -38,6 +38,7 @@ class Job final : protocol::Recovery::Host {
 
   // Whether the job would go on if it lost nodes now.
   [[nodiscard]] bool survives_evictions() const;
+  [[nodiscard]] protocol::CheckpointNeed checkpoint_need() const;
   [[nodiscard]] Attempt& attempt() { return *attempt_; }
 
  private:

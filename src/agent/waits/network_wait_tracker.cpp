@@ -1,6 +1,11 @@
 #include "agent/waits/network_wait_tracker.hpp"
 
+#include <fmt/format.h>
+
+#include <ranges>
 #include <utility>
+
+#include "agent/job/wording.hpp"
 
 namespace tocsin::agent {
 
@@ -16,8 +21,9 @@ void NetworkWaitTracker::update(Instant now) {
   }
   const WaitKind kind = wait->kind == Kind::majority ? WaitKind::majority : WaitKind::link;
   const bool overlaps = wait->since + lag < std::exchange(last_long_wait_, now);
-  if (!overlaps || kind > reported_kind_) {
-    outage_ = context_.waits.add(reported_kind_ = kind, describe(*wait), wait->since);
+  if (!overlaps || (wait->stops_the_job() && !has_reported_stop_)) {
+    has_reported_stop_ = wait->stops_the_job();
+    outage_ = context_.waits.add(kind, describe(*wait), wait->since);
   }
   context_.waits.revise(outage_, {kind, describe(*wait), wait->since});
 }
@@ -33,8 +39,19 @@ std::string NetworkWaitTracker::describe(const protocol::NetworkWait& wait) cons
              ", on which little or no data gets through";
     case Kind::network:
       return "the network, which loses much or all of the data on most of its paths";
+    case Kind::holders:
+      return describe_holders(wait.holders);
   }
   return "the network";
+}
+
+std::string NetworkWaitTracker::describe_holders(const std::vector<NodeId>& holders) const {
+  std::vector<std::string> names;
+  for (const NodeId node : holders | std::views::take(4)) names.push_back(context_.describe(node));
+  return fmt::format(
+      "{} to answer or to join again, until --outage-timeout ({}), since the checkpoint would "
+      "otherwise be lost",
+      list_with_rest(names, holders.size()), in_words(context_.settings.outage_timeout));
 }
 
 }  // namespace tocsin::agent

@@ -63,6 +63,16 @@ bool is_still_heard(const Suspect& suspect) {
   return 2 * hearing > std::ssize(suspect.suspicions);
 }
 
+// The longest that two witnesses report, or that the only one does.
+Absence absence_of(const Suspect& suspect) {
+  std::vector<Absence> absences;
+  for (const Suspicion& each : suspect.suspicions | std::views::values) {
+    if (each.level != SuspicionLevel::new_witness) absences.push_back(each.absence);
+  }
+  std::ranges::sort(absences, std::greater());
+  return absences.at(absences.size() > 1 ? 1 : 0);
+}
+
 }  // namespace
 
 EvictionDecision decide_evictions(const ReportsByNode& reports, const WitnessesOf& witnesses_of,
@@ -76,10 +86,12 @@ EvictionDecision decide_evictions(const ReportsByNode& reports, const WitnessesO
       return !is_credible(witness, reports, suspects, absences_are_final);
     });
     const std::optional<EvictionCause> cause = cause_of_failure(suspect, credible_witnesses);
-    if (cause) decision.evictions.push_back({node, *cause});
-    if (cause && is_still_heard(suspect)) decision.still_heard.push_back(node);
     decision.absent_suspects.push_back(node);
-    if (!cause) decision.settled = false;
+    decision.settled &= cause.has_value();
+    if (!cause) continue;
+    decision.evictions.push_back({node, *cause});
+    decision.absences[node] = absence_of(suspect);
+    if (is_still_heard(suspect)) decision.still_heard.push_back(node);
   }
   return decision;
 }

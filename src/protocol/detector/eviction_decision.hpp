@@ -15,6 +15,7 @@ using WitnessesOf = std::function<std::vector<NodeId>(NodeId)>;
 struct EvictionDecision {
   std::vector<Eviction> evictions;
   std::vector<NodeId> still_heard;      // Evicted nodes that can send but not receive.
+  std::map<NodeId, Absence> absences;   // Of the evicted nodes, by the same rule as the timeouts.
   std::vector<NodeId> absent_suspects;  // Suspects that have not promised, evicted or not.
   bool settled = true;                  // False if one of them needs more evidence.
 };

@@ -210,6 +210,9 @@ void FailureDetector::notice_own_stall(Instant now) {
   last_running_ = now;
   if (lateness >= timing::stall_min) {
     restart_clocks(now);
+    if (lateness < timing::silence_limit(settings_)) return;
+    for (Neighbor& neighbor : neighbors_) neighbor.monitor.forget_absence(now);
+    for (auto& [node, monitor] : successors_) monitor.forget_absence(now);
   } else if (lateness >= timing::lag_min) {
     const auto discount = [&](PeerMonitor& monitor) {
       if (monitor.overdue(now) > 0s) monitor.discount(std::min(lateness, monitor.overdue(now)));

@@ -26,7 +26,7 @@ bool PeerMonitor::is_deaf(Instant now) const {
 }
 
 void PeerMonitor::on_round_trip(Instant due) {
-  due_ = due;
+  absent_from_ = due_ = due;
   has_answered_ = true;
   refused_ = false;
   kernel_alive_until_ = {};
@@ -83,14 +83,22 @@ bool PeerMonitor::nears_tolerance(Instant now, const Settings& settings) const {
   return is_suspect(now) && silence(now) + timing::ballot_lead(delay_) >= settings.pause_tolerance;
 }
 
+Absence PeerMonitor::absence(Instant now, const Settings& settings) const {
+  if (now - absent_from_ >= settings.outage_timeout) return Absence::past_outage;
+  return now - absent_from_ >= timing::silence_limit(settings) ? Absence::lasting : Absence::brief;
+}
+
 std::optional<Suspicion> PeerMonitor::suspicion(Instant now, const Settings& settings) const {
-  if (refused_) return Suspicion{node_, EvictionCause::refused};
+  if (refused_) {
+    return Suspicion{
+        .node = node_, .cause = EvictionCause::refused, .absence = absence(now, settings)};
+  }
 
   const auto make_suspicion = [&](EvictionCause cause, Duration excess) {
     return Suspicion{node_, cause,
                      excess >= timing::margin_for(delay_) ? SuspicionLevel::timed_out
                                                           : SuspicionLevel::past_tolerance,
-                     last_heard_ >= now - timing::suspect_after};
+                     last_heard_ >= now - timing::suspect_after, absence(now, settings)};
   };
   if (silence(now) >= settings.pause_tolerance) {
     return make_suspicion(EvictionCause::silent, silence(now) - settings.pause_tolerance);

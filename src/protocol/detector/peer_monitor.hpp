@@ -16,7 +16,7 @@ namespace tocsin::protocol {
 // probe it, and whether it is suspected.
 class PeerMonitor {
  public:
-  PeerMonitor(NodeId node, Instant due) : node_(node), due_(due) {}
+  PeerMonitor(NodeId node, Instant due) : node_(node), due_(due), absent_from_(due) {}
 
   [[nodiscard]] NodeId node() const { return node_; }
 
@@ -44,6 +44,8 @@ class PeerMonitor {
   // `discount` extends the timeouts by the time lost, and `restart` begins them again.
   void discount(Duration lost);
   void restart(Instant now);
+  // After a pause of this node's own, which may have been of the whole job and of any length.
+  void forget_absence(Instant now) { absent_from_ = std::max(absent_from_, now); }
 
   // Whether a probe of that kind is due. If so, the caller sends it.
   [[nodiscard]] bool take_probe(Instant now, Duration interval);
@@ -66,9 +68,11 @@ class PeerMonitor {
   [[nodiscard]] Duration silence(Instant now) const {
     return now - std::max(due_, kernel_alive_until_);
   }
+  [[nodiscard]] Absence absence(Instant now, const Settings& settings) const;
 
   NodeId node_;
   Instant due_;
+  Instant absent_from_;  // As `due_` was after the last round trip.
   Duration delay_{};
   Instant probe_allowed_{};
   Instant kernel_probe_allowed_{};

@@ -16,18 +16,27 @@ enum class SuspicionLevel : std::uint8_t {
   timed_out,       // And for `timing::answer_margin` more. An eviction needs this level.
 };
 
+// How long ago the suspect last answered the witness. Unlike a timeout, this does not begin again
+// when the network heals in part.
+enum class Absence : std::uint8_t {
+  brief,
+  lasting,      // As long as it takes to evict a silent node.
+  past_outage,  // The outage timeout.
+};
+
 // One witness's evidence that a neighbor has failed.
 struct Suspicion {
   NodeId node{};
   EvictionCause cause = EvictionCause::silent;
   SuspicionLevel level = SuspicionLevel::timed_out;
   bool is_heard = false;  // The suspect can send to the witness, but not receive from it.
+  Absence absence = Absence::brief;
 
   [[nodiscard]] bool has_timed_out() const { return level == SuspicionLevel::timed_out; }
 
   friend bool operator==(const Suspicion&, const Suspicion&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.node, self.cause, self.level, self.is_heard);
+    return std::tie(self.node, self.cause, self.level, self.is_heard, self.absence);
   }
 };
 

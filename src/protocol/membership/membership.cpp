@@ -1,6 +1,7 @@
 #include "protocol/membership/membership.hpp"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/overloaded.hpp"
 #include "protocol/detector/timing.hpp"
@@ -13,6 +14,7 @@ Membership::Membership(Host& host, const Settings& settings, const Overlay& over
       overlay_(overlay),
       self_(settings.self),
       lease_length_(timing::lease_length(settings)),
+      silence_limit_(timing::silence_limit(settings)),
       detector_(settings, overlay.neighbors(), now),
       paths_(
           settings, overlay, now, [&host](NodeId peer) { return host.congestion(peer) > 0s; },
@@ -84,6 +86,13 @@ Instant Membership::next_deadline() const {
   return std::min({detector_.next_deadline(), paths_.next_deadline(), consensus_.next_deadline()});
 }
 
+std::vector<NodeId> Membership::suspects() const {
+  std::vector<NodeId> suspects;
+  std::ranges::set_union(detector_.suspects(), consensus_.holder_wait().nodes(),
+                         std::back_inserter(suspects));
+  return suspects;
+}
+
 std::optional<NetworkWait> Membership::network_wait(Instant now) const {
   using enum NetworkWait::Kind;
   std::optional<NetworkWait> longest = paths_.longest_wait(now);
@@ -93,6 +102,12 @@ std::optional<NetworkWait> Membership::network_wait(Instant now) const {
   }
   if (const std::optional<Instant> since = consensus_.quorum_loss().since(now)) {
     return NetworkWait{.kind = majority, .since = std::min(*since, longest ? longest->since : now)};
+  }
+  // The wait began with their silence, which is timed alike on all nodes.
+  if (const paxos::HolderWait& wait = consensus_.holder_wait(); wait.is_on()) {
+    return NetworkWait{.kind = holders,
+                       .since = now - wait.duration(now) - silence_limit_,
+                       .holders = wait.nodes()};
   }
   return longest;
 }

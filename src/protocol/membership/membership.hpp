@@ -61,7 +61,8 @@ class Membership {
 
   void advance(Instant now);
   [[nodiscard]] Instant next_deadline() const;
-  [[nodiscard]] std::vector<NodeId> suspects() const { return detector_.suspects(); }
+  // The neighbors that do not answer, and any other nodes that the job waits for.
+  [[nodiscard]] std::vector<NodeId> suspects() const;
   [[nodiscard]] std::optional<NetworkWait> network_wait(Instant now) const;
   [[nodiscard]] std::uint32_t view() const { return view_; }
   [[nodiscard]] const ViewLog& log() const { return consensus_.log(); }
@@ -83,6 +84,7 @@ class Membership {
   const Overlay& overlay_;
   NodeId self_;
   Duration lease_length_;
+  Duration silence_limit_;
   FailureDetector detector_;
   PathMonitor paths_;
   paxos::ViewConsensus consensus_;

@@ -13,6 +13,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "protocol/detector/suspicion.hpp"
+#include "protocol/membership/holder_wait.hpp"
 #include "protocol/membership/view_log.hpp"
 #include "protocol/paths/messages.hpp"
 
@@ -95,11 +96,21 @@ struct Prepare {
   bool has_your_promise = false;
   std::uint32_t no_quorum_milliseconds = 0;
   HoldOrder hold = HoldOrder::none;
+  std::optional<AwaitedHolders> awaited;  // Empty while the proposer cannot tell.
 
   static auto fields(auto& self) {
     return std::tie(self.ballot, self.state, self.has_your_promise, self.no_quorum_milliseconds,
-                    self.hold);
+                    self.hold, self.awaited);
   }
+};
+
+// A claim that a member passes on.
+struct Application {
+  SeatClaim claim;
+  // The member that had the same address. The host has restarted, so that one will never return.
+  std::optional<NodeId> predecessor;
+
+  static auto fields(auto& self) { return std::tie(self.claim, self.predecessor); }
 };
 
 // Paxos phase 1b. It also carries the acceptor's evidence and requests, from which the proposer
@@ -111,7 +122,7 @@ struct Promise {
   SuspicionReport suspicion_report;
   std::vector<LeaveNotice> leave_notices;
   HealthReport health;
-  std::vector<SeatClaim> claims;  // Of the machines that are asking this acceptor to be let in.
+  std::vector<Application> claims;  // Of the machines that are asking this acceptor to be let in.
 
   static auto fields(auto& self) {
     return std::tie(self.acceptor, self.serial, self.suspicion_report, self.leave_notices,

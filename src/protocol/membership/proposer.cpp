@@ -23,16 +23,20 @@ constexpr Duration suspicion_report_lifetime = 3 * resend_all_interval + 50ms;
 // A node that has not replied within this time is taken to be unreachable.
 constexpr Duration phase_timeout = 1500ms;
 constexpr Duration idle_ballot_duration_max = 3 * resend_all_interval;
+// A rack does not come back all at once, so the first of its nodes to answer must not get the rest
+// evicted. By this time their witnesses have seen the network heal, and begun their timeouts again.
+constexpr Duration return_grace_max = 1s;
 
 }  // namespace
 
 Proposer::Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& witnesses_of,
-                   QuorumLossTimer& quorum_loss, const FrozenCommits& frozen_commits, Ballot ballot,
-                   Instant now)
+                   QuorumLossTimer& quorum_loss, HolderWait& holder_wait,
+                   const FrozenCommits& frozen_commits, Ballot ballot, Instant now)
     : log_(log),
       quorum_(quorum),
       witnesses_of_(witnesses_of),
       quorum_loss_(quorum_loss),
+      holder_wait_(holder_wait),
       frozen_commits_(frozen_commits),
       ballot_(ballot),
       phase_began_(now),
@@ -46,8 +50,8 @@ void Proposer::on_promise(Instant now, NodeId from, const Promise& promise) {
   last = {promise.serial, now};
   suspicion_reports_[from] = promise.suspicion_report;
   health_[from] = promise.health;
-  for (const SeatClaim& claim : promise.claims) {
-    if (log_.may_admit(claim)) claims_.emplace(claim.nonce, claim);
+  for (const Application& application : promise.claims) {
+    if (log_.may_admit(application.claim)) claims_.emplace(application.claim.nonce, application);
   }
   keep_latest(highest_accepted_, promise.acceptor.accepted);
 }
@@ -116,6 +120,7 @@ void Proposer::choose_change(Instant now, Outbox& out) {
   for (const auto& [node, leave_notice] : quorum_.leave_notices()) {
     change.evictions.push_back({node, leave_notice.cause});
   }
+  if (change.evictions.empty() && !would_blame_) replace_restarted(change);
   // Dead nodes are evicted before any blame is placed: they make paths look bad, and their copies
   // of checkpoints are lost.
   if (change.evictions.empty() && !first_declared_failed_) change.evictions = blame_bad_paths(now);
@@ -159,13 +164,55 @@ EvictionDecision Proposer::evaluate_suspicions(Instant now, Outbox& out) {
   }
   if (now < collection_ends_ || quorum_loss_.is_recent(now)) decision.evictions.clear();
 
-  // Keep a node that can still send if it may hold the last copy of a checkpoint. No evicted node
-  // has promised, so `health_` counts none of their copies.
-  std::erase_if(decision.evictions, [&](const Eviction& eviction) {
-    return std::ranges::count(decision.still_heard, eviction.node) != 0 &&
-           might_lose_checkpoint(health_, log_.members(), {}, eviction.node);
-  });
+  keep_holders(now, decision);
   return decision;
+}
+
+// No node of the decision has promised, so `health_` counts none of their copies.
+void Proposer::keep_holders(Instant now, EvictionDecision& decision) {
+  Losses losses;
+  for (const auto& [node, leave_notice] : quorum_.leave_notices()) losses.with_disks.insert(node);
+  for (const auto& [node, cause] : decision.evictions) {
+    const Absence absence = decision.absences.at(node);
+    const bool is_dead = cause == EvictionCause::refused;
+    if (is_dead) losses.of_memory.insert(node);
+    if (absence == Absence::past_outage || (is_dead && absence == Absence::brief))
+      losses.with_disks.insert(node);
+  }
+  const auto may_return = [&](const Eviction& each) {
+    return !losses.with_disks.contains(each.node);
+  };
+  const bool must_wait = std::ranges::any_of(decision.evictions, may_return) &&
+                         needs_absent_nodes(health_, log_, losses);
+  if (must_wait) withheld_until_ = now + std::min(holder_wait_.duration(now), return_grace_max);
+
+  withheld_.clear();
+  AwaitedHolders awaited;
+  std::erase_if(decision.evictions, [&](const Eviction& eviction) {
+    if (!may_return(eviction)) return false;
+    const bool is_kept = must_wait || now < withheld_until_ ||
+                         (std::ranges::count(decision.still_heard, eviction.node) != 0 &&
+                          might_lose_checkpoint(health_, log_.members(), {}, eviction.node));
+    if (is_kept) {
+      withheld_.push_back(eviction);
+      awaited.nodes.push_back(eviction.node);
+    }
+    return is_kept;
+  });
+  if (!withheld_.empty()) holder_wait_.renew(now, awaited);
+}
+
+// Each newcomer takes the place of a member that cannot vote, so the majority is as safe as before.
+void Proposer::replace_restarted(ViewChange& change) const {
+  for (const Eviction& eviction : withheld_) {
+    const std::size_t count = change.admissions.size();
+    if (count == std::min(admissions_per_change_max, log_.vacant_seat_count())) return;
+    const auto successor = std::ranges::find_if(
+        claims_, [&](const auto& each) { return each.second.predecessor == eviction.node; });
+    if (successor == claims_.end()) continue;
+    change.evictions.push_back(eviction);
+    change.admissions.push_back({node_at(log_.seat_count() + count), successor->second.claim});
+  }
 }
 
 std::vector<Eviction> Proposer::blame_bad_paths(Instant now) {
@@ -202,8 +249,9 @@ std::vector<Admission> Proposer::choose_admissions() const {
       std::min(std::clamp<std::size_t>(member_count / 2, 1, admissions_per_change_max),
                log_.vacant_seat_count());
   std::vector<Admission> admissions;
-  for (const auto& [nonce, claim] : claims_) {
+  for (const auto& [claim, predecessor] : claims_ | std::views::values) {
     if (admissions.size() == count_max) break;
+    if (predecessor && log_.is_member(*predecessor)) continue;
     admissions.push_back({node_at(log_.seat_count() + admissions.size()), claim});
   }
   return admissions;
@@ -257,13 +305,18 @@ void Proposer::resend_to_all(Instant now, Outbox& out) {
 }
 
 Prepare Proposer::prepare_for(Instant now, NodeId node) const {
-  const auto without_quorum_for =
-      std::chrono::duration_cast<std::chrono::milliseconds>(quorum_loss_.duration(now));
+  std::optional<AwaitedHolders> awaited;
+  if (suspicion_reports_.size() == log_.members().size()) {
+    awaited.emplace();
+  } else if (!withheld_.empty()) {
+    awaited = {holder_wait_.nodes(), static_cast<std::uint32_t>(holder_wait_.duration(now) / 1ms)};
+  }
   return {.ballot = ballot_,
           .state = state_,
           .has_your_promise = suspicion_reports_.contains(node),
-          .no_quorum_milliseconds = static_cast<std::uint32_t>(without_quorum_for.count()),
-          .hold = hold_order_};
+          .no_quorum_milliseconds = static_cast<std::uint32_t>(quorum_loss_.duration(now) / 1ms),
+          .hold = hold_order_,
+          .awaited = std::move(awaited)};
 }
 
 }  // namespace tocsin::protocol::paxos

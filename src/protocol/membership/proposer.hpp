@@ -45,8 +45,8 @@ class Proposer {
  public:
   // The references must outlive the proposer.
   Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& witnesses_of,
-           QuorumLossTimer& quorum_loss, const FrozenCommits& frozen_commits, Ballot ballot,
-           Instant now);
+           QuorumLossTimer& quorum_loss, HolderWait& holder_wait,
+           const FrozenCommits& frozen_commits, Ballot ballot, Instant now);
 
   void on_promise(Instant now, NodeId from, const Promise& promise);
   void on_accepted(NodeId from, Ballot ballot);
@@ -74,6 +74,10 @@ class Proposer {
   void choose_change(Instant now, Outbox& out);
   void recheck_crashed(Instant now);
   [[nodiscard]] EvictionDecision evaluate_suspicions(Instant now, Outbox& out);
+  // Takes the nodes that the job must wait for out of the decision (paths/checkpoint_guard.hpp).
+  void keep_holders(Instant now, EvictionDecision& decision);
+  // Has `change` replace each of those whose host asks for a new seat.
+  void replace_restarted(ViewChange& change) const;
   [[nodiscard]] std::vector<Eviction> blame_bad_paths(Instant now);
   [[nodiscard]] std::vector<Admission> choose_admissions() const;
   [[nodiscard]] bool has_bad_path() const;
@@ -87,6 +91,7 @@ class Proposer {
   const Quorum& quorum_;
   const WitnessesOf& witnesses_of_;
   QuorumLossTimer& quorum_loss_;
+  HolderWait& holder_wait_;
   const FrozenCommits& frozen_commits_;
   Ballot ballot_;
   ProposerState state_ = ProposerState::preparing;
@@ -100,7 +105,9 @@ class Proposer {
   std::map<NodeId, SuspicionReport> suspicion_reports_;
   std::set<NodeId> rechecked_;
   HealthReports health_;
-  std::map<std::uint64_t, SeatClaim> claims_;  // By nonce.
+  std::map<std::uint64_t, Application> claims_;  // By nonce.
+  std::vector<Eviction> withheld_;               // By `keep_holders`, in the last evaluation.
+  Instant withheld_until_;
   Instant next_blame_;
   bool would_blame_ = false;
   HoldOrder hold_order_ = HoldOrder::none;

@@ -58,9 +58,12 @@ void ViewConsensus::on_proxy_leave(Instant now, const ProxyLeave& proxy_leave) {
   on_leave_notice(now, proxy_leave.leave_notice);
 }
 
-void ViewConsensus::on_claim(Instant now, const SeatClaim& claim) {
+void ViewConsensus::on_claim(Instant now, const Application& application) {
+  const auto& [claim, predecessor] = application;
+  // A host that has come back quickly waits for the eviction of its old self.
+  if (predecessor && log_.is_member(*predecessor) && !holder_wait_.awaits(*predecessor)) return;
   const bool has_room = claims_.size() < admissions_per_change_max || claims_.contains(claim.nonce);
-  if (has_room && log_.may_admit(claim)) claims_[claim.nonce] = {claim, now + claim_lifetime};
+  if (has_room && log_.may_admit(claim)) claims_[claim.nonce] = {application, now + claim_lifetime};
 }
 
 void ViewConsensus::on_suspicion_report(Instant now, const SuspicionReport& report, bool isolated) {
@@ -95,6 +98,7 @@ std::vector<std::pair<NodeId, PaxosMessage>> ViewConsensus::advance(Instant now)
   // An evicted node normally exits as soon as it is fenced. This makes it exit at the outage
   // timeout if no node is left to fence it.
   if (is_being_evicted_) quorum_loss_.on_no_majority(now, 0s);
+  holder_wait_.advance(now);
   std::erase_if(claims_, [now](const auto& each) { return each.second.expires < now; });
   do {
     for (const PaxosMessage& message : std::exchange(to_self_, {})) on_message(now, self_, message);
@@ -183,6 +187,7 @@ void ViewConsensus::on_prepare(Instant now, const Prepare& prepare) {
   // convince us that there is no quorum.
   if (!prepare.has_your_promise) return;
   state_->defer_until = now + defer_time;
+  if (prepare.awaited) holder_wait_.renew(now, *prepare.awaited);
   if (prepare.state == ProposerState::has_quorum) quorum_loss_.on_majority();
   if (prepare.state == ProposerState::no_quorum) {
     quorum_loss_.on_no_majority(now, std::chrono::milliseconds(prepare.no_quorum_milliseconds));
@@ -245,7 +250,7 @@ void ViewConsensus::send_promise() {
   for (const auto& [node, notice] : quorum_.leave_notices()) {
     promise.leave_notices.push_back(notice);
   }
-  for (const auto& [nonce, open] : claims_) promise.claims.push_back(open.claim);
+  for (const auto& [nonce, open] : claims_) promise.claims.push_back(open.application);
   send(state_->acceptor.promised.proposer, std::move(promise));
 }
 
@@ -281,7 +286,7 @@ void ViewConsensus::request_proposal(Instant now) {
   if (now < *state.propose_at) return;
   state.propose_at.reset();
   on_competing_ballot(now, quorum_.last_acceptor_state().promised);
-  state.proposer.emplace(log_, quorum_, witnesses_of_, quorum_loss_, frozen_commits_,
+  state.proposer.emplace(log_, quorum_, witnesses_of_, quorum_loss_, holder_wait_, frozen_commits_,
                          Ballot{++state.highest_round, self_}, now);
 }
 
@@ -329,7 +334,9 @@ bool ViewConsensus::install(const ViewChange& change) {
     return false;
   }
   log_.append(change);
-  std::erase_if(claims_, [this](const auto& each) { return !log_.may_admit(each.second.claim); });
+  std::erase_if(
+      claims_, [this](const auto& each) { return !log_.may_admit(each.second.application.claim); });
+  for (const Eviction& eviction : change.evictions) holder_wait_.forget(eviction.node);
   quorum_.on_view_changed();
   quorum_loss_.on_majority();
   suspicion_report_ = {};

@@ -45,7 +45,7 @@ class ViewConsensus {
   void on_message(Instant now, NodeId from, const PaxosMessage& message);
   void on_proxy_leave(Instant now, const ProxyLeave& proxy_leave);
   // A machine asks to be let in. The claim is forgotten unless the machine keeps repeating it.
-  void on_claim(Instant now, const SeatClaim& claim);
+  void on_claim(Instant now, const Application& application);
   // An isolated node still replies to a Prepare, but starts no ballot for its suspicions.
   void on_suspicion_report(Instant now, const SuspicionReport& report, bool isolated);
 
@@ -53,7 +53,10 @@ class ViewConsensus {
   void set_port_load(PortLoad load) { health_.load = load; }
   // A node that holds back its traffic needs a proposer, to end that as soon as possible.
   void set_holding(bool is_holding) { is_holding_ = is_holding; }
-  void set_survives_evictions(bool survives) { health_.survives_evictions = survives; }
+  void set_workload(const Workload& workload) {
+    health_.survives_evictions = workload.survives_evictions;
+    health_.checkpoint_need = workload.checkpoint_need;
+  }
   void set_inventory(checkpoints::Inventory inventory) { health_.inventory = std::move(inventory); }
   void set_frozen_commits(FrozenCommits commits) { frozen_commits_ = std::move(commits); }
   void leave();
@@ -74,6 +77,7 @@ class ViewConsensus {
     return state_->preferred_proposers;
   }
   [[nodiscard]] const QuorumLossTimer& quorum_loss() const { return quorum_loss_; }
+  [[nodiscard]] const HolderWait& holder_wait() const { return holder_wait_; }
   [[nodiscard]] bool is_majority_alone() const;
   // From when this node would blame another, until its store has been told of the next view.
   [[nodiscard]] bool wants_commits_frozen(std::uint32_t view_of_store) const;
@@ -122,12 +126,13 @@ class ViewConsensus {
   ViewLog log_;
   Quorum quorum_;
   QuorumLossTimer quorum_loss_;
+  HolderWait holder_wait_;
   std::optional<ViewState> state_;
 
   SuspicionReport suspicion_report_;
   HealthReport health_;
   struct OpenClaim {
-    SeatClaim claim;
+    Application application;
     Instant expires;
   };
   std::map<std::uint64_t, OpenClaim> claims_;  // By nonce.

@@ -10,6 +10,7 @@
 #include "base/wire.hpp"
 #include "protocol/checkpoints/inventory.hpp"
 #include "protocol/paths/thresholds.hpp"
+#include "protocol/paths/workload.hpp"
 
 namespace tocsin::protocol {
 
@@ -134,6 +135,7 @@ struct HealthReport {
   checkpoints::Inventory inventory;
   bool survives_evictions = false;  // The job, as far as this node knows.
   PortLoad load = PortLoad::none;
+  CheckpointNeed checkpoint_need = CheckpointNeed::unknown;
 
   [[nodiscard]] bool has_silent_bad_path() const {
     return std::ranges::any_of(paths, &PathReport::was_bad_before_silence);
@@ -142,7 +144,8 @@ struct HealthReport {
     return std::ranges::any_of(paths, &PathReport::is_bad);
   }
   static auto fields(auto& self) {
-    return std::tie(self.paths, self.inventory, self.survives_evictions, self.load);
+    return std::tie(self.paths, self.inventory, self.survives_evictions, self.load,
+                    self.checkpoint_need);
   }
 };
 

@@ -102,3 +102,19 @@ def test_the_tools_find_a_job_that_has_none_of_its_first_hosts_left(new_site, jo
         assert run_tool(site, job, *words.split())[0] == 0
     await_ranks_on(job, [2, 3])
     finish_on(site, job)
+
+
+def test_a_restarted_host_is_brought_in_while_the_job_waits_for_its_old_node(new_site, job):
+    site = new_site(7).start_sshd()
+    site.launch(job, "mpiexec", "--hosts", "h[0-6]", *FLAGS, "-n", 7, ORDINARY, "files")
+    await_checkpoint(job)
+    site.network.isolate(3, 5)  # They hold both copies of node 1's shard.
+    site.network.unplug(1)
+    kill_tocsin_on(site, 1)
+    job.wait_until(lambda: any("to join again" in event["cause"] for event in job.events("wait")), "the wait")
+    site.network.plug_in(1)
+    assert run_tool(site, job, "join", "h1") == (0, "h1 has joined as node 7.\n")
+    site.network.heal()
+    await_ranks_on(job, [0, 2, 3, 4, 5, 6, 7])
+    (job.folder / "stop").touch()
+    check_files(job, 7, finish(job, 7))

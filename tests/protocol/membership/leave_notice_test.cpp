@@ -30,8 +30,10 @@ class LastVote : public testing::Test {
   Quorum quorum{log};
   WitnessesOf no_witnesses = [](NodeId) { return std::vector<NodeId>{}; };
   QuorumLossTimer quorum_loss{60s, 4s};
+  HolderWait holder_wait;
   FrozenCommits frozen_commits;
-  Proposer proposer{log, quorum, no_witnesses, quorum_loss, frozen_commits, ballot, now};
+  Proposer proposer{log,         quorum,         no_witnesses, quorum_loss,
+                    holder_wait, frozen_commits, ballot,       now};
 };
 
 TEST_F(LastVote, ALeaverThatNeverVotedLetsTheLowerOfTheOtherTwoDecide) {

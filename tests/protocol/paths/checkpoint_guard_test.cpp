@@ -1,5 +1,7 @@
 // Promise 15: no node that is still heard is evicted while that would lose a checkpoint, not even
-// one that is committed after the nodes have reported what they hold.
+// one that is committed after the nodes have reported what they hold. Promise 25: nor is a silent
+// one, while the job would be left with none.
+#include "sim/scenarios/racks.hpp"
 #include "sim/scenarios/ring_workload.hpp"
 #include "tests/protocol/membership/scenario.hpp"
 
@@ -71,6 +73,81 @@ TEST_F(BadRack, IsNotKeptForAVersionThatIsAlreadyLost) {
   cluster.network().cut_off({node_at(1)}, 1, {sim::PacketFilter::Kind::tcp});
   EXPECT_TRUE(sim::run_until_evicted(cluster, {node_at(1)}, 30s));
 }
+
+TEST_F(BadRack, IsWaitedForWhenItFallsSilentWithAllCopies) {
+  commit(layout_of(1, 2));
+  sim::cut_off_for(cluster, rack, 60s);
+  EXPECT_THAT(cluster.machine(node_at(0)).network_wait().value().holders,
+              UnorderedElementsAreArray(rack));
+  cluster.run_for(10s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+  EXPECT_FALSE(cluster.machine(node_at(0)).network_wait());
+}
+
+TEST_F(BadRack, IsWaitedForWhenItFreezes) {
+  commit(layout_of(1, 2));
+  sim::pause_for(cluster, rack, 60s);
+  cluster.run_for(10s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+}
+
+TEST_F(BadRack, IsNotWaitedForWhenItsAgentsAreDead) {
+  commit(layout_of(1, 2));
+  for (const NodeId node : rack) cluster.machine(node).crash();
+  EXPECT_TRUE(sim::run_until_evicted(cluster, rack, 1s));
+}
+
+TEST_F(BadRack, LosesADeadNodeAtOnceAndKeepsTheSilentOnes) {
+  commit(layout_of(1, 2));
+  cluster.network().cut_off({rack[0], rack[1]});
+  cluster.run_for(1s);
+  cluster.machine(rack[2]).crash();
+  cluster.run_for(1s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(rack[2]));
+  cluster.run_for(60s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(rack[2]));
+}
+
+TEST_F(BadRack, HoldsUpNoOtherEvictionOnceItIsDead) {
+  commit(layout_of(1, 2));
+  for (const NodeId node : rack) cluster.machine(node).crash();
+  cluster.machine(node_at(1)).power_off();
+  EXPECT_TRUE(sim::run_until_evicted(cluster, {node_at(1)}, 5s));
+}
+
+TEST_F(BadRack, IsNotWaitedForByAJobThatHasFinished) {
+  sim::Cluster finished({.nodes = size, .seed = sim::test_seed()});
+  for (const NodeId each : finished.all_nodes()) {
+    finished.machine(each).submit([](Node& node, Instant now) {
+      node.set_inventory({layout_of(1, 2)});
+      node.set_workload(now, {.checkpoint_need = CheckpointNeed::none});
+    });
+  }
+  finished.network().cut_off(rack);
+  EXPECT_TRUE(sim::run_until_evicted(finished, rack, 5s));
+}
+
+// Each return begins the witnesses' timeouts again, but not the outage.
+TEST_F(BadRack, IsGivenUpAtTheOutageTimeoutThoughAnotherNodeComesAndGoes) {
+  commit(layout_of(1, 2));
+  cluster.network().cut_off(rack);
+  for (int count = 0; count < 20; ++count) {
+    cluster.run_for(5s);
+    sim::cut_off_for(cluster, {node_at(1)}, 8s);
+  }
+  EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+  EXPECT_TRUE(sim::run_until_evicted(cluster, rack, 50s));
+}
+
+// A share of what `tocsin-sim sweep racks` runs.
+class Racks : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Racks, AreWaitedForJustWhenTheCheckpointNeedsThem) {
+  for (std::uint64_t count = 0; count < 20; ++count)
+    sim::run_racks(sim::test_seed() + 20 * GetParam() + count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Racks, testing::Range<std::uint64_t>(0, 6));
 
 }  // namespace
 }  // namespace tocsin::protocol
