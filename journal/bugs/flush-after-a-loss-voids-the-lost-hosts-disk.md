@@ -30,4 +30,10 @@ The test after it makes the second run on real nodes: host 0 confirms version 20
 **Checked again** by a second reader (model-run), who looked for anything that tells the two runs apart. Host 1 dies at the same point in both, so it can write no difference, and host 2 is dead already.
 To undo the flush after a loss would bring back [a worse bug](disk-checkpoint-is-not-mended-after-losses.md), which loses the checkpoint.
 
+A third reading (model-run) asked whether the last host could write its versions without confirming them. That is the first option again: it would run on with nothing confirmed on disk.
+The limit is stated in [the promises](../../docs/promises.md#what-follows-and-what-does-not).
+
+**An empty disk beside a damaged one.** Three resumes on three or four hosts were once refused after such faults, and their logs were not kept. 48 runs tried an empty or an old disk beside a part with a damaged head, damaged data, half its length, or no file.
+Only the missing file was refused: it leaves half of the parts or fewer, so this is the same limit, and the same cure works. `test_beside_an_empty_disk_a_damaged_part_counts_towards_the_majority_and_a_missing_one_does_not` keeps that.
+
 Reproducers: flush-after-a-loss-voids-the-lost-hosts-disk

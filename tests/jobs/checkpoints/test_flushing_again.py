@@ -141,6 +141,23 @@ def test_two_disks_of_three_do_not_pass_for_the_newest_once_the_third_has_gone_o
     assert "remove version-10.*/written-2" in run(*checkpoints(folder=tmp_path / "disk%", steps=0), ranks=3, nodes=3).stderr
 
 
+@pytest.mark.parametrize("nodes", [3, 4])
+@pytest.mark.parametrize("spoil", [lambda part: damage(part, 30), lambda part: os.truncate(part, 0), Path.unlink], ids=["damaged", "cut", "removed"])
+def test_beside_an_empty_disk_a_damaged_part_counts_towards_the_majority_and_a_missing_one_does_not(run, tmp_path, nodes, spoil):
+    def resume():
+        return run(*checkpoints(folder=tmp_path / "disk%", steps=0), ranks=nodes, nodes=nodes)
+
+    assert run(*checkpoints(folder=tmp_path / "disk%", steps=10), ranks=nodes, nodes=nodes).status == 0
+    shutil.rmtree(tmp_path / "disk0")
+    (part,) = tmp_path.glob("disk1/version-10.*/part-1")
+    spoil(part)
+    if not part.exists():
+        assert f"remove version-10.*/written-{nodes}" in resume().stderr
+        for file in tmp_path.glob("disk*/version-10.*/written-*"):
+            file.unlink()
+    assert restored_by(resume()) == {10}
+
+
 def test_a_salvaged_version_that_cannot_be_listed_is_not_passed_over(run, tmp_path):
     if os.geteuid() == 0:
         pytest.skip("no mode keeps root out of a folder")

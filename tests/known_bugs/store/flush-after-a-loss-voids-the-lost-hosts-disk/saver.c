@@ -1,1 +1,0 @@
-../../support/saver.c

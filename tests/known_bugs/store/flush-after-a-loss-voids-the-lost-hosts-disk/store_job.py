@@ -1,1 +1,0 @@
-../../support/store_job_of_user.py
