@@ -114,6 +114,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [left-folders](left-folders.md) | Leaving a folder in place in a rollback, hidden from the job, since others may use it |
 | [full-disks](full-disks.md) | Making a protected job wait for room, since few programs check their writes |
 | [proving-whose-bytes](proving-whose-bytes.md) | Hashing each write, so that an undo destroys only the job's own bytes |
+| [cutting-without-a-lease](cutting-without-a-lease.md) | Moving a file aside while an undo cuts it, so that no line is lost and `tail -f` goes on |
 | [covered-writes](covered-writes.md) | Writes that destroy nothing, and so need not stop for the tracer |
 | [shared-turns](shared-turns.md) | Creating, renaming and removing files with few calls to a file server |
 | [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |

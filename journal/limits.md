@@ -100,3 +100,38 @@ The second works on MPICH, so it can be neither refused nor read by its span. gf
 
 Only the compiler tells the rows apart, so the argument was **refuted** for a program whose files name it, and [that is used](bugs/mpich-f08-pointer-to-component-sends-other-fields.md).
 It stands for files that do not, and for gfortran 14, which itself leaves the span unset in an array and in its sections.
+
+## A write to an inode that the undo cuts
+
+Another host has the job's log open. In one history it only reads, as `tail -f` does, and must see the job's later lines. In the other it appends once, just after the undo's last look, and its line must not be lost.
+Up to that look the two are the same. The first needs the job to go on in that inode, so it has to be cut. The cut leaves the same size and times in both.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| It holds for every write, so only a whole copy is safe | That was **refuted** for a write by name: [the file is moved aside](cutting-without-a-lease.md) |
+| Give the reader up, and always go on in a copy | The writer is then stranded too, and all of its later lines miss the log. And the old inode could never be dropped, as the next section shows |
+| Truncate only if the ctime is unchanged | NFS 3 has that guard, but Linux's client offers no way to set it |
+| Take the right to write away, or lock the file | A server lets the owner write, and an open descriptor too. Only a writer that locks would wait |
+| Lease it through an NFS 4 delegation | A server grants none while another host has the file open |
+
+## A write after the end, to a file without a name
+
+A rollback has taken a file's name. In one history another host has it open, and writes after the job's end. In the other nobody has, and the job must leave nothing behind (promise 14). The server tells no client which it is.
+
+This argument was **refuted** for the usual case: [the job takes the inode back](bugs/late-write-to-file-that-rollback-removed-is-lost.md#from-another-host) when it makes the file again.
+It stands for a name that the job does not make again, and for a file that was replaced because a silent node may still write to it, which must never be the job's again. On NFS that writer gets `ESTALE`.
+
+## An edit that the job overwrites
+
+Somebody stores into a file that the job has mapped, and the job stores over that. In the other history only the job stores. No call is made in either, and the file ends the same.
+The job destroys that edit without a fault too. What a rollback adds is that the job's answer to it is undone.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| Save the file when `inotify` shows a write | [That is done](bugs/rollback-drops-edit-of-mapped-file.md). A store, or a write from another host, gives no event |
+| Save it when somebody closes it | Tried. The job may be quicker, an editor may keep its mapping, and the event does not say who closed |
+| Read the file every millisecond, and ask the page tables whether the job has stored | The job may answer within the millisecond |
+| Write-protect the job's mapping | Only a trap at every store is sure, at thousands of times its cost. And a `read` into that memory would fail with `EFAULT` |
+
+On a file server the same holds for a `write`, since the job's next one hides the edit's time. There the sure way is to fetch every block before it is overwritten, which costs a call to the server for each write.
+The tracer does that only where it is cheap: [for a small file that the job opens again, and after a pause in which the time has moved](bugs/rollback-reverts-users-edit-of-rewritten-file.md). `test_overwritten_edits.py` shows what is kept.

@@ -74,7 +74,7 @@ A hook inside the process can make the same records later: they need only the bu
 | | Look again after the cut | The cut has set the size and both times, so nothing is left to see |
 | | A lock | Only a writer that locks would wait. NFS has no truncate that is conditional on the size, as far as a client can ask |
 
-So the instant stays open on a file server, and for a file that is already open.
+Without a lease, the file is [moved aside](cutting-without-a-lease.md).
 
 ## A lost writer without a copy
 

@@ -13,7 +13,19 @@ On a local disk a refused read lease shows any user's descriptor or mapping. On 
 
 **Cost.** At the job's end, one lease for each such file, or on a file server one walk through `/proc`.
 
-**Still open** ([test](../../tests/known_bugs/files/late-write-from-another-host-is-lost)). No call tells a client whether another has a file open, and an NFS 3 server does not know it either.
-So the only cure there is never to drop such a file: each rollback would leave, for good, an entry for every file that the job had made since its checkpoint, and a whole copy of each that it replaced.
+## From another host
 
-Reproducers: late-write-to-file-that-rollback-removed-is-lost
+No call tells a client whether another has a file open, and an NFS 3 server does not know it either. It seemed that the only cure was never to drop such a file.
+But the job nearly always makes the file again. So on a file server it now gets the emptied inode back (`KeptFolder::take_offer`), and the other host's descriptor leads to the live file, as in a run without faults. `tail -f` goes on too.
+
+The inode is not given back if somebody has written to it, if the job asks for another mode, or if it had made that name twice, since it would remove the first file again. Nor is it if a silent node may hold it.
+
+At first a second rollback could lose the inode altogether: the undoer's cache still had the link that another node had taken back, so its new link seemed to exist. It now looks that folder up afresh.
+
+**Test.** `test_a_file_that_the_job_makes_again_…` in `test_unleased_files.py`, and `test_protect_nfs_outsiders.py` on NFS 3 and 4.2.
+
+**Cost.** One more call for each file that an undo removes from a server. After such an undo, two for each new file, and about ten for one that gets its inode back.
+
+**Left.** [A file that stays removed, or was replaced by a copy](../limits.md#a-write-after-the-end-to-a-file-without-a-name).
+
+Reproducers: late-write-to-file-that-rollback-removed-is-lost, late-write-from-another-host-is-lost

@@ -13,7 +13,17 @@ An edit that the undo takes back too, since the whole file had been saved before
 
 **Cost.** One more look at each old file in an undo. On NFS, one more question to the server at the end of each burst of writes to a file that had bytes at the checkpoint.
 
-**Still open** ([test](../../tests/known_bugs/files/rollback-backdates-edit-of-busy-served-file)). On a file server the job's next write hides the edit's time, unless the job has paused for a second. To ask the server before each write would write the client's cache back each time.
-By reading, the time also goes back if the edit came amid another node's burst, if a node was lost in a write to that file, or if the undo was interrupted in it.
+## When no record has the edit's time
 
-Reproducers: rollback-backdates-users-edit
+On a file server the job's next write hides it. So does another node's burst, a node that is lost in a write, or an interrupted undo.
+
+| Way | Verdict |
+|---|---|
+| Ask the server before each write | It writes the client's cache back each time, and an edit can still fall between the two |
+| Leave the new time whenever there is doubt | Every log on a server is in doubt. A restored job that compares times, as `make` does, would go wrong, and so would the check of its inputs |
+| A checksum of each old file | Proof either way, but a history file would be read whole after each checkpoint |
+| **A checksum of files of up to 64 KiB. A larger one gets its old time, and the later one at the run's end if nothing has written to it by then** | The job nearly always repeats its write, which gives the file a new time anyway |
+
+**Cost.** A node reads a small old file once between two checkpoints, unless it overwrites all of it. A large file that the job does not write again ends with a new time, though nobody may have edited it.
+
+Reproducers: rollback-backdates-users-edit, rollback-backdates-edit-of-busy-served-file

@@ -15,4 +15,6 @@
 **Left.** On a file server no time shows the change, and writes of several ranks may land in any order. So there an earlier value still passes for the job's.
 So does one that the job has overwritten in a file of several nodes. The first fix covered that, and made rollbacks keep the job's own bytes wherever nodes write one small file at once. [A later fix](rollback-drops-repeated-value-in-shared-file.md) covers both.
 
+An edit that was the last change of a file on a server still passed. Now only the newest write proves a byte there, if one node has written the file and all is on record, or if the file's time is later than any that a burst has left.
+
 Reproducers: rollback-drops-edit-back-to-jobs-earlier-value

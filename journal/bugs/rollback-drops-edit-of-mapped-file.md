@@ -12,7 +12,7 @@
 
 **Cost.** One inotify instance on each node that maps a file. Between two checkpoints, at most four more copies of the file, or 64 MiB of them. Every write to a mapped file stops for the tracer: the outside check of a61e0e5b (model-run) found that a grant hid all edits.
 
-**Still open** ([test](../../tests/known_bugs/files/rollback-drops-store-into-mapped-file)). Linux gives no event for an edit through the user's own mapping, or from another host. And the job may overwrite an edit before the tracer has read it. Edits beyond those copies, or beyond 1,024, are not saved.
+**Left** ([why it stays](../limits.md#an-edit-that-the-job-overwrites)). Linux gives no event for an edit through the user's own mapping, or from another host. And the job may overwrite an edit before the tracer has read it. Edits beyond those copies, or beyond 1,024, are not saved.
 To stop each store instead would need the mapping to be write-protected again after every one.
 
 **Tried, and dropped.** The tracer also saved the file at inotify's `IN_CLOSE_WRITE`, which comes when the editor unmaps it. The reproducer then held in 9 runs of 10, since the job may overwrite the edit first.

@@ -13,6 +13,9 @@ The undo compares every later save with all nodes' hashes, and keeps and reports
 
 **Cost.** Rewriting a small file on NFS takes three or four more calls. Files of up to 64 KiB are saved by blocks of 4 KiB. A larger local file that other nodes change is saved up to four more times between two checkpoints.
 
-**Left.** On a file server, or with several writing nodes, the edit is not found in a file of over 64 KiB, or after thousands of rewrites. Nor is it found in a mapped file, or in one on a server that the job keeps open and writes every second.
+**Large files on a server** were left out at first. There a time that differs from the one which the node's last burst left now has it save again what it had changed itself, up to four times.
+To suspect the whole file would make hosts that fill one together copy each other's parts. The undo also keeps such an edit if the hashes have been folded. Hosts that rewrite one file of up to 64 MiB several times between two checkpoints pay with those copies.
+
+**Left.** [An edit that only a read before every write would find](../limits.md#an-edit-that-the-job-overwrites).
 
 Reproducers: rollback-reverts-users-edit-of-rewritten-file

@@ -7,6 +7,7 @@
 
 #include "base/overloaded.hpp"
 #include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/undo/kept_folder.hpp"
 #include "snapshot/files/undo/other_writers.hpp"
 #include "snapshot/tracer/reopenings.hpp"
 
@@ -29,10 +30,13 @@ bool move(const std::string& from, const std::string& to) {
 
 std::optional<FencedCall> FencedCall::plan(const change::Change& change, const Recorder::Call& call,
                                            const Tracee& caller, Recorder& recorder) {
-  if (call.journal == nullptr || !call.journal->is_networked() ||
-      !recorder.journals().has_other_hosts())
-    return std::nullopt;
+  if (call.journal == nullptr || !call.journal->is_networked()) return std::nullopt;
   FencedCall fenced(*call.journal, call.number);
+  // O_ASYNC asks Lustre for a file that has no layout yet.
+  const auto* creation = call.found || call.written ? nullptr : std::get_if<change::Open>(&change);
+  fenced.has_offer_ = creation != nullptr && (creation->flags & O_ASYNC) == 0 &&
+                      KeptFolder(*call.journal).has_offer(creation->file);
+  if (!fenced.has_offer_ && !recorder.journals().has_other_hosts()) return std::nullopt;
   const Overloaded prepare{
       [&](const change::Open& open) { return fenced.prepare(open, call, caller.thread()); },
       [&](const change::Truncate& cut) {
@@ -136,6 +140,7 @@ bool FencedCall::create() const {
   const mode_t own_umask = ::umask(umask_);
   const bool has_draft = ::mknod(other_.c_str(), S_IFREG | mode_, 0) == 0;
   ::umask(own_umask);
+  if (has_draft && has_offer_) KeptFolder(*journal_).take_offer(path_, other_);
   const bool is_made = has_draft && !journal_->is_fenced(journal_->writer()) &&
                        (::link(other_.c_str(), path_.c_str()) == 0 ||
                         status_of(other_).value_or(Status()).links > 1);

@@ -12,7 +12,8 @@
 //   rename                Rename it into the passage, and out again   The same
 //
 // If a step fails, the earlier ones are taken back, and the program's own call runs and gives its
-// own result. See journal/harmless-calls.md.
+// own result. See journal/harmless-calls.md. A job of one host makes a file this way too, if a
+// rollback has left it an inode for that.
 #pragma once
 
 #include "snapshot/files/recording/recorder.hpp"
@@ -52,7 +53,8 @@ class FencedCall {
   std::uint64_t number_;
   Kind kind_{};
   std::string path_;
-  std::string other_;  // The draft of a new file, or the new name.
+  std::string other_;       // The draft of a new file, or the new name.
+  bool has_offer_ = false;  // See KeptFolder::has_offer.
   mode_t mode_ = 0;
   mode_t umask_ = 0;
   std::uint64_t size_ = 0;

@@ -7,7 +7,7 @@ import pytest
 from harness import processes
 from harness.shared_folder import Mount
 from harness.small_disk import SmallDisk
-from nodes import Cluster, Node, tree, wait_until
+from nodes import Cluster, Node, preloading, tree, wait_until
 
 DATA = bytes(range(251)) * 400
 WITH_DATA = "data = bytes(range(251)) * 400\n"
@@ -109,6 +109,35 @@ def test_data_that_a_full_server_drops_is_noticed_before_the_next_cut_ends(disk,
         worker.send(f"os.write(file, data); {ending}")
         wait_until(lambda: "wait_began" in node.room_events)
         node.send("cut", version=1)
+        disk.free()
+        node.receive()
+        assert "lost_writes" in node.room_events
+
+
+OLD_KERNEL = """
+#include <string.h>
+#include <sys/syscall.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+int uname(struct utsname* names) { return syscall(SYS_uname, names), strcpy(names->release, "4.18.0"), 0; }
+"""
+# To the tracer, it is as if room had come back just before each of its probes.
+FINDS_ROOM = "int mkostemp(char* name, int flags) { return -1; }"
+
+
+@pytest.mark.parametrize("source", [OLD_KERNEL, pytest.param(OLD_KERNEL + FINDS_ROOM, marks=pytest.mark.xfail(reason="a known issue", strict=True))],
+                         ids=["stays full", "briefly full"])
+def test_so_it_is_if_the_kernel_tells_only_the_program(disk, folder, tmp_path, source):
+    old_kernel = [*preloading(source, tmp_path / "old.so"), "ROOM_PATIENCE_MS=600000"]
+    with (Mount(disk.folder, folder, enter=disk.enter("/")) as mount,
+          contextlib.closing(Node(folder, 0, enter=[*mount.enter(folder), *old_kernel])) as node):
+        worker = node.worker()
+        # The tracer leaves a mapped file in the cache until the cut, however slowly this test runs.
+        worker(f"{WITH_DATA}file = os.open('old-nfs', os.O_RDWR | os.O_CREAT); os.write(file, b'head'); view = mmap.mmap(file, 4)")
+        disk.fill()
+        assert worker("os.write(file, data); result = libc.close(file)") == -1
+        node.send("cut", version=1)
+        wait_until(lambda: "wait_began" in node.room_events or node.has_answer())
         disk.free()
         node.receive()
         assert "lost_writes" in node.room_events

@@ -1,9 +1,11 @@
 """Somebody else's edit is kept even if the job has written over it before the rollback."""
 
 import contextlib
+import mmap
 import os
 
 import pytest
+from harness import processes
 from harness.shared_folder import Mount
 from nodes import JOURNAL, Cluster, Node, wait_until
 
@@ -120,3 +122,51 @@ def test_a_write_to_a_mapped_file_is_kept_unless_it_is_the_jobs(new_cluster, fol
     holder("view[:] = b'none'")
     cluster.roll_back(0)
     assert cluster.end_run() == ({orders: b"halt"} if writer == "user" else {})
+
+
+@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+@pytest.mark.parametrize("second, pauses", [(0, False), (0, True), (1, True)], ids=["at once", "after a pause", "of two nodes"])
+def test_an_edit_back_to_an_earlier_value_is_kept_if_it_is_the_last_change(cluster, folder, second, pauses, is_edited):
+    state = cluster.disk / "state"
+    state.write_text("new")
+    cluster[0].shell("printf run 1<>state")
+    cluster[second].shell("printf nap 1<>state")
+    if pauses:
+        cluster.cut(1)
+    if is_edited:
+        edit_in_a_later_tick(state, b"run")
+    cluster.roll_back(0)
+    assert state.read_text() == "new" and cluster.end_run() == ({folder / "state": b"run"} if is_edited else {})
+
+
+@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+@pytest.mark.parametrize("writers", [[0], [1, 0]], ids=["one node", "two nodes"])
+def test_an_edit_of_a_large_file_is_kept_though_the_job_has_rewritten_that(cluster, folder, writers, is_edited):
+    state = cluster.disk / "state"
+    state.write_bytes(b"0" * (1 << 20))
+    for node in cluster.nodes:
+        node.meet_other_hosts()
+    rewrite = "with open('state', 'r+b') as file: file.seek({} << 19); file.write(b'{}' * (1 << 19))".format
+    for node in writers:
+        cluster[node].worker()(rewrite(node, 1))
+    # The bursts end.
+    wait_until(lambda: not any(processes.has_open(node.tracer, f"/proc/{node.tracer}/root{folder}/state") for node in cluster.nodes))
+    if is_edited:
+        edit_in_a_later_tick(state, b"dt=25")
+    cluster[0].worker()(rewrite(0, 2))
+    cluster.roll_back(0)
+    assert state.read_bytes() == b"0" * (1 << 20)
+    assert {path: kept[:5] for path, kept in cluster.end_run().items()} == ({folder / "state": b"dt=25"} if is_edited else {})
+
+
+def test_of_a_store_through_another_mapping_all_that_the_job_has_left_is_kept(new_cluster, folder):
+    """No code of the tracer's runs between the two stores, so the job destroys the first half, as it would without a fault."""
+    (folder / "orders").write_text("none none")
+    cluster = new_cluster()
+    holder = cluster[0].worker()
+    holder("view = mmap.mmap(os.open('orders', os.O_RDWR), 0)")
+    with open(folder / "orders", "r+b") as file, mmap.mmap(file.fileno(), 0) as view:
+        view[:] = b"halt dump"
+    holder("view[:4] = b'none'")
+    cluster.roll_back(0)
+    assert (folder / "orders").read_text() == "none none" and cluster.end_run()[folder / "orders"].endswith(b"dump")

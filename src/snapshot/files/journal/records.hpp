@@ -123,6 +123,15 @@ struct BurstLeft {
   static auto fields(auto& self) { return std::tie(self.state); }
 };
 
+// Of all that a small file held before a node first wrote to it, unless the node has saved all of
+// that. See undo/others_times.hpp.
+struct OldChecksum {
+  std::uint64_t inode = 0;
+  std::uint64_t checksum = 0;
+
+  static auto fields(auto& self) { return std::tie(self.inode, self.checksum); }
+};
+
 // Tells the files of one disk apart, as far as a record can.
 struct FileKey {
   std::uint64_t inode = 0;
@@ -434,7 +443,7 @@ using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExt
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
                            Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden,
                            Transit, Resetting, Share, OldHole, MadeIgnored, LeftIgnored, SavedAt,
-                           MovedByCopy, RemovedIgnored, BurstLeft>;
+                           MovedByCopy, RemovedIgnored, BurstLeft, OldChecksum>;
 
 // A node runs its calls by path in turns (tracer/turns.hpp). The calls of one turn have no name in
 // common and run at once, so a crash may leave any of them undone. Their numbers share a prefix.

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/checksum.hpp"
 #include "snapshot/files/recording/moved_files.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/room.hpp"
@@ -31,6 +32,18 @@ bool Contents::File::is_exact() const {
 
 bool Contents::File::has_been_changed(const Status& now) const {
   return is_exact() && hashes.is_idle() && now.stamp != left.stamp;
+}
+
+// The change may be another host's. Hosts that fill one large file together must not copy it for
+// that, so only what this node has changed is in doubt, and nothing of a very large file.
+void Contents::File::on_changed_on_server(const Status& now, const Journals& journals) {
+  constexpr std::uint64_t shared_size_max = 64 << 20;
+  Extents changed;
+  if (now.stamp.size <= shared_size_max || !journals.has_other_hosts()) {
+    changed = hashes.written_to_server();
+    for (const Extent run : saved.runs()) changed.add(run);
+  }
+  hashes.edits().on_changed(now.stamp.size, changed);
 }
 
 Extent Contents::File::to_save_for(Extent write) const {
@@ -71,6 +84,7 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   const std::uint64_t pushed_end =
       saturated_sum(begin, saturated_sum(write.pushed_by.value_or(0), write.size));
   save(id, {begin, std::max(end, pushed_end)});
+  log_old_checksum(id, *file);
   file->has_written = true;
   Writing writing{id, write.effect == change::Write::Effect::copies ? write.size : 0,
                   file->hashes.before(file->held(), write, begin)};
@@ -83,6 +97,7 @@ std::optional<Contents::Writing> Contents::before_truncation(const change::Trunc
   File* file = continue_burst(truncate.file, id);
   if (file == nullptr) return std::nullopt;
   save(id, {truncate.size, UINT64_MAX});
+  log_old_checksum(id, *file);
   if (file->hashes.has_grants()) grants_.revoke(id);  // A new grant can cover more of the file.
   file->has_written = true;
   return Writing{id, 0, file->hashes.before(file->held(), truncate)};
@@ -104,6 +119,7 @@ void Contents::grant(const std::string& file, pid_t process, image::GrantQuery& 
   FileId id;
   File* state = continue_burst(file, id);
   if (state == nullptr) return;
+  log_old_checksum(id, *state);
   if (state->journal->awaits_commit()) state->journal->commit();
   // Only between this node's calls can a write to a mapped file be known as somebody else's.
   if (has_met_moved_file_ || state->is_mapped) return;
@@ -420,7 +436,7 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
              .first_size = status.stamp.size,
              .hashes = WriteHashes({id.inode, status.born_ns})};
   } else if (state.journal->is_networked()) {
-    if (status.stamp != state.flushed) state.hashes.edits().forget_own_writes();
+    if (status.stamp != state.flushed) state.on_changed_on_server(status, journals_);
     state.hashes.edits().on_doubt(status.stamp.size);
   } else if (status.stamp != state.left.stamp) {
     state.is_new = false;
@@ -481,6 +497,16 @@ void Contents::save(FileId id, Extent extent, bool follows_others_write) {
     file.journal->append(SavedAt{wall_clock_ns(), follows_others_write});
 }
 
+void Contents::log_old_checksum(FileId id, File& file) {
+  if (std::exchange(file.is_checksummed, true) || file.first_size > small_file_size_max ||
+      file.first_size == 0 || file.saved.contains({0, file.first_size}))
+    return;
+  const Descriptor source(open_undelegated(path_through(file.handle.get()), O_RDONLY));
+  Bytes bytes(file.first_size);
+  if (std::cmp_equal(::pread(source.get(), bytes.data(), bytes.size(), 0), bytes.size()))
+    file.journal->append(OldChecksum{id.inode, checksum(bytes)});
+}
+
 void Contents::end_burst_if_idle(FileId id) {
   const File& file = files_.at(id);
   if (file.hashes.has_grants()) grants_.revoke(id);
@@ -495,6 +521,7 @@ void Contents::flush(File& file) {
     if (!file.opened || shown(path_through(file.opened.get())) != shown(way)) sync_path(way);
     if (file.opened) sync_written(file.opened.get(), file.path);
   });
+  if (!outage && hides_refused_writes()) unprobed_[file.journal] = file.path;
   if (!outage) return;
   file.hashes.before_unseen_changes(file.held());  // The server may have any part of a write.
   recover_lost_writes(file.path, *outage);
@@ -535,11 +562,20 @@ void Contents::end_idle_bursts(Instant now) {
     if (files_.at(id).last_write <= now - idle_time) end_burst_if_idle(id);
   }
   unrecorded_.let_go_of_idle(now - idle_time);
+  probe_servers();
+}
+
+// A server that has no room just after a flush may have refused it.
+void Contents::probe_servers() {
+  for (const auto& [journal, path] : std::exchange(unprobed_, {})) {
+    if (!has_room_beside(journal->path("probe"))) recover_lost_writes(path);
+  }
 }
 
 void Contents::flush_open_bursts() {
   for (const FileId id : bursting_) flush(files_.at(id));
   unrecorded_.flush();
+  probe_servers();
 }
 
 std::map<FileId, ChangedRanges> Contents::changed_ranges() const {
@@ -563,6 +599,7 @@ std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {
   }
   for (auto& [id, handle] : unrecorded_.take_mapped())
     mapped.emplace(id.inode, Mapped{std::move(handle)});
+  probe_servers();
   grants_.end_version();
   files_.clear();
   has_met_moved_file_ = false;

@@ -98,7 +98,9 @@ class Contents {
   [[nodiscard]] bool has_made(FileId id) const {
     return files_.contains(id) && files_.at(id).is_new;
   }
-  [[nodiscard]] bool has_bursts() const { return !bursting_.empty() || !unrecorded_.is_empty(); }
+  [[nodiscard]] bool has_bursts() const {
+    return !bursting_.empty() || !unrecorded_.is_empty() || !unprobed_.empty();
+  }
   [[nodiscard]] bool has_burst(FileId id) const { return bursting_.contains(id); }
   void end_idle_bursts(Instant now);
   // Writes back what a file server lacks of the bursts that are not idle, such as of mapped files.
@@ -116,6 +118,7 @@ class Contents {
     std::uint64_t first_size = 0;
     bool is_new = false;
     bool is_preserved = false;  // Then `first_size` and `saved` tell only of the changes since.
+    bool is_checksummed = false;
     Extents saved;
     WriteHashes hashes;
 
@@ -137,6 +140,8 @@ class Contents {
     [[nodiscard]] bool is_exact() const;
     // By another node or an outsider, since this node's last write.
     [[nodiscard]] bool has_been_changed(const Status& now) const;
+    // By another host or an outsider, since this node's last burst.
+    void on_changed_on_server(const Status& now, const Journals& journals);
     // Empty if all the old bytes under `write` have been saved.
     [[nodiscard]] Extent to_save_for(Extent write) const;
     [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get()}; }
@@ -158,7 +163,9 @@ class Contents {
   void note_if_removed(const std::string& file, FileId id);
   [[nodiscard]] bool holds(FileId id) const;
   void save(FileId id, Extent extent, bool follows_others_write = false);
-  static void flush(File& file);
+  static void log_old_checksum(FileId id, File& file);
+  void flush(File& file);
+  void probe_servers();
   void after_grant(FileId id, bool is_exact, const std::optional<InodeState>& left);
   void on_covered_write(FileId id, const Written& write);
   void end_burst_if_idle(FileId id);
@@ -170,6 +177,9 @@ class Contents {
   std::map<FileId, File> files_;
   std::set<FileId> bursting_;
   UnrecordedWrites unrecorded_;
+  // With `hides_refused_writes`: the journals whose files have been flushed, each with one of
+  // those.
+  std::map<const Journal*, std::string> unprobed_;
   RemovedFiles removed_;
   EditWatch edit_watch_;
   Grants grants_{{.on_written = std::bind_front(&Contents::on_covered_write, this),

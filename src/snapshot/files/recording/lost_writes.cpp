@@ -1,8 +1,10 @@
 #include "snapshot/files/recording/lost_writes.hpp"
 
 #include <fcntl.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 #include "base/image_folder.hpp"
@@ -49,6 +51,14 @@ std::optional<Outage> find_loss(const std::string& file, const std::function<voi
     await_export(file);
     return may_have_lost_writes(file) ? std::optional(Outage::missing_export) : std::nullopt;
   }
+}
+
+bool hides_refused_writes() {
+  static const bool is_old = [] {
+    utsname kernel{};
+    return ::uname(&kernel) == 0 && ::strverscmp(kernel.release, "5.2") < 0;
+  }();
+  return is_old;
 }
 
 void UnrecordedWrites::before_write(const std::string& file, const Status& status, Way way) {

@@ -29,8 +29,12 @@ void fail_call_if_stale(const std::string& file);
 [[nodiscard]] std::optional<Outage> find_loss(const std::string& file,
                                               const std::function<void()>& sync);
 
-// Does that for the files that have no bursts (contents.hpp), since they are ignored or have no
-// name. Members throw Error.
+// Before Linux 5.2, NFS reports a refused write-back only to the descriptor that has written, so
+// that sync finds nothing.
+[[nodiscard]] bool hides_refused_writes();
+
+// Syncs the files that have no bursts (contents.hpp), since they are ignored or have no name.
+// Members throw Error.
 class UnrecordedWrites {
  public:
   enum class Way : bool { call, mapping };

@@ -10,22 +10,37 @@ namespace {
 constexpr unsigned large_changes_max = 4;
 constexpr std::size_t latest_max = 64;
 
+Extent in_whole_blocks(Extent range) {
+  return {range.begin - range.begin % piece_size_max,
+          range.end + piece_size_max - 1 - (range.end - 1) % piece_size_max};
+}
+
 }  // namespace
 
 void PossibleEdits::on_changed(std::uint64_t size) {
-  forget_own_writes();
-  suspect(size);
+  Extents whole;
+  whole.add({0, size});
+  on_changed(size, whole);
 }
 
-void PossibleEdits::suspect(std::uint64_t size) {
+void PossibleEdits::on_changed(std::uint64_t size, const Extents& parts) {
+  latest_.clear();  // An edit may have put back what one of those writes had left.
   blocks_ = {};
-  end_ = size;
-  if (size <= small_file_size_max || ++large_change_count_ <= large_changes_max)
-    blocks_.add({0, size});
+  end_ = 0;
+  if (size > small_file_size_max && ++large_change_count_ > large_changes_max) return;
+  for (const auto [begin, end] : parts.runs()) {
+    if (begin >= size) break;
+    const Extent blocks = in_whole_blocks({begin, std::min(end, size)});
+    end_ = std::min(blocks.end, size);
+    blocks_.add({blocks.begin, end_});
+  }
 }
 
 void PossibleEdits::on_doubt(std::uint64_t size) {
-  if (size <= small_file_size_max) suspect(size);
+  if (size > small_file_size_max) return;
+  blocks_ = {};
+  blocks_.add({0, size});
+  end_ = size;
 }
 
 void PossibleEdits::on_written(const Written& write) {
@@ -37,8 +52,7 @@ void PossibleEdits::on_written(const Written& write) {
 std::vector<Extent> PossibleEdits::take(Extent range) {
   range.end = std::min(range.end, end());
   if (range.begin >= range.end) return {};
-  range.begin -= range.begin % piece_size_max;
-  range.end += piece_size_max - 1 - (range.end - 1) % piece_size_max;
+  range = in_whole_blocks(range);
   std::vector<Extent> taken;
   for (Extent run = blocks_.first_from(range.begin); run.begin < range.end;
        run = blocks_.first_from(run.end))

@@ -15,11 +15,11 @@ class PossibleEdits {
  public:
   // Somebody other than this node has changed the file, which now has `size` bytes.
   void on_changed(std::uint64_t size);
+  // The same, if only an edit of those `parts` is worth saving.
+  void on_changed(std::uint64_t size, const Extents& parts);
   // Somebody may have, but the file's time cannot tell, as on a file server.
   void on_doubt(std::uint64_t size);
   void on_written(const Written& write);
-  // An edit may have put back what one of this node's writes had left.
-  void forget_own_writes() { latest_.clear(); }
 
   // No write before this offset may go unseen.
   [[nodiscard]] std::uint64_t end() const { return blocks_.empty() ? 0 : end_; }
@@ -29,8 +29,6 @@ class PossibleEdits {
   [[nodiscard]] bool is_own(int file, Extent range) const;
 
  private:
-  void suspect(std::uint64_t size);
-
   Extents blocks_;
   std::uint64_t end_ = 0;
   unsigned large_change_count_ = 0;

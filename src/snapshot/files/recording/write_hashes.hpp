@@ -42,6 +42,7 @@ class WriteHashes {
   void on_brought_in(Handle handle, const InodeState& state);
   void before_burst_end(Handle handle, std::uint64_t size);
 
+  [[nodiscard]] const Extents& written_to_server() const { return written_; }
   // See ChangedRanges::written.
   [[nodiscard]] std::optional<Extents> exactly_written() const {
     return is_exact_ ? std::optional(written_) : std::nullopt;

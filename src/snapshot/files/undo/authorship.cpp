@@ -107,9 +107,19 @@ std::vector<const Step*> find_later_saves(const File& file) {
   return later;
 }
 
-// Whether the burst that has made `save` found the file changed after the last write of all earlier
-// bursts. A node may also find a file in the midst of another's write, with a stamp that neither
-// has left, but then the other's burst leaves a later ctime.
+// Whether a file in the state `found` has been changed after the last write of all those bursts. A
+// node may also find a file in the midst of another's write, with a stamp that neither has left,
+// but then the other's burst leaves a later ctime.
+bool is_later_than_all(std::ranges::range auto&& bursts, const InodeState& found) {
+  return std::ranges::all_of(bursts, [&](const Step* step) {
+    const std::optional<InodeState>& left = step->burst_left;
+    return !step->may_have_written || (left && left->stamp != found.stamp &&
+                                       std::tie(left->changed_ns, left->stamp.modified_ns) <
+                                           std::tie(found.changed_ns, found.stamp.modified_ns));
+  });
+}
+
+// The same for the state in which the burst that has made `save` found the file.
 bool follows_foreign_change(const File& file, const Step& save) {
   const auto is_earlier = [&](const Step* step) {
     return step->log == save.log ? step->offset < save.offset : step->time <= save.time;
@@ -119,13 +129,8 @@ bool follows_foreign_change(const File& file, const Step& save) {
   if (own == earlier.end()) return false;
   const InodeState& found = burst_of(*own).found;
   if (found.stamp == burst_of(file.bursts.front()).before) return false;
-  return std::ranges::all_of(earlier, [&](const Step* step) {
-    const std::optional<InodeState>& left = step->burst_left;
-    return step == *own || !step->may_have_written ||
-           (left && left->stamp != found.stamp &&
-            std::tie(left->changed_ns, left->stamp.modified_ns) <
-                std::tie(found.changed_ns, found.stamp.modified_ns));
-  });
+  return is_later_than_all(
+      earlier | std::views::filter([&](const Step* step) { return step != *own; }), found);
 }
 
 // A block counts as whole if the record reaches the end of a file of `size` bytes. A small file is
@@ -289,14 +294,19 @@ void Authorship::find_overwritten(const File& file, const std::function<Descript
   std::vector<const Step*> saves = find_later_saves(file);
   if (saves.empty()) return;
   // A lone writer of a local file saves bytes again only after somebody else's change. In any other
-  // case the hashes decide, so they have to be complete.
+  // case the hashes decide, so they have to be complete, unless the times show such a change.
   const bool is_alone = has_one_writer(history_, file);
   const bool is_shown_by_time = is_alone && !file.bursts.front()->is_cached;
-  const bool lacks_hashes = std::ranges::any_of(logged_for(file), [&](const Logged* logged) {
-    return !logged->writes.is_exact || (logged->writes.lacks_overwritten && !is_shown_by_time);
+  const std::vector<const Logged*> logs = logged_for(file);
+  const bool is_exact =
+      std::ranges::all_of(logs, [](const Logged* each) { return each->writes.is_exact; });
+  const bool is_folded =
+      std::ranges::any_of(logs, [](const Logged* each) { return each->writes.lacks_overwritten; });
+  std::erase_if(saves, [&](const Step* step) {
+    const bool can_be_judged =
+        is_exact && (!is_folded || is_shown_by_time || follows_foreign_change(file, *step));
+    return !can_be_judged && !follows_foreign_write(*step, file);
   });
-  if (lacks_hashes)
-    std::erase_if(saves, [&](const Step* step) { return !follows_foreign_write(*step, file); });
   std::set<Stamp> own_stamps;
   for (const InodeState& left : states_left_by_job(file)) own_stamps.insert(left.stamp);
   Restoration restoration(history_, file, false);
@@ -339,9 +349,13 @@ Authorship::Verdict Authorship::examine(const File& file, int opened, bool loses
   PieceMatcher matcher(opened, writes_to(file));
   const Status status = cached_status_of(opened).value_or(Status());
   const bool is_recorded = is_fully_recorded(file, status);
+  // On a file server the job's next write hides an edit's time. One node's writes land in order.
   const bool was_changed =
-      is_recorded && is_local(file) &&
-      std::ranges::count(states_left_by_job(file), status.stamp, &InodeState::stamp) == 0;
+      is_local(file) ? is_recorded && std::ranges::count(states_left_by_job(file), status.stamp,
+                                                         &InodeState::stamp) == 0
+                     : (is_recorded && has_one_writer(history_, file)) ||
+                           (!is_being_restored(history_, status) &&
+                            is_later_than_all(file.bursts, inode_state_of(status)));
   std::uint64_t next = 0;  // Two ranges may share a block.
   for (const auto [begin, end] : verdict.at_risk.runs()) {
     if (end <= next || begin > INT64_MAX / 2) continue;

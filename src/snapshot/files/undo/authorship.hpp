@@ -9,7 +9,8 @@
 //                     raced, or an earlier undo was interrupted in the file.
 //
 // Times never make a byte the job's. They can only turn "somebody else's" into "unknown". And
-// if they show somebody else's change, a byte that the job had already written over is unknown too.
+// if they show somebody else's change, or could hide one, a byte that the job had already written
+// over is unknown too.
 #pragma once
 
 #include "snapshot/files/extents.hpp"

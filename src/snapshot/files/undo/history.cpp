@@ -101,6 +101,11 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
         steps[each->second].burst_left = left->state;
       return;
     }
+    if (const auto* old = std::get_if<OldChecksum>(&record.entry)) {
+      for (auto [each, end] = in_bursts.equal_range(old->inode); each != end; ++each)
+        steps[each->second].old_checksum = old->checksum;
+      return;
+    }
     if (const auto* end = std::get_if<BurstEnd>(&record.entry)) {
       while (const auto found = in_bursts.extract(end->inode)) {
         steps[found.mapped()].outcome = Outcome::succeeded;

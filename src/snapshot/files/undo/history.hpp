@@ -41,7 +41,11 @@ struct History {
     bool is_stopped_by_fence = false;            // It has no end, but its node can write no more.
     std::uint64_t size_left = 0;                 // Only if it has an end.
     std::optional<InodeState> burst_left;        // See BurstLeft.
+    std::optional<std::uint64_t> old_checksum;   // See OldChecksum.
     std::optional<std::int64_t> others_time_ns;  // See others_times.hpp.
+    // A *run* is one file's steps on its contents, with no other step on that file between them.
+    const Step* older_in_run = nullptr;
+    bool is_in_joint_folder = false;  // A later pass restores that folder (joint_folders.hpp).
   };
 
   // An undo that did not finish.

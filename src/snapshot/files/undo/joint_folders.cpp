@@ -72,6 +72,11 @@ void JointFolders::take_from(History& history, const IsJoint& is_joint) {
             if (is_open && is_joint(parent_of(record.path)))
               add({.path = parent_of(record.path), .may_get_copy = true});
           }
+          if constexpr (std::is_same_v<Kind, BurstStart> || std::is_same_v<Kind, OldBytes>) {
+            step.is_in_joint_folder = history.is_networked && is_joint(parent_of(record.path));
+            if (step.is_in_joint_folder)
+              add({.path = parent_of(record.path), .may_get_copy = true});
+          }
         },
         step.entry);
   }
@@ -122,6 +127,8 @@ void JointFolders::store(const Journal& journal, std::uint64_t version) const {
               read_record<OldOrder>(journal, report.order)};
     if (!goal.order && report.may_get_copy && needs_old_order(path))
       goal.order = shown_orders.order_of(path);
+    if (const auto hash = report.found ? std::nullopt : hash_of_names(path); hash && !goal.names)
+      goal.names = OldNames{path, *hash};
     goals.push_back(std::move(goal));
   }
   const RemovalBin bin(journal);
@@ -137,8 +144,7 @@ void JointFolders::restore(const Journal& journal, std::uint64_t version, Renewa
   for (const Goal& goal : read_list<Goal>(journal.path(list_name))) {
     const std::string& path = goal.time.path;
     if (goal.version != version || !reachable_status_of(path)) continue;
-    reverse(goal.time);
-    renewals.on_touched(path, goal.time.seen);
+    renewals.after_passing_change(path, goal.time.seen);
     if (goal.left) {
       renewals.on_call_in(path, goal.left->first_ns);
       renewals.on_call_in(path, goal.left->last_ns);

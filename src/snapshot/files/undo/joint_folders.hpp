@@ -26,7 +26,7 @@ struct FolderReport {
   std::uint64_t found_time = 0;   // Of that call's record.
   std::optional<TimeRange> left;  // The times that the calls gave it.
   bool has_unended_call = false;  // Which may have given it any time.
-  bool may_get_copy = false;      // The undo may put a copy in the place of a file in it.
+  bool may_get_copy = false;      // The undo may replace a file in it, or move one aside.
   std::optional<Source> names;    // The earliest OldNames.
   std::optional<Source> order;    // The earliest OldOrder.
 

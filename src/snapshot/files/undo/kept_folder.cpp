@@ -7,10 +7,14 @@
 #include <cstdio>
 #include <random>
 
+#include "base/checksum.hpp"
 #include "snapshot/files/journal/pieces.hpp"
+#include "snapshot/files/undo/aside.hpp"
 #include "snapshot/files/undo/claim.hpp"
 #include "snapshot/files/undo/lease.hpp"
+#include "snapshot/files/undo/lists.hpp"
 #include "snapshot/files/undo/place.hpp"
+#include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -21,6 +25,8 @@ constexpr std::string_view hold_name = ".hold";
 constexpr std::string_view replaced_infix = ".replaced-";
 constexpr std::string_view removed_folder = ".removed";
 constexpr std::string_view path_suffix = ".path";
+constexpr std::string_view offer_suffix = ".name";
+constexpr std::string_view times_prefix = ".times.";
 constexpr std::string_view list_name = "README";
 constexpr std::uint64_t copy_size = 1 << 20;
 // Of a larger file that is replaced, only what the job has written since the checkpoint is hashed.
@@ -221,12 +227,68 @@ void KeptFolder::keep_emptied(int file, const std::string& name) {
   if (emptied_.empty()) {
     make();
     make_private_folder(folder);
-    std::ignore = status_of(folder);  // Another node may have made it.
+    std::ignore = status_of(folder);         // Another node may have made it.
+    std::ignore = status_of(folder + "/.");  // Or have taken an offer out of it.
   }
   emptied_.push_back(std::to_string(cached_status_of(file).value_or(Status()).id.inode));
   const std::string link = join(folder, emptied_.back());
   if (link_if_possible(file, link, name))
     std::ignore = ::symlink(name.c_str(), (link + std::string(path_suffix)).c_str());
+}
+
+std::string KeptFolder::offer_for(const std::string& path) const {
+  return fmt::format("{}/{}/{:016x}{}", path_, removed_folder,
+                     checksum(std::as_bytes(std::span(path))), offer_suffix);
+}
+
+// Of several files that the job has made at one path, it would remove all but the last again.
+void KeptFolder::offer_last_emptied(const std::string& path) const {
+  const std::string offer = offer_for(path);
+  if (::symlink(emptied_.back().c_str(), offer.c_str()) == 0 || errno != EEXIST ||
+      read_link(offer) == emptied_.back())
+    return;
+  ::unlink(offer.c_str());
+  std::ignore = ::symlink("none", offer.c_str());
+}
+
+// Before the first rollback, the client's cache knows that this folder is missing.
+bool KeptFolder::has_offer(const std::string& path) const {
+  return cached_status_of(join(path_, removed_folder)) && status_of(offer_for(path));
+}
+
+void KeptFolder::take_offer(const std::string& path, const std::string& draft) const {
+  const std::string offer = offer_for(path);
+  const std::string link = join(parent_of(offer), read_link(offer).value_or("none"));
+  const std::optional<Status> emptied = status_of(link);
+  if (!emptied || emptied->stamp.size > 0 || emptied->links > 1 ||
+      emptied->attributes != cached_status_of(draft).value_or(Status()).attributes ||
+      ::utimensat(AT_FDCWD, link.c_str(), nullptr, 0) != 0 ||
+      ::rename(link.c_str(), draft.c_str()) != 0)
+    return;
+  ::unlink((link + std::string(path_suffix)).c_str());
+  ::unlink(offer.c_str());
+}
+
+void KeptFolder::keep_times(const std::vector<Time>& times) const {
+  if (times.empty() || (::mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST)) return;
+  const std::string list = join(path_, fmt::format("{}{}", times_prefix, journal_.writer()));
+  edit_list<Time>(journal_, list, [&](std::vector<Time>& listed) {
+    std::set<std::string_view> paths;
+    for (const Time& time : times) paths.insert(time.path);
+    std::erase_if(listed, [&](const Time& time) { return paths.contains(time.path); });
+    std::ranges::copy(times, std::back_inserter(listed));
+  });
+}
+
+void KeptFolder::give_times_back() const {
+  for (const std::string& list : Journal::files_in(path_, times_prefix)) {
+    for (const Time& time : read_list<Time>(list)) {
+      std::optional<Status> status = status_of(time.path);
+      if (!status || status->stamp != time.restored) continue;
+      status->stamp.modified_ns = time.later_ns;
+      reverse(OldTime{time.path, sighting_of(*status)});
+    }
+  }
 }
 
 // At the job's end, another node may have emptied the journal already.
@@ -242,8 +304,9 @@ bool KeptFolder::may_yet_be_written(const std::string& link, const std::string& 
 void KeptFolder::review_emptied(const std::vector<std::string>& inodes, bool is_final) const {
   const std::string folder = join(path_, removed_folder);
   for (const std::string& inode : inodes) {
-    if (inode.ends_with(path_suffix)) continue;
     const std::string link = join(folder, inode);
+    if (is_final && inode.ends_with(offer_suffix)) ::unlink(link.c_str());
+    if (inode.ends_with(path_suffix) || inode.ends_with(offer_suffix)) continue;
     const std::string path_link = link + std::string(path_suffix);
     // In this order, since a writer may close the file at any time.
     const bool is_unused =
@@ -372,6 +435,11 @@ void KeptFolder::move_out() {
 
 void KeptFolder::on_end(const ListKept& end, bool has_had_checkpoint,
                         const std::function<void(const Kept&)>& report) {
+  try {
+    Aside::put_back_all(journal_, *this);
+  } catch (const Error&) {
+    // Another node may be doing the same, or be removing the journal.
+  }
   if (!status_of(path_) || !claim("end")) return;
   if (end.is_final) move_out();
   Instant reported = Clock::now();
@@ -387,6 +455,7 @@ void KeptFolder::on_end(const ListKept& end, bool has_had_checkpoint,
     drop_rewritten(end.is_final || has_had_checkpoint, on_progress);
     for (const std::string& entry : end.is_final ? entries() : std::vector<std::string>())
       drop_if_unwritten(entry, on_progress);
+    if (end.is_final) give_times_back();
   } catch (const Error&) {
     // What could not be looked at stays, and is listed.
   }

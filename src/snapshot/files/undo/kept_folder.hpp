@@ -7,6 +7,9 @@
 //   open.
 //                       `INODE.path` is a symbolic link to its old path. If it has been written to
 //                       by the end of the run, or still may be, it becomes NAME.replaced-INODE.
+//   .removed/HASH.name  On a file server, a symbolic link that gives the INODE by the hash of the
+//                       path at which the job had made it.
+//   .times.WRITER       Times that the undos of that writer have taken back (others_times.hpp).
 //   .ENTRY.note         What one of those is, and what would show that it is not needed.
 //   .claim.OCCASION     Whoever creates it looks through the folder on that occasion.
 //   .hold               The resume that is under way may be refused after its undo.
@@ -29,6 +32,15 @@ class KeptFolder {
   // The names that a file has had. The user is told the first.
   using Names = std::vector<std::string>;
 
+  // A file whose time an undo sets back, though somebody else may have edited it.
+  struct Time {
+    std::string path;
+    Stamp restored;
+    std::int64_t later_ns = 0;
+
+    static auto fields(auto& self) { return std::tie(self.path, self.restored, self.later_ns); }
+  };
+
   explicit KeptFolder(const Journal& journal);
 
   // Copies those bytes of `file`, and syncs them. If they are only `held`, they are the job's own,
@@ -42,6 +54,16 @@ class KeptFolder {
   void seal(const std::string& entry) const;
   // Gives `file`, which is empty, a name here before it loses its last one.
   void keep_emptied(int file, const std::string& name);
+  // Follows that, if the job had made the file at `path`, and so is likely to make it again.
+  void offer_last_emptied(const std::string& path) const;
+  // A file server does not say whether another host has an emptied file open, so a write to it
+  // could come at any time. The job therefore goes on in the same inode, as if it had only been
+  // truncated. `draft` is the new file for `path`. If the emptied one is just like it, that takes
+  // the draft's place.
+  [[nodiscard]] bool has_offer(const std::string& path) const;
+  void take_offer(const std::string& path, const std::string& draft) const;
+  // On a full disk it may do nothing.
+  void keep_times(const std::vector<Time>& times) const;
   // Lets go of those that provably nobody has open. After a share, other nodes may still be at
   // work.
   void after_undo(bool is_share) const;
@@ -66,6 +88,8 @@ class KeptFolder {
   [[nodiscard]] bool claim(std::string_view occasion) const;
   [[nodiscard]] bool may_yet_be_written(const std::string& link, const std::string& old_path) const;
   void review_emptied(const std::vector<std::string>& inodes, bool is_final) const;
+  [[nodiscard]] std::string offer_for(const std::string& path) const;
+  void give_times_back() const;
   void move_out();
   void tidy_up(const Kept& kept) const;
   [[nodiscard]] std::vector<std::string> entries() const;

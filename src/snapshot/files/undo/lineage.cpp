@@ -217,7 +217,11 @@ void Lineage::on_renamed(const Renamed& renamed) {
   const bool is_folder = S_ISDIR(renamed.seen.mode);
   File& file = meet(renamed.path, renamed.seen);
   std::map<std::string, Name> moved = take(renamed.path);
-  take(renamed.to);
+  // An NFS 3 client may have missed another's rename to that name, and so have kept nothing.
+  const Name replaced = take(renamed.to)[""];
+  const Step* last = replaced.is_needed && replaced.is_sure ? replaced.file->steps.back() : step_;
+  if (is_networked_ && last->log != step_->log && std::holds_alternative<Renamed>(last->entry))
+    on_surprise(renamed.to);
   moved[""].is_needed = file.is_old;
   for (auto& [rest, name] : moved) {
     name.is_sure = name.is_sure && is_sure_;

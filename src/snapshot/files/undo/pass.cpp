@@ -9,6 +9,7 @@
 #include "base/overloaded.hpp"
 #include "snapshot/files/recording/copies.hpp"
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/undo/aside.hpp"
 #include "snapshot/files/undo/departures.hpp"
 #include "snapshot/files/undo/joint_folders.hpp"
 #include "snapshot/files/undo/returns.hpp"
@@ -181,7 +182,7 @@ std::optional<Sighting> Pass::folder_without(const Step& step, const std::string
 void Pass::undo(const Step& step) {
   std::visit(Overloaded{
                  [&](const BurstStart& burst) { undo_burst(step, burst); },
-                 [&](const OldBytes&) { undo_bytes(step); },
+                 [&](const OldBytes&) { undo_contents(step); },
                  [&](const OldOrder& order) { renewals_.on_listed(order); },
                  [&](const OldNames& names) { renewals_.on_hashed(names); },
                  [&](const Locked& locked) { replacer_.free_lock(step, locked); },
@@ -199,26 +200,18 @@ void Pass::undo(const Step& step) {
 }
 
 void Pass::undo_burst(const Step& step, const BurstStart& burst) {
-  BurstStart wanted = burst;
-  wanted.before.modified_ns = step.others_time_ns.value_or(burst.before.modified_ns);
-  undo_contents(step, journal_.reach(burst.path), burst.before.size,
-                [&](int file) { reverse(wanted, file); });
+  undo_contents(step);
   renewals_.on_touched(burst.path, burst.seen());
 }
 
 void Pass::undo_creation(const Step& step, const Created& created) {
   replacer_.check_as_audited(created.path);
-  rescue_.before_removal(step, created.path);
+  // A silent node may still hold a lock on its file, or be in the midst of emptying it.
+  const bool is_free =
+      history_.interruptions.empty() && !may_wake_.contains(history_.writer_of(step));
+  rescue_.before_removal(step, created.path, journal_.is_networked() && step.made && is_free);
   undo_by_path(step, created);
   renewals_.on_removed(created.path);
-}
-
-void Pass::undo_bytes(const Step& step) {
-  const OldBytes old = read_old_bytes(history_, step);
-  // The lineage may have corrected the step's path.
-  undo_contents(step, journal_.reach(path_of(step.entry)), UINT64_MAX, [&](int file) {
-    if (!step.was_hole || !punch_hole(file, old.offset, step.old_size)) reverse(old, file);
-  });
 }
 
 // As in `folder_without`. The job may have set any time, so an earlier one is somebody else's too.
@@ -422,51 +415,97 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
   progress_.sync_later(parent_of(renamed.to));
 }
 
-void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_t size_needed,
-                         const std::function<void(int)>& restore) {
+// Undoes the older steps of the same run too, so that the file is looked at and opened only once.
+void Pass::undo_contents(const Step& newest) {
+  if (undone_early_.erase(&newest) > 0) return;
+  // The lineage may have corrected the step's path.
+  const std::string path = journal_.reach(path_of(newest.entry));
   const std::optional<Status> status = Place(path).status();
   if (!status || !status->is_regular()) return;
   replacer_.check_as_audited(*status, path);
   // A file that was only renamed or removed may be one that we cannot write.
-  const auto* burst = std::get_if<BurstStart>(&step.entry);
-  const bool has_ended = step.outcome == History::Outcome::succeeded && predecessors_.empty();
-  if (burst != nullptr && has_ended && burst->before == status->stamp) return;
-  if (!step.may_have_written && step.seen.stamp == status->stamp &&
+  const auto* burst = std::get_if<BurstStart>(&newest.entry);
+  if (burst != nullptr && has_ended(newest) && burst->before == status->stamp) return;
+  if (!newest.may_have_written && newest.seen.stamp == status->stamp &&
       status->attributes.owner != history_.user)
     return;
 
+  const std::uint64_t size_needed = burst != nullptr ? burst->before.size : UINT64_MAX;
+  // The job will make a new file, so nothing would ever fill this one again.
+  if (kept_by_others_.contains(status->id))
+    with_room(path, [&] { replacer_.replace(newest, path, size_needed); });
+  const bool undoer_may_wake =
+      std::ranges::any_of(predecessors_, std::bind_front(&Pass::may_wake, this));
+  for (const Step* step = &newest; step != nullptr; step = step->older_in_run) {
+    if (step != &newest) undone_early_.insert(step);
+    if (has_ended(*step)) continue;
+    with_room(path,
+              [&] { replacer_.replace_if_exposed(*step, path, size_needed, undoer_may_wake); });
+  }
   with_room(path, [&] {
-    if (kept_by_others_.contains(status->id)) {
-      // The job will make a new file, so nothing would ever fill this one again.
-      replacer_.replace(step, path, size_needed);
-    } else if (!has_ended) {
-      replacer_.replace_if_exposed(
-          step, path, size_needed,
-          std::ranges::any_of(predecessors_, std::bind_front(&Pass::may_wake, this)));
-    }
-  });
-  with_room(path, [&] {
-    Descriptor file = open_to_undo(replacer_.hold(step, path).get(), path, O_WRONLY);
+    Descriptor file = open_to_undo(replacer_.hold(newest, path).get(), path, O_WRONLY);
     if (!file) {  // It is a program that somebody is running.
-      replacer_.replace(step, path, size_needed);
-      file = open_to_undo(replacer_.hold(step, path).get(), path, O_WRONLY);
+      replacer_.replace(newest, path, size_needed);
+      file = open_to_undo(replacer_.hold(newest, path).get(), path, O_WRONLY);
     }
-    if (const std::optional<Status> opened = cached_status_of(file.get()))
-      progress_.log_restoring(opened->id);
-    rescue_.before_change(step, file.get(), path);
-    journal_.check_fence();
-    try {
-      restore(file.get());
-      // A file server says only now that it has no room.
-      if (burst == nullptr && journal_.is_networked()) sync_file(file.get(), path);
-    } catch (const NoRoom&) {
-      rescue_.after_change(step, file.get());  // The part that was written is nobody else's.
-      throw;
-    }
-    if (journal_.is_networked()) drop_cached_pages(file.get());
-    rescue_.after_change(step, file.get());
+    const auto restore = [&] { restore_run(newest, file.get(), path); };
+    const bool is_alone = rescue_.before_change(newest, file.get(), path);
+    is_alone || is_at_or_under(path, journal_.path()) ? restore() : aside(newest, path, restore);
   });
   progress_.sync_later(path);
+}
+
+bool Pass::has_ended(const Step& step) const {
+  return step.outcome == History::Outcome::succeeded && predecessors_.empty();
+}
+
+void Pass::aside(const Step& step, const std::string& path, const std::function<void()>& change) {
+  const std::string folder = parent_of(path);
+  const std::optional<Status> found = step.is_in_joint_folder ? std::nullopt : status_of(folder);
+  if (found) renewals_.before_passing_change(journal_, folder);
+  const auto restore_folder = [&] {
+    if (found) renewals_.after_passing_change(folder, sighting_of(*found));
+  };
+  try {
+    Aside aside(journal_, progress_, rescue_.folder(), path);
+    change();
+    aside.put_back();
+  } catch (const NoRoom&) {
+    restore_folder();
+    throw;
+  }
+  restore_folder();
+  progress_.sync_later(folder);
+}
+
+void Pass::restore_run(const Step& newest, int file, const std::string& path) {
+  const FileId id = cached_status_of(file).value_or(Status()).id;
+  progress_.log_restoring(id);
+  rescue_.before_change(newest, file, path);
+  try {
+    bool has_written = false;
+    for (const Step* step = &newest; step != nullptr; step = step->older_in_run) {
+      if (step != &newest) progress_.log_restoring(id);
+      journal_.check_fence();
+      if (const auto* burst = std::get_if<BurstStart>(&step->entry)) {
+        // A file server says only at a sync that it has no room.
+        if (std::exchange(has_written, false)) sync_file(file, path);
+        BurstStart wanted = *burst;
+        wanted.before.modified_ns = step->others_time_ns.value_or(burst->before.modified_ns);
+        reverse(wanted, file);
+      } else {
+        const OldBytes old = read_old_bytes(history_, *step);
+        if (!step->was_hole || !punch_hole(file, old.offset, step->old_size)) reverse(old, file);
+        has_written = journal_.is_networked();
+      }
+    }
+    if (has_written) sync_file(file, path);
+  } catch (const NoRoom&) {
+    rescue_.after_change(newest, file);  // The part that was written is nobody else's.
+    throw;
+  }
+  if (journal_.is_networked()) drop_cached_pages(file);
+  rescue_.after_change(newest, file);
 }
 
 void Pass::remove_history() {

@@ -32,7 +32,6 @@ class Pass {
   void undo(const History::Step& step);
   void undo_burst(const History::Step& step, const BurstStart& burst);
   void undo_creation(const History::Step& step, const Created& created);
-  void undo_bytes(const History::Step& step);
   void undo_time(const History::Step& step, OldTime old);
   void undo_removal(const History::Step& step, Removed removed);
   void copy_back(const History::Step& step, Removed removed);
@@ -50,8 +49,12 @@ class Pass {
   [[nodiscard]] std::optional<Sighting> folder_without(const History::Step& step,
                                                        const std::string& path,
                                                        const std::optional<Sighting>& found) const;
-  void undo_contents(const History::Step& step, const std::string& path, std::uint64_t size_needed,
-                     const std::function<void(int file)>& restore);
+  void undo_contents(const History::Step& newest);
+  [[nodiscard]] bool has_ended(const History::Step& step) const;
+  // Calls `change` while the file at `path` is out of reach by that name (aside.hpp).
+  void aside(const History::Step& step, const std::string& path,
+             const std::function<void()>& change);
+  void restore_run(const History::Step& newest, int file, const std::string& path);
   void finish();
   void finish_share();
   void remove_history();
@@ -65,6 +68,7 @@ class Pass {
   std::set<std::string> may_wake_;
   std::set<FileId> kept_by_others_;
   IsIgnored is_ignored_;
+  std::set<const History::Step*> undone_early_;  // Together with a newer step of their run.
   std::set<FileKey> made_ignored_;
   std::set<std::pair<FileKey, Stamp>> left_ignored_;
   std::map<std::pair<FileKey, Stamp>, Stamp> found_ignored_;  // See LeftIgnored::found.

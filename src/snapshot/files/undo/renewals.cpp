@@ -174,6 +174,19 @@ void Renewals::restore_folder_of(const std::string& path, const std::optional<Si
   on_touched(parent_of(path), *folder);
 }
 
+void Renewals::before_passing_change(const Journal& journal, const std::string& folder) {
+  Renewal& renewal = at(folder);
+  if (renewal.passed_ns) return;
+  note_order(journal, folder);
+  if (!renewal.old_names && !renewal.calls) renewal.old_names = hash_of_names(folder);
+}
+
+void Renewals::after_passing_change(const std::string& folder, const Sighting& found) {
+  at(folder).passed_ns = Place(folder).status().value_or(Status()).stamp.modified_ns;
+  reverse(OldTime{folder, found});
+  on_touched(folder, found);
+}
+
 void Renewals::on_call_in(const std::string& folder, std::int64_t left_ns) {
   std::optional<TimeRange>& calls = at(folder).calls;
   if (!calls) calls = {left_ns, left_ns};
@@ -182,11 +195,14 @@ void Renewals::on_call_in(const std::string& folder, std::int64_t left_ns) {
 
 void Renewals::keep_times_of_others_files(const Journal& journal, std::uint64_t version) const {
   for (const auto& [folder, renewal] : by_path_) {
-    std::optional<Status> status = renewal.calls ? status_of(folder) : std::nullopt;
-    if (!status || status->stamp.modified_ns >= renewal.calls->last_ns ||
+    const std::optional<std::int64_t> last_ns = renewal.calls       ? renewal.calls->last_ns
+                                                : renewal.old_names ? renewal.passed_ns
+                                                                    : std::nullopt;
+    std::optional<Status> status = last_ns ? status_of(folder) : std::nullopt;
+    if (!status || status->stamp.modified_ns >= *last_ns ||
         (renewal.old_names && hash_of_names(folder) == renewal.old_names))
       continue;
-    status->stamp.modified_ns = renewal.calls->last_ns;
+    status->stamp.modified_ns = *last_ns;
     reverse(OldTime{folder, sighting_of(*status)});
   }
   // What an undo to a later version has made anew was born among the job's calls too.

@@ -30,6 +30,9 @@ class Renewals {
   void on_hashed(const OldNames& old) { by_path_[old.path].old_names = old.hash; }
   // Before a copy takes the place of a file in it.
   void note_order(const Journal& journal, const std::string& folder);
+  // Around a change of the undo's own that leaves a folder with the names that it had, as `found`.
+  void before_passing_change(const Journal& journal, const std::string& folder);
+  void after_passing_change(const std::string& folder, const Sighting& found);
   void on_removed(const std::string& path);
   void on_renamed(const std::string& from, const std::string& to);
   // Somebody else's change in a folder shows by its time, unless it falls in the same tick as a
@@ -55,6 +58,7 @@ class Renewals {
     std::optional<Sighting> seen;            // The earliest.
     std::optional<TimeRange> calls;          // Of a folder.
     std::optional<std::uint64_t> old_names;  // A folder's earliest hash.
+    std::optional<std::int64_t> passed_ns;   // The time that a passing change has given it.
     std::uint64_t step = 0;
   };
 

@@ -26,6 +26,19 @@ std::size_t count_kept_links(const Journal& journal, FileId id) {
   });
 }
 
+// Lustre's times are whole seconds, so an overwrite in the second of the last write would not move
+// the stamp. A file is read only once that second is over.
+void await_new_second(const Status& status) {
+  constexpr std::int64_t second_ns = 1'000'000'000;
+  const std::int64_t modified_ns = status.stamp.modified_ns;
+  const std::int64_t now_ns = wall_clock_ns();
+  if (modified_ns % second_ns != 0 || status.changed_ns % second_ns != 0 ||
+      modified_ns > now_ns + second_ns || modified_ns < now_ns - 2 * second_ns)
+    return;
+  // The kernel's times lag by up to a tick.
+  std::this_thread::sleep_for(std::chrono::nanoseconds(modified_ns - now_ns) + 1010ms);
+}
+
 void keep_or_explain(const std::string& path, const std::function<void()>& keep) {
   try {
     with_room(path, keep);
@@ -93,13 +106,16 @@ void Rescue::rescue_and_lease(const File& file, int handle, const std::string& p
   for (int readings = 0; readings < readings_max; ++readings) {
     const Status status = status_through(handle, path);
     if (status.stamp.size > 0 && ((loses_all && file.is_old) || !is_rescued(file, status))) {
+      ::fcntl(handle, F_SETLEASE, F_UNLCK);  // It would hold up this process's own `open` too.
+      await_new_second(status);
       Descriptor opened;
       keep_or_explain(path, [&] { opened = open_to_undo(handle, path, O_RDONLY); });
       rescue(file, opened.get(), path, loses_all);
     }
     if (!journal_.is_networked()) lease(handle, status.id);
-    if (status_through(handle, path).stamp == status.stamp) return;
-    ::fcntl(handle, F_SETLEASE, F_UNLCK);
+    if (status_through(handle, path).stamp != status.stamp) continue;
+    rescued_[{&file, status.id}] = status.stamp;
+    return;
   }
   throw_changed_by_others(path);
 }
@@ -153,8 +169,10 @@ void Rescue::keep_changed_copies(std::span<const MovedByCopy* const> removals) {
   }
 }
 
-void Rescue::before_change(const Step& step, int handle, const std::string& path) {
-  if (!discards_) rescue_and_lease(file_of(step), handle, path, false);
+bool Rescue::before_change(const Step& step, int handle, const std::string& path) {
+  if (discards_) return true;
+  rescue_and_lease(file_of(step), handle, path, false);
+  return ::fcntl(handle, F_GETLEASE) == F_WRLCK;
 }
 
 void Rescue::after_change(const Step& step, int file) {
@@ -162,7 +180,7 @@ void Rescue::after_change(const Step& step, int file) {
     rescued_[{&file_of(step), status->id}] = status->stamp;
 }
 
-void Rescue::before_removal(const Step& step, const std::string& path) {
+void Rescue::before_removal(const Step& step, const std::string& path, bool offers_inode) {
   const File& file = file_of(step);
   const Place place(path);
   const std::optional<Status> status = discards_ ? std::nullopt : place.status();
@@ -184,6 +202,7 @@ void Rescue::before_removal(const Step& step, const std::string& path) {
     checked(::ftruncate(writable.get(), 0), "remove " + path);
   }
   keep_or_explain(path, [&] { folder_.keep_emptied(handle.get(), names.front()); });
+  if (offers_inode) folder_.offer_last_emptied(path);
 }
 
 // The file is noted before its bytes are examined, so a write at any moment is found by one or the

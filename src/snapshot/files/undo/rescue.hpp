@@ -17,13 +17,15 @@ class Rescue {
 
   // Keeps what somebody else has written to the file, and the job has overwritten since.
   void before_undo(const Lineage::File& file);
-  // Only a file's first step reads it, unless somebody changes it between two steps. Here
+  // Only the first call for a file reads it, unless somebody changes it between two calls. Here
   // `handle` is open for writing. Where it can be, it is leased, which holds off other writers
-  // until it is closed.
-  void before_change(const History::Step& step, int handle, const std::string& path);
+  // until it is closed. False if they are not held off, and their bytes matter.
+  bool before_change(const History::Step& step, int handle, const std::string& path);
   void after_change(const History::Step& step, int file);
-  // The file keeps a name, since somebody may yet write to it through a descriptor.
-  void before_removal(const History::Step& step, const std::string& path);
+  // The file keeps a name, since somebody may yet write to it through a descriptor. With
+  // `offers_inode`, the job may get it back when it makes `path` again (KeptFolder::has_offer).
+  void before_removal(const History::Step& step, const std::string& path,
+                      bool offers_inode = false);
   // For a file whose bytes the job has written, but cannot write again.
   void keep_whole(int handle, const std::string& path);
   // The same for what has become of the job's copies of those files (changed_copies.hpp).
@@ -34,6 +36,7 @@ class Rescue {
   void around_replacement(const History::Step& step, int handle, const std::string& path,
                           const std::function<void()>& replace);
 
+  [[nodiscard]] KeptFolder& folder() { return folder_; }
   // For the user: the bytes that have been kept so far.
   [[nodiscard]] const std::vector<KeptFile>& kept() const { return kept_; }
 

@@ -5,8 +5,10 @@
 
 #include <ranges>
 
+#include "base/overloaded.hpp"
 #include "snapshot/files/recording/name_locks.hpp"
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/undo/aside.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/claim.hpp"
@@ -57,6 +59,42 @@ std::set<FileId> find_kept_by_others(const Journal& journal, const Lineage& line
     if (status && status->links > file.names.size()) kept.insert(status->id);
   }
   return kept;
+}
+
+// A file may have two paths that the lineage takes for two files, so its inode has to agree. And
+// the undo of a move into or out of an ignored folder needs each file as it was at that moment.
+void link_runs(const Authorship& authorship, History& history) {
+  std::map<std::uint64_t, const History::Step*> newest_by_inode;
+  for (History::Step& step : history.steps) {
+    const auto* renamed = std::get_if<Renamed>(&step.entry);
+    if (std::holds_alternative<MovedByCopy>(step.entry) ||
+        (renamed != nullptr && renamed->crosses_edge))
+      newest_by_inode.clear();
+    const Lineage::File* file = authorship.file_of(step);
+    if (file == nullptr) continue;
+    const Overloaded inode_of{
+        [&](const Created&) { return step.made.value_or(Sighting()).inode; },
+        [&](const auto& record) {
+          if constexpr (requires { record.seen.inode; }) return record.seen.inode;
+          return step.seen.inode;
+        },
+    };
+    const History::Step*& newest = newest_by_inode[std::visit(inode_of, step.entry)];
+    const bool is_on_contents = std::holds_alternative<BurstStart>(step.entry) ||
+                                std::holds_alternative<OldBytes>(step.entry);
+    if (is_on_contents && newest != nullptr && authorship.file_of(*newest) == file)
+      step.older_in_run = newest;
+    newest = is_on_contents ? &step : nullptr;
+  }
+}
+
+void close_transit_folders(const Journal& journal, const History& history) {
+  if (history.interruptions.empty()) return;
+  KeptFolder kept(journal);
+  Aside::put_back_all(journal, kept);
+  for (const History::Interruption& interruption : history.interruptions) {
+    if (interruption.transit) TransitFolder::close(*interruption.transit);
+  }
 }
 
 std::string waiver_in(const Journal& journal, std::uint64_t version) {
@@ -126,8 +164,9 @@ std::vector<KeptFile> AuditedHistory::undo(const Undo& request) {
     step.is_stopped_by_fence =
         step.outcome == History::Outcome::unknown && authorship_.is_between_writes(step);
   }
-  mark_others_times(journal_, authorship_, history_);
+  link_runs(authorship_, history_);
   Rescue rescue(journal_, authorship_, request.discards);
+  rescue.folder().keep_times(mark_others_times(journal_, authorship_, history_));
   for (const Lineage::File& file : lineage_.files()) rescue.before_undo(file);
   Pass(journal_, history_, rescue, request,
        {std::move(may_wake_), std::move(stamps_), find_kept_by_others(journal_, lineage_),
@@ -179,9 +218,7 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
   journal.check_fence();  // A node that has slept may have read the history of a later rollback.
   close_fenced_calls(journal, history);
   remove_hidden_files_of_lost_nodes(journal, history);
-  for (const History::Interruption& interruption : history.interruptions) {
-    if (interruption.transit) TransitFolder::close(*interruption.transit);
-  }
+  close_transit_folders(journal, history);
   if (is_waived) drop_records(journal, std::exchange(history, {}), request);
   if (has_strangers) remove_waivers(journal);
   if (history.logs.empty() && history.interruptions.empty() && history.finished_shares.empty() &&

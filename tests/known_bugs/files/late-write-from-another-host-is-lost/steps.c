@@ -1,1 +1,0 @@
-../../support/shell_steps.c
