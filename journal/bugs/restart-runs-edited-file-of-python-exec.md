@@ -17,10 +17,12 @@
 **Fix.** At that same moment, the preloaded library puts functions of its own behind Python's `exec` and `compile`. They compare their text with the last eight such files, and report one that is run. `eval` is left alone.
 To rebind the names would be too late, since `exec(open(path).read())` has already looked `exec` up.
 
+The first form of this opened and mapped the file again to compare it. That released the program's `fcntl` locks on it, and gave SIGBUS if another rank cut it meanwhile. A file is now known by a hash of its first 4 KiB, read through the program's own descriptor as that is opened.
+
 `csh` moves a sourced file to another number as `dash` does, so it only had to count as a shell. It opens files through `__open64_2`, which had no stand-in.
 
 **Test.** `test_a_file_of_any_name_counts_if_python_runs_it` and the one before it, and the last case of `test_a_script_that_a_wrapper_calls`, in `tests/jobs/same_code/test_changed_scripts.py`. Python 3.11 and tcsh were run.
 
-**Cost.** Without `--protect`, Python takes about 15 µs to open and close a file outside the system's folders, against 10. Nothing else is slower.
+**Cost.** Without `--protect`, Python takes about 15 µs to open and close a file outside the system's folders, against 10, and then reads up to 4 KiB of it. Nothing else is slower.
 
 **Left.** A text that the program changes before it runs it is [an input](../limits.md#code-that-looks-like-input). So is the first such file of a process, if another thread runs it before the main one has executed any Python.

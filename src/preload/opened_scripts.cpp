@@ -139,12 +139,12 @@ bool resolve_links(Path& path) {
 }
 
 // A module's bytecode and a package's metadata are no such files.
-[[gnu::noinline]] void watch_python(int folder, const char* name) {
+[[gnu::noinline]] void watch_python(int file, int folder, const char* name) {
   const int error = errno;
   const Path path = absolute_path(folder, name);
   if (!is_systems(path.data()) && !is_kernels(path.data()) &&
       std::strstr(path.data(), "/lib/python") == nullptr)
-    watch_for_exec(path, [](const char* run) { send_report(Use::read, AT_FDCWD, run); });
+    watch_for_exec(file, path, [](const char* run) { send_report(Use::read, AT_FDCWD, run); });
   errno = error;
 }
 
@@ -156,12 +156,13 @@ bool is_newly_written(std::string_view name) {
   return hashes[hash / 2 % hashes.size()].exchange(hash) != hash;
 }
 
-// Call it only after a call on `name` has succeeded, so that the pointer is valid.
-void report_if_script(Use use, int folder, const char* name) {
+// Call it only after a call on `name` has succeeded, so that the pointer is valid. `file` is
+// the descriptor, if that call has opened one.
+void report_if_script(Use use, int folder, const char* name, int file = -1) {
   if (!agent.is_found()) return;
   if (use != Use::placed && !has_script_ending(name) &&
       !(use == Use::read ? std::string_view(name).ends_with(".pyc") : is_newly_written(name))) {
-    if (use == Use::read && is_python()) watch_python(folder, name);
+    if (use == Use::read && is_python()) watch_python(file, folder, name);
     return;
   }
   const int error = errno;
@@ -312,7 +313,7 @@ int open_and_report(bool is_openat, int folder, const char* name, int flags, va_
   } else {
     file = is_openat ? next_openat(folder, name, flags, mode) : next_open(name, flags, mode);
   }
-  if (file >= 0) report_if_script(use, folder, name);
+  if (file >= 0) report_if_script(use, folder, name, file);
   if (file >= 0 && !is_openat) sourced_files.on_open(file, name, use);
   return file;
 }
@@ -409,7 +410,7 @@ FILE* our_fopen(const char* name, const char* mode) {
   const Use use = std::strpbrk(mode, "wa+") == nullptr ? Use::read : Use::written;
   if (use == Use::written) pass_write_gate();
   FILE* const file = next_fopen(name, mode);
-  if (file != nullptr) report_if_script(use, AT_FDCWD, name);
+  if (file != nullptr) report_if_script(use, AT_FDCWD, name, ::fileno(file));
   return file;
 }
 

@@ -1,7 +1,6 @@
 #include "preload/python_exec.hpp"
 
 #include <atomic>
-#include <ranges>
 #include <utility>
 
 #include "preload/kernel_calls.hpp"
@@ -36,11 +35,32 @@ namespace tocsin::preload {
 namespace {
 
 constexpr off_t size_max = 1 << 20;
+constexpr std::size_t digested_size = 4096;
 constexpr int fast_call_flag = 0x80;  // METH_FASTCALL.
 
+// Python may decode a file, change its line ends and strip it, so only visible ASCII counts.
+struct Digest {
+  std::uint64_t hash = 0;
+  std::size_t count = 0;
+
+  Digest() = default;
+  Digest(std::string_view text, std::size_t count_max) {
+    for (const char each : text) {
+      if (each <= ' ') continue;
+      if (count == count_max) break;
+      hash = (hash ^ static_cast<unsigned char>(each)) * 0x100'0000'01b3;
+      ++count;
+    }
+  }
+  friend bool operator==(const Digest&, const Digest&) = default;
+};
+
+// It is read only through the program's own descriptor. To close another would release the
+// process's locks on it.
 struct OpenedFile {
   Path path{};
   std::size_t size = 0;
+  Digest start;                    // Of its first `digested_size` bytes.
   const PyObject* code = nullptr;  // What `compile` has last made of it, which may be a tree.
   PyObject* kept = nullptr;        // A reference to that, so that nothing else gets its address.
 };
@@ -61,16 +81,12 @@ std::string_view text_of(PyObject* source) {
   return text != nullptr ? text : "";
 }
 
-// Python may have decoded the file, changed its line ends and stripped it.
 bool has_text(const OpenedFile& file, std::string_view source) {
   constexpr std::size_t slack = 64;
   if (source.empty() || file.size > 2 * source.size() + slack || source.size() > 2 * file.size)
     return false;
-  constexpr auto visible = std::views::filter([](char each) { return each > ' '; });
-  const std::span<char> text = kernel::map(file.path.data(), size_max);
-  const bool is_same = !text.empty() && std::ranges::equal(text | visible, source | visible);
-  kernel::unmap(text);
-  return is_same;
+  const std::size_t count_max = file.size > digested_size ? file.start.count : SIZE_MAX;
+  return file.start.count > 0 && Digest(source, count_max) == file.start;
 }
 
 PyObject* our_exec(PyObject* module, PyObject* const* arguments, ssize_t count,
@@ -127,14 +143,18 @@ int stand_in(void*) {
 
 bool is_python() { return PyUnicode_AsUTF8 != nullptr && Py_IsInitialized() != 0; }
 
-void watch_for_exec(const Path& path, void (*on_run)(const char*)) {
+void watch_for_exec(int descriptor, const Path& path, void (*on_run)(const char*)) {
   struct stat status {};
-  if (!kernel::get_status(path.data(), status) || !S_ISREG(status.st_mode) || status.st_size == 0 ||
-      status.st_size > size_max)
+  if (::syscall(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode) ||
+      status.st_size == 0 || status.st_size > size_max)
     return;
+  std::array<char, digested_size> text;
+  const long size = ::syscall(SYS_pread64, descriptor, text.data(), text.size(), 0L);
+  if (size <= 0) return;
   OpenedFile& file = opened_files[opened_count++ % opened_files.size()];
   file.path = path;
   file.size = status.st_size;
+  file.start = Digest({text.data(), static_cast<std::size_t>(size)}, SIZE_MAX);
   file.code = nullptr;
   if (report_run.exchange(on_run) == nullptr && Py_AddPendingCall(stand_in, nullptr) != 0)
     report_run = nullptr;

@@ -10,9 +10,9 @@ namespace tocsin::preload {
 
 // Whether this process is a running CPython 3.
 [[nodiscard]] bool is_python();
-// The calling thread has opened the file at that absolute path to read it, with or without
-// Python's lock. `on_run` gets the path if Python goes on to run the file.
-void watch_for_exec(const Path& path, void (*on_run)(const char* path));
+// The calling thread has opened the file at that absolute path as `descriptor`, to read it, with or
+// without Python's lock. `on_run` gets the path if Python goes on to run the file.
+void watch_for_exec(int descriptor, const Path& path, void (*on_run)(const char* path));
 
 }  // namespace tocsin::preload
 #pragma GCC visibility pop

@@ -247,3 +247,17 @@ def test_a_task_may_be_added_whose_scripts_have_the_names_of_anothers(job, call)
     start(job, f"for task in task*; do {call}; done; {WAIT}")
     add_task("task2")
     assert restart(job) == 0
+
+
+def test_that_watch_leaves_pythons_locks_alone(job):
+    """To close any descriptor of a file would release them."""
+    (job.folder / "tasks").write_text("[1, 2, 3]")
+    script = """if True:
+        import ast, fcntl, subprocess, sys
+        open("tasks").read()
+        file = open("tasks", "r+")
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        ast.literal_eval(file.read())
+        other = "import fcntl; fcntl.lockf(open('tasks', 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+        assert b"BlockingIOError" in subprocess.run([sys.executable, "-c", other], capture_output=True).stderr"""
+    assert job.start(sys.executable, "-c", script, flags=RESTART).wait() == 0
