@@ -20,9 +20,10 @@ That left a folder beyond the bound, behind one that only another user can write
   A count of links had been [rejected](folder-renamed-elsewhere-starts-afresh.md) since `cp -al` adds one. This link is removed at a clean stop, and by the next job that runs, so only such a copy of a crashed or running job misleads it.
 
 The first version opened the journal through `/proc/self/fd`, on a thread with descriptors of its own, and so made no link at a resume.
+On NFS it also missed a removal on the server for as long as the client's cache lasted, so each look now asks the server. A rename of a folder further up can still take a minute to show.
 
-**Test.** The last case of `test_a_run_does_not_begin_afresh_if_its_folder_was_renamed_just_before_a_crash`, and those from `test_it_does_not_if_the_folder_was_moved_too_far_to_be_found` on, in `tests/jobs/protected_runs/test_protect_rewinds.py`.
+**Test.** The last case of `test_a_run_does_not_begin_afresh_if_its_folder_was_renamed_just_before_a_crash`, and those from `test_it_does_not_if_the_folder_was_moved_too_far_to_be_found` on, in `tests/jobs/protected_runs/test_protect_rewinds.py`. `tests/jobs/in_guests/test_protect_nfs_moved_folder.py` has real NFS.
 
-**Cost.** Two calls of `stat` on each node every 2 s. A folder that is removed while its job runs looks like one that was moved to another file system, so the next start takes `--adopt-files`.
+**Cost.** Each node asks for the status of the folder and of its parent every 2 s. A folder that is removed while its job runs looks like one that was moved to another file system, so the next start takes `--adopt-files`.
 
 **Left.** [A move just before a crash](../limits.md#a-folder-that-has-gone), if the folder does not end up nearby or on the working folder's file system.

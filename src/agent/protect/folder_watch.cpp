@@ -73,6 +73,7 @@ void FolderWatch::on_renewal(bool is_last) try {
 bool FolderWatch::is_displaced() const {
   struct stat found {};
   struct stat held {};
+  std::ignore = files::status_of(folder_);  // An NFS client would trust its cache for a minute.
   if (::stat(folder_.c_str(), &found) != 0)
     return errno == ENOENT || errno == ENOTDIR || was_displaced_;
   if (::stat(route_.c_str(), &held) != 0)
