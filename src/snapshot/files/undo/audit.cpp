@@ -12,6 +12,9 @@ namespace {
 using File = Lineage::File;
 using Step = History::Step;
 
+constexpr std::string_view has_other_contents =
+    "It has a size or bytes that the job has not given it";
+
 const BurstStart& burst_of(const Step& step) { return std::get<BurstStart>(step.entry); }
 
 class Audit {
@@ -29,38 +32,46 @@ class Audit {
   }
 
   // The undo that was interrupted has made this check, and has left the files in between states.
-  [[nodiscard]] std::optional<std::string> in_the_past() const {
+  [[nodiscard]] std::optional<ForeignChange> in_the_past() const {
     if (is_continued_) return std::nullopt;
-    if (lineage_.surprise()) return lineage_.surprise();
+    if (lineage_.surprise())
+      return {{*lineage_.surprise(), "The job found that name otherwise than it had left it"}};
     for (const File& file : lineage_.files()) {
       if (authorship_.was_resized_by_others(file, std::nullopt))
-        return burst_of(*file.bursts.back()).path;
+        return {{burst_of(*file.bursts.back()).path,
+                 "The job found it with a size that it had not given it"}};
     }
     return std::nullopt;
   }
 
-  [[nodiscard]] bool is_as_left(const std::string& path, const Lineage::Name& name,
-                                std::map<FileId, Stamp>& stamps) const {
+  // Empty if the name is as the job left it.
+  [[nodiscard]] std::string_view sign_of_change(const std::string& path, const Lineage::Name& name,
+                                                std::map<FileId, Stamp>& stamps) const {
     std::optional<Status> status;
     try {
       status = Place(journal_.reach(path)).status();
     } catch (const LookupError& error) {
-      if (error.number() == EACCES) return true;  // The job has closed a folder on the way.
+      if (error.number() == EACCES) return {};  // The job has closed a folder on the way.
       throw;
     }
     // The undo then leaves this name alone, and takes the spare copy if it has to.
-    if (!name.is_touched && !(status && name.file->is_written())) return true;
+    if (!name.is_touched && !(status && name.file->is_written())) return {};
     if (status && status->is_regular()) stamps[status->id] = status->stamp;
     if (name.is_sure && !is_continued_) {
-      if (!status) return !name.is_needed;
-      return name.file != nullptr && is_same(*name.file, *status) &&
-             may_be_own(*name.file, *status, path);
+      if (!status)
+        return name.is_needed ? "The rollback needs the file that the job left there" : "";
+      if (name.file == nullptr) return "The job had left nothing there";
+      if (!is_same(*name.file, *status))
+        return "It has another type, owner or inode than the job's";
+      return may_be_own(*name.file, *status, path) ? "" : has_other_contents;
     }
     // The name may lead to what it did before the last call, or to a file that an undo has made.
-    if (!status || status->stamp.size == 0) return true;
+    if (!status || status->stamp.size == 0) return {};
     const File* by_inode = lineage_.file_with(status->id.inode);
-    return name.file == nullptr || may_be_own(*name.file, *status, path) ||
-           (by_inode != nullptr && by_inode != name.file && may_be_own(*by_inode, *status, path));
+    const bool is_own =
+        name.file == nullptr || may_be_own(*name.file, *status, path) ||
+        (by_inode != nullptr && by_inode != name.file && may_be_own(*by_inode, *status, path));
+    return is_own ? "" : has_other_contents;
   }
 
  private:
@@ -104,16 +115,20 @@ class Audit {
 
 }  // namespace
 
-std::optional<std::string> find_foreign_change(const Journal& journal, const History& history,
-                                               const Lineage& lineage, const Authorship& authorship,
-                                               std::map<FileId, Stamp>& stamps) {
+std::optional<ForeignChange> find_foreign_change(const Journal& journal, const History& history,
+                                                 const Lineage& lineage,
+                                                 const Authorship& authorship,
+                                                 std::map<FileId, Stamp>& stamps) {
   const Audit audit(journal, history, lineage, authorship);
-  if (auto path = audit.in_the_past()) return path;
+  if (auto change = audit.in_the_past()) return change;
   for (const auto& [path, name] : lineage.names()) {
-    if (audit.is_as_left(path, name, stamps)) continue;
+    const std::string_view sign = audit.sign_of_change(path, name, stamps);
+    if (sign.empty()) continue;
     // The user knows a removed file by its old name.
     const bool is_kept = is_at_or_under(path, journal.folder()) && name.file != nullptr;
-    return is_kept && !name.file->bursts.empty() ? burst_of(*name.file->bursts.front()).path : path;
+    return {
+        {is_kept && !name.file->bursts.empty() ? burst_of(*name.file->bursts.front()).path : path,
+         sign}};
   }
   return std::nullopt;
 }

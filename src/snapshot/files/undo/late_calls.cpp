@@ -14,7 +14,8 @@ namespace {
 
 void put_back(const std::string& entry, const std::string& path) {
   const Place place(path);
-  if (place.status() && look_up(entry)) throw_changed_by_others(path);
+  if (place.status() && look_up(entry))
+    throw_changed_by_others(path, "Its name has been taken again");
   with_room(path, [&] {
     if (::rename(entry.c_str(), place.c_str()) != 0 && !is_absence(errno))
       throw_system_error("restore " + path);

@@ -48,7 +48,8 @@ void check_still_there(const History& history, const Step& step) {
   const bool is_another =
       status->id.inode != seen.inode && ((renamed != nullptr && is_at_new_name(*renamed)) ||
                                          (!is_left_to_audit && status->stamp != seen.stamp));
-  if (is_another || sighting_of(*status).type() != seen.type()) throw_changed_by_others(path);
+  if (is_another || sighting_of(*status).type() != seen.type())
+    throw_changed_by_others(path, "It is not the file that the job was about to rename or remove");
 }
 
 // A call with no end may not have run. A loss of power may have taken back the last turn of each

@@ -33,7 +33,7 @@ Place::Place(std::string name) : name_(std::move(name)) {
   if (folder_) {
     path_ = join(path_through(folder_.get()), name_.substr(name_.rfind('/') + 1));
   } else if (errno == ELOOP) {
-    throw_changed_by_others(name_);
+    throw_changed_by_others(name_, "The way to it has another user's link, or a loop");
   } else if (!is_absence(errno)) {
     throw LookupError(name_, errno);
   }
@@ -71,10 +71,11 @@ Status status_through(int handle, const std::string& path) {
   return *status;
 }
 
-void throw_changed_by_others(const std::string& path) {
+void throw_changed_by_others(const std::string& path, std::string_view sign) {
   // A process cannot be restored without a file that it had open, ignored or not.
   throw Error(fmt::format(
-      "somebody else has changed {}, and a rollback would undo that\n  {}", shown(path),
+      "somebody else has changed {}, and a rollback would undo that\n  {}.\n  {}", shown(path),
+      sign,
       may_be_left(path)
           ? "If that file need not go back with the job, name it with --protect-ignore."
           : "It has gone. Put it back. --protect-ignore helps only if the job had it closed at the "

@@ -109,7 +109,7 @@ void Replacer::free_lock(const Step& step, const Locked& locked) {
 void Replacer::check_as_audited(const Status& status, const std::string& path) {
   const auto audited = audited_.extract(status.id);
   if (audited && audited.mapped() != status.stamp && !is_written_by_lost_node(status.id, path)) {
-    throw_changed_by_others(path);
+    throw_changed_by_others(path, "Its size or its time has changed during the rollback");
   }
 }
 
@@ -121,11 +121,12 @@ void Replacer::check_as_audited(const std::string& path) {
 Descriptor Replacer::hold(const Step& step, const std::string& path) const {
   Descriptor handle = Place(path).handle();
   const std::optional<Status> status = handle ? cached_status_of(handle.get()) : std::nullopt;
-  if (!status || !status->is_regular()) throw_changed_by_others(path);
+  if (!status || !status->is_regular())
+    throw_changed_by_others(path, "It is no longer a regular file");
   const std::uint32_t owner = status->attributes.owner;
   const bool knows_owner = S_ISREG(step.seen.mode) && !step.may_have_new_owner;
   if (knows_owner && owner != step.seen.owner && owner != history_.user) {
-    throw_changed_by_others(path);
+    throw_changed_by_others(path, "It has another owner");
   }
   return handle;
 }
@@ -226,7 +227,8 @@ void Replacer::put_in_place(const std::string& path,
     progress_.commit();
     if (is_up_to_date()) checked(::rename(copy.c_str(), place.c_str()), "replace " + path);
     renewals_.restore_folder_of(path, folder);
-    if (copy.status()) throw_changed_by_others(path);
+    if (copy.status())
+      throw_changed_by_others(path, "It has changed while the rollback was copying it");
     copies_.insert(id);
   } catch (const Error&) {
     if (::unlink(copy.c_str()) == 0)

@@ -117,7 +117,7 @@ void Rescue::rescue_and_lease(const File& file, int handle, const std::string& p
     rescued_[{&file, status.id}] = status.stamp;
     return;
   }
-  throw_changed_by_others(path);
+  throw_changed_by_others(path, "It keeps changing while the rollback reads it");
 }
 
 // A command such as `echo >> log` has the file open only for a moment, and is waited for.

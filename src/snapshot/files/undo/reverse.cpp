@@ -48,7 +48,8 @@ void set_modified(const Place& place, const Sighting& seen) {
 // The owner is set where we may: a process that could change it can also change it back.
 void set_attributes(int handle, const Attributes& wanted, const std::string& path) {
   const Attributes now = status_through(handle, path).attributes;
-  if ((now.mode & S_IFMT) != (wanted.mode & S_IFMT)) throw_changed_by_others(path);
+  if ((now.mode & S_IFMT) != (wanted.mode & S_IFMT))
+    throw_changed_by_others(path, "It is another type of file than the job left");
   const bool has_other_owner = now.owner != wanted.owner || now.group != wanted.group;
   if (has_other_owner && ::fchownat(handle, "", wanted.owner, wanted.group, AT_EMPTY_PATH) != 0) {
     std::ignore = ::fchownat(handle, "", -1, wanted.group, AT_EMPTY_PATH);
@@ -266,7 +267,8 @@ void reverse(const Removed& record) {
   if (!kept) throw Error(fmt::format("cannot restore {}: its last link is gone", record.path));
   if (present && present->id == kept->id) return;
   if (present && sighting_of(*present).type() != record.seen.type())
-    throw_changed_by_others(record.path);
+    throw_changed_by_others(record.path,
+                            "Another type of file has taken the name that the job removed");
   // The call never ran, and an undo that was interrupted has put a copy there.
   if (present) checked(::unlink(place.c_str()), "restore " + record.path);
   if (::link(source.c_str(), place.c_str()) == 0) return;
@@ -285,7 +287,7 @@ void reverse(const Renamed& record) {
   if (present) {  // Then the call never ran, unless somebody else has used the name since.
     if (sighting_of(*present).type() != record.seen.type() ||
         (present->id.inode != record.seen.inode && is_at_new_name(record))) {
-      throw_changed_by_others(record.path);
+      throw_changed_by_others(record.path, "Another file has taken the name that the job renamed");
     }
     return;
   }
