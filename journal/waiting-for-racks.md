@@ -18,7 +18,8 @@ Each promise already told what its node holds in memory. It now also tells which
 ## Hosts that restart
 
 A host that joins used to wait for the eviction of its old self, and an admission for the promise of every member. Neither would come. A claim from the address of an awaited node now proves that node dead, and one view evicts it and admits the newcomer.
-That swaps one member that cannot vote for another that may not, so it never costs the majority (`models/replacement.pml`). The store is in that view before the rollback searches the disks, and so reads the newcomer's.
+That swaps one member that cannot vote for another that may not, so it never costs the majority (`models/replacement.pml`). A host whose node was evicted before the wait began is let in too, if those that answer remain a majority without it.
+The store is in that view before the rollback searches the disks, and so reads the newcomer's.
 
 The job goes on when no silent member is left, or when the disks that have joined are seen to suffice. To assume that a newcomer has its old disk would give up hosts that are only cut off, for a disk that may be empty.
 A host's kernel may refuse connections some time before its `mpiexec` runs again. So a node that had been silent, and is only then proved dead, is still waited for if its disk could help. One that is proved dead at once is not.

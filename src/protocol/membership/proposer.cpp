@@ -120,11 +120,11 @@ void Proposer::choose_change(Instant now, Outbox& out) {
   for (const auto& [node, leave_notice] : quorum_.leave_notices()) {
     change.evictions.push_back({node, leave_notice.cause});
   }
-  if (change.evictions.empty() && !would_blame_) replace_restarted(change);
+  if (change.evictions.empty() && !withheld_.empty() && !would_blame_) readmit_restarted(change);
   // Dead nodes are evicted before any blame is placed: they make paths look bad, and their copies
   // of checkpoints are lost.
-  if (change.evictions.empty() && !first_declared_failed_) change.evictions = blame_bad_paths(now);
-  if (change.evictions.empty() && !would_blame_) change.admissions = choose_admissions();
+  if (change == ViewChange{} && !first_declared_failed_) change.evictions = blame_bad_paths(now);
+  if (change == ViewChange{} && !would_blame_) change.admissions = choose_admissions();
   if (change != ViewChange{}) return propose(now, std::move(change), out);
 
   if (!first_declared_failed_ &&
@@ -202,16 +202,25 @@ void Proposer::keep_holders(Instant now, EvictionDecision& decision) {
   if (!withheld_.empty()) holder_wait_.renew(now, awaited);
 }
 
-// Each newcomer takes the place of a member that cannot vote, so the majority is as safe as before.
-void Proposer::replace_restarted(ViewChange& change) const {
-  for (const Eviction& eviction : withheld_) {
+// A newcomer that takes the place of a silent member leaves the majority as safe as before. One
+// whose old self has been evicted already needs those that have promised to remain a majority
+// without it.
+void Proposer::readmit_restarted(ViewChange& change) const {
+  std::size_t member_count = log_.members().size();
+  for (const auto& [claim, predecessor] : claims_ | std::views::values) {
     const std::size_t count = change.admissions.size();
     if (count == std::min(admissions_per_change_max, log_.vacant_seat_count())) return;
-    const auto successor = std::ranges::find_if(
-        claims_, [&](const auto& each) { return each.second.predecessor == eviction.node; });
-    if (successor == claims_.end()) continue;
-    change.evictions.push_back(eviction);
-    change.admissions.push_back({node_at(log_.seat_count() + count), successor->second.claim});
+    if (!predecessor || std::ranges::count(change.evictions, *predecessor, &Eviction::node) > 0)
+      continue;
+    if (const auto old_self = std::ranges::find(withheld_, *predecessor, &Eviction::node);
+        old_self != withheld_.end()) {
+      change.evictions.push_back(*old_self);
+    } else if (!log_.is_member(*predecessor) && 2 * suspicion_reports_.size() > member_count + 1) {
+      ++member_count;
+    } else {
+      continue;
+    }
+    change.admissions.push_back({node_at(log_.seat_count() + count), claim});
   }
 }
 

@@ -76,8 +76,8 @@ class Proposer {
   [[nodiscard]] EvictionDecision evaluate_suspicions(Instant now, Outbox& out);
   // Takes the nodes that the job must wait for out of the decision (paths/checkpoint_guard.hpp).
   void keep_holders(Instant now, EvictionDecision& decision);
-  // Has `change` replace each of those whose host asks for a new seat.
-  void replace_restarted(ViewChange& change) const;
+  // While it waits, lets in the hosts that have restarted, since their disks may end the wait.
+  void readmit_restarted(ViewChange& change) const;
   [[nodiscard]] std::vector<Eviction> blame_bad_paths(Instant now);
   [[nodiscard]] std::vector<Admission> choose_admissions() const;
   [[nodiscard]] bool has_bad_path() const;

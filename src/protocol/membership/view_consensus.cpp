@@ -62,6 +62,8 @@ void ViewConsensus::on_claim(Instant now, const Application& application) {
   const auto& [claim, predecessor] = application;
   // A host that has come back quickly waits for the eviction of its old self.
   if (predecessor && log_.is_member(*predecessor) && !holder_wait_.awaits(*predecessor)) return;
+  // A new machine cannot be let in during that wait, and must not crowd out those that can.
+  if (!predecessor && holder_wait_.is_on()) return;
   const bool has_room = claims_.size() < admissions_per_change_max || claims_.contains(claim.nonce);
   if (has_room && log_.may_admit(claim)) claims_[claim.nonce] = {application, now + claim_lifetime};
 }

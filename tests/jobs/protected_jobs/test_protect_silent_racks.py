@@ -126,6 +126,19 @@ def test_hosts_that_restart_and_join_bring_the_checkpoint_back_on_their_disks(jo
     check_files(job, NODES, finish(job, NODES))
 
 
+def test_so_does_a_host_that_was_evicted_before_the_wait(job, network):
+    start(job, network, "saved.%", "--outage-timeout", "1h")
+    checkpoint(job, network)
+    network.isolate(3, 5)
+    job.kill_nodes(*RACK)
+    job.wait_for_output("to answer or to join again")
+    assert evicted(job) == {1}
+    start_host(job, 1, "saved.%", "--join")
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    assert job.events("rollback")[0]["version"] == 1
+    check_files(job, NODES, finish(job, NODES))
+
+
 def test_at_the_outage_timeout_both_sides_write_their_parts(job, network):
     folder = "saved.%"
     start(job, network, folder, "--outage-timeout", "8s")

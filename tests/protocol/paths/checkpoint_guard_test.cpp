@@ -108,6 +108,22 @@ TEST_F(BadRack, LosesADeadNodeAtOnceAndKeepsTheSilentOnes) {
   EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(rack[2]));
 }
 
+TEST_F(BadRack, LetsInAHostThatWasEvictedBeforeTheWaitButNoNewMachine) {
+  commit(layout_of(1, 2));
+  cluster.machine(rack[0]).crash();
+  cluster.network().cut_off({rack[1], rack[2]});
+  cluster.run_for(10s);
+  std::vector<std::shared_ptr<const std::optional<NodeId>>> strangers(
+      paxos::admissions_per_change_max);
+  for (auto& seat : strangers) seat = cluster.join();
+  cluster.run_for(5s);
+  const auto restarted = cluster.join(1h, rack[0]);
+  cluster.run_for(10s);
+  EXPECT_EQ(*restarted, node_at(size));
+  EXPECT_EQ(cluster.all_nodes().size(), size + 1);
+  EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(rack[0]));
+}
+
 TEST_F(BadRack, HoldsUpNoOtherEvictionOnceItIsDead) {
   commit(layout_of(1, 2));
   for (const NodeId node : rack) cluster.machine(node).crash();
