@@ -864,3 +864,7 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_a_lock_does_not_pass_to_another_mapping_of_its_file` | It has a third mapping, whose descriptor is closed, and also asserts that the lock has come back | Stricter |
 | The case `close-after-rollback-unlocks-mapped-file` | It is cured, and in `test_protect_kernel_state.py`. What is left of it is `commands-exit-unlocks-mapped-file` | Yes |
 | `test_a_job_that_fills_two_fifthsâ€¦`, `test_nothing_is_killed_for_memory[growing]` | Each failed in the campaign, and again alone. That one step is now expected to fail, as a known issue, and the other assertions stay | **No**, until the store's tiers are replaced |
+| In `test_protect_own_views.py`, `test_protect_staged_views.py`, `test_protect_large_scratch.py`, `test_protect_newcomers.py` and `test_protect_returning_hosts.py`: cases in which a guest tested for, measured or listed a staged or cleaned file, followed a missing link, or read a small file | They expected the job to end. They now expect the first host's answer. One listing no longer has the spare's `part.9`, and one `rmdir` of a full folder now fails | Stricter: the answer is checked, and ending the job fails them |
+| The cases there in which a guest needs a missing file's bytes | Their files are now private or large, since a checkpoint holds other small ones. "A listed folder" also reads its file, since the rename alone is now right | The same refusals |
+| `test_a_guest_that_has_been_misled_is_not_saved` | No call misleads any longer. `test_nothing_makes_up_for_bytes_that_were_missed` takes its place | Stricter: a later removal excuses nothing |
+| Seven cases in `tests/known_bugs/hosts` on staged files | They are cured, and in `test_protect_moved_answers.py` and `test_protect_large_scratch.py`. Two more now show what is left of them | Stricter: most also passed if the job ended |

@@ -6,10 +6,10 @@
 
 **Cause.** Any removal or new file forgave the miss, and a failed rename was not noted.
 
-**Fix.** A read-only open or a rename of such a file ends the job at once. A `stat` is still forgiven, since `rm -f` and `cp` make one too.
-So is an open for writing. To refuse that ended a job in which HDF5 replaced the file (`hdf5-create-over-cleaned-scratch-ends-job`).
+**Tried first.** To end the job at a read-only open or a rename, and still forgive a `stat` or an open for writing. To refuse those ended `rm -f`, `cp` and HDF5.
+
+**Fix.** The file is shown as [a moved rank's missing file](../own-views.md#one-rule) is. So `stat` and listings find it, a removal succeeds, and a read ends the job.
 
 **Test.** `test_a_job_does_not_miss_scratch_that_was_left_out_and_then_cleaned`, in `tests/jobs/protected_runs/test_protect_large_scratch.py`.
-[`cleanup-forgives-missed-scratch`](../../tests/known_bugs/hosts/cleanup-forgives-missed-scratch) has the `stat`, and is expected to fail.
 
 **Cost.** A job that would make the file again once its open has failed now needs `--protect-ignore`.

@@ -6,10 +6,10 @@
 
 **Cause.** Only a listing was checked against the scratch files that had gone.
 
-**Fix.** A look-up of such a file counts too. Since `cp` and `rm -f` also look first, the job ends at its next checkpoint or its end, unless it has replaced or removed the file by then.
+**Fix.** A look-up [finds the file as the checkpoint left it](cleanup-forgives-missed-scratch.md), and the job ends if it needs the bytes.
 
 **Test.** `test_a_job_does_not_miss_scratch_that_was_left_out_and_then_cleaned`, in `tests/jobs/protected_runs/test_protect_large_scratch.py`.
 
-**Cost.** A job that removes such a file only if it finds it now ends as well, and needs `--protect-ignore`.
+**A wrong turn.** At first the look-up failed, and ended the job unless a removal followed. That ended a job that removes the file only if it finds it.
 
 Reproducers: dropped-scratch-is-missed-by-stat, and for that cost remove-if-exists-of-cleaned-scratch-fails-job

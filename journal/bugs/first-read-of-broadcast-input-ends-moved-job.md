@@ -12,7 +12,9 @@
 
 **Cost.** Each host reads those files before its first rank runs. That was not timed.
 
-**Left.** A larger input still ends the job, since the ranks would have to wait for all of it to be read:
+Of larger files that other hosts have too, each checkpoint reads 1 GiB while the program runs (`test_a_checkpoint_proves_a_large_input_that_every_host_was_given`).
+
+**Left.** A larger input still ends the job before that, since the ranks would have to wait for all of it to be read:
 [`first-read-of-large-broadcast-input-ends-moved-job`](../../tests/known_bugs/hosts/first-read-of-large-broadcast-input-ends-moved-job), which is expected to fail.
 
 Reproducers: first-read-of-broadcast-input-ends-moved-job

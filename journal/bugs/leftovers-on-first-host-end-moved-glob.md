@@ -6,8 +6,8 @@
 
 **Cause.** [A listing that is known to be short ends the job](moved-rank-misses-staged-files-beyond-512.md). A listing does not show which names a glob is after.
 
-**Fix.** Not fixed. The rule stays, since without it the same calls give a wrong answer when the old files are inputs.
-Only a list of all names would serve both, and every checkpoint would have to hold it. `--same-files` lets the job go on.
+**Fix.** The survey has all entries of a folder, up to 16,384 and whoever owns them, so the listing is whole.
 
-**Test.** [`leftovers-on-first-host-end-moved-glob`](../../tests/known_bugs/hosts/leftovers-on-first-host-end-moved-glob), which is expected to fail.
-`roots-leftovers-end-moved-glob` showed the same for over 512 files of another user.
+**Test.** `test_a_guest_lists_all_of_a_crowded_folder`, in `tests/jobs/protected_runs/test_protect_staged_views.py`.
+
+**Left.** Beyond that the job still ends, since every checkpoint has to hold the entries: [`leftovers-on-first-host-end-moved-glob`](../../tests/known_bugs/hosts/leftovers-on-first-host-end-moved-glob), which is expected to fail.

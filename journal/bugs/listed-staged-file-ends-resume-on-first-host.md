@@ -6,6 +6,6 @@
 
 **Cause.** By reading, the names that a checkpoint keeps of a listing are those on the disk, without the missing files that the rank was shown.
 
-**Fix.** Not fixed, and no code was tried. `InputChecks` could pass a file that is in the node's list of staged entries.
+**Fix.** `InputChecks` passes a file that is in the node's list of staged entries, if the node has run elsewhere since that was noted.
 
-**Test.** [`listed-staged-file-ends-resume-on-first-host`](../../tests/known_bugs/hosts/listed-staged-file-ends-resume-on-first-host), which is expected to fail.
+**Test.** `test_a_resume_on_the_first_host_has_what_the_rank_has_done_elsewhere`, in `tests/jobs/protected_runs/test_protect_moved_answers.py`.

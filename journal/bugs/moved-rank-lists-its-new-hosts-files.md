@@ -6,6 +6,8 @@
 
 **Cause.** [A node's view](../own-views.md) hides other nodes' entries, but not those from before the job.
 
-**Fix.** Not fixed. To hide such files [broke ordinary jobs](guest-lists-its-new-hosts-leftovers.md).
+**Tried first.** To hide such files [broke ordinary jobs](guest-lists-its-new-hosts-leftovers.md).
 
-**Test.** [`moved-rank-lists-its-new-hosts-files`](../../tests/known_bugs/hosts/moved-rank-lists-its-new-hosts-files), which is expected to fail.
+**Fix.** By [one rule](../own-views.md#one-rule), they are hidden.
+
+**Test.** `test_a_moved_rank_gets_its_first_hosts_answers`, in `tests/jobs/protected_runs/test_protect_moved_answers.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** An empty file is taken for a lock, and is left out.
 
-**Fix.** Not fixed. Such files were listed once, but [could not be opened](pretended-calls-on-missing-files-go-wrong.md).
+**Tried first.** Such files were listed once, but [could not be opened](pretended-calls-on-missing-files-go-wrong.md).
 
-**Test.** [`moved-rank-misses-empty-staged-file`](../../tests/known_bugs/hosts/moved-rank-misses-empty-staged-file), which is expected to fail.
+**Fix.** By [one rule](../own-views.md#one-rule), it is listed, and is made again when the rank names it.
+
+**Test.** `test_a_moved_rank_gets_its_first_hosts_answers`, in `tests/jobs/protected_runs/test_protect_moved_answers.py`.

@@ -17,7 +17,6 @@ A restore cannot do that itself: the disk may have no journal yet, and the other
 **A wrong turn.** The first version also listed a file that an open was to replace. If that open failed on the spare, the user's file was removed from the first host.
 `test_the_first_host_loses_only_a_file_that_the_guest_has_removed` has that. No release had it.
 
-**Left.** A file that the guest rewrites, and removes only after a further restore, is back: [`staged-file-rewritten-then-removed-is-back`](../../tests/known_bugs/hosts/staged-file-rewritten-then-removed-is-back) is expected to fail.
-To keep its name in the list cured that, but was not kept, since a failed call could then cost the user the file.
-Only a file that the rank has named is removed. So a staged folder is back, with the files that the rank never saw, even after `rm -rf`.
-A guest's `rmdir` may work where the first host's would have failed, and to act on that could destroy the user's files.
+**Two more cases.** A file that the guest had rewritten, and removed after a further restore, was back. So was a staged folder.
+The entry now stays in the node's list until it is removed, and a guest's `rmdir` fails wherever the first host's would, so it is safe to act on.
+`test_a_resume_on_the_first_host_has_what_the_rank_has_done_elsewhere`, in `tests/jobs/protected_runs/test_protect_moved_answers.py`, has both.

@@ -1,5 +1,6 @@
 #include "board/file_ages.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -11,6 +12,7 @@
 #include <string>
 
 #include "base/descriptor.hpp"
+#include "base/unwatched.hpp"
 #include "board/checkpoint_channel.hpp"
 
 namespace tocsin::board {
@@ -44,6 +46,27 @@ std::optional<nanoseconds> lead_of_clock_in(const fs::path& folder) {
   // A stamp lags by up to a tick of the kernel's clock, and Lustre keeps only whole seconds.
   const nanoseconds resolution = status.st_ctim.tv_nsec == 0 ? 1s : 10ms;
   return stamp_of(status.st_ctim) + resolution - before.time_since_epoch();
+}
+
+// The listing is unwatched, since the tracer would take it for the program's search for inputs.
+std::vector<fs::path> possible_links_in(const fs::path& folder) {
+  const Descriptor opened(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  std::vector<fs::path> paths;
+  std::vector<dirent64> buffer(128);
+  const auto read_more = [&] {
+    return ::syscall(SYS_getdents64, opened.get(), buffer.data(), buffer.size() * sizeof(dirent64),
+                     0, opened.get(), unwatched_mark);
+  };
+  for (long size = 0; opened && (size = read_more()) > 0;) {
+    for (long offset = 0; offset < size;) {
+      const auto* entry =
+          reinterpret_cast<const dirent64*>(reinterpret_cast<const char*>(buffer.data()) + offset);
+      if (entry->d_type == DT_LNK || entry->d_type == DT_UNKNOWN)
+        paths.push_back(folder / static_cast<const char*>(entry->d_name));
+      offset += entry->d_reclen;
+    }
+  }
+  return paths;
 }
 
 }  // namespace
@@ -82,12 +105,10 @@ bool FileAges::has_changed_since(const fs::path& path, Instant time) {
 std::vector<fs::path> FileAges::targets_of_links_since(const fs::path& folder, Instant time) {
   std::vector<fs::path> targets;
   if (!has_changed_since(folder / ".", time)) return targets;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
+  for (const fs::path& entry : possible_links_in(folder)) {
     std::error_code ignored;
-    if (!entry->is_symlink(ignored) || !has_changed_since(entry->path(), time)) continue;
-    if (fs::path target = fs::canonical(entry->path(), ignored); !target.empty())
+    if (!fs::is_symlink(entry, ignored) || !has_changed_since(entry, time)) continue;
+    if (fs::path target = fs::canonical(entry, ignored); !target.empty())
       targets.push_back(std::move(target));
   }
   return targets;

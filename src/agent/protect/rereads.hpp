@@ -22,6 +22,7 @@ class Rereads {
   const AgentContext& context_;
   std::uint64_t generation_ = 0;
   std::map<std::string, snapshot::files::Reread> by_path_;
+  std::map<NodeId, snapshot::files::Reread> surveys_;  // By host. They hold in all generations.
 };
 
 }  // namespace tocsin::agent

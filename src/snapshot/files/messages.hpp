@@ -19,16 +19,17 @@
 
 namespace tocsin::snapshot::files {
 
-// A logical node has opened an input again after a checkpoint, and other hosts cannot see its
-// ReadLog. So they are told, in case its host is lost.
+// What is needed to run a lost host's ranks again, and cannot be read from its home journal, since
+// the hosts share none. So all are told: of an input that a logical node has opened again after a
+// checkpoint (ReadLog), and of the host's first survey, for a rollback to the job's start.
 struct Reread {
   std::uint64_t version = 0;
   NodeId host{};
   NodeId node{};
-  Input input;
+  std::variant<Input, SurveySummary> subject;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.host, self.node, self.input);
+    return std::tie(self.version, self.host, self.node, self.subject);
   }
 };
 

@@ -6,6 +6,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 
 #include "snapshot/family/remote.hpp"
@@ -59,16 +60,6 @@ struct stat plain_from(const struct statx& status) {
   return out;
 }
 
-// Only files that the user could read were surveyed.
-bool allows(const Attributes& file, std::uint64_t wanted) {
-  const int shift = file.owner == ::geteuid() || ::geteuid() == 0 ? 6
-                    : ::group_member(file.group) != 0             ? 3
-                                                                  : 0;
-  return (wanted & (W_OK | X_OK) & ~(file.mode >> shift)) == 0;
-}
-
-}  // namespace
-
 long answer_with_status(pid_t thread, const user_regs_struct& call, const Status& status) {
   const auto put = [&](std::uint64_t address, const auto& value) {
     return family::write_remote(thread, address, &value, sizeof value) ? 0 : -EFAULT;
@@ -82,34 +73,65 @@ long answer_with_status(pid_t thread, const user_regs_struct& call, const Status
     case SYS_lstat:
       return put(call.rsi, plain_from(extended_from(status)));
     default:
-      return allows(status.attributes, call.orig_rax == SYS_access ? call.rsi : call.rdx) ? 0
-                                                                                          : -EACCES;
+      const auto wanted = static_cast<int>(call.orig_rax == SYS_access ? call.rsi : call.rdx);
+      return is_allowed(status.attributes, wanted) ? 0 : -EACCES;
   }
+}
+
+long answer_with_text(pid_t thread, const user_regs_struct& call, const std::string& text) {
+  const bool has_folder = call.orig_rax == SYS_readlinkat;
+  const auto room = static_cast<int>(has_folder ? call.r10 : call.rdx);
+  if (room <= 0) return -EINVAL;
+  const std::size_t size = std::min(text.size(), static_cast<std::size_t>(room));
+  return family::write_remote(thread, has_folder ? call.rdx : call.rsi, text.data(), size)
+             ? static_cast<long>(size)
+             : -EFAULT;
+}
+
+}  // namespace
+
+std::optional<long> give_answer(pid_t thread, const user_regs_struct& call,
+                                const LookupAnswer& answer) {
+  if (answer.status) return answer_with_status(thread, call, *answer.status);
+  return answer.link_text ? answer_with_text(thread, call, *answer.link_text) : answer.result;
 }
 
 void ListingAdditions::begin(pid_t thread, const std::string& folder,
-                             std::vector<std::string> files) {
-  if (files.empty() && files_.empty()) return;
-  const std::pair key(process_of(thread), folder);
-  files_.erase(key);
-  if (!files.empty()) files_[key] = std::move(files);
+                             std::vector<AddedEntry> entries) {
+  if (!entries.empty()) {
+    listings_[folder][process_of(thread)] = {std::move(entries)};
+  } else if (const auto found = listings_.find(folder); found != listings_.end()) {
+    found->second.erase(process_of(thread));
+  }
+}
+
+bool ListingAdditions::has(pid_t thread, const std::string& path) const {
+  const auto found = listings_.find(parent_of(path));
+  return found != listings_.end() && std::ranges::any_of(found->second, [&](const auto& each) {
+           return std::ranges::binary_search(each.second.entries, path, {}, &AddedEntry::path) &&
+                  each.first == process_of(thread);
+         });
 }
 
 void ListingAdditions::on_returned(pid_t thread) {
-  std::optional<user_regs_struct> call = files_.empty() ? std::nullopt : registers_of(thread);
+  std::optional<user_regs_struct> call = listings_.empty() ? std::nullopt : registers_of(thread);
   if (!call || call->rax != 0) return;
   const std::string descriptor = Tracee(thread, {}).descriptor(static_cast<int>(call->rdi));
-  const auto found = files_.find({process_of(thread), read_link(descriptor).value_or("")});
-  if (found == files_.end()) return;
+  const auto folder = listings_.find(read_link(descriptor).value_or(""));
+  if (folder == listings_.end()) return;
+  const auto found = folder->second.find(process_of(thread));
+  if (found == folder->second.end()) return;
   std::string entries;
-  for (std::vector<std::string>& files = found->second; !files.empty(); files.pop_back()) {
-    const std::string& path = files.back();
-    const std::string next =
-        encode_entry({path.substr(path.rfind('/') + 1), inode_of_missing(path), DT_REG}, INT64_MAX);
+  for (auto& [added, index] = found->second; index < added.size(); ++index) {
+    const auto& [path, inode, mode] = added[index];
+    const std::string next = encode_entry(
+        {path.substr(path.rfind('/') + 1), inode, static_cast<unsigned char>(IFTODT(mode))},
+        INT64_MAX);
     if (entries.size() + next.size() > static_cast<unsigned>(call->rdx)) break;
     entries += next;
   }
-  if (found->second.empty()) files_.erase(found);
+  if (entries.empty()) folder->second.erase(found);
+  if (folder->second.empty()) listings_.erase(folder);
   if (!family::write_remote(thread, call->rsi, entries.data(), entries.size())) return;
   call->rax = entries.size();
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &*call);

@@ -9,22 +9,28 @@
 
 namespace tocsin::snapshot::files {
 
-// Does for `call`, which is `stat`, `access` or their kin, what the kernel would for a regular file
-// with that status. Returns the call's result.
-[[nodiscard]] long answer_with_status(pid_t thread, const user_regs_struct& call,
-                                      const Status& status);
+// Does for `call` what the kernel would, had it found that. Returns the call's result, unless the
+// call is to run.
+[[nodiscard]] std::optional<long> give_answer(pid_t thread, const user_regs_struct& call,
+                                              const LookupAnswer& answer);
 
-// The missing files that listings have yet to show. They follow a folder's real entries.
+// The missing entries of the listings that are under way. They follow a folder's real entries.
 class ListingAdditions {
  public:
-  void begin(pid_t thread, const std::string& folder, std::vector<std::string> files);
+  void begin(pid_t thread, const std::string& folder, std::vector<AddedEntry> entries);
+  // Whether the thread's listing adds `path`. It must not show that again once it has been made.
+  [[nodiscard]] bool has(pid_t thread, const std::string& path) const;
   // At the return of any getdents64, once its real entries have been edited.
   void on_returned(pid_t thread);
-  void clear() { files_.clear(); }
+  void clear() { listings_.clear(); }
 
  private:
-  std::map<std::pair<pid_t, std::string>, std::vector<std::string>>
-      files_;  // By process and folder.
+  struct Listing {
+    std::vector<AddedEntry> entries;  // Sorted by path.
+    std::size_t shown_count = 0;
+  };
+
+  std::map<std::string, std::map<pid_t, Listing>> listings_;  // By folder and process.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -52,7 +52,6 @@ std::vector<std::string> paths_to_find(std::span<const HeldFile> held) {
 
 NodeFiles::Work NodeFiles::on(const Cut& cut) {
   views_.check();
-  outputs_.states().check_lookups();
   last_cut_ = cut.version;
   if (outputs_.is_durable()) outputs_.states().before_save(contents().changed_ranges());
   const std::multimap<std::uint64_t, Contents::Mapped> mapped = contents().end_all();
@@ -85,14 +84,17 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   inputs_.cut(cut.version, held, may_have_written);
   adopt_empty_folders(held);
   owned_.prune();
-  if (!staged_.has_surveyed() && residents_.knows_other_host()) staged_.survey(false);
-  staged_.adopt_survey(std::bind_front(&OwnedPaths::has_owner, &owned_));
+  // A job of one host learns only from a newcomer which of its disks are its own.
+  if (staged_.has_no_survey() && residents_.knows_other_host())
+    staged_.survey(std::bind_front(&Residents::is_disk_per_host, &residents_));
   records_.clear();
-  for (const auto& [node, disks] : residents_.first_disks()) {
-    NodeRecord& record = records_.emplace_back(NodeRecord{node, disks, residents_.disks()});
+  for (const auto& [node, disks] : residents_.first_disks())
+    records_.push_back({node, disks, residents_.disks()});
+  staged_.save(records_);
+  for (NodeRecord& record : records_) {
+    views_.adopt_staged_folders(record.node);
     owned_.save(record);
     links_.save(record);
-    staged_.save(record);
   }
   std::vector<CarriedSize> carried = carried_.pack(records_);
   ledger_.on_cut(cut.version, records_);
@@ -224,7 +226,6 @@ void NodeFiles::carry_over(pid_t process,
 NodeFiles::Work NodeFiles::on(const Sync& sync) {
   if (sync.is_last) {
     views_.check();
-    outputs_.states().check_lookups();
     if (const std::optional<std::string> missed = inputs_.find_missed()) {
       return {.answer = {
                   .error = fmt::format(
@@ -252,14 +253,23 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
 NodeFiles::Work NodeFiles::on(const ReadInputs&) {
   constexpr std::uint64_t bytes_per_checkpoint = 1 << 30;
   readings_ = inputs_.unread();
-  if (readings_.empty()) return {};
+  staged_readings_ = staged_.unread();
+  std::erase_if(staged_readings_, [this](const InputReading& reading) {
+    return std::ranges::all_of(records_, [&](const NodeRecord& record) {
+      return residents_.is_guest(record.node, reading.input.path) ||
+             inputs_.has_read_in(reading.input.path, record.node);
+    });
+  });
+  if (readings_.empty() && staged_readings_.empty()) return {};
   return {.rest = [this, budget = is_leaving_ ? UINT64_MAX : bytes_per_checkpoint] {
     read_inputs(readings_, budget);
+    read_inputs(staged_readings_, bytes_per_checkpoint);
   }};
 }
 
 NodeFiles::Work NodeFiles::on(const TakeRecords&) {
   inputs_.on_read(std::exchange(readings_, {}));
+  staged_.on_read(std::exchange(staged_readings_, {}), records_);
   for (NodeRecord& record : records_) inputs_.save(record);
   return {.answer = {.records = std::exchange(records_, {})}};
 }

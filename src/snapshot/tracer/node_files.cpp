@@ -30,6 +30,8 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
       exemptions_(journals_, settings),
       residents_(journals_.home(), settings.job, settings.host),
       owned_(residents_, exemptions_, std::bind_front(&NodeFiles::held_files, this)),
+      views_(journals_, residents_, exemptions_, ledger_, owned_, staged_,
+             {.has_read_in = std::bind_front(&Inputs::has_read_in, &inputs_), .on_kept = report}),
       read_log_(journals_.home(), settings.job, settings.host),
       inputs_(journals_, exemptions_, residents_, owned_, staged_, read_log_,
               [this](Reread reread) {
@@ -106,61 +108,29 @@ void NodeFiles::adopt_contents(const std::string& folder, NodeId node) {
 bool NodeFiles::stands_in_for(const change::Change& change, pid_t thread) {
   const std::optional<NodeId> node = node_of(thread);
   if (!node) return false;
-  remove_again(*node, thread);
-  if (views_.stands_in_for(change, *node)) return true;
-  if (const auto* open = std::get_if<change::Open>(&change)) {
-    if (const std::optional<StagedEntry> missing = views_.find_written(*open, *node))
-      make_hollow(*missing, *open, thread);
+  const StagedView::Perform perform = std::bind_front(&Turns::perform, &tracer_.turns(), thread);
+  if (views_.stands_in_for(change, *node, thread, perform)) {
+    if (const auto* removal = std::get_if<change::Remove>(&change))
+      outputs_.states().on_cleaned_removed(removal->path);
+    return true;
   }
   const auto* rename = std::get_if<change::Rename>(&change);
-  // A rename of a file that has gone is failed before it is recorded.
-  if (rename != nullptr) outputs_.states().before_using(rename->path);
-  return rename != nullptr &&
-         SharedRename(views_, staged_, residents_, *node,
-                      std::bind_front(&NodeFiles::held_files, this),
-                      std::bind_front(&Turns::perform, &tracer_.turns(), thread))
-             .stands_in_for(*rename);
-}
-
-// A restore could not record these removals, since the disk may have no journal yet. So the files
-// are hidden until the node's first open or change, and removed just before that.
-void NodeFiles::remove_again(NodeId node, pid_t thread) {
-  while (!staged_.back_for(node).empty()) {
-    const std::string path = *staged_.back_for(node).begin();
-    if (status_of(path)) {
-      tracer_.turns().perform(thread, change::Remove{path}, [&] {
-        return ::unlink(path.c_str()) != 0 && errno != ENOENT ? -1 : 0;
-      });
-    }
-    staged_.on_removed_again(path);
-  }
-}
-
-// With its old size, the file gives the right offsets and sizes by every call.
-void NodeFiles::make_hollow(const StagedEntry& missing, const change::Open& open, pid_t thread) {
-  const char* const path = missing.path.c_str();
-  tracer_.turns().perform(thread, open, [&] {
-    return ::mknod(path, (missing.attributes.mode & ACCESSPERMS) | S_IWUSR, 0);
-  });
-  tracer_.turns().perform(thread, change::Truncate{missing.path, missing.size},
-                          [&] { return ::truncate(path, static_cast<off_t>(missing.size)); });
+  return rename != nullptr && SharedRename(views_, residents_, *node,
+                                           std::bind_front(&NodeFiles::held_files, this), perform)
+                                  .stands_in_for(*rename);
 }
 
 Tracer::Views NodeFiles::views_for(std::span<const NodeRecord> records) {
-  if (!views_.begin(records)) return {};
+  if (!views_.begin(records, !outputs_.states().cleaned().empty())) return {};
   return {.answer =
               [this](const Lookup& lookup, pid_t thread) {
                 const std::optional<NodeId> node = node_of(thread);
-                LookupAnswer answer = node ? views_.answer(lookup, *node) : LookupAnswer{};
-                // A resume must know that the job had no use for the file.
-                if (answer.result && lookup.kind == Lookup::Kind::discards)
-                  on_lookup(lookup, thread);
-                return answer;
+                return node ? views_.answer(lookup, *node) : LookupAnswer{};
               },
           .is_unlisted =
               [this](const std::string& path, pid_t thread) {
                 const std::optional<NodeId> node = node_of(thread);
-                return node && views_.is_hidden(path, *node);
+                return node && views_.is_unlisted(path, *node);
               }};
 }
 
@@ -168,7 +138,6 @@ void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
   const std::optional<NodeId> node = node_of(thread);
   if (!node) return;
   if (lookup.kind == Lookup::Kind::enters) links_.before_following(lookup.path, *node);
-  outputs_.states().before_lookup(lookup);
   inputs_.note_links(lookup, *node);
   // Only a resume compares what was missing or listed.
   if (outputs_.is_durable())
@@ -276,6 +245,8 @@ NodeFiles::Work NodeFiles::on(const Expect& expect) {
   JobsEntries own;
   if (expect.resumed) own = {OutputStates::all_in(*expect.resumed), expect.made_names};
   std::vector<NodeRecord> records = expect.records;
+  for (NodeRecord& record : expect.resumed ? records : std::span<NodeRecord>())
+    staged_.mark_cleaned(record);
   Work work{.answer = {.carried = reconciler_.expect(records, expect.of_other_nodes)}};
   work.answer.has_other_disks = std::ranges::any_of(records, [this](const NodeRecord& record) {
     return record.present_disks.differ_anywhere(residents_.disks());
@@ -299,6 +270,10 @@ NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
   if (check.is_before_undo) return {};
   held_inodes_.find_again(checks_->records(), quiesced_version_, residents_.disks());
   take_up(checks_->records());
+  for (const OutputState& state : outputs_.states().cleaned()) {
+    staged_.add_cleaned({state.path, state.attributes, state.stamp.size, state.stamp.modified_ns},
+                        state.nodes);
+  }
   staged_.catch_up_on_attributes();
   Work work{.answer = {.warnings = checks_->describe_additions()}};
   if (!checks_->additions().empty()) inputs_.watch(checks_->additions());
@@ -319,12 +294,19 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   std::erase_if(blocks, [this](const Quiesce::Block& block) { return block.host != host_; });
   checks_.reset();
   read_log_.close();
+  for (const Reread& reread : quiesce.rereads) {
+    if (const auto* summary = std::get_if<SurveySummary>(&reread.subject))
+      residents_.learn(reread.host, *summary);
+  }
   for (const Quiesce::Block& block : blocks) {
+    if (!may_have_run_) residents_.on_first_placed(block.node);
     inputs_.adopt(read_log_.read_foreign(block.node, quiesce.version), block.node);
     read_log_.remove_before(block.node, UINT64_MAX);
     for (const Reread& reread : quiesce.rereads) {
-      if (reread.node == block.node && reread.host != host_ && reread.version >= quiesce.version)
-        inputs_.adopt(std::array{ReadLog::Note{reread.host, reread.input}}, block.node);
+      const auto* input = std::get_if<Input>(&reread.subject);
+      if (input != nullptr && reread.node == block.node && reread.host != host_ &&
+          reread.version >= quiesce.version)
+        inputs_.adopt(std::array{ReadLog::Note{reread.host, *input}}, block.node);
     }
   }
   Work work;
@@ -389,6 +371,22 @@ void NodeFiles::for_each_to_undo(const Undo& request,
   }
 }
 
+// A job of one host may resume on another, or in a cleaned $TMPDIR. Hosts that share no home cannot
+// compare their disks.
+void NodeFiles::survey_disks() {
+  const bool is_any_due = journals_.has_other_hosts()
+                              ? !journals_.is_home_shared()
+                              : outputs_.is_durable() && journals_.home().is_networked();
+  const bool is_first = staged_.has_no_survey();
+  staged_.survey([&](const std::string& top) {
+    return is_any_due || exemptions_.may_be_cleaned(top) ||
+           (journals_.has_other_hosts() && residents_.is_disk_per_host(top));
+  });
+  if (is_first && is_any_due && journals_.has_other_hosts())
+    report_(Reread{.host = host_, .subject = staged_.summary()});
+  may_have_run_ = true;
+}
+
 NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   std::vector<image::Renewal> renewals;
   FolderOrders orders;
@@ -411,14 +409,11 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   } catch (const Error& error) {
     return {.answer = {.error = error.what(), .warnings = warnings, .is_host_unfit = true}};
   }
-  const bool may_resume_elsewhere = outputs_.is_durable() && journals_.home().is_networked();
-  if (journals_.has_other_hosts() || may_resume_elsewhere)
-    staged_.survey(!journals_.has_other_hosts());
+  survey_disks();
   const std::vector<NodeRecord> first = first_records();
   if (!checks_) staged_.restore(first);
   const std::span<const NodeRecord> records =
       checks_ ? std::span<const NodeRecord>(checks_->records()) : first;
-  tracer_.set_views(views_for(records));
   // Nodes are parted only by a move.
   if (journals_.has_other_hosts() && (undo_round_ != 0 || checks_))
     parted_.restore(records, undo_round_);
@@ -428,6 +423,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
        refresh.resumes ? ledger_.read_all() : std::vector<Ledger::Note>()) {
     if (note.origin == Ledger::Origin::removed) outputs_.states().on_taken_away(note.path);
   }
+  tracer_.set_views(views_for(records));
   Work work{.answer = {.warnings = warnings,
                        .extra_traps = tracer_.extra_traps(),
                        .shares_home = journals_.settle_sharing()}};
@@ -459,6 +455,7 @@ NodeFiles::Work NodeFiles::on(const Join& join) {
                     resolve_path("."))});
     return {};
   }
+  may_have_run_ = true;
   // Whatever ran on this host before has gone on elsewhere, without those disks.
   journals_.accept_emptied_disks();
   Work work;

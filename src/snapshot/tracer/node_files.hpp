@@ -73,8 +73,7 @@ class NodeFiles {
 
   void before_recording(const change::Change& change, pid_t thread);
   void adopt_empty_folders(std::span<const HeldFile> held);
-  void remove_again(NodeId node, pid_t thread);
-  void make_hollow(const StagedEntry& missing, const change::Open& open, pid_t thread);
+  void survey_disks();
   void adopt_contents(const std::string& folder, NodeId node);
   [[nodiscard]] bool stands_in_for(const change::Change& change, pid_t thread);
   [[nodiscard]] Tracer::Views views_for(std::span<const NodeRecord> records);
@@ -106,8 +105,8 @@ class NodeFiles {
   Residents residents_;
   Ledger ledger_{journals_};
   OwnedPaths owned_;
-  StagedEntries staged_{journals_.home(), residents_, exemptions_, job_};
-  OwnViews views_{residents_, exemptions_, ledger_, owned_, staged_};
+  StagedEntries staged_{journals_.home(), residents_, exemptions_, ledger_, owned_, job_};
+  OwnViews views_;
   LocalLinks links_{residents_, exemptions_, owned_, staged_};
   PartedNodes parted_{journals_.home(), residents_, exemptions_, job_, host_};
   CarriedFiles carried_{journals_, residents_, exemptions_};
@@ -124,13 +123,15 @@ class NodeFiles {
   std::optional<InputChecks> checks_;   // During a restore.
   std::vector<NodeRecord> records_;     // Of the last cut, as yet without their inputs.
   std::vector<InputReading> readings_;  // Only the worker's thread touches them during ReadInputs.
-  bool is_leaving_ = false;             // At the last cut.
-  std::set<FileId> marked_mappings_;    // See `mapping_mark`.
-  std::vector<Quiesce::Block> blocks_;  // Those that run here.
+  std::vector<InputReading> staged_readings_;  // Likewise.
+  bool is_leaving_ = false;                    // At the last cut.
+  std::set<FileId> marked_mappings_;           // See `mapping_mark`.
+  std::vector<Quiesce::Block> blocks_;         // Those that run here.
   // By first process. They began from the job's start.
   std::map<pid_t, std::optional<NodeId>> new_families_;
   std::optional<std::uint64_t> last_cut_;  // Its version.
   bool has_quiesced_ = false;
+  bool may_have_run_ = false;  // Whether any rank of the job has, on any host.
   bool has_refreshed_ = false;
   std::uint64_t quiesced_version_ = 0;
   std::uint64_t undo_round_ = 0;

@@ -12,6 +12,8 @@
 namespace tocsin::snapshot::files {
 namespace {
 
+bool allows_local = true;
+
 // All zeros if the thread has been killed.
 user_regs_struct call_of(pid_t thread) {
   user_regs_struct call{};
@@ -31,12 +33,15 @@ std::optional<mode_t> mode_in_open(pid_t thread) {
 
 // The kernel may refuse O_CREAT on another user's file (fs.protected_regular), so that keeps the
 // flag.
+void allow_local_reopenings(bool are_allowed) { allows_local = are_allowed; }
+
 bool Reopenings::applies_to(pid_t thread, const change::Open& open) const {
   if ((open.flags & (O_CREAT | O_EXCL | O_TRUNC)) != O_CREAT || has_failed(thread) ||
       !mode_in_open(thread))
     return false;
   const std::optional<Status> found = look_up(open.file);
-  return found && found->is_regular() && found->attributes.owner == ::geteuid();
+  return found && found->is_regular() && found->attributes.owner == ::geteuid() &&
+         (allows_local || caching_of(open.file, found->id.device) != Caching::none);
 }
 
 void Reopenings::drop_flags(pid_t thread) {

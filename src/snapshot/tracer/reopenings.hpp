@@ -17,6 +17,10 @@ namespace tocsin::snapshot::files {
 // Of the trapped call of `thread`. Empty for `openat2`, whose flags cannot be dropped.
 [[nodiscard]] std::optional<mode_t> mode_in_open(pid_t thread);
 
+// While nodes have views of their own (recording/own_views.hpp), a file on a local disk may be
+// there and yet not exist for the caller. No call can then do without O_CREAT on such a disk.
+void allow_local_reopenings(bool are_allowed);
+
 class Reopenings {
  public:
   // Whether the trapped call of `thread` can do without O_CREAT. Throws LookupError.

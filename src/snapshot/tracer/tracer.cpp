@@ -246,6 +246,16 @@ ExtraTraps Tracer::extra_traps() const {
           .lookups = !left_folders().is_empty() || !missing_names_.is_empty() || views_.answer};
 }
 
+void Tracer::set_views(Views views) {
+  views_ = std::move(views);
+  additions_.clear();
+  allow_local_reopenings(!views_.answer);
+  if (!views_.is_unlisted) return;
+  views_.is_unlisted = [this, given = views_.is_unlisted](const std::string& path, pid_t thread) {
+    return additions_.has(thread, path) || given(path, thread);
+  };
+}
+
 // True if the call must not run.
 bool Tracer::answers_lookup(pid_t thread) {
   const std::optional<user_regs_struct> r = registers_of(thread);
@@ -256,11 +266,13 @@ bool Tracer::answers_lookup(pid_t thread) {
     if (looks_up_hidden_path(r->orig_rax, call)) result = -ENOENT;
     if (result || !views_.answer) return;
     const std::optional<Lookup> lookup = decode_lookup(static_cast<int>(r->orig_rax), call);
-    if (!lookup) return;
-    LookupAnswer answer = views_.answer(*lookup, thread);
-    if (lookup->kind == Lookup::Kind::lists)
-      additions_.begin(thread, lookup->path, std::move(answer.added_files));
-    result = answer.status ? answer_with_status(thread, *r, *answer.status) : answer.result;
+    for (const Lookup& each :
+         lookup ? std::vector{*lookup} : decode_passes(static_cast<int>(r->orig_rax), call)) {
+      LookupAnswer answer = views_.answer(each, thread);
+      if (each.kind == Lookup::Kind::lists)
+        additions_.begin(thread, each.path, std::move(answer.added));
+      if (!result) result = give_answer(thread, *r, answer);
+    }
   };
   if (!attempt(thread, look)) return true;
   if (result) skip_call(thread, *r, *result);

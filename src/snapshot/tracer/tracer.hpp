@@ -62,10 +62,7 @@ class Tracer {
     recorder.contents().removed().look_in(processes_);
   }
 
-  void set_views(Views views) {
-    views_ = std::move(views);
-    additions_.clear();
-  }
+  void set_views(Views views);
 
   // Answers a child that enlists. If this process dies, the kernel kills all that it watches.
   void attach(pid_t child);

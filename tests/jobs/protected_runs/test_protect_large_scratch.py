@@ -28,11 +28,13 @@ def test_scratch_that_does_not_fit_into_the_folder_is_left_out(next_run, disks, 
 
 
 @pytest.mark.parametrize("step, is_refused", [
-    ("test -e sub/big", True), ("cat sub/big", True), ("test -d sub && ls sub", True),
+    ("test -e sub/big || echo missed > $OLDPWD/result", False), ("cat sub/big", True),
+    ("test -d sub && ls sub | grep big || echo missed > $OLDPWD/result", False),
+    ("test -f sub/big && wc -c < sub/big; rm -f sub/big", True), ("test -f sub/big && rm sub/big || echo missed > $OLDPWD/result", False),
     ("cat sub/big > new; mv new sub/big", True), ("mv sub/big done; rm -f sub/big", True),
-    ("rm -f sub/big; test -e sub/big", False), ("test -d sub || mkdir sub; cp $OLDPWD/result sub/big", False),
+    ("rm -f sub/big; test -e sub/big && echo back > $OLDPWD/result", False), ("test -d sub || mkdir sub; cp $OLDPWD/result sub/big", False),
     ("perl -e 'open F, q(+<sub/big); open F, q(>sub/big)'", False),
-], ids=["tested", "opened", "listed", "updated", "renamed", "removed", "replaced", "probed and replaced"])
+], ids=["tested", "opened", "listed", "read and removed", "removed if there", "updated", "renamed", "removed", "replaced", "probed and replaced"])
 def test_a_job_does_not_miss_scratch_that_was_left_out_and_then_cleaned(next_run, disks, step, is_refused):
     def run():
         job = next_run()

@@ -49,10 +49,10 @@ def test_a_spare_that_joins_leaves_the_files_of_a_node_that_has_its_disk(next_ru
 
 def test_a_job_that_began_on_one_host_does_not_miss_what_was_staged_there(next_run, disks):
     shell(disks[0], "echo 42 > own/table")
-    job = start(next_run(), disks[:1], "@a", "0:test -f own/table; true")
+    job = start(next_run(), disks[:1], "@a", "0:test -f own/table; echo $? > result")
     job.wait_for_output("^at a")
     words = job.launchers[0].command[len(disks[0]) + 3:]  # Those after --node-index.
     await_newcomer(job, lambda: job.launch(*disks[1], tool("mpiexec"), "--join", *words))
     job.wait_until(lambda: tocsin(job, "drain", 0).returncode == 0, "the newcomer to take the rank")
     (job.folder / "a").touch()
-    assert job.wait_for_exit(job.launchers[1]) == 1 and "table here is not as it was" in job.stderr
+    assert job.wait_for_exit(job.launchers[1]) == 0 and (job.folder / "result").read_text() == "0\n"

@@ -10,6 +10,7 @@ from test_protect_returning_hosts import disks  # noqa: F401
 pytestmark = [needs_images, needs_root]
 
 EVERY_RANK = range(3)
+PRIVATELY = "umask 077"  # No checkpoint holds the bytes of a staged file that only its owner can read.
 
 
 def lose_node_2(job, has_checkpoint=True):
@@ -27,29 +28,21 @@ def test_a_guest_follows_a_staged_link_for_the_first_time(next_run, disks, on_sp
     assert result_after(job, "a") == ["2"] if on_spare == 2 else "own/data here is another link" in refusal_after(job, "a")
 
 
-@pytest.mark.parametrize("on_first_host, on_spare, look", [
-    ("echo 42 > own/table", "true", "cat own/table"),
-    ("echo 42 > own/table", "true", "test -f own/table"),
-    ("mkdir own/in; echo 42 > own/in/table", "true", "cat own/in/table"),
-    ("echo 42 > own/table", "echo 4242 > own/table", "stat own/table"),
-    ("true", "echo 42 > own/table", "test -f own/table"),
-    ("echo 42 > own/table", "true", "cat <> own/table"),
-    ("mkdir own/table; echo 42 > own/table/part", "true", "test -d own/table"),
+@pytest.mark.parametrize("on_first_host, on_spare, look, answer", [
+    ("echo 42 > own/table", "true", "cat own/table", None),
+    ("echo 42 > own/table", "true", "test -f own/table; echo $?", "0"),
+    ("mkdir own/in; echo 42 > own/in/table", "true", "cat own/in/table", None),
+    ("echo 42 > own/table", "echo 4242 > own/table", "stat -c %s own/table", "3"),
+    ("true", "echo 42 > own/table", "test -f own/table; echo $?", "1"),
+    ("echo 42 > own/table", "true", "cat <> own/table", None),
+    ("mkdir own/table; echo 42 > own/table/part", "true", "test -d own/table; echo $?", "0"),
 ], ids=["opened", "tested", "in a folder", "of another size", "only on the spare", "opened or made", "a folder"])
-def test_a_guest_is_not_misled_about_a_staged_file_that_it_has_never_opened(next_run, disks, on_first_host, on_spare, look):
-    shell(disks[2], on_first_host)
+def test_a_guest_is_not_misled_about_a_staged_file_that_it_has_never_opened(next_run, disks, on_first_host, on_spare, look, answer):
+    shell(disks[2], f"{PRIVATELY}; {on_first_host}")
     shell(disks[3], on_spare)
-    job = start(next_run(), disks, "@a", f"2:{look}; true", spares=1)
+    job = start(next_run(), disks, "@a", f"2:({look}) > result; true", spares=1)
     lose_node_2(job)
-    assert "table here is not as it was on the rank's first host" in refusal_after(job, "a")
-
-
-def test_a_guest_that_has_been_misled_is_not_saved(next_run, disks):
-    shell(disks[2], "echo 42 > own/table")
-    job = start(next_run(), disks, "@a", "2:test -f own/table; true", "@b", spares=1)
-    lose_node_2(job)
-    go_on(job, "a", to="b")
-    assert tocsin(job, "checkpoint").returncode != 0 and job.wait() == 1 and "table here is not as it was" in job.stderr
+    assert result_after(job, "a") == [answer] if answer else "table here is not as it was on the rank's first host" in refusal_after(job, "a")
 
 
 @pytest.mark.parametrize("host", [2, 3], ids=["on its first host", "on the spare"])
@@ -66,7 +59,7 @@ def test_a_guest_may_list_and_measure_what_was_staged_otherwise(next_run, disks)
     shell(disks[3], "echo longer > own/log; echo old > own/part.9")
     job = start(next_run(), disks, "@a", "2:du own && ls -l own && ls own > result", spares=1)
     lose_node_2(job)
-    assert result_after(job, "a") == ["log", "part.9"]
+    assert result_after(job, "a") == ["log"]
 
 
 @pytest.mark.parametrize("count", [600, 5000])

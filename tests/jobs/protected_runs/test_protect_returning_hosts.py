@@ -196,7 +196,7 @@ def test_a_guest_follows_only_a_link_that_its_first_host_had(next_run, disks, on
     job = start(next_run(), disks, "2:cat own/in", "@a", "2:cat own/in > result; true", spares=1)
     save_at(job, "a")
     kill_nodes(job, 2)
-    assert result_after(job, "a") == ["2"] if "input.2" in on_spare else "own/in here is another link" in refusal_after(job, "a")
+    assert result_after(job, "a") == ["2"] if "input.3" not in on_spare else "own/in here is another link" in refusal_after(job, "a")
 
 
 def test_a_staged_file_that_a_lost_host_had_changed_is_not_taken_for_the_original(next_run, disks):
@@ -233,11 +233,11 @@ def test_a_loss_does_not_part_two_nodes_from_each_others_files_unseen(next_run, 
 
 def test_a_guest_does_not_miss_a_staged_input_that_it_had_read_since_the_checkpoint(next_run, disks):
     shell(disks[2], "echo 42 > own/table")
-    job = start(next_run(), disks, "@a", "2:cat own/table; true", "@b", spares=1)
+    job = start(next_run(), disks, "@a", "2:cat own/table > result; true", "@b", spares=1)
     save_at(job, "a")
     go_on(job, "a", to="b")
     kill_nodes(job, 2)
-    assert "own/table here is another file" in refusal_after(job, "b")
+    assert result_after(job, "b") == ["42"]
 
 
 def test_staged_files_move_with_a_folder_that_the_job_has_renamed(next_run, disks):

@@ -2,7 +2,7 @@
 
 import pytest
 from protecting import kill_rank, needs_images, tocsin
-from test_protect_own_views import lose_node_2
+from test_protect_own_views import PRIVATELY, lose_node_2
 from test_protect_resuming import ON_DISK, go_on, needs_root, save_at
 from test_protect_resuming import next_run  # noqa: F401
 from test_protect_returning_hosts import refusal_after, result_after, shell, start
@@ -15,9 +15,9 @@ REFUSAL = "here is not as it was on the rank's first host"
 
 @pytest.fixture
 def moved(next_run, disks):
-    """Starts a job whose rank 2 takes `steps` on the spare."""
+    """Starts a job whose rank 2 takes `steps` on the spare, without the bytes of what was staged."""
     def run(on_first_host, *steps, on_spare="true"):
-        shell(disks[2], f"cd own; {on_first_host}")
+        shell(disks[2], f"cd own; {PRIVATELY}; {on_first_host}")
         shell(disks[3], f"cd own; {on_spare}")
         job = start(next_run(), disks, "@a", *steps, spares=1)
         lose_node_2(job)
@@ -34,7 +34,7 @@ def moved(next_run, disks):
     ("echo 1 > part.1", "for f in own/part.*; do mv $f own/taken; done; cat own/taken"),
     ("echo 1 > part.1", "mkdir own/todo; mv own/part.* own/todo; ls own/todo"),
     ("echo 1 > part.1", "echo 0 > own/input; for f in own/part.*; do mv $f own/input; done"),
-    ("mkdir in; echo 1 > in/part.1", "ls -R own; mv own/in own/old"),
+    ("mkdir in; echo 1 > in/part.1", "ls -R own; mv own/in own/old; cat own/old/part.1"),
 ], ids=["a glob", "a walk", "a crowded folder", "a renamed folder", "a renamed file", "moved into a folder", "moved onto a file", "a listed folder"])
 def test_a_guest_does_not_miss_the_inputs_that_it_finds_by_a_listing(moved, staging, step):
     assert REFUSAL in refusal_after(moved(staging, f"2:{step}; true"), "a")
@@ -42,16 +42,15 @@ def test_a_guest_does_not_miss_the_inputs_that_it_finds_by_a_listing(moved, stag
 
 @pytest.mark.parametrize("staging, step, listed", [
     ("seq 600 | split -a 4 -l 1 - part.", "set -- own/part.*; echo $#", "600"),
-    ("seq 5000 | split -a 4 -l 1 - part.", "set -- own/part.*; echo $#", None),
-    ("mkdir $(seq 5000)", "ls own | wc -l", None),
-    ("seq 4080 | split -a 4 -l 1 - part.; mkdir in; seq 30 | split -l 1 - in/part.", "mkdir -p own/in; ls own/in | wc -l", None),
+    ("seq 5000 | split -a 4 -l 1 - part.", "set -- own/part.*; echo $#", "5000"),
+    ("mkdir $(seq 5000)", "ls own | wc -l", "5000"),
+    ("seq 4080 | split -a 4 -l 1 - part.; mkdir in; seq 30 | split -l 1 - in/part.", "mkdir -p own/in; ls own/in | wc -l", "30"),
     ("seq 5000 | split -a 4 -l 1 - old.; chown nobody old.*; seq 20 | split -l 1 - part.", "touch own/new; echo own/new*", "own/new"),
-    ("mkdir in; seq 600 | split -a 4 -l 1 - in/part.; chown -R root in", "mkdir -p own/in; ls own/in | wc -l", None),
+    ("mkdir -m 755 in; seq 600 | split -a 4 -l 1 - in/part.; chown -R root in", "mkdir -p own/in; ls own/in | wc -l", "600"),
     ("mkdir in; seq 5000 | split -a 4 -l 1 - in/part.", "rm -r own/*; ls own | wc -l", "0"),
 ], ids=["hundreds", "thousands", "folders", "behind thousands", "another user's", "a prolog's", "cleared"])
-def test_a_guest_lists_all_of_a_crowded_folder_or_the_job_ends(moved, staging, step, listed):
-    job = moved(staging, f"2:{step} > result")
-    assert result_after(job, "a") == [listed] if listed else REFUSAL in refusal_after(job, "a")
+def test_a_guest_lists_all_of_a_crowded_folder(moved, staging, step, listed):
+    assert result_after(moved(staging, f"2:{step} > result"), "a") == [listed]
 
 
 def test_a_guest_lists_a_crowded_folder_that_every_host_has(moved):
@@ -86,8 +85,8 @@ def test_a_guest_sets_the_mode_and_group_of_a_tree_with_missing_files(moved):
 
 
 def test_a_listing_does_not_excuse_another_processes_look(moved):
-    job = moved("true", "2:ls own; test -f own/finished; true", on_spare="echo old > finished")
-    assert REFUSAL in refusal_after(job, "a")
+    job = moved("true", "2:ls own; test -f own/finished; echo $? > result", on_spare="echo old > finished")
+    assert result_after(job, "a") == ["1"]
 
 
 def test_a_process_finds_all_that_it_has_listed(moved):
@@ -112,7 +111,7 @@ def test_a_run_that_has_removed_a_missing_file_resumes_on_its_first_host(next_ru
 @pytest.mark.parametrize("on_spare", ["true", "echo old > own/log"], ids=["missing there", "a copy"])
 def test_a_staged_file_that_a_guest_has_removed_is_not_back_on_its_first_host(next_run, disks, on_spare):
     def run():
-        return start(next_run(), disks, "@a", "2:ls own; rm own/log; rmdir own/full", "@b", "@c",
+        return start(next_run(), disks, "@a", "2:ls own; rm own/log; ! rmdir own/full", "@b", "@c",
                      "2:ls own/full > result; test -e own/log; echo $? >> result; echo new >> own/log; cat own/log >> result", flags=ON_DISK, spares=1)
 
     shell(disks[2], "echo old > own/log; mkdir own/full; echo kept > own/full/table")
@@ -147,7 +146,7 @@ def test_a_mode_that_a_guest_has_set_holds_on_its_first_host(next_run, disks):
     def run():
         return start(next_run(), disks, "@a", "2:perl -e 'chmod 0600, q(own/t/log)'", "@b", "2:stat -c %a own/t/log > result", flags=ON_DISK, spares=1)
 
-    shell(disks[2], "mkdir own/t; echo old > own/t/log; chmod 644 own/t/log")
+    shell(disks[2], "mkdir own/t; truncate -s 1M own/t/log; chmod 644 own/t/log")
     shell(disks[3], "mkdir own/t")
     job = run()
     lose_node_2(job)

@@ -99,6 +99,7 @@ void Ledger::share(const std::string& path, NodeId node) {
 void Ledger::before_unrecorded_creation(const std::string& path, NodeId node) {
   write({.path = path,
          .node = node,
+         .since = Note::unrecorded,
          .restored_at = version_,
          .journal = journals_.choose_journal(path)});
 }

@@ -24,6 +24,9 @@ class Ledger {
   };
 
   struct Note {
+    // As `since`, for an entry that the tracer has made with no undo record.
+    static constexpr std::uint64_t unrecorded = UINT64_MAX;
+
     std::string path;
     NodeId node{};
     Origin origin = Origin::made;

@@ -67,6 +67,15 @@ Disks Disks::of_this_host() {
   return disks;
 }
 
+// A real disk's hashes are odd.
+Disks Disks::of_unknown_host(std::uint64_t number) const {
+  Disks disks = *this;
+  for (Mount& mount : disks.mounts_) {
+    if (mount.by_kernel != 0) mount.by_kernel = mount.by_host_name = 2 * (number + 1);
+  }
+  return disks;
+}
+
 const Disks::Mount* Disks::local_mount_of(const std::string& path) const {
   const Mount* found = nullptr;
   for (const Mount& mount : mounts_) {

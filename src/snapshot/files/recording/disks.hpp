@@ -14,6 +14,8 @@ class Disks {
  public:
   // From this process's table of mounts. It touches no file server.
   [[nodiscard]] static Disks of_this_host();
+  // These mounts, but with local disks that no other host has. `number` tells such hosts apart.
+  [[nodiscard]] Disks of_unknown_host(std::uint64_t number) const;
 
   // Whether `path` is on a disk of that host, and not on a file server.
   [[nodiscard]] bool is_local(const std::string& path) const;

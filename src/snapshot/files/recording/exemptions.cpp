@@ -27,12 +27,17 @@ Exemptions::Exemptions(const Journals& journals, const Settings& settings) : jou
   std::ranges::transform(settings.same, std::back_inserter(vouched_for_), resolve_path);
   if (!settings.checkpoint_folder.empty())
     checkpoint_folder_ = resolve_path(settings.checkpoint_folder);
+  const std::string working_folder = resolve_path(".");
   for (const char* place :
        std::to_array<const char*>({std::getenv("TMPDIR"), "/tmp", "/dev/shm"})) {
-    if (!settings.durable || place == nullptr || *place != '/') continue;
-    if (!is_at_or_under(resolve_path("."), resolve_path(place)))
-      cleaned_.push_back(resolve_path(place));
+    if (place == nullptr || *place != '/') continue;
+    const std::string real = resolve_path(place);
+    if (is_at_or_under(parent_of(working_folder), real)) above_working_folder_.push_back(real);
+    if (settings.durable && !is_at_or_under(working_folder, real)) cleaned_.push_back(real);
   }
+  folders_of_run_ = {working_folder, checkpoint_folder_};
+  if (const char* temporary = std::getenv("TMPDIR"))
+    folders_of_run_.push_back(resolve_path(temporary));
   if (const char* home = std::getenv("HOME")) hidden_in_home_ = join(resolve_path(home), ".");
   // With several nodes on a machine, an agent's output is a pipe to its parent, the first mpiexec.
   const std::string program = read_link("/proc/self/exe").value_or("");
@@ -80,10 +85,24 @@ bool Exemptions::may_be_cleaned(const std::string& path) const {
                              [&](const std::string& place) { return is_at_or_under(path, place); });
 }
 
+bool Exemptions::holds_working_folders(const std::string& folder) const {
+  return std::ranges::count(above_working_folder_, folder) > 0;
+}
+
+bool Exemptions::is_needed_by_run(const std::string& path) const {
+  return (!checkpoint_folder_.empty() && is_at_or_under(path, checkpoint_folder_)) ||
+         std::ranges::any_of(folders_of_run_, [&](const std::string& folder) {
+           return is_at_or_under(folder, path);
+         });
+}
+
+bool is_in_python(const std::string& path) {
+  return path.find("/lib/python") != path.npos || path.find("/lib64/python") != path.npos;
+}
+
 bool is_installed(const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
-  return (status && status->attributes.owner == 0 && ::geteuid() != 0) ||
-         path.find("/lib/python") != path.npos || path.find("/lib64/python") != path.npos;
+  return (status && status->attributes.owner == 0 && ::geteuid() != 0) || is_in_python(path);
 }
 
 }  // namespace tocsin::snapshot::files

@@ -22,6 +22,11 @@ class Exemptions {
   // Whether the job may resume, and a scheduler may have cleaned that place by then: it is $TMPDIR,
   // /tmp or /dev/shm, and the job does not work in there.
   [[nodiscard]] bool may_be_cleaned(const std::string& path) const;
+  // Whether it is one of those places, but the job works below it. Other jobs then do so too.
+  [[nodiscard]] bool holds_working_folders(const std::string& folder) const;
+  // Whether it is in the checkpoint folder, or is on the way to that, to $TMPDIR or to the working
+  // folder. Each host of each run may have these at paths of its own.
+  [[nodiscard]] bool is_needed_by_run(const std::string& path) const;
   // For the entries that a look-up passes (path_walk.hpp).
   [[nodiscard]] bool covers_any(const std::vector<std::string>& passed) const;
   [[nodiscard]] bool covers_folder(const std::string& path) const;
@@ -31,6 +36,8 @@ class Exemptions {
   std::string checkpoint_folder_;
   std::vector<std::string> vouched_for_;
   std::vector<std::string> cleaned_;
+  std::vector<std::string> above_working_folder_;
+  std::vector<std::string> folders_of_run_;
   std::set<std::string> of_this_run_;  // mpiexec's output and lists of hosts.
   std::string hidden_in_home_;  // The user's home folder, and "/.". Empty if that is not known.
 };
@@ -38,5 +45,6 @@ class Exemptions {
 // Whether the file at `path` is installed software, which all hosts are taken to have alike: it is
 // root's and the user is not root, or it is part of a Python installation.
 [[nodiscard]] bool is_installed(const std::string& path);
+[[nodiscard]] bool is_in_python(const std::string& path);
 
 }  // namespace tocsin::snapshot::files

@@ -169,6 +169,11 @@ std::set<std::string> InputChecks::paths_read() const {
 
 bool InputChecks::is_expected(const NodeRecord& record, const std::string& path) const {
   const std::vector<std::string> passed = walk_path(path);
+  // A node that has listed the folder on another host was shown this one's entries.
+  const auto staged =
+      std::ranges::lower_bound(record.staged, passed.back(), {}, &StagedEntry::path);
+  if (staged != record.staged.end() && staged->path == passed.back() && staged->is_away)
+    return true;
   return own_.contains(passed.back()) || record.first_disks.differ_at(passed.back(), disks_) ||
          exemptions_.covers_any(passed) || exemptions_.covers_folder(passed.back());
 }

@@ -239,6 +239,15 @@ void Inputs::note_read_back(const std::string& path, NodeId node) {
                               .is_read_back = true};
 }
 
+bool Inputs::has_read_in(const std::string& path, NodeId node) const {
+  for (auto entry = entries_.lower_bound({path, NodeId{}});
+       entry != entries_.end() && entry->first.first.starts_with(path); ++entry) {
+    const auto& [file, reader] = entry->first;
+    if (is_at_or_under(file, path) && !residents_.are_apart(node, reader, file)) return true;
+  }
+  return false;
+}
+
 void Inputs::check_guest(const std::string& path, NodeId node) const {
   if (!residents_.is_guest(node, path) || owned_.belongs_to(path, node) || exemptions_.covers(path))
     return;
@@ -314,7 +323,7 @@ void Inputs::note_reread(const Input& input, NodeId node) {
                                     : reread_.contains(input.path) || reread_.size() < paths_max;
   if (!is_due) return;
   if (input.is_live || std::exchange(reread_[input.path], version_) != version_)
-    on_reread_({.version = version_, .node = node, .input = input});
+    on_reread_({.version = version_, .node = node, .subject = input});
 }
 
 void Inputs::on_changed_by_job(const std::string& path) {

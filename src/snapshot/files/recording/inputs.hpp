@@ -47,6 +47,8 @@ class Inputs {
   // What the call misses or lists. `rank` is the first process of the rank that the caller belongs
   // to.
   void note_outcome(const Lookup& lookup, NodeId node, pid_t rank);
+  // Whether a node that began on the disk of `node` has read a file at or under `path`.
+  [[nodiscard]] bool has_read_in(const std::string& path, NodeId node) const;
   // The call may leave the bytes as they are, so the file stays an input until a cut shows
   // otherwise.
   void on_changed_by_job(const std::string& path);

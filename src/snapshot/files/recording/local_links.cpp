@@ -72,7 +72,8 @@ bool LocalLinks::may_pass(const std::string& entry, NodeId node) {
     if (owned_.belongs_to_stranger(entry, node)) return false;
     if (is_installed_link(entry)) return true;
     const StagedEntry* staged = staged_.find(node, entry);
-    if (residents_.is_guest(node, entry) && (staged == nullptr || staged->target != target))
+    if (residents_.is_guest(node, entry) &&
+        (staged == nullptr || !staged->is_link() || staged->contents != target))
       return false;
   }
   known_[{entry, node}] = {entry, *target};

@@ -16,6 +16,7 @@ struct Lookup {
     enters,    // The same, by `chdir`.
     discards,  // It removes the file if there is one, so the program has no use for it: `rm -f`.
     lists,     // It reads the first entries of an open folder.
+    passes,    // It makes or changes what is there. Only own_views.hpp gets these.
   };
 
   std::string path;  // Absolute, with its symbolic links.
@@ -24,13 +25,23 @@ struct Lookup {
   bool is_from_working_folder = false;  // The program gave a path relative to that.
   pid_t thread = 0;
   bool follows = true;  // A symbolic link at the path's end.
+  bool needs_folder = false;
+  bool opens_file = false;  // It is an open of the kind that `tests`.
 };
 
-// What a look-up is to find. Unless one of the first two is set, its call runs.
+// A name that a listing is to show, though the folder lacks it.
+struct AddedEntry {
+  std::string path;
+  std::uint64_t inode = 0;
+  mode_t mode = 0;
+};
+
+// What a look-up is to find. Unless one of the first three is set, its call runs.
 struct LookupAnswer {
   std::optional<long> result;
   std::optional<Status> status;
-  std::vector<std::string> added_files;  // For a listing.
+  std::optional<std::string> link_text;
+  std::vector<AddedEntry> added;  // For a listing.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -11,6 +11,7 @@
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/files/recording/disks.hpp"
 #include "snapshot/files/recording/held_file.hpp"
+#include "snapshot/files/recording/staged_entry.hpp"
 #include "snapshot/image/file_edition.hpp"
 
 namespace tocsin::snapshot::files {
@@ -163,40 +164,6 @@ struct KnownLink {
   static auto fields(auto& self) { return std::tie(self.path, self.target, self.is_displaced); }
 };
 
-// What the user had put on a host's own disk before the job. See staged_entries.hpp.
-struct StagedEntry {
-  enum class Kind : std::uint8_t {
-    file,
-    link,
-    partial_file,    // The node has written to it on a host that lacked it. The rest is a hole.
-    removed_folder,  // The node has removed it, but it stays for a stranger (own_views.hpp).
-    folder,
-    listed_folder,   // What the user had in it has entries too.
-    sampled_folder,  // The user had too much in it, so only a few samples have.
-  };
-
-  std::string path;
-  Kind kind = Kind::file;
-  std::uint64_t size = 0;  // Of a file.
-  std::string target;      // Of a link.
-  Attributes attributes;
-  std::int64_t modified_ns = 0;
-  std::int64_t surveyed_ns = 0;  // Of a folder whose entries were read.
-  std::uint64_t checksum = 0;    // Of a file whose contents were read.
-
-  [[nodiscard]] bool is_folder() const { return kind >= Kind::folder; }
-  [[nodiscard]] bool is_partial() const { return kind == Kind::partial_file; }
-  // Copies on two hosts need not have the same attributes and times.
-  friend bool operator==(const StagedEntry& one, const StagedEntry& other) {
-    return std::tie(one.path, one.kind, one.size, one.target) ==
-           std::tie(other.path, other.kind, other.size, other.target);
-  }
-  static auto fields(auto& self) {
-    return std::tie(self.path, self.kind, self.size, self.target, self.attributes, self.modified_ns,
-                    self.surveyed_ns, self.checksum);
-  }
-};
-
 struct NodeRecord {
   NodeId node{};
   Disks first_disks;    // Of the host on which the node began.
@@ -209,13 +176,12 @@ struct NodeRecord {
   std::vector<KnownLink> links;
   std::vector<MadeName> made_names;
   std::vector<HeldInode> held;
-  std::vector<StagedEntry> staged;            // On its first host.
-  std::vector<StagedEntry> removed_as_guest;  // Files that the first host may still have.
+  std::vector<StagedEntry> staged;  // On its first host.
 
   static auto fields(auto& self) {
     return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.listings,
                     self.aliases, self.absences, self.local, self.links, self.made_names, self.held,
-                    self.staged, self.removed_as_guest);
+                    self.staged);
   }
 };
 

@@ -8,7 +8,6 @@
 #include <ranges>
 
 #include "snapshot/files/recording/path_list.hpp"
-#include "snapshot/files/recording/path_walk.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -213,7 +212,6 @@ void OutputStates::on_change(const Journal& journal, const std::string& path) {
   known.state.journal = journal.folder();
   known.state.writer = writer_;
   // The job has made it anew, and may yet remove it.
-  missed_.erase(path);
   if (const auto doubt = doubts_.find(path); doubt != doubts_.end() && !doubt->second.found)
     doubts_.erase(doubt);
 }
@@ -263,11 +261,8 @@ void OutputStates::before_open(const change::Open& open) {
   if (!has_doubted_inode_ && !doubts_.contains(open.file)) return;
   if ((open.flags & (O_TRUNC | O_EXCL)) != 0 || journals_.is_ignored(open.file)) return;
   const std::optional<Status> file = status_of(open.file);
-  if (!file && (open.flags & O_CREAT) == 0) {
-    // HDF5 tries to open a file for writing before it replaces that.
-    if ((open.flags & (O_ACCMODE | O_PATH | O_DIRECTORY)) == O_RDONLY) before_using(open.file);
-    return;  // The program sees by itself that a result has been moved away.
-  }
+  // The program sees by itself that a result has been moved away.
+  if (!file && (open.flags & O_CREAT) == 0) return;
   for (const auto& [path, doubt] : doubts_) {
     if (!doubt.is_about(file) || (!file && path != open.file)) continue;
     OutputState state = doubt.state;
@@ -278,47 +273,14 @@ void OutputStates::before_open(const change::Open& open) {
   }
 }
 
-bool OutputStates::is_cleaned(const Doubt& doubt) const {
-  const std::string& path = doubt.state.path;
-  return doubt.is_own && !doubt.found && !exemptions_.covers(path) && !status_of(path);
-}
-
-const OutputState* OutputStates::find_cleaned_under(const std::string& folder) const {
-  const std::string prefix = folder + '/';
-  for (auto each = doubts_.lower_bound(prefix);
-       each != doubts_.end() && each->first.starts_with(prefix); ++each) {
-    if (is_cleaned(each->second)) return &each->second.state;
+std::vector<OutputState> OutputStates::cleaned() const {
+  std::vector<OutputState> states;
+  for (const auto& [path, doubt] : doubts_) {
+    if (doubt.is_own && !doubt.found && exemptions_.may_be_cleaned(path) &&
+        !exemptions_.covers(path))
+      states.push_back(doubt.state);
   }
-  return nullptr;
-}
-
-void OutputStates::before_lookup(const Lookup& lookup) {
-  using enum Lookup::Kind;
-  if (doubts_.empty() || (lookup.kind != lists && cached_status_of(lookup.path))) return;
-  const std::string path = walk_path(lookup.path).back();
-  if (!exemptions_.may_be_cleaned(path)) return;
-  const auto doubt = doubts_.find(path);
-  const bool is_gone = doubt != doubts_.end() && is_cleaned(doubt->second);
-  if (lookup.kind == discards) {
-    missed_.erase(path);
-    if (is_gone) doubts_.erase(doubt);
-  } else if (is_gone) {
-    missed_.emplace(path, doubt->second.state);
-  } else if (const OutputState* gone = find_cleaned_under(path)) {
-    // A folder that has gone itself is never listed, since its open fails.
-    if (lookup.kind == lists || lookup.kind == resolves) refuse(*gone, Difference::gone);
-    missed_.emplace(path, *gone);
-  }
-}
-
-void OutputStates::before_using(const std::string& path) const {
-  const auto doubt = doubts_.find(path);
-  if (doubt != doubts_.end() && exemptions_.may_be_cleaned(path) && is_cleaned(doubt->second))
-    refuse(doubt->second.state, Difference::gone);
-}
-
-void OutputStates::check_lookups() const {
-  if (!missed_.empty()) refuse(missed_.begin()->second, Difference::gone);
+  return states;
 }
 
 // Otherwise every checkpoint would pass the doubt on, whatever that node does to the file.
@@ -354,6 +316,7 @@ bool OutputStates::bring_up_to_date(Known& known, std::uint64_t version) {
   known.inode = status->id.inode;
   state.version = version;
   state.stamp = status->stamp;
+  state.attributes = status->attributes;
   state.inode = status->id.inode;
   state.changed_ns = status->changed_ns;
   return true;
@@ -478,7 +441,6 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     if (state.use == Use::removed) removed_[state.path] = state;
   }
   doubts_.clear();
-  missed_.clear();
   has_doubted_inode_ = false;
   std::vector<std::string> warnings;
   for (std::size_t index = states.size(); index-- > 0;) {

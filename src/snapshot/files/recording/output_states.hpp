@@ -10,7 +10,6 @@
 #include "snapshot/files/recording/changed_ranges.hpp"
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
-#include "snapshot/files/recording/lookup.hpp"
 #include "snapshot/files/undo/forecast.hpp"
 
 namespace tocsin::snapshot::files {
@@ -30,6 +29,7 @@ struct OutputState {
   std::string writer;
   Use use = Use::closed;
   Stamp stamp;
+  Attributes attributes;
   BlockChecksums checksums;  // Of the blocks that this writer has read.
   // The logical nodes that have used it. A host that has taken over another's ranks saves one list,
   // and they may be apart again when the job resumes. Empty stands for all of that host's.
@@ -46,9 +46,9 @@ struct OutputState {
 
   [[nodiscard]] bool is_open() const { return use == Use::appending || use == Use::writing; }
   static auto fields(auto& self) {
-    return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.checksums,
-                    self.nodes, self.version, self.was_gone, self.inode, self.changed_ns,
-                    self.is_written);
+    return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.attributes,
+                    self.checksums, self.nodes, self.version, self.was_gone, self.inode,
+                    self.changed_ns, self.is_written);
   }
 };
 
@@ -99,13 +99,10 @@ class OutputStates {
   void on_new_name(const std::string& path);
   // Throws Error if the job would go on with a file that has been changed.
   void before_open(const change::Open& open);
-  // No user moves scratch files away, so the job must not miss one that has gone. This throws Error
-  // for a listing of its folder. Other look-ups often only precede a removal or a new file, so
-  // `check_lookups` throws unless one has followed.
-  void before_lookup(const Lookup& lookup);
-  void check_lookups() const;
-  // For a call that needs the file itself, as a rename does. Throws Error if it is such a one.
-  void before_using(const std::string& path) const;
+  // After a restore: the scratch files of this host's ranks that have gone. No user moves those
+  // away, so the job must not miss them (staged_view.hpp).
+  [[nodiscard]] std::vector<OutputState> cleaned() const;
+  void on_cleaned_removed(const std::string& path) { doubts_.erase(path); }
   // A restore has taken the file off this disk, since its node now has it on another host's.
   void on_taken_away(const std::string& path);
 
@@ -134,9 +131,6 @@ class OutputStates {
   // False if there is no longer a regular file.
   [[nodiscard]] bool bring_up_to_date(Known& known, std::uint64_t version);
   void update_checksums(Known& known, const Status& status, std::uint64_t version);
-  // A scratch file of this host's ranks that has gone from under `folder`, or null.
-  [[nodiscard]] const OutputState* find_cleaned_under(const std::string& folder) const;
-  [[nodiscard]] bool is_cleaned(const Doubt& doubt) const;
   void check(const OutputState& state, std::vector<std::string>& warnings) const;
   void name_doubts(const Refresh& refresh, std::vector<std::string>& warnings) const;
 
@@ -149,8 +143,7 @@ class OutputStates {
   std::map<std::string, OutputState> removed_;  // A version of zero stands for the next cut.
   // During `save`: of the changed files that have other names.
   std::set<std::uint64_t> linked_inodes_;
-  std::map<std::string, Doubt> doubts_;        // By the path that the checkpoint has.
-  std::map<std::string, OutputState> missed_;  // By the path that the job has looked up.
+  std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;
 };
 

@@ -201,7 +201,8 @@ Reconciler::Fate Reconciler::fate_of(const Note& note) const {
       return Fate::not_ours;
   }
   if (restore_.beyond_undo.contains(note.path)) return Fate::is_outdated;
-  if (note.restored_at == 0 && note.since >= restore_.version) return Fate::never_was;
+  if (note.restored_at == 0 && note.since >= restore_.version && note.since != Note::unrecorded)
+    return Fate::never_was;
   if (is_only_copy(note)) return Fate::stays;
   const auto resident = restore_.residents.find(note.node);
   if (resident == restore_.residents.end() || note.restored_at == restore_.version ||

@@ -18,7 +18,8 @@ std::optional<Disks> read_list(const std::string& path) {
 }  // namespace
 
 // A full disk must not stop the job here, so the list may be missing or short.
-Residents::Residents(const Journal& home, JobId job, NodeId host) : home_(home), job_(job) {
+Residents::Residents(const Journal& home, JobId job, NodeId host)
+    : home_(home), job_(job), begun_here_{host} {
   const Bytes list = wire::encode(disks_);
   const Descriptor file(::open(list_of(host).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   std::ignore = ::write(file.get(), list.data(), list.size());
@@ -30,7 +31,14 @@ std::string Residents::list_of(NodeId host) const {
 
 // A logical node has the id of the host on which it was to begin.
 NodeRecord Residents::first_record_of(NodeId node) const {
-  return {.node = node, .first_disks = disks_of(node).value_or(disks_)};
+  if (const std::optional<Disks> listed = disks_of(node)) return {node, *listed};
+  if (const SurveySummary* told = summary_of(node)) return {node, told->disks};
+  return {node, begun_here_.contains(node) ? disks_ : disks_.of_unknown_host(index_of(node))};
+}
+
+const SurveySummary* Residents::summary_of(NodeId host) const {
+  const auto found = summaries_.find(host);
+  return found != summaries_.end() ? &found->second : nullptr;
 }
 
 std::optional<Disks> Residents::disks_of(NodeId host) const { return read_list(list_of(host)); }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "snapshot/files/journal/journal.hpp"
@@ -15,9 +16,14 @@ class Residents {
   // Leaves a list of this host's disks in `home`, for a rollback that has no checkpoint to tell.
   Residents(const Journal& home, JobId job, NodeId host);
 
-  // The record of a node that starts from the job's beginning. If this host cannot see the list of
-  // the node's own host, it takes the node for one of its own.
+  // The record of a node that starts from the job's beginning. If nothing is known of the host on
+  // which it began, each of that host's local disks counts as another than this one's.
   [[nodiscard]] NodeRecord first_record_of(NodeId node) const;
+  // No rank has run yet. So unless its own host has left a list, that node begins on this one.
+  void on_first_placed(NodeId node) { begun_here_.insert(node); }
+  // From a host that shares no home with this one.
+  void learn(NodeId host, const SurveySummary& summary) { summaries_[host] = summary; }
+  [[nodiscard]] const SurveySummary* summary_of(NodeId host) const;
   // Empty if that host has left no list in this one's home journal.
   [[nodiscard]] std::optional<Disks> disks_of(NodeId host) const;
   // Whether any host that the job has ever had is known to have another disk at `path`.
@@ -44,6 +50,8 @@ class Residents {
   const Journal& home_;
   JobId job_;
   Disks disks_ = Disks::of_this_host();
+  std::set<NodeId> begun_here_;
+  std::map<NodeId, SurveySummary> summaries_;
   std::map<NodeId, Disks> first_disks_;
   bool has_guests_ = false;
 };

@@ -71,9 +71,7 @@ void SharedRename::move_apart(const std::string& from, const std::string& to) {
     for (const NodeId other : strangers) views_.share_folder(from, other);
     return remove_folder(from);
   }
-  if (!views_.stands_in_for(change::Create{.path = to, .folder_mode = S_IRWXU}, node_) &&
-      !status_of(to))
-    make_folder_like(from, to);
+  if (!views_.makes_folder(to, node_) && !status_of(to)) make_folder_like(from, to);
   for (const std::string& name : names) {
     const std::string entry = join(from, name);
     const std::string place = join(to, name);
@@ -82,7 +80,7 @@ void SharedRename::move_apart(const std::string& from, const std::string& to) {
     if (is_shared) check({entry, place});
     is_shared ? move_apart(entry, place) : move_whole(entry, place);
   }
-  staged_.move(node_, from, to);
+  views_.on_contents_moved(from, to, node_);
   remove_folder(from);
 }
 
@@ -102,8 +100,7 @@ void SharedRename::make_folder_like(const std::string& model, const std::string&
 
 void SharedRename::remove_folder(const std::string& path) {
   const change::Remove removal{.path = path, .needs_folder = true};
-  if (!views_.stands_in_for(removal, node_))
-    perform_(removal, [&] { return ::rmdir(path.c_str()); });
+  if (!views_.removes_folder(path, node_)) perform_(removal, [&] { return ::rmdir(path.c_str()); });
 }
 
 }  // namespace tocsin::snapshot::files

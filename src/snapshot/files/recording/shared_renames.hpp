@@ -10,14 +10,9 @@ namespace tocsin::snapshot::files {
 // becomes `mkdir done`, a rename of each entry that the node sees in `s`, and its own `rmdir s`.
 class SharedRename {
  public:
-  // Records `change` as the node's, and then makes it by `call`, which returns as a system call.
-  using Perform =
-      std::function<void(const change::Change& change, const std::function<int()>& call)>;
-
-  SharedRename(OwnViews& views, StagedEntries& staged, const Residents& residents, NodeId node,
-               OwnedPaths::ListHeld list_held, Perform perform)
+  SharedRename(OwnViews& views, const Residents& residents, NodeId node,
+               OwnedPaths::ListHeld list_held, StagedView::Perform perform)
       : views_(views),
-        staged_(staged),
         residents_(residents),
         node_(node),
         list_held_(std::move(list_held)),
@@ -36,11 +31,10 @@ class SharedRename {
   void remove_folder(const std::string& path);
 
   OwnViews& views_;
-  StagedEntries& staged_;
   const Residents& residents_;
   NodeId node_;
   OwnedPaths::ListHeld list_held_;
-  Perform perform_;
+  StagedView::Perform perform_;
 };
 
 }  // namespace tocsin::snapshot::files

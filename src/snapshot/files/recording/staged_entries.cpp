@@ -4,364 +4,298 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <chrono>
-#include <deque>
-#include <filesystem>
 #include <ranges>
 
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/journal/names.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
-using Kind = StagedEntry::Kind;
+using State = StagedEntry::State;
 
-// For each place from which the survey starts. Every checkpoint holds the list.
-constexpr std::size_t names_max = 4096;
-// An entry that is not the user's is seldom an input, so it counts as this many.
-constexpr std::size_t weight_of_others = 8;
-// Of a folder with more than are left. If a guest misses one of these, it misses others too.
-constexpr std::size_t samples_max = 16;
-constexpr std::size_t list_size_max = 16 << 20;
-// The ranks wait while the survey reads files. A small one counts as larger, for the disk's seek.
-constexpr std::uint64_t read_size_max = 64 << 20;
-constexpr std::uint64_t counted_size_min = 256 << 10;
+constexpr std::string_view list_prefix = "staged.";
+constexpr std::size_t list_size_max = 64 << 20;
+// The ranks wait while the first survey reads so many bytes for their checksums.
+constexpr std::uint64_t first_read_size = 64 << 20;
+// So many other hosts stand for all.
+constexpr std::size_t peers_max = 2;
 
-// Empty if the folder cannot be read. It stops after `count_max` entries.
-std::optional<std::vector<std::string>> paths_in(const std::string& folder, std::size_t count_max) {
-  std::vector<std::string> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator each(folder, error), end; each != end;
-       each.increment(error)) {
-    if (paths.size() == count_max) break;
-    paths.push_back(each->path());
-  }
-  std::ranges::sort(paths);  // So that hosts with equal disks stop at the same place.
-  return error ? std::nullopt : std::optional(paths);
+std::vector<StagedEntry> entries_of(const Survey& survey) {
+  const auto entries = survey | std::views::values;
+  return {entries.begin(), entries.end()};
 }
 
-// Leaves in `paths` those entries of a folder that are to be noted, and takes them from
-// `names_left`. Returns the folder's kind.
-Kind choose_names(std::vector<std::string>& paths, std::size_t& names_left,
-                  const std::function<bool(const std::string&)>& is_users) {
-  std::size_t others = std::ranges::stable_partition(paths, is_users).size();
-  std::size_t own = paths.size() - others;
-  Kind kind = Kind::listed_folder;
-  if (paths.size() > names_left && own > others) {
-    // Spread out up to the last, since a job may work through its inputs and remove each.
-    const std::size_t count = std::min(samples_max, own);
-    for (std::size_t index = 0; index < count; ++index)
-      paths[index].swap(paths[(index + 1) * own / count - 1]);
-    kind = Kind::sampled_folder;
-    own = count;
-    others = 0;
-  } else if (own + others * weight_of_others > names_left) {
-    kind = Kind::folder;
-    others = std::min({others, samples_max, names_left / weight_of_others});
-  }
-  paths.resize(own + others);
-  names_left -= std::min(names_left, own + others * weight_of_others);
-  return kind;
+Survey survey_of(std::span<const StagedEntry> entries) {
+  Survey survey;
+  for (const StagedEntry& entry : entries) survey.emplace_hint(survey.end(), entry.path, entry);
+  return survey;
 }
 
-const StagedEntry* find_in(const std::map<std::string, StagedEntry>& entries,
-                           const std::string& path) {
-  const auto found = entries.find(path);
-  return found != entries.end() ? &found->second : nullptr;
-}
-
-bool has_same_stamp(const StagedEntry& one, const StagedEntry& other) {
-  return one.size == other.size && one.modified_ns == other.modified_ns;
-}
-
-// Whether the user's file is still on this disk as it was noted, and could be removed.
-bool is_still_there(const StagedEntry& entry) {
-  const std::optional<StagedEntry> now = describe_staged(entry.path);
-  return now && now->kind == Kind::file && has_same_stamp(*now, entry) &&
-         now->attributes.owner == ::geteuid() && ::access(parent_of(entry.path).c_str(), W_OK) == 0;
-}
-
-auto entries_under(const std::map<std::string, StagedEntry>& entries, const std::string& folder) {
-  constexpr char after_slash = '/' + 1;
-  return std::ranges::subrange(entries.lower_bound(folder + '/'),
-                               entries.lower_bound(folder + after_slash));
+std::optional<std::vector<StagedEntry>> read_list(const std::string& path) {
+  const Descriptor list(open_undelegated(path, O_RDONLY));
+  if (!list) return std::nullopt;
+  const std::uint64_t size = status_of(list.get()).value_or(Status{}).stamp.size;
+  return wire::decode<std::vector<StagedEntry>>(
+      read_at(list.get(), 0, std::min(size, list_size_max), path));
 }
 
 }  // namespace
 
-std::optional<StagedEntry> describe_staged(const std::string& path) {
-  const std::optional<Status> status = status_of(path);
-  if (!status) return std::nullopt;
-  StagedEntry entry{
-      .path = path, .attributes = status->attributes, .modified_ns = status->stamp.modified_ns};
-  if (status->is_regular()) {
-    entry.size = status->stamp.size;
-  } else if (status->is_folder()) {
-    entry.kind = Kind::folder;
-  } else if (std::optional<std::string> target = read_link(path)) {
-    entry.kind = Kind::link;
-    entry.target = std::move(*target);
-  } else {
-    return std::nullopt;
-  }
-  return entry;
+std::string StagedEntries::list_of(NodeId host) const {
+  return home_.path(std::string(list_prefix) + writer_name(job_, host));
 }
 
-std::string StagedEntries::list_of(NodeId host) const {
-  return home_.path("staged." + writer_name(job_, host));
+Survey StagedEntries::look_at_disks() const {
+  return take_survey(
+      tops_,
+      {.is_left_out =
+           [this](const std::string& path, bool is_folder) {
+             if (!residents_.disks().is_local(path) || exemptions_.covers(path)) return true;
+             if (!is_folder) return owned_.has_owner(path);
+             return left_folders().is_hidden(path) ||
+                    (owned_.has_owner(path) && ledger_.origin_of(path) == Ledger::Origin::made);
+           },
+       .is_shut =
+           [this](const std::string& folder) {
+             return exemptions_.covers_folder(folder) || is_in_python(folder) ||
+                    (!tops_.contains(folder) &&
+                     exemptions_.holds_working_folders(parent_of(folder)));
+           }});
 }
 
 // A full disk must not stop the job here, so the list may be missing.
-void StagedEntries::survey(bool is_alone) {
-  if (std::exchange(has_surveyed_, true)) return;
-  std::set<std::string> tops{"/tmp", "/var/tmp", "/local", "/scratch"};
-  for (std::string& point : residents_.disks().local_points()) tops.insert(std::move(point));
-  tops.erase("/");  // That has the system's files.
-  const char* const temporary = std::getenv("TMPDIR");
-  if (temporary != nullptr && residents_.disks().is_local(temporary))
-    tops.insert(resolve_path(temporary));
-  for (const std::string& top : tops) {
-    if (!is_kernel_interface(top + '/') && !read_link(top) &&
-        (is_alone ? residents_.disks().is_local(top) : residents_.is_disk_per_host(top)))
-      survey_from(top);
-  }
-  if (here_.empty()) return;
-  read_newest_files();
-  const auto entries = here_ | std::views::values;
-  const Bytes list = wire::encode(std::vector(entries.begin(), entries.end()));
-  const Descriptor out(
-      ::open(home_.path("staged." + home_.writer()).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+void StagedEntries::survey(const std::function<bool(const std::string&)>& is_wanted) {
+  const bool is_first = !unsurveyed_tops_;
+  if (is_first) unsurveyed_tops_ = find_tops(residents_.disks());
+  const std::size_t old_count = tops_.size();
+  std::erase_if(*unsurveyed_tops_,
+                [&](const std::string& top) { return is_wanted(top) && tops_.insert(top).second; });
+  if (tops_.size() == old_count) return;
+  at_start_ = look_at_disks();
+  read_newest_files(at_start_, latest_, first_read_size);
+  latest_ = at_start_;
+  if (!is_first) return;
+  const Bytes list = wire::encode(entries_of(at_start_));
+  const std::string path = home_.path(std::string(list_prefix) + home_.writer());
+  const Descriptor out(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   std::ignore = ::write(out.get(), list.data(), list.size());
 }
 
-// What has been staged for this job, as by `sbcast`, is newer than what earlier ones have left.
-void StagedEntries::read_newest_files() {
-  std::multimap<std::int64_t, StagedEntry*, std::greater<>> files;
-  for (auto& [path, entry] : here_) {
-    if (entry.kind == Kind::file && entry.attributes.owner == ::geteuid())
-      files.emplace(status_of(path).value_or(Status{}).changed_ns, &entry);
-  }
-  std::uint64_t budget = read_size_max;
-  for (StagedEntry* entry : files | std::views::values) {
-    const std::uint64_t cost = std::max(entry->size, counted_size_min);
-    if (cost > budget) continue;
-    budget -= cost;
-    if (const Descriptor file = open_to_read(entry->path))
-      entry->checksum = image::FileChecksum::of(file.get(), entry->size);
-  }
-}
-
-void StagedEntries::adopt_survey(const std::function<bool(const std::string&)>& is_jobs) {
-  for (const NodeId node : residents_.first_disks() | std::views::keys) {
-    Entries& entries = of_first_hosts_[node];
-    if (!entries.empty()) continue;
-    for (const auto& [path, entry] : here_) {
-      if (!residents_.is_guest(node, path) && (entry.is_folder() || !is_jobs(path)) &&
-          status_of(path))
-        entries[path] = entry;
-    }
-  }
-}
-
-// A scheduler's folders may lie between the top and the user's, as in /local/slurm/1234.
-void StagedEntries::survey_from(const std::string& top) {
-  std::size_t names_left = names_max;
-  for (std::deque<std::string> folders{top}; !folders.empty(); folders.pop_front()) {
-    const bool may_descend = names_left > 0;
-    std::optional<std::vector<std::string>> paths = paths_in(folders.front(), names_left + 1);
-    if (!paths) continue;
-    const Kind kind = choose_names(*paths, names_left, [this](const std::string& path) {
-      return residents_.disks().is_local(path) &&
-             status_of(path).value_or(Status{}).attributes.owner == ::geteuid();
-    });
-    StagedEntry& folder = here_[folders.front()] =
-        describe_staged(folders.front()).value_or(StagedEntry{folders.front()});
-    folder.kind = kind;
-    folder.surveyed_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-    for (const std::string& path : *paths) {
-      if (!residents_.disks().is_local(path) || exemptions_.covers(path)) continue;
-      const std::optional<StagedEntry> entry = describe_staged(path);
-      if (!entry || (entry->kind == Kind::file && ::access(path.c_str(), R_OK) != 0)) continue;
-      here_.try_emplace(path, *entry);
-      const uid_t owner = entry->attributes.owner;
-      if (may_descend && entry->is_folder() && (owner == ::geteuid() || owner == 0))
-        folders.push_back(path);
-    }
-  }
+SurveySummary StagedEntries::summary() const {
+  SurveySummary summary = summarize(at_start_, tops_);
+  summary.disks = residents_.disks();
+  return summary;
 }
 
 std::vector<StagedEntry> StagedEntries::surveyed_by(NodeId host) const {
-  const std::string path = list_of(host);
-  const Descriptor list(open_undelegated(path, O_RDONLY));
-  if (!list) return {};
-  const std::uint64_t size = status_of(list.get()).value_or(Status{}).stamp.size;
-  return wire::decode<std::vector<StagedEntry>>(
-             read_at(list.get(), 0, std::min(size, list_size_max), path))
-      .value_or(std::vector<StagedEntry>());
+  const Disks disks = residents_.first_record_of(host).first_disks;
+  if (!disks.differ_anywhere(residents_.disks())) return entries_of(at_start_);
+  if (auto entries = read_list(list_of(host))) return std::move(*entries);
+  if (const SurveySummary* told = residents_.summary_of(host))
+    return entries_of(expand(*told, at_start_));
+  std::vector<StagedEntry> unread;
+  for (const std::string& top : tops_) {
+    if (std::optional<StagedEntry> entry = describe_staged(top)) unread.push_back(*entry);
+  }
+  return unread;
+}
+
+const Survey& StagedEntries::of(NodeId node) const {
+  static const Survey none;
+  const auto found = of_nodes_.find(node);
+  return found != of_nodes_.end() ? found->second : none;
 }
 
 const StagedEntry* StagedEntries::find(NodeId node, const std::string& path) const {
-  const auto entries = of_first_hosts_.find(node);
-  return entries != of_first_hosts_.end() ? find_in(entries->second, path) : nullptr;
-}
-
-bool StagedEntries::was_absent(NodeId node, const std::string& path) const {
-  for (std::string place = path; place != "/"; place = parent_of(place)) {
-    if (const StagedEntry* entry = find(node, place))
-      return place != path &&
-             (entry->kind == Kind::listed_folder || entry->kind == Kind::removed_folder);
-  }
-  return false;
-}
-
-bool StagedEntries::has_file_under(NodeId node, const std::string& folder) const {
-  const Entries& entries = of_first_hosts_.at(node);
-  return std::ranges::any_of(entries_under(entries, folder) | std::views::values,
-                             [](const StagedEntry& entry) { return entry.size > 0; });
-}
-
-std::vector<StagedEntry> StagedEntries::entries_in(NodeId node, const std::string& folder) const {
-  std::vector<StagedEntry> found;
-  if (find(node, folder) == nullptr) return found;
-  for (const auto& [path, entry] : entries_under(of_first_hosts_.at(node), folder)) {
-    if (parent_of(path) == folder) found.push_back(entry);
-  }
-  return found;
-}
-
-std::int64_t StagedEntries::surveyed_ns(NodeId node) const {
-  for (const StagedEntry& entry : of_first_hosts_.at(node) | std::views::values) {
-    if (entry.surveyed_ns != 0) return entry.surveyed_ns;
-  }
-  return 0;
-}
-
-const StagedEntry* StagedEntries::find_here(const std::string& path) const {
-  return find_in(here_, path);
-}
-
-bool StagedEntries::differ_for(const NodeRecord& record) const {
-  const auto counts = std::views::filter([&](const StagedEntry& entry) {
-    if (entry.kind == Kind::removed_folder || entry.is_partial()) return true;
-    return (!entry.is_folder() || entry.kind == Kind::sampled_folder) &&
-           record.first_disks.differ_at(entry.path, residents_.disks());
-  });
-  return !std::ranges::equal(record.staged | counts, here_ | std::views::values | counts) ||
-         std::ranges::any_of(record.removed_as_guest,
-                             [&](const StagedEntry& entry) { return is_back_for(record, entry); });
+  const auto found = of(node).find(path);
+  return found != of(node).end() ? &found->second : nullptr;
 }
 
 bool StagedEntries::is_copy(NodeId node, const std::string& path) const {
   const StagedEntry* there = find(node, path);
-  if (there == nullptr || there->checksum == 0 || describe_staged(path) != *there) return false;
+  const std::optional<StagedEntry> here = describe_staged(path);
+  if (there == nullptr || !there->is_shown() || !here || !here->is_like(*there)) return false;
   const Descriptor file = open_to_read(path);
-  return file && image::FileChecksum::of(file.get(), there->size) == there->checksum;
+  return there->size == 0 || (file && there->checksum != 0 &&
+                              image::FileChecksum::of(file.get(), there->size) == there->checksum);
 }
 
-bool StagedEntries::is_back_for(const NodeRecord& record, const StagedEntry& entry) const {
-  return !record.first_disks.differ_at(entry.path, residents_.disks()) && is_still_there(entry);
-}
-
-const std::set<std::string>& StagedEntries::back_for(NodeId node) const {
-  static const std::set<std::string> none;
-  const auto found = back_.find(node);
-  return found != back_.end() ? found->second : none;
-}
-
-void StagedEntries::on_removed_again(const std::string& path) {
-  for (std::set<std::string>& paths : back_ | std::views::values) paths.erase(path);
-}
-
-void StagedEntries::forget(NodeId node, const std::string& path) {
-  for (auto& [other, entries] : of_first_hosts_) {
-    if (!entries.contains(path) || residents_.are_apart(node, other, path)) continue;
-    // Not the files of a folder: an `rmdir` that works here would have failed there.
-    if (const StagedEntry& entry = entries.at(path);
-        !entry.is_folder() && residents_.is_guest(node, path))
-      forgotten_as_guest_[other].try_emplace(path, entry);
-    const auto contents = entries_under(entries, path);
-    entries.erase(contents.begin(), contents.end());
-    entries.erase(path);
+const std::vector<Survey>& StagedEntries::surveys_of_peers() const {
+  if (of_peers_) return *of_peers_;
+  of_peers_.emplace();
+  const std::string own = std::string(list_prefix) + home_.writer();
+  for (const std::string& list : Journal::files_in(home_.path(), own.substr(0, own.find('-')))) {
+    if (of_peers_->size() == peers_max) break;
+    if (const auto entries = list.ends_with(own) ? std::nullopt : read_list(list))
+      of_peers_->push_back(survey_of(*entries));
   }
+  return *of_peers_;
 }
 
-void StagedEntries::on_removal(NodeId node, const std::string& path) {
-  for (auto& [other, entries] : forgotten_as_guest_) {
-    if (entries.contains(path) && !residents_.are_apart(node, other, path))
-      removed_as_guest_[other].insert(entries.extract(path));
-  }
-}
-
-void StagedEntries::move(NodeId node, const std::string& from, const std::string& to) {
-  const StagedEntry* top = find(node, from);
-  if (top == nullptr) return;
-  std::vector<StagedEntry> moved{*top};
-  std::ranges::copy(entries_under(of_first_hosts_.at(node), from) | std::views::values,
-                    std::back_inserter(moved));
-  forget(node, from);
-  for (StagedEntry& entry : moved) {
-    // What a node renames on its first host is carried from then on.
-    if (entry.kind == Kind::removed_folder ||
-        (!entry.is_partial() && !residents_.is_guest(node, entry.path)))
-      continue;
-    entry.path.replace(0, from.size(), to);
-    note(node, entry);
-  }
+// An undo moves a ctime, and so does a new entry in a folder. The first survey has the old one.
+bool StagedEntries::is_leftover(const StagedEntry& here, std::int64_t since_ns) const {
+  const auto noted = at_start_.find(here.path);
+  const bool is_as_noted = noted != at_start_.end() && here.is_like(noted->second) &&
+                           (here.is_folder() || here.has_stamp_of(noted->second));
+  const std::int64_t came_ns = is_as_noted ? noted->second.came_ns : here.came_ns;
+  if (came_ns < std::min(since_ns, restored_ns_)) return true;
+  const auto lacks_it = [&](const Survey& peer) {
+    const auto found = peer.find(here.path);
+    return found != peer.end() ? !here.is_like(found->second)
+                               : look_up_in(peer, here.path).kind == Finding::absent;
+  };
+  return came_ns < started_ns_ && std::ranges::any_of(surveys_of_peers(), lacks_it);
 }
 
 void StagedEntries::note(NodeId node, const StagedEntry& entry) {
+  const StagedEntry copy = entry;  // The argument may be one of those that are replaced.
   for (const NodeId other : residents_.first_disks() | std::views::keys) {
-    if (!residents_.are_apart(node, other, entry.path)) of_first_hosts_[other][entry.path] = entry;
+    if (!residents_.are_apart(node, other, copy.path)) of_nodes_[other][copy.path] = copy;
   }
 }
 
-// While a node is on its first host, the list follows what others do there.
-void StagedEntries::save(NodeRecord& record) {
-  for (const auto& [path, entry] : of_first_hosts_[record.node]) {
-    if (entry.kind == Kind::removed_folder && !status_of(path)) continue;
-    const bool is_kept = entry.kind >= Kind::partial_file || residents_.is_guest(record.node, path);
-    std::optional<StagedEntry> now = is_kept ? entry : describe_staged(path);
-    if (now && has_same_stamp(*now, entry)) now->checksum = entry.checksum;
-    if (now) record.staged.push_back(*now);
+void StagedEntries::erase(NodeId node, const std::string& path) {
+  for (auto& [other, survey] : of_nodes_) {
+    if (!residents_.are_apart(node, other, path)) survey.erase(path);
   }
-  for (const auto& [path, entry] : removed_as_guest_[record.node]) {
-    // A guest may have made it again with its old size and time, as `cp -p` does.
-    if (residents_.is_guest(record.node, path) ? !status_of(path)
-                                               : back_for(record.node).contains(path))
-      record.removed_as_guest.push_back(entry);
+}
+
+// The latest survey, and the old entries that this host's disks cannot tell.
+Survey StagedEntries::renewed(NodeId node) const {
+  Survey survey;
+  for (const auto& [path, entry] : latest_) {
+    if (!residents_.is_guest(node, path)) survey.emplace_hint(survey.end(), path, entry);
+  }
+  for (StagedEntry old : of(node) | std::views::values) {
+    const std::string path = old.path;
+    const bool is_guest = residents_.is_guest(node, path);
+    old.is_away |= is_guest || owned_.belongs_to_stranger(path, node);
+    const std::optional<StagedEntry> own =
+        owned_.belongs_to(path, node) ? describe_staged(path) : std::nullopt;
+    if (own && old.state != State::partial) {
+      const bool is_same = own->is_like(old) && (own->is_folder() || own->has_stamp_of(old));
+      if (!is_same || old.is_removed())
+        old.state = is_same && own->is_folder() ? State::as_found : State::rewritten;
+    }
+    const auto fresh = survey.find(path);
+    if (fresh == survey.end()) {
+      if (old.is_removed() ? is_guest || status_of(path) : old.is_away || own) survey[path] = old;
+    } else if (old.is_removed() || (old.state == State::moved && !old.is_folder())) {
+      fresh->second = old;
+    } else if (fresh->second.checksum == 0 && fresh->second.has_stamp_of(old) &&
+               fresh->second.came_ns == old.came_ns) {
+      fresh->second.checksum = old.checksum;
+    }
+  }
+  return survey;
+}
+
+void StagedEntries::save(std::span<NodeRecord> records) {
+  Survey survey = look_at_disks();
+  read_newest_files(survey, latest_, 0);
+  latest_ = std::move(survey);
+  for (NodeRecord& record : records)
+    record.staged = entries_of(of_nodes_[record.node] = renewed(record.node));
+}
+
+std::vector<InputReading> StagedEntries::unread() const {
+  std::vector<InputReading> readings;
+  for (const StagedEntry& entry : latest_ | std::views::values) {
+    if (!entry.is_regular() || entry.size == 0 || entry.checksum != 0 ||
+        entry.attributes.owner != ::geteuid())
+      continue;
+    const auto has_it = [&](const Survey& peer) {
+      return peer.contains(entry.path) && peer.at(entry.path).is_like(entry);
+    };
+    if (surveys_of_peers().empty() || !std::ranges::all_of(surveys_of_peers(), has_it)) continue;
+    const std::optional<image::FileEdition> edition = edition_at(entry.path);
+    if (!edition) continue;
+    const auto begun = half_read_.find(entry.path);
+    const bool goes_on =
+        begun != half_read_.end() && begun->second.input.edition.has_stamp_of(*edition);
+    readings.push_back(goes_on ? begun->second
+                               : InputReading{.input = {.path = entry.path, .edition = *edition}});
+  }
+  return readings;
+}
+
+void StagedEntries::on_read(std::span<const InputReading> readings, std::span<NodeRecord> records) {
+  half_read_.clear();
+  for (const InputReading& reading : readings) {
+    const std::string& path = reading.input.path;
+    const image::FileEdition& edition = reading.input.edition;
+    if (edition.checksum == 0) half_read_[path] = reading;
+    const auto complete = [&](StagedEntry& entry) {
+      if (entry.path == path && entry.checksum == 0 && entry.came_ns == edition.changed_ns)
+        entry.checksum = edition.checksum;
+    };
+    if (const auto noted = latest_.find(path); noted != latest_.end()) complete(noted->second);
+    for (NodeRecord& record : records) {
+      const auto saved = std::ranges::lower_bound(record.staged, path, {}, &StagedEntry::path);
+      if (saved != record.staged.end() && !residents_.is_guest(record.node, path)) complete(*saved);
+    }
+  }
+}
+
+// An empty file may be only a mark, which the user may well remove.
+void StagedEntries::mark_cleaned(NodeRecord& record) const {
+  for (StagedEntry& entry : record.staged) {
+    if (entry.is_away || !exemptions_.may_be_cleaned(entry.path) || status_of(entry.path)) continue;
+    entry.is_away = !entry.is_regular() || entry.size > 0 || !status_of(parent_of(entry.path));
+  }
+}
+
+void StagedEntries::restore(std::span<const NodeRecord> records) {
+  restored_ns_ = time_of_day_ns();
+  of_nodes_.clear();
+  for (const NodeRecord& record : records) {
+    Survey& survey = of_nodes_[record.node] = survey_of(record.staged);
+    // The disk may be the old one under a new host name. The node's files on it are no leftovers.
+    for (const OwnedPath& owned : record.local.owned) {
+      if (owned_.has_owner(owned.path)) continue;
+      std::optional<StagedEntry> entry = describe_staged(owned.path);
+      if (!entry) continue;
+      entry->state = State::rewritten;
+      survey.try_emplace(owned.path, std::move(*entry));
+    }
+  }
+}
+
+void StagedEntries::add_cleaned(StagedEntry file, std::span<const NodeId> nodes) {
+  file.state = State::cleaned;
+  file.is_away = true;
+  StagedEntry folder{.attributes = {S_IFDIR | S_IRWXU, ::geteuid(), ::getegid()},
+                     .modified_ns = file.modified_ns,
+                     .names = StagedEntry::Names::listed,
+                     .is_away = true};
+  for (const NodeId node : residents_.first_disks() | std::views::keys) {
+    if (!nodes.empty() && std::ranges::count(nodes, node) == 0) continue;
+    const StagedEntry* known = find(node, file.path);
+    if (known == nullptr || known->state != State::cleaned) note(node, file);
+    for (folder.path = parent_of(file.path); !status_of(folder.path) && !find(node, folder.path);
+         folder.path = parent_of(folder.path))
+      note(node, folder);
   }
 }
 
 // If nobody has touched a file since the survey, only the node can have made its note differ.
 void StagedEntries::catch_up_on_attributes() const {
-  for (const auto& [node, entries] : of_first_hosts_) {
-    const std::int64_t surveyed = surveyed_ns(node);
-    for (const auto& [path, entry] : entries) {
-      if (entry.kind != Kind::file || residents_.is_guest(node, path)) continue;
-      const std::optional<Status> found = status_of(path);
+  for (const auto& [node, survey] : of_nodes_) {
+    for (const auto& [path, entry] : survey) {
+      if (!entry.is_away || entry.state != State::as_found || !entry.is_regular() ||
+          residents_.is_guest(node, path))
+        continue;
+      const std::optional<StagedEntry> found = describe_staged(path);
       const Attributes& wanted = entry.attributes;
       if (!found || !found->is_regular() || found->attributes == wanted ||
-          found->changed_ns >= surveyed || found->stamp != Stamp{entry.modified_ns, entry.size} ||
+          found->came_ns != entry.came_ns ||
           (found->attributes.owner != ::geteuid() && ::geteuid() != 0))
         continue;
       checked(::lchown(path.c_str(), wanted.owner, wanted.group), "set the owner of " + path);
       checked(::chmod(path.c_str(), wanted.mode & ALLPERMS), "set the mode of " + path);
     }
-  }
-}
-
-void StagedEntries::restore(std::span<const NodeRecord> records) {
-  of_first_hosts_.clear();
-  removed_as_guest_.clear();
-  forgotten_as_guest_.clear();
-  back_.clear();
-  for (const NodeRecord& record : records) {
-    for (const StagedEntry& entry : record.removed_as_guest) {
-      removed_as_guest_[record.node][entry.path] = entry;
-      if (is_back_for(record, entry)) back_[record.node].insert(entry.path);
-    }
-    for (const StagedEntry& entry : record.staged) of_first_hosts_[record.node][entry.path] = entry;
   }
 }
 

@@ -2,58 +2,59 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
+#include <fstream>
 #include <ranges>
 
 #include "base/build_id.hpp"
 #include "base/checksum.hpp"
+#include "base/overloaded.hpp"
+#include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/recording/carried_entry.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
-#include "snapshot/files/tracee.hpp"
 #include "snapshot/image/lookup_calls.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
-using Kind = StagedEntry::Kind;
+using State = StagedEntry::State;
+using Names = StagedEntry::Names;
 
-// Programs and libraries have checks of their own, and an empty file is mostly a lock.
-bool holds_data(const StagedEntry& entry) {
-  if (entry.is_folder() || is_installed(entry.path)) return false;
-  return entry.kind == Kind::link ||
-         (entry.size > 0 && !is_elf_file(open_to_read(entry.path).get()));
+[[noreturn]] void refuse_unknown(const std::string& path) {
+  throw Error(fmt::format(
+      "{} here may not be as it was on the rank's first host, and nothing that was noted there "
+      "tells\n  If the hosts have the same files there, name it with --same-files.",
+      path));
 }
 
-// Whether the survey has noted `entry` in place of more inputs than it had room for. Other users'
-// files in a folder like /tmp are no inputs.
-bool is_sample(const StagedEntry& entry, const StagedEntry& folder) {
-  if (folder.kind == Kind::sampled_folder) return entry.is_folder() || holds_data(entry);
-  return folder.kind == Kind::folder && (folder.attributes.mode & S_ISVTX) == 0 &&
-         entry.attributes.owner != ::geteuid() && holds_data(entry);
+bool can_write_in(const std::string& folder) { return ::access(folder.c_str(), W_OK) == 0; }
+
+// All hosts are taken to have root's programs alike, and the ways to them.
+bool is_part_of_installation(const StagedEntry& here) {
+  return is_in_python(here.path) ||
+         (is_installed(here.path) && (here.is_regular() ? is_elf_file(open_to_read(here.path).get())
+                                                        : !can_write_in(parent_of(here.path))));
 }
 
-bool needs_only_status(const Lookup& lookup) {
-  constexpr auto calls = std::to_array<long>({SYS_stat, SYS_lstat, SYS_newfstatat, SYS_statx,
-                                              SYS_access, SYS_faccessat, image::faccessat2_number});
-  return std::ranges::count(calls, lookup.call) > 0;
+bool is_any_of(long call, std::initializer_list<long> calls) {
+  return std::ranges::count(calls, call) > 0;
 }
 
-// As `ls -l` does for each entry.
-bool asks_for_attribute(const Lookup& lookup) {
-  return lookup.call == SYS_getxattr || lookup.call == SYS_lgetxattr ||
-         lookup.call == SYS_listxattr || lookup.call == SYS_llistxattr;
+// A program may compare the inode that a listing shows with the one from `stat`.
+std::uint64_t inode_of(const StagedEntry& missing) {
+  return checksum(std::as_bytes(std::span(missing.path))) >> 2 | 1;
 }
 
-Status old_status_of(const StagedEntry& entry) {
-  const FileId folder = status_of(parent_of(entry.path)).value_or(Status{}).id;
-  return {.id = {folder.device, inode_of_missing(entry.path)},
-          .stamp = {entry.modified_ns, entry.size},
-          .attributes = entry.attributes,
+Status old_status_of(const StagedEntry& missing) {
+  const FileId folder = status_of(parent_of(missing.path)).value_or(Status{}).id;
+  return {.id = {folder.device, inode_of(missing)},
+          .stamp = {missing.modified_ns, missing.size},
+          .attributes = missing.attributes,
           .links = 1,
-          .changed_ns = entry.modified_ns};
+          .changed_ns = missing.modified_ns};
 }
 
 // Throws LookupError where chmod(2) or chown(2) would fail.
@@ -63,252 +64,507 @@ StagedEntry with_attributes(StagedEntry entry, const change::SetAttributes& set)
   if (set.mode) now.mode = (old.mode & S_IFMT) | (*set.mode & ALLPERMS);
   if (set.owner != static_cast<uid_t>(-1)) now.owner = set.owner;
   if (set.group != static_cast<gid_t>(-1)) now.group = set.group;
-  const bool is_allowed =
+  const bool may_set =
       old.owner == ::geteuid() && now.owner == old.owner &&
       (now.group == old.group || now.group == ::getegid() || ::group_member(now.group) != 0);
-  if (!is_allowed && ::geteuid() != 0) throw LookupError(entry.path, EPERM);
+  if (!may_set && ::geteuid() != 0) throw LookupError(entry.path, EPERM);
   return entry;
 }
 
-bool is_folder_with_entries(const std::string& path) {
-  return status_of(path).value_or(Status{}).is_folder() && ::access(path.c_str(), R_OK) == 0 &&
-         !list_folder(path).empty();
+// Throws LookupError where unlink(2) would fail.
+void check_may_remove(const StagedEntry& entry) {
+  const std::string folder = parent_of(entry.path);
+  if (!can_write_in(folder)) throw LookupError(entry.path, EACCES);
+  const Attributes above = status_of(folder).value_or(Status{}).attributes;
+  const uid_t user = ::geteuid();
+  if ((above.mode & S_ISVTX) != 0 && user != 0 && above.owner != user &&
+      entry.attributes.owner != user)
+    throw LookupError(entry.path, EPERM);
 }
 
-pid_t parent_process_of(pid_t process) {
-  return std::atoi(proc_field(process, "status", "PPid").c_str());
+// With its old size, the file gives the right offsets and sizes by every call.
+void make_hollow(const StagedEntry& missing, const StagedView::Perform& perform) {
+  const char* const path = missing.path.c_str();
+  perform(change::Open{missing.path, O_WRONLY | O_CREAT | O_EXCL, [&] { return missing.path; }},
+          [&] { return ::mknod(path, (missing.attributes.mode & ACCESSPERMS) | S_IWUSR, 0); });
+  perform(change::Truncate{missing.path, missing.size},
+          [&] { return ::truncate(path, static_cast<off_t>(missing.size)); });
 }
 
-[[noreturn]] void refuse(const std::string& path) {
-  throw Error(fmt::format(
-      "{} here is not as it was on the rank's first host before the job\n"
-      "  Put the same on every host. If the job may go on without that, name it with --same-files.",
-      path));
+// Empty if the kernel does not count them.
+std::string count_reads_of(pid_t thread) {
+  std::ifstream counters(fmt::format("/proc/{0}/task/{0}/io", thread));
+  for (std::string name, count; counters >> name >> count;) {
+    if (name == "syscr:") return count;
+  }
+  return "";
 }
 
 }  // namespace
 
-std::uint64_t inode_of_missing(const std::string& path) {
-  return checksum(std::as_bytes(std::span(path))) >> 2 | 1;
+void refuse_missing(const StagedEntry& entry) {
+  if (entry.state == State::cleaned) {
+    throw Error(
+        fmt::format("{} has gone since the checkpoint, which stands on it\n"
+                    "  Put it back as it was, or name it with --protect-ignore.",
+                    entry.path));
+  }
+  throw Error(fmt::format(
+      "{} here is not as it was on the rank's first host\n"
+      "  Put the same on every host. If the job may go on without that, name it with --same-files.",
+      entry.path));
 }
 
-void StagedView::begin() {
-  listers_.clear();
-  misleading_.clear();
-  made_again_.clear();
+bool is_allowed(const Attributes& entry, int wanted) {
+  if (::geteuid() == 0 && (S_ISDIR(entry.mode) || (wanted & X_OK) == 0)) return true;
+  const int shift = entry.owner == ::geteuid() || ::geteuid() == 0                   ? 6
+                    : entry.group == ::getegid() || ::group_member(entry.group) != 0 ? 3
+                                                                                     : 0;
+  return (static_cast<unsigned>(wanted) & (R_OK | W_OK | X_OK) & ~(entry.mode >> shift)) == 0;
 }
 
-bool StagedView::is_compared(const std::string& path, NodeId node) const {
-  return residents_.is_guest(node, path) && !owned_.belongs_to(path, node) &&
-         !exemptions_.covers(path);
+bool needs_only_status(const Lookup& lookup) {
+  return is_any_of(lookup.call, {SYS_stat, SYS_lstat, SYS_newfstatat, SYS_statx, SYS_access,
+                                 SYS_faccessat, image::faccessat2_number});
 }
 
-bool StagedView::misleads(const std::string& path, NodeId node) const {
-  const StagedEntry* there = staged_.find(node, path);
-  if (there == nullptr && (staged_.find_here(path) == nullptr || !staged_.was_absent(node, path)))
+void StagedView::begin(std::span<const NodeRecord> records) {
+  probes_.clear();
+  just_restored_.clear();
+  for (const NodeRecord& record : records) just_restored_.insert(record.node);
+}
+
+// On its first host, a node sees the disk itself, but for what has happened in its absence.
+bool StagedView::is_compared(const StagedEntry& entry, NodeId node) const {
+  return (entry.is_away || residents_.is_guest(node, entry.path) ||
+          owned_.belongs_to_stranger(entry.path, node)) &&
+         !exemptions_.covers(entry.path);
+}
+
+bool StagedView::is_hidden(const std::string& path, NodeId node) const {
+  const StagedEntry* entry = staged_.find(node, path);
+  if (entry != nullptr ? !entry->is_removed() : !residents_.is_guest(node, path)) return false;
+  const Finding there = look_up_in(staged_.of(node), path);
+  if (there.kind != Finding::absent || owned_.has_any_at_or_under(path, node) ||
+      exemptions_.covers(path) || (entry == nullptr && exemptions_.is_needed_by_run(path)))
     return false;
-  if (there != nullptr && there->is_partial()) return !exemptions_.covers(path);
-  if (!is_compared(path, node)) return false;
-  if (const std::optional<StagedEntry> here = describe_staged(path))
-    return (there == nullptr || *here != *there) && holds_data(there != nullptr ? *there : *here);
-  return there != nullptr && (holds_data(*there) || staged_.has_file_under(node, path));
+  const std::optional<StagedEntry> here = describe_staged(path);
+  if (!here) return false;
+  if (entry != nullptr && ((entry->is_folder() && here->is_folder()) || is_back(*entry, node)))
+    return true;
+  return owned_.belongs_to_stranger(path, node) ||
+         (staged_.is_leftover(*here, there.as_of_ns) && !is_part_of_installation(*here));
 }
 
 const StagedEntry* StagedView::find_missing(const std::string& path, NodeId node) const {
   const StagedEntry* there = staged_.find(node, path);
-  const bool is_missing = there != nullptr && !there->is_partial() &&
-                          there->kind != Kind::removed_folder && is_compared(path, node) &&
-                          !status_of(path);
-  return is_missing ? there : nullptr;
-}
-
-std::vector<std::string> StagedView::on_listing(const std::string& folder, NodeId node,
-                                                pid_t thread) {
-  const std::vector<StagedEntry> entries = staged_.entries_in(node, folder);
-  if (!entries.empty() || staged_.find_here(folder) != nullptr)
-    listers_[folder].insert(process_of(thread));
-  std::vector<std::string> files;
-  for (const StagedEntry& entry : entries) {
-    if (find_missing(entry.path, node) == nullptr) continue;
-    // The listing then lacks names that nobody knows. Only a node that clears the folder, and so
-    // removes the sample, has no use for them.
-    if (is_sample(entry, *staged_.find(node, folder))) misleading_.insert(entry.path);
-    if (entry.kind == Kind::file) {
-      if (misleads(entry.path, node)) files.push_back(entry.path);
-    } else if (!entry.is_folder() || entry.attributes.owner == ::geteuid() ||
-               staged_.has_file_under(node, entry.path)) {
-      make_again(entry, node);
-    }
+  if (there == nullptr || !there->is_shown() || !is_compared(*there, node)) return nullptr;
+  const bool is_strangers = owned_.belongs_to_stranger(path, node);
+  const bool is_own = owned_.belongs_to(path, node);
+  if (!status_of(path) || left_folders().is_hidden(path)) {
+    // Somebody has taken a mark away under the node's eyes, as with a lock that it waits for.
+    const bool has_gone = there->is_regular() && there->size == 0 && !is_strangers &&
+                          there->state == State::as_found &&
+                          (is_own || staged_.was_here_at_start(path));
+    return has_gone ? nullptr : there;
   }
-  return files;
+  const std::optional<StagedEntry> here = describe_staged(path);
+  if (is_own || !here) return nullptr;
+  const bool is_guest = residents_.is_guest(node, path);
+  if (here->is_like(*there) && !here->is_regular()) return nullptr;
+  if (is_strangers || (there->state == State::moved && !is_guest)) return there;
+  if (here->is_like(*there) || !is_guest || is_installed(path) ||
+      is_elf_file(open_to_read(path).get()))
+    return nullptr;
+  return staged_.is_leftover(*here, look_up_in(staged_.of(node), path).as_of_ns) ? there : nullptr;
 }
 
-void StagedView::make_again(const StagedEntry& entry, NodeId node) try {
-  const CarriedEntry made{
-      .path = entry.path,
-      .attributes = {entry.attributes.mode, ::geteuid(), entry.attributes.group},
-      .modified_ns = entry.modified_ns,
-      .target = entry.target};
-  ledger_.before_unrecorded_creation(entry.path, node);
-  if (!make_entry(made, -1)) return;
-  owned_.share(entry.path, node);
-  made_again_.insert(entry.path);
-  if (entry.is_folder()) restore_traits(made);
+// The loader and PATH try many names in folders that no survey has room for.
+bool StagedView::is_taken_on_trust(const std::string& path, NodeId node) const {
+  const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+  if (!residents_.is_guest(node, path) || exemptions_.covers_folder(path) ||
+      exemptions_.covers(path) || is_in_python(path) || name.ends_with(".so") ||
+      name.find(".so.") != name.npos || is_elf_file(open_to_read(path).get()))
+    return true;
+  std::string place = path;
+  while (!status_of(place) && place != "/") place = parent_of(place);
+  return status_of(place).value_or(Status{}).attributes.owner != ::geteuid() &&
+         !can_write_in(place);
+}
+
+void StagedView::require_known(const std::string& path, NodeId node) const {
+  const Finding there = look_up_in(staged_.of(node), path);
+  if (!there.is_unsure() || owned_.has_any_at_or_under(path, node)) return;
+  if (status_of(path) && !owned_.belongs_to_stranger(path, node) &&
+      (there.kind == Finding::named || handlers_.has_read_in(path, node) ||
+       !entries_under(staged_.of(node), path).empty()))
+    return;
+  if (!exemptions_.is_needed_by_run(path) && !is_taken_on_trust(path, node)) refuse_unknown(path);
+}
+
+std::vector<AddedEntry> StagedView::missing_in(const std::string& folder, NodeId node) const {
+  const Survey& survey = staged_.of(node);
+  std::vector<AddedEntry> missing;
+  std::set<std::uint64_t> known;
+  for (const auto& [path, entry] : entries_under(survey, folder)) {
+    if (path.find('/', folder.size() + 1) != path.npos) continue;
+    known.insert(hash_of_name(path));
+    if (find_missing(path, node) != nullptr)
+      missing.push_back({path, inode_of(entry), entry.attributes.mode});
+  }
+  const StagedEntry* there = staged_.find(node, folder);
+  bool is_known = !look_up_in(survey, folder).is_unsure();
+  if (there != nullptr && there->is_folder() && !there->is_removed()) {
+    for (const std::string& name :
+         there->names == Names::hashed ? list_folder(folder) : std::vector<std::string>())
+      known.insert(hash_of_name(name));
+    is_known = there->names != Names::unread && std::ranges::includes(known, there->name_hashes);
+  }
+  if (!is_known && !is_taken_on_trust(folder, node)) refuse_unknown(folder);
+  return missing;
+}
+
+bool StagedView::make_again(const StagedEntry& missing, NodeId node) try {
+  const Attributes& old = missing.attributes;
+  if ((missing.is_regular() && !missing.contents) ||
+      (missing.is_folder() && !is_allowed(old, X_OK)))
+    return false;
+  left_folders().make_way(missing.path);
+  if (status_of(missing.path)) return false;
+  CarriedEntry made{.path = missing.path,
+                    .attributes = {old.mode, ::geteuid(), old.group},
+                    .modified_ns = missing.modified_ns};
+  Descriptor bytes;
+  if (missing.is_regular()) {
+    bytes = Descriptor(checked(::memfd_create("staged", MFD_CLOEXEC), "make " + missing.path));
+    write_at(bytes.get(), 0, std::as_bytes(std::span(*missing.contents)), missing.path);
+    made.size = missing.size;
+  } else {
+    made.target = missing.contents.value_or("");
+  }
+  ledger_.before_unrecorded_creation(missing.path, node);
+  owned_.on_change(missing.path, node);
+  if (!make_entry(made, bytes.get())) return false;
+  if (missing.is_folder()) restore_traits(made);
+  return true;
 } catch (const Error&) {
-  if (misleads(entry.path, node)) misleading_.insert(entry.path);
+  return false;  // The node may need no more than its status.
 }
 
-bool StagedView::has_listed(pid_t thread, const std::string& folder) const {
-  const auto listers = listers_.find(folder);
-  if (listers == listers_.end()) return false;
-  for (pid_t process = process_of(thread); process > 1 && process != ::getppid();
-       process = parent_process_of(process)) {
-    if (listers->second.contains(process)) return true;
+LookupAnswer StagedView::answer(const Lookup& lookup, const StagedEntry& missing) {
+  using enum Lookup::Kind;
+  const long call = lookup.call;
+  if (lookup.kind == passes || lookup.kind == discards) return {};
+  if (needs_only_status(lookup)) return {.status = old_status_of(missing)};
+  if (is_any_of(call, {SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr}))
+    return {.result = -EOPNOTSUPP};  // `ls -l` asks that of each entry.
+  if (is_any_of(call, {SYS_readlink, SYS_readlinkat}))
+    return missing.is_link() ? LookupAnswer{.link_text = missing.contents}
+                             : LookupAnswer{.result = -EINVAL};
+  if (missing.is_folder()) {
+    if (!is_allowed(missing.attributes, X_OK)) return {.result = -EACCES};
+  } else if (lookup.needs_folder) {
+    return {.result = -ENOTDIR};
+  } else if (lookup.opens_file) {
+    return {};
   }
-  return false;
+  refuse_missing(missing);
 }
 
-void StagedView::on_passing(const std::string& path, NodeId node) {
-  const StagedEntry* there = staged_.find(node, path);
-  if ((there == nullptr || !there->is_folder()) && misleads(path, node)) misleading_.insert(path);
+// The node has removed it as a guest, and now runs on its first host again.
+bool StagedView::is_back(const StagedEntry& entry, NodeId node) const {
+  if (!entry.is_removed() || residents_.is_guest(node, entry.path) || owned_.has_owner(entry.path))
+    return false;
+  const std::optional<StagedEntry> here = describe_staged(entry.path);
+  if (!here || here->attributes.owner != ::geteuid()) return false;
+  return (here->is_like(entry) && (here->is_folder() || here->has_stamp_of(entry))) ||
+         (entry.state == State::parted && here->came_ns < entry.as_of_ns);
 }
 
-LookupAnswer StagedView::on_look(const Lookup& lookup, const std::string& path, NodeId node) {
-  const StagedEntry* there = staged_.find(node, path);
-  if (!misleads(path, node) || (there != nullptr && there->is_partial())) return {};
-  const std::optional<Status> here = status_of(path);
-  if (here && asks_for_attribute(lookup)) return {};
-  if (has_listed(lookup.thread, parent_of(path))) {
-    // A newer file may have been put on all hosts since the first one was surveyed.
-    const bool is_known = !here || here->changed_ns < staged_.surveyed_ns(node);
-    if (is_known && there != nullptr && there->kind == Kind::file) {
-      if (needs_only_status(lookup)) return {.status = old_status_of(*there)};
-      if (asks_for_attribute(lookup)) return {.result = -EOPNOTSUPP};
+// A restore could not record these removals, since the disk may have no journal yet. So the entries
+// are hidden until the node's first open or change, and removed just before that.
+void StagedView::remove_again(NodeId node, const Perform& perform) {
+  if (!just_restored_.contains(node)) return;
+  std::vector<StagedEntry> back;
+  for (const StagedEntry& entry : staged_.of(node) | std::views::values | std::views::reverse) {
+    if (is_back(entry, node) && !exemptions_.covers(entry.path)) back.push_back(entry);
+  }
+  for (const StagedEntry& entry : back) {
+    const std::string& path = entry.path;
+    const auto counts_on_it = [&](NodeId other) {
+      const StagedEntry* its = staged_.find(other, path);
+      return its != nullptr && !its->is_removed();
+    };
+    if (!can_write_in(parent_of(path))) continue;
+    if (!status_of(path).value_or(Status{}).is_folder()) {
+      entry.state == State::parted
+          ? keep_and_remove(path, perform)
+          : perform(change::Remove{path}, [&] { return ::unlink(path.c_str()); });
+    } else if (::access(path.c_str(), R_OK) == 0 && list_folder(path).empty() &&
+               std::ranges::none_of(residents_.first_disks() | std::views::keys, counts_on_it)) {
+      perform(change::Remove{.path = path, .needs_folder = true},
+              [&] { return ::rmdir(path.c_str()); });
     }
-    if (here) return {};  // Programs fail if they do not find what a listing has shown.
   }
-  misleading_.insert(path);
-  return {};
+  just_restored_.erase(node);
 }
 
-bool StagedView::removes_missing(const std::string& path, NodeId node) {
-  const StagedEntry* missing = find_missing(path, node);
-  const bool succeeds =
-      missing != nullptr && !missing->is_folder() && listers_.contains(parent_of(path));
-  if (!status_of(path)) {
-    on_replaced(path, node);
-    staged_.on_removal(node, path);
+// The removal is the node's, so a rollback takes it back.
+void StagedView::keep_and_remove(const std::string& path, const Perform& perform) {
+  const Status status = status_of(path).value_or(Status{});
+  const Journal* journal = journals_.journal_for(path);
+  if (journal != nullptr && status.stamp.size > 0) {
+    const std::string tag = fmt::format("{} {}", path, status.stamp.modified_ns);
+    const std::string place =
+        journal->path(fmt::format("aside.{:016x}", checksum(std::as_bytes(std::span(tag)))));
+    if (::link(path.c_str(), place.c_str()) == 0) {
+      const std::string name = journal->name_of(place);
+      handlers_.on_kept(
+          {{{path, name, status.stamp.size,
+             fmt::format("{} was in the way of a moved rank, and is kept as {}", path, name)}}});
+    } else if (errno != EEXIST) {
+      throw_system_error(fmt::format("keep {}, whose name a moved rank needs", path));
+    }
   }
-  return succeeds;
+  perform(change::Remove{path}, [&] { return ::unlink(path.c_str()); });
 }
 
-std::optional<StagedEntry> StagedView::find_written(const change::Open& open, NodeId node) const {
-  if ((open.flags & (O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC)) != (O_WRONLY | O_CREAT))
-    return std::nullopt;
-  const StagedEntry* missing = find_missing(open.file, node);
-  if (missing == nullptr || missing->kind != Kind::file || !misleads(open.file, node) ||
-      ::access(parent_of(open.file).c_str(), W_OK) != 0)
-    return std::nullopt;
-  return *missing;
+// Before the node puts something at `path`. What a stranger owns is left to OwnedPaths.
+void StagedView::make_way(const std::string& path, NodeId node, const Perform& perform) {
+  if ((!is_hidden(path, node) && find_missing(path, node) == nullptr) || !status_of(path) ||
+      left_folders().is_hidden(path) || owned_.belongs_to_stranger(path, node))
+    return;
+  if (!can_write_in(parent_of(path))) throw LookupError(path, EACCES);
+  if (status_of(path).value_or(Status{}).is_folder()) refuse_missing({path});
+  keep_and_remove(path, perform);
 }
 
-// Inputs::check_guest has passed a staged file that is here.
-void StagedView::check_open(const change::Open& open, NodeId node) {
-  if ((open.flags & (O_EXCL | O_TRUNC)) != 0 || !misleads(open.file, node)) return;
-  if (const StagedEntry* there = staged_.find(node, open.file);
-      there != nullptr && there->is_partial()) {
-    if ((open.flags & O_ACCMODE) != O_WRONLY) refuse(open.file);
+// The hole has done no harm if the thread has read nothing, and now replaces the file.
+void StagedView::end_probe(const change::Change& change, pid_t thread) {
+  const auto probe = probes_.find(thread);
+  if (probe == probes_.end() || std::holds_alternative<change::Lock>(change)) return;
+  const auto* open = std::get_if<change::Open>(&change);
+  if (open == nullptr || open->file != probe->second.missing.path ||
+      count_reads_of(thread) != probe->second.read_count)
+    refuse_missing(probe->second.missing);
+  if ((open->flags & O_TRUNC) != 0) probes_.erase(probe);
+}
+
+void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread,
+                             const Perform& perform) {
+  const std::string& path = open.file;
+  const int access = open.flags & O_ACCMODE;
+  const bool creates = (open.flags & O_CREAT) != 0;
+  const bool replaces = (open.flags & (O_TRUNC | O_EXCL)) != 0;
+  const StagedEntry* found = find_missing(path, node);
+  if (found == nullptr) {
+    const StagedEntry* there = staged_.find(node, path);
+    if (there != nullptr && there->state == State::partial && !replaces && access != O_WRONLY &&
+        !exemptions_.covers(path) && !probes_.contains(thread))
+      refuse_missing(*there);
+    if (!creates && is_hidden(path, node) && !owned_.belongs_to_stranger(path, node))
+      throw LookupError(path, ENOENT);
+    if (!replaces && !status_of(path)) require_known(path, node);
+    if (creates) make_way(path, node, perform);
     return;
   }
-  std::optional<StagedEntry> entry = find_written(open, node);
-  if (entry) {
-    entry->kind = Kind::partial_file;
-  } else {
-    entry = describe_staged(open.file);
+  StagedEntry missing = *found;
+  if ((open.flags & O_EXCL) != 0) throw LookupError(path, EEXIST);
+  if (!is_allowed(missing.attributes, (access != O_WRONLY ? R_OK : 0) | (access != 0 ? W_OK : 0)))
+    throw LookupError(path, EACCES);
+  if (!missing.is_regular()) refuse_missing(missing);
+  if (replaces) {
+    make_way(path, node, perform);
+    missing.size = 0;
+    if (!status_of(path)) make_hollow(missing, perform);
+    return;
   }
-  if (!entry) refuse(open.file);
-  staged_.note(node, *entry);
-  misleading_.erase(open.file);
+  // Inputs and OwnedPaths tell best what is wrong with the file that is here.
+  if (status_of(path) && missing.state != State::moved) return;
+  const std::string read_count = access == O_RDWR && !creates ? count_reads_of(thread) : "";
+  const bool only_writes = access == O_WRONLY && missing.state != State::cleaned;
+  if (status_of(path) || !can_write_in(parent_of(path)) || (!only_writes && read_count.empty()))
+    refuse_missing(missing);
+  make_hollow(missing, perform);
+  if (!only_writes) probes_[thread] = {missing, read_count};
+  missing.state = State::partial;
+  staged_.note(node, missing);
+}
+
+bool StagedView::removes_missing(const change::Remove& removal, NodeId node) {
+  const StagedEntry* missing = find_missing(removal.path, node);
+  if (missing == nullptr) {
+    if (!status_of(removal.path)) require_known(removal.path, node);
+    return false;
+  }
+  if (removal.needs_folder != missing->is_folder())
+    throw LookupError(removal.path, removal.needs_folder ? ENOTDIR : EISDIR);
+  check_may_remove(*missing);
+  if (missing->is_folder()) refuse_missing(*missing);
+  on_removed(removal.path, node, false);
+  return true;
 }
 
 // A program may overlook that such a call has failed, and no later call could make up for it.
 void StagedView::require_present(const std::string& path, NodeId node) const {
-  if (find_missing(path, node) != nullptr && misleads(path, node)) refuse(path);
+  if (const StagedEntry* missing = find_missing(path, node)) refuse_missing(*missing);
+  if (!status_of(path)) require_known(path, node);
 }
 
-bool StagedView::stands_in_for(const change::Change& change, NodeId node) {
-  if (const auto* rename = std::get_if<change::Rename>(&change)) {
-    require_present(rename->path, node);
-    if (rename->exchanges) require_present(rename->to, node);
-  } else if (const auto* link = std::get_if<change::Create>(&change)) {
-    require_present(link->source, node);
-  } else if (const auto* times = std::get_if<change::SetTimes>(&change)) {
-    require_present(times->file, node);
-  } else if (const auto* cut = std::get_if<change::Truncate>(&change)) {
-    require_present(cut->file, node);
-  } else if (const auto* set = std::get_if<change::SetAttributes>(&change)) {
-    const StagedEntry* missing = find_missing(set->file, node);
-    if (missing != nullptr && missing->kind == Kind::file && misleads(set->file, node)) {
-      staged_.note(node, with_attributes(*missing, *set));
-      return true;
+void StagedView::before_rename(const change::Rename& rename, NodeId node, const Perform& perform) {
+  require_present(rename.path, node);
+  const std::optional<Status> moved = status_of(rename.path);
+  if (!moved || is_at_or_under(rename.to, rename.path)) return;
+  if (rename.exchanges) {
+    for (const std::string& path : {rename.path, rename.to}) {
+      const StagedEntry* there = staged_.find(node, path);
+      if (there != nullptr && there->state != State::rewritten && is_compared(*there, node))
+        refuse_missing(*there);
     }
-    require_present(set->file, node);
-  }
-  return false;
-}
-
-// A call that is bound to fail replaces nothing.
-void StagedView::before(const change::Change& change, NodeId node) {
-  if (const auto* open = std::get_if<change::Open>(&change)) {
-    const bool is_exclusive = (open->flags & O_EXCL) != 0;
-    if (is_exclusive && staged_.find(node, open->file) != nullptr && status_of(open->file)) return;
-    if (is_exclusive || (open->flags & O_TRUNC) != 0) on_replaced(open->file, node);
-  } else if (const auto* create = std::get_if<change::Create>(&change)) {
-    const StagedEntry* source = staged_.find(node, create->source);
-    if (source != nullptr && source->is_partial()) refuse(create->source);
-    // The files of a staged folder are still missing once it has been made again.
-    if (!create->folder_mode) staged_.forget(node, create->path);
-    misleading_.erase(create->path);
-  } else if (const auto* removal = std::get_if<change::Remove>(&change)) {
-    if (!removal->needs_folder ||
-        (staged_.find(node, removal->path) != nullptr &&
-         staged_.find(node, removal->path)->is_folder() && !is_folder_with_entries(removal->path)))
-      on_replaced(removal->path, node);
-    if (!removal->needs_folder) staged_.on_removal(node, removal->path);
-  } else if (const auto* rename = std::get_if<change::Rename>(&change)) {
-    before_rename(*rename, node);
-  }
-}
-
-// `mv file folder` first tries to rename the file to the folder's own name.
-void StagedView::before_rename(const change::Rename& rename, NodeId node) {
-  if (made_again_.contains(rename.path) && staged_.has_file_under(node, rename.path))
-    refuse(rename.path);
-  if (!status_of(rename.path) || is_at_or_under(rename.to, rename.path)) return;
-  const bool is_staged =
-      staged_.find(node, rename.path) != nullptr || staged_.find(node, rename.to) != nullptr;
-  if (is_staged && !rename.exchanges &&
-      (rename.may_replace ? is_folder_with_entries(rename.to) : status_of(rename.to).has_value()))
     return;
-  const std::string aside = rename.exchanges ? temporary_beside(rename.to) : "";
-  if (rename.exchanges) staged_.move(node, rename.to, aside);
-  on_replaced(rename.to, node);
-  staged_.move(node, rename.path, rename.to);
-  on_replaced(rename.path, node);
-  if (!rename.exchanges) staged_.on_removal(node, rename.path);
-  if (rename.exchanges) staged_.move(node, aside, rename.path);
+  }
+  if (const StagedEntry* missing = find_missing(rename.to, node)) {
+    if (!rename.may_replace) throw LookupError(rename.to, EEXIST);
+    if (missing->is_folder()) refuse_missing(*missing);
+    if (moved->is_folder()) throw LookupError(rename.to, ENOTDIR);
+  }
+  if (!moved->is_folder() || !status_of(rename.to).value_or(Status{}).is_folder()) {
+    make_way(rename.to, node, perform);
+  } else if (rename.may_replace && !missing_in(rename.to, node).empty()) {
+    throw LookupError(rename.to, ENOTEMPTY);
+  }
+}
+
+bool StagedView::stands_in_for(const change::Change& change, NodeId node, pid_t thread,
+                               const Perform& perform) {
+  end_probe(change, thread);
+  remove_again(node, perform);
+  const Overloaded visitor{
+      [&](const change::Open& open) {
+        before_open(open, node, thread, perform);
+        return false;
+      },
+      [&](const change::Create& create) {
+        if (const StagedEntry* source = staged_.find(node, create.source);
+            source != nullptr && source->state == State::partial)
+          refuse_missing(*source);
+        if (!create.source.empty()) require_present(create.source, node);
+        if (find_missing(create.path, node) != nullptr)
+          throw LookupError(create.path, create.error_if_taken);
+        if (!create.folder_mode || !status_of(create.path).value_or(Status{}).is_folder())
+          make_way(create.path, node, perform);
+        return false;
+      },
+      [&](const change::Remove& removal) { return removes_missing(removal, node); },
+      [&](const change::Rename& rename) {
+        before_rename(rename, node, perform);
+        return false;
+      },
+      [&](const change::SetAttributes& set) {
+        const StagedEntry* missing = find_missing(set.file, node);
+        if (missing != nullptr) staged_.note(node, with_attributes(*missing, set));
+        return missing != nullptr;
+      },
+      [&]<typename Other>(const Other& other) {
+        if constexpr (!std::is_same_v<Other, change::Unprotect>) require_present(other.file, node);
+        return false;
+      }};
+  return std::visit(visitor, change);
+}
+
+// A call that is bound to fail changes nothing. If another fails, the node owns what is still here.
+void StagedView::before(const change::Change& change, NodeId node) {
+  if (staged_.of(node).empty()) return;
+  const auto may_be_staged = [&](const std::string& path) {
+    const Finding there = look_up_in(staged_.of(node), path);
+    return there.kind == Finding::noted || there.is_unsure() ||
+           !entries_under(staged_.of(node), path).empty();
+  };
+  const auto is_full = [&](const std::string& folder) {
+    return ::access(folder.c_str(), R_OK) == 0 &&
+           std::ranges::any_of(list_folder(folder), [&](const std::string& name) {
+             return !is_hidden_from_job(folder, name);
+           });
+  };
+  if (const auto* open = std::get_if<change::Open>(&change)) {
+    if ((open->flags & (O_TRUNC | O_EXCL)) == O_TRUNC) on_replaced(open->file, node);
+  } else if (const auto* removal = std::get_if<change::Remove>(&change)) {
+    const std::string& path = removal->path;
+    const std::optional<Status> status = may_be_staged(path) ? status_of(path) : std::nullopt;
+    if (status && status->is_folder() == removal->needs_folder && can_write_in(parent_of(path)) &&
+        !(status->is_folder() && is_full(path)))
+      on_removed(path, node, false);
+  } else if (const auto* rename = std::get_if<change::Rename>(&change)) {
+    if (rename->exchanges || (!may_be_staged(rename->path) && !may_be_staged(rename->to))) return;
+    const std::optional<Status> moved = status_of(rename->path);
+    const std::optional<Status> replaced = status_of(rename->to);
+    if (moved && !is_at_or_under(rename->to, rename->path) &&
+        can_write_in(parent_of(rename->path)) && can_write_in(parent_of(rename->to)) &&
+        (!replaced || (rename->may_replace && replaced->is_folder() == moved->is_folder() &&
+                       !(replaced->is_folder() && is_full(rename->to)))))
+      on_moved(rename->path, rename->to, node);
+  }
 }
 
 void StagedView::on_replaced(const std::string& path, NodeId node) {
-  staged_.forget(node, path);
-  misleading_.erase(path);
-  made_again_.erase(path);
+  const StagedEntry* there = staged_.find(node, path);
+  if (there == nullptr || there->state != State::partial) return;
+  StagedEntry entry = *there;
+  entry.state = State::rewritten;
+  staged_.note(node, entry);
 }
 
-void StagedView::check() {
-  for (std::set<pid_t>& listers : listers_ | std::views::values)
-    std::erase_if(listers, [](pid_t process) { return ::kill(process, 0) != 0; });
-  if (!misleading_.empty()) refuse(*misleading_.begin());
+// The first host's file `may_be_needed` if the node has only renamed it, and may lack its bytes.
+void StagedView::on_removed(const std::string& path, NodeId node, bool may_be_needed) {
+  const StagedEntry* there = staged_.find(node, path);
+  if (there == nullptr && !look_up_in(staged_.of(node), path).is_unsure()) return;
+  StagedEntry entry = there != nullptr ? *there : StagedEntry{path};
+  if (!is_compared(entry, node)) return staged_.erase(node, path);
+  if (!entry.is_removed())
+    entry.state = there == nullptr || may_be_needed ? State::parted : State::removed;
+  entry.is_away = true;
+  entry.as_of_ns = time_of_day_ns();
+  entry.names = Names::listed;
+  entry.name_hashes.clear();
+  if (entry.is_regular()) entry.contents.reset();
+  staged_.note(node, entry);
+}
+
+void StagedView::on_folder_left(const std::string& path, NodeId node) {
+  std::optional<StagedEntry> entry = describe_staged(path);
+  if (!entry) return;
+  entry->state = State::removed;
+  entry->is_away = true;
+  entry->as_of_ns = time_of_day_ns();
+  entry->names = Names::listed;
+  staged_.note(node, *entry);
+}
+
+// What a node owns, or renames on its first host, is carried under the new name.
+void StagedView::on_moved(const std::string& from, const std::string& to, NodeId node) {
+  std::vector<StagedEntry> entries;
+  if (const StagedEntry* top = staged_.find(node, from)) entries.push_back(*top);
+  std::ranges::copy(entries_under(staged_.of(node), from) | std::views::values,
+                    std::back_inserter(entries));
+  on_replaced(to, node);
+  if (entries.empty()) on_removed(from, node, true);
+  for (StagedEntry& entry : entries) {
+    if (entry.is_removed()) continue;
+    const bool is_top = entry.path == from;
+    const bool follows =
+        is_compared(entry, node) && (entry.is_folder() || entry.state == State::partial ||
+                                     (!is_top && !owned_.belongs_to(entry.path, node)));
+    on_removed(entry.path, node, follows && !entry.is_folder());
+    if (!follows) continue;
+    entry.path.replace(0, from.size(), to);
+    entry.is_away = true;
+    if (entry.state == State::as_found) entry.state = State::moved;
+    staged_.note(node, entry);
+  }
+}
+
+void StagedView::check() const {
+  if (!probes_.empty()) refuse_missing(probes_.begin()->second.missing);
 }
 
 }  // namespace tocsin::snapshot::files

@@ -1,77 +1,106 @@
 #pragma once
 
-#include "snapshot/files/journal/ledger.hpp"
 #include "snapshot/files/recording/lookup.hpp"
-#include "snapshot/files/recording/owned_paths.hpp"
 #include "snapshot/files/recording/staged_entries.hpp"
 
 namespace tocsin::snapshot::files {
 
-// Keeps a moved node from being misled by what was staged otherwise than on its first host.
+// Shows a moved node what was staged on its first host, in place of what this host has. Each call
+// gets the answer that it would have got there, or ends the job at once.
 //
-// Nothing tells which names a listing is after, so it shows the files that are *missing*: staged
-// there with data, and not here. Missing folders and links are made again. The process that has
-// listed a missing file may measure and remove it. A node may set its mode and owner. It may write
-// to it, and the file then has a hole for its old bytes. To read either ends the job.
+//   There     Here                  The node
+//   an entry  one like it           uses that. inputs.hpp has to prove its bytes
+//   an entry  none, or another      has it *missing*, see below
+//   nothing   a *leftover*          does not see it. If it takes the name, the leftover is kept
+//   unknown   anything              ends the job, unless it looks for software
 //
-// Any other use of a file that differs is *misleading*. Programs often look at a file only in
-// order to replace it, so that ends the job only if the node has not replaced or removed the file
-// by the next checkpoint, or by its end. See journal/own-views.md.
+// A missing folder, link, pipe or small file is made again when the node first names it. Any other
+// can be listed, measured, replaced, removed and given a mode. It can be written to, and then has a
+// hole for its old bytes. To need those ends the job. See journal/own-views.md.
 class StagedView {
  public:
-  StagedView(const Residents& residents, const Exemptions& exemptions, Ledger& ledger,
-             OwnedPaths& owned, StagedEntries& staged)
-      : residents_(residents),
+  // Records `change` as the node's, and then makes it by `call`, which returns as a system call.
+  using Perform =
+      std::function<void(const change::Change& change, const std::function<int()>& call)>;
+  struct Handlers {
+    // Whether the node has read a file at or under that path.
+    std::function<bool(const std::string& path, NodeId node)> has_read_in;
+    std::function<void(const Kept&)> on_kept;
+  };
+
+  StagedView(Journals& journals, const Residents& residents, const Exemptions& exemptions,
+             Ledger& ledger, OwnedPaths& owned, StagedEntries& staged, Handlers handlers)
+      : journals_(journals),
+        residents_(residents),
         exemptions_(exemptions),
         ledger_(ledger),
         owned_(owned),
-        staged_(staged) {}
+        staged_(staged),
+        handlers_(std::move(handlers)) {}
 
-  void begin();
+  void begin(std::span<const NodeRecord> records);
 
-  // Returns the missing files of `folder`, which `thread` is about to list.
-  [[nodiscard]] std::vector<std::string> on_listing(const std::string& folder, NodeId node,
-                                                    pid_t thread);
-  // For a look-up that goes through `path`, and for one that ends there.
-  void on_passing(const std::string& path, NodeId node);
-  [[nodiscard]] LookupAnswer on_look(const Lookup& lookup, const std::string& path, NodeId node);
-  // True if the removal has now succeeded on a missing file, and must not run.
-  [[nodiscard]] bool removes_missing(const std::string& path, NodeId node);
-  // The missing file that the open would make, if it can only write to that.
-  [[nodiscard]] std::optional<StagedEntry> find_written(const change::Open& open,
-                                                        NodeId node) const;
-  // Throws Error if the open would miss staged bytes.
-  void check_open(const change::Open& open, NodeId node);
+  // Whether `path` has something that the node's first host did not have, or that it has removed.
+  [[nodiscard]] bool is_hidden(const std::string& path, NodeId node) const;
+  [[nodiscard]] const StagedEntry* find_missing(const std::string& path, NodeId node) const;
+  // Throws Error unless all of the names in `folder` are known.
+  [[nodiscard]] std::vector<AddedEntry> missing_in(const std::string& folder, NodeId node) const;
+  // Throws Error if nothing tells whether the first host had `path`.
+  void require_known(const std::string& path, NodeId node) const;
+  // Whether the missing entry is now here.
+  [[nodiscard]] bool make_again(const StagedEntry& missing, NodeId node);
+  // For a look-up that ends at an entry which stays missing. Throws Error if it cannot be answered.
+  [[nodiscard]] static LookupAnswer answer(const Lookup& lookup, const StagedEntry& missing);
+
   // For each call, even one that the tracer then fails. True if it has now succeeded on a missing
-  // file, and must not run. Throws Error if it needs such a file itself, as a rename does.
-  [[nodiscard]] bool stands_in_for(const change::Change& change, NodeId node);
+  // file, and must not run. Throws LookupError if it has failed, and Error if it must not run.
+  [[nodiscard]] bool stands_in_for(const change::Change& change, NodeId node, pid_t thread,
+                                   const Perform& perform);
   // For each call that is about to run.
   void before(const change::Change& change, NodeId node);
-  void on_replaced(const std::string& path, NodeId node);
-  // Throws Error if a look has misled a node.
-  void check();
+  // The node has given what it sees at `from` another name.
+  void on_moved(const std::string& from, const std::string& to, NodeId node);
+  // The node no longer has that folder, which stays for others.
+  void on_folder_left(const std::string& path, NodeId node);
+  // Throws Error if a thread has a file open whose bytes are missing.
+  void check() const;
 
  private:
-  [[nodiscard]] bool is_compared(const std::string& path, NodeId node) const;
-  [[nodiscard]] bool misleads(const std::string& path, NodeId node) const;
-  [[nodiscard]] const StagedEntry* find_missing(const std::string& path, NodeId node) const;
-  void make_again(const StagedEntry& entry, NodeId node);
-  // Whether its process, or one that it descends from, has listed `folder`.
-  [[nodiscard]] bool has_listed(pid_t thread, const std::string& folder) const;
-  void require_present(const std::string& path, NodeId node) const;
-  void before_rename(const change::Rename& rename, NodeId node);
+  // HDF5 opens a file for reading and writing before it replaces that.
+  struct Probe {
+    StagedEntry missing;
+    std::string read_count;  // Of the thread's calls, before that open.
+  };
 
+  [[nodiscard]] bool is_compared(const StagedEntry& entry, NodeId node) const;
+  [[nodiscard]] bool is_taken_on_trust(const std::string& path, NodeId node) const;
+  [[nodiscard]] bool is_back(const StagedEntry& entry, NodeId node) const;
+  void remove_again(NodeId node, const Perform& perform);
+  void make_way(const std::string& path, NodeId node, const Perform& perform);
+  void keep_and_remove(const std::string& path, const Perform& perform);
+  void end_probe(const change::Change& change, pid_t thread);
+  void before_open(const change::Open& open, NodeId node, pid_t thread, const Perform& perform);
+  [[nodiscard]] bool removes_missing(const change::Remove& removal, NodeId node);
+  void before_rename(const change::Rename& rename, NodeId node, const Perform& perform);
+  void require_present(const std::string& path, NodeId node) const;
+  void on_replaced(const std::string& path, NodeId node);
+  void on_removed(const std::string& path, NodeId node, bool may_be_needed);
+
+  Journals& journals_;
   const Residents& residents_;
   const Exemptions& exemptions_;
   Ledger& ledger_;
   OwnedPaths& owned_;
   StagedEntries& staged_;
-  std::map<std::string, std::set<pid_t>> listers_;  // Of the folders with staged entries.
-  std::set<std::string> misleading_;
-  std::set<std::string> made_again_;
+  Handlers handlers_;
+  std::set<NodeId> just_restored_;  // They have yet to open or change anything.
+  std::map<pid_t, Probe> probes_;   // By thread.
 };
 
-// The inode number that listings and `stat` show for a missing file.
-[[nodiscard]] std::uint64_t inode_of_missing(const std::string& path);
+// Throws the Error that says that the node needs an entry which it cannot be given.
+[[noreturn]] void refuse_missing(const StagedEntry& entry);
+[[nodiscard]] bool needs_only_status(const Lookup& lookup);
+// Whether the user has the `wanted` rights to an entry, which are as for access(2).
+[[nodiscard]] bool is_allowed(const Attributes& entry, int wanted);
 
 }  // namespace tocsin::snapshot::files

@@ -1,0 +1,222 @@
+"""A moved rank's commands give what they give on a copy of its first host's disk, whatever its new host has."""
+
+import subprocess
+
+import pytest
+from harness.users import PLAINLY
+from protecting import kill_nodes, kill_rank, needs_images
+from test_protect_own_views import lose_node_2
+from test_protect_resuming import ON_DEMAND, ON_DISK, go_on, needs_root, save_at, stop_at
+from test_protect_resuming import next_run  # noqa: F401
+from test_protect_returning_hosts import drain, refusal_after, result_after, shell, start
+from test_protect_returning_hosts import disks  # noqa: F401
+
+pytestmark = [needs_images, needs_root]
+
+LARGE = "truncate -s 1M"  # No checkpoint holds such a file's bytes.
+TREE = "find . -mindepth 1 \\( -type d -printf '%p\\n' -o -printf '%p %y %s %m %l\\n' \\) | sort"
+
+# What the first host has, what the others have, and a command.
+CASES = [
+    ("true", "echo old > finished", "test -f fin* || echo done; test -e finished"),
+    ("true", "echo old > part.9; mkdir part.8; ln -s part.9 part.7", "echo new > part.1; echo part.*; cat part.9; ls part.8; readlink part.7"),
+    ("touch a.todo b.err", "true", "echo *.todo; cat *.err; mv a.todo a.done"),
+    ("mkdir in; echo 1 > in/a.cfg", "true", "for f in in/*.cfg; do test -f $f && cat $f; done; rm -rf in"),
+    ("echo old > log", "true", "cp log log.old; echo new > log; cat log.old log"),
+    ("echo old > log", "true", "test -f log && mv log log.old; echo new > log; cat log.old"),
+    ("echo old > log", "true", "echo new >> log; cat log"),
+    ("echo old > cache", "true", "test -f cache || echo new > cache; cat cache"),
+    ("mkdir work", "true", "test -d work || mkdir work; echo new > work/a"),
+    ("mkdir -p work/in", "true", "echo new > work/in/a; mkdir work; mkdir work/in/b; ln -s a work/in/c"),
+    ("mkdir d; echo 1 > d/t; ln -s d l; ln -s l/t m; mkfifo p", "true", "cat m; test -p p"),
+    (f"{LARGE} big", "true", "test -f big && stat -c %s big; rm -f big; test -e big"),
+    (f"{LARGE} big", "true", "chmod 640 big; mkdir big; ln -s x big; cd big; ls big/x; (set -C; : > big)"),
+    (f"{LARGE} big; chmod 444 big", "true", "echo new > big"),
+    (f"{LARGE} big", "true", "perl -e 'open F, q(+<big) or die; open F, q(>big); print F 1'; cat big"),
+    (f"{LARGE} big", "echo other > big", "stat -c %s big; echo new > new; cp new big; cat big"),
+    (f"{LARGE} big", "echo other > big", "rm big; ls; echo new >> big; cat big"),
+    (f"mkdir -p in/deep; {LARGE} in/deep/big", "true", "rmdir in/deep; mkdir new; mv -T new in; rm -r in"),
+    (f"mkdir in; {LARGE} in/big; echo 1 > in/small", "mkdir in; echo old > in/old", "mv in done; mkdir in; cat done/small"),
+    ("true", "mkdir work; echo old > work/log", "mkdir new; echo new > new/log; rm -rf work; cp -r new work; cat work/log"),
+    ("mkdir work", "mkdir work; echo old > work/log", "rm -f work/*; echo new >> work/log; cat work/log"),
+    ("mkdir work", "mkdir work; echo old > work/log", "rmdir work; test -d work"),
+    ("true", "echo old | tee a b c d", "mkdir a; ln -s a b; echo new > new; mv new c; rm d; chmod 600 d; touch -c d; cat c"),
+    ("echo 1 > one; ln -s one now", "echo 22 > two; ln -s two now", "readlink now; stat -L -c %s now; echo 3 > three; ln -sf three now; cat now"),
+]
+
+
+def stage(disk, column):
+    shell(disk, "; ".join(f"mkdir own/{number}; (cd own/{number}; {case[column]})" for number, case in enumerate(CASES)))
+
+
+def step_for(number, command):
+    return f"(cd own/{number}; echo {number}; {command}; echo $?; {TREE}) >> result 2>/dev/null"
+
+
+COMMANDS = [step_for(number, case[2]) for number, case in enumerate(CASES)]
+LOOK = f"(cd own; {TREE}) >> result"
+
+
+@pytest.fixture
+def expected(tmp_path):
+    """What COMMANDS and LOOK print without a job."""
+    plain = tmp_path / "plain"
+    (plain / "own").mkdir(parents=True)
+    stage(["env", "-C", plain], 0)
+    for command in [*COMMANDS, LOOK]:
+        subprocess.run([*PLAINLY, "sh", "-c", command], cwd=plain, check=True)
+    return (plain / "result").read_text()
+
+
+@pytest.mark.parametrize("has_checkpoint", [True, False], ids=["from a checkpoint", "from the start"])
+@pytest.mark.parametrize("spares", [1, 0], ids=["on a spare", "beside another node"])
+def test_a_moved_rank_gets_its_first_hosts_answers(next_run, disks, expected, spares, has_checkpoint):
+    hosts = disks[:3 + spares]
+    for index, disk in enumerate(hosts):
+        stage(disk, 0 if index == 2 else 1)
+    job = start(next_run(), hosts, "@a", *(f"2:{command}" for command in COMMANDS), "@b", "@c", f"2:{LOOK}", spares=spares)
+    lose_node_2(job, has_checkpoint)
+    go_on(job, "a", to="b")
+    kill_rank(job, 0)
+    job.wait_for_output("^at b", 2)
+    go_on(job, "b", to="c")
+    save_at(job, "c")
+    kill_rank(job, 0)
+    result_after(job, "c")
+    assert (job.folder / "result").read_text() == expected
+
+
+def test_a_resume_on_the_first_host_has_what_the_rank_has_done_elsewhere(next_run, disks):
+    def run():
+        return start(next_run(), disks, "@a", "2:ls own/t; echo new > own/log", "@b", "2:rm -r own/log own/in", "@c",
+                     "2:echo x >> own/log; (cat own/log; find own -mindepth 1 | sort) > result", flags=ON_DISK, spares=1)
+
+    shell(disks[2], f"cd own; mkdir -p in/deep t; echo old | tee log in/small; {LARGE} in/deep/big t/table")
+    job = run()
+    lose_node_2(job)
+    go_on(job, "a", to="b")
+    save_at(job, "b")
+    kill_rank(job, 0)
+    go_on(job, "b", to="c")
+    stop_at(job, "c")
+    assert result_after(run()) == ["x", "own/log", "own/t", "own/t/table"]
+    assert shell(disks[2], "ls own").split() == ["log", "t"]
+
+
+def test_the_first_host_keeps_the_bytes_of_a_file_that_was_renamed_without_them(next_run, disks):
+    def run():
+        return start(next_run(), disks, "@a", "2:mv own/in own/done", "@b", "2:touch own/new; ls own > result", flags=ON_DISK, spares=1)
+
+    shell(disks[2], f"mkdir own/in; echo precious > own/in/big; {LARGE} own/in/big")
+    job = run()
+    lose_node_2(job)
+    go_on(job, "a", to="b")
+    stop_at(job, "b")
+    job = run()
+    assert result_after(job) == ["done", "new"] and "own/in/big was in the way" in job.stderr
+    assert shell(disks[2], "grep -rl precious own")
+
+
+def test_a_leftover_whose_name_the_rank_takes_is_kept(next_run, disks):
+    shell(disks[3], "echo precious > own/log")
+    job = start(next_run(), disks, "@a", "2:echo new >> own/log; cp own/log result", spares=1)
+    lose_node_2(job)
+    assert result_after(job, "a") == ["new"]
+    [kept] = job.events("kept")
+    assert shell(disks[3], f"cat {kept['place']}") == "precious\n"
+
+
+def test_a_checkpoint_knows_what_has_come_and_gone_since_the_start(next_run, disks):
+    for disk in disks:
+        shell(disk, "echo 1 | tee own/taken own/withdrawn")
+    job = start(next_run(), disks, "2:rm own/taken", "@a", "2:grep -r . own > result", spares=1)
+    job.wait_for_output("^at a")
+    shell(disks[2], "rm own/withdrawn; echo 2 > own/late")
+    shell(disks[3], "echo 3 > own/stray")
+    lose_node_2(job)
+    assert result_after(job, "a") == ["own/late:2"]
+
+
+def test_a_moved_rank_sees_what_comes_and_goes_on_its_new_host(next_run, disks):
+    for disk in disks:
+        shell(disk, "touch own/lock")
+    job = start(next_run(), disks, "@a", "@b", "2:ls own > result", spares=1)
+    lose_node_2(job)
+    go_on(job, "a", to="b")
+    shell(disks[3], "rm own/lock; touch own/stop")
+    assert result_after(job, "b") == ["stop"]
+
+
+def test_a_resume_elsewhere_shows_only_the_new_files_that_all_hosts_were_given(next_run, disks):
+    def run(hosts):
+        return start(next_run(), hosts, "@a", "2:ls own > result", flags=ON_DISK)
+
+    stop_at(run(disks[:3]), "a")
+    for disk in disks:
+        shell(disk, "echo 1 > own/given")
+    shell(disks[3], "echo 1 > own/stray")
+    assert result_after(run([*disks[:2], disks[3]])) == ["given"]
+
+
+@pytest.mark.parametrize("step", ["perl -e 'open F, q(+<own/big); <F>; open F, q(>own/big)'", "perl -e 'open F, q(+<own/big)'", "wc -c < own/big; rm own/big"],
+                         ids=["read and replaced", "kept open", "read and removed"])
+def test_nothing_makes_up_for_bytes_that_were_missed(next_run, disks, step):
+    shell(disks[2], f"{LARGE} own/big")
+    job = start(next_run(), disks, "@a", f"2:{step}; true", spares=1)
+    lose_node_2(job)
+    assert "own/big here is not as it was" in refusal_after(job, "a")
+
+
+CROWD = "seq -f own/part.%g 20000 | xargs touch"
+
+
+@pytest.mark.parametrize("on_spare, step, answer", [
+    (f"{CROWD}; touch own/stray", "ls own | wc -l", "20000"),
+    (f"{CROWD}; rm own/part.777", "ls own | wc -l", None),
+    ("touch own/stray", "test -e own/stray || test -e own/mine || echo none", "none"),
+    ("true", "test -e own/part.777; echo $?", None),
+], ids=["all there", "one short", "other names", "one of its names"])
+def test_a_folder_beyond_the_surveys_limit_gives_the_right_answer_or_none(next_run, disks, on_spare, step, answer):
+    shell(disks[2], CROWD)
+    shell(disks[3], on_spare)
+    job = start(next_run(), disks, "@a", f"2:({step}) > result", spares=1)
+    lose_node_2(job)
+    assert result_after(job, "a") == [answer] if answer else "here may not be as it was" in refusal_after(job, "a")
+
+
+def test_a_job_of_one_host_does_not_miss_what_was_staged_in_its_cleaned_tmpdir(next_run, disks):
+    def run():
+        job = next_run()
+        return start(job, [[*disks[0], "env", f"TMPDIR={job.folder}/own/job"]], "@a",
+                     "0:cd $TMPDIR; (ls; test -f input && cat input) > $OLDPWD/result", flags=ON_DISK)
+
+    shell(disks[0], "mkdir own/job; echo 42 > own/job/input")
+    stop_at(run(), "a")
+    shell(disks[0], "rm -r own/job; mkdir own/job")
+    assert result_after(run()) == ["input", "42"]
+
+
+@pytest.mark.parametrize("on_spare", ["dt=1", "dt=2"], ids=["a copy", "other bytes"])
+@pytest.mark.parametrize("move", [lose_node_2, lambda job: (job.wait_for_output("^at a"), drain(job, 2))], ids=["lost", "drained"])
+def test_a_checkpoint_proves_a_large_input_that_every_host_was_given(next_run, disks, move, on_spare):
+    for disk, line in zip(disks, ["dt=1"] * 3 + [on_spare]):
+        shell(disk, f"truncate -s 65M own/input; echo {line} >> own/input")
+    job = start(next_run(), disks, "@a", "2:tail -c 5 own/input > result", spares=1)
+    move(job)
+    assert result_after(job, "a") == ["dt=1"] if on_spare == "dt=1" else "own/input here is on another disk" in refusal_after(job, "a")
+
+
+@pytest.mark.parametrize("part, extra", [("echo same", "true"), ("echo same", "echo $$ > own/log.$$"), ("echo $$", "true")],
+                         ids=["equal disks", "equal inputs", "other inputs"])
+def test_hosts_with_working_folders_of_their_own_compare_them_for_a_rollback_to_the_start(next_run, disks, part, extra):
+    for disk in disks[:3]:
+        shell(disk, f"{part} > own/part; {extra}")
+    job = next_run()
+    start(job, disks[:3], f"@{job.folder}/a", "2:test -e out || echo read $(cat part)", flags=[*ON_DEMAND, "--wdir", job.folder / "own"])
+    job.wait_for_output("^at ")
+    kill_nodes(job, 2)
+    (job.folder / "a").touch()
+    if part == "echo same":
+        assert job.wait() == 0 and "read same" in job.stdout
+    else:
+        assert job.wait() == 1 and "own/part here is on another disk" in job.stderr

@@ -1,1 +1,0 @@
-../../support/gated_steps.c

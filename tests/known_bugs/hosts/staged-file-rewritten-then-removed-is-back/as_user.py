@@ -1,1 +1,0 @@
-../../support/as_user.py
