@@ -14,12 +14,12 @@
 | A rollback deletes an ignored log that was rotated to a watched name | Read: the undo moves it back, or keeps it if the name is taken |
 | `list_folder` takes `ESTALE` for an empty folder, and `is_fenced` for a fence | Read: both now wait for a missing export |
 | Old bytes and the audit's reads go through a stale NFS cache | Read: they now use `open_undelegated`, which passes the cache |
+| On NFS 3, a name that another host made in the same tick is recorded as vacant | [Shown, and fixed for an open](../bugs/nfs-name-of-same-tick-looks-vacant.md) |
 
 ## Open
 
 | Suspected | Verdict |
 |---|---|
-| On NFS 3, a name that another host made in the same tick is recorded as vacant | Read: still so. The client's cache goes by the folder's times. Not run, since it needs two hosts within one tick |
 | A removal that a file server refuses moves the file's ctime | Read: still so for a file that is kept by a link. The refusal cannot be foreseen |
 | A write's `EIO` reaches the program, as after a soft mount's timeout | Read: still so, as without `--protect`. A failed write-back also fails the tracer's own sync, which ends the job |
 | On a full disk, a woken undoer removes the live folder of locks | Read: still so, if it freezes between the look at the fence and the removal |

@@ -96,7 +96,7 @@ bool FencedCall::prepare(const change::Rename& rename, Recorder& recorder) {
 }
 
 bool FencedCall::start() {
-  if (take_steps()) return true;
+  if (take_steps() || is_outdated_) return true;
   journal_->append(CallStart{path_}, number_);
   journal_->commit();
   return false;
@@ -136,7 +136,7 @@ std::string FencedCall::entry() const {
 
 // Unlike `open`, `mknod` leaves Lustre's layout for the program to choose. The kernel applies the
 // umask only if the folder has no default access control list.
-bool FencedCall::create() const {
+bool FencedCall::create() {
   const mode_t own_umask = ::umask(umask_);
   const bool has_draft = ::mknod(other_.c_str(), S_IFREG | mode_, 0) == 0;
   ::umask(own_umask);
@@ -145,6 +145,7 @@ bool FencedCall::create() const {
                        (::link(other_.c_str(), path_.c_str()) == 0 ||
                         status_of(other_).value_or(Status()).links > 1);
   ::unlink(other_.c_str());
+  is_outdated_ = has_draft && !is_made && status_of(path_).value_or(Status()).is_regular();
   return is_made;
 }
 

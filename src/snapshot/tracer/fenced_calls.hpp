@@ -31,7 +31,10 @@ class FencedCall {
 
   // After the commit. False if the program's call has to run after all, which is then on record.
   [[nodiscard]] bool start();
-  // Then the program's call has to run without O_CREAT and O_TRUNC. Any other is done by now.
+  // The name that seemed vacant is taken, so the call has to be recorded anew. An NFS 3 client
+  // misses a change of a folder in the tick of the last one, until the server refuses its link.
+  [[nodiscard]] bool is_outdated() const { return is_outdated_; }
+  // Otherwise, the program's call has to run without O_CREAT and O_TRUNC. Any other is done by now.
   [[nodiscard]] bool opens() const { return kind_ == Kind::creates || kind_ == Kind::empties; }
   void after_open(bool has_succeeded);
 
@@ -44,7 +47,7 @@ class FencedCall {
   [[nodiscard]] bool prepare(const change::Remove& remove);
   [[nodiscard]] bool prepare(const change::Rename& rename, Recorder& recorder);
   [[nodiscard]] bool take_steps();
-  [[nodiscard]] bool create() const;
+  [[nodiscard]] bool create();
   [[nodiscard]] bool remove() const;
   [[nodiscard]] bool rename() const;
   [[nodiscard]] std::string entry() const;
@@ -55,6 +58,7 @@ class FencedCall {
   std::string path_;
   std::string other_;       // The draft of a new file, or the new name.
   bool has_offer_ = false;  // See KeptFolder::has_offer.
+  bool is_outdated_ = false;
   mode_t mode_ = 0;
   mode_t umask_ = 0;
   std::uint64_t size_ = 0;

@@ -6,6 +6,7 @@
 
 #include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/room.hpp"
+#include "snapshot/tracer/detours.hpp"
 #include "snapshot/tracer/stops.hpp"
 
 namespace tocsin::snapshot::files {
@@ -25,6 +26,12 @@ bool can_share_turn(const change::Change& change) {
 void finish_without_running(pid_t thread, long result, bool stops_again = false) {
   if (const auto registers = registers_of(thread))
     skip_call(thread, *registers, result, stops_again);
+}
+
+// For a thread that is stopped before its call.
+void repeat_call(pid_t thread) {
+  if (const auto call = registers_of(thread))
+    skip_call(thread, rewound(*call), static_cast<long>(call->orig_rax));
 }
 
 }  // namespace
@@ -294,6 +301,12 @@ void Turns::run_committed(pid_t thread) {
     if (call.fenced && !call.fenced->start()) call.fenced.reset();
   };
   if (!host_.attempt(thread, do_own_part)) return;
+  if (call.fenced && call.fenced->is_outdated()) {
+    host_.room_waits.forget(thread);
+    lookups_of_turn_.reset();
+    if (on_returned(thread, -EEXIST)) repeat_call(thread);
+    return;
+  }
   if (call.stand_in || (call.fenced && !call.fenced->opens())) {
     host_.room_waits.forget(thread);
     if (on_returned(thread, 0)) finish_without_running(thread, 0);
