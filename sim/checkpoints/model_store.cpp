@@ -17,17 +17,18 @@ Message over_the_wire(const Message& message) {
   return decoded;
 }
 
-FoundFlush examine(const ModelDisk& disk, const Flush& flush) {
-  const auto& folder = disk.folders.at(flush);
-  FoundFlush found{flush, folder.is_committed, {}, folder.parts_written, folder.is_salvaged};
+}  // namespace
+
+FoundFlush ModelDisk::examine(const Flush& flush) const {
+  const auto& folder = folders.at(flush);
+  FoundFlush found{
+      flush, folder.is_committed, {}, folder.parts_written, folder.is_salvaged, folder.uncounted};
   for (const auto& [seat, layout] : folder.parts) {
     const auto index = static_cast<std::uint32_t>(seat);
     append(found.seats, {index, index});
   }
   return found;
 }
-
-}  // namespace
 
 ModelStore::ModelStore(StoreWorld& world, NodeId self, std::size_t node_count, ModelDisk& disk)
     : world_(world),
@@ -53,6 +54,14 @@ void ModelStore::publish(const ShardKey& key) {
 
 void ModelStore::request(const Watermarks& change) {
   commit_.merge(change);
+  step();
+}
+
+void ModelStore::ask_to_leave(std::uint32_t wave_size) {
+  // Any will do, since the root must not rely on them.
+  const auto first = static_cast<std::uint32_t>(world_.random.below(world_.stores.size()));
+  leave_request_.bequests = {{{first, first + 1}, world_.random.pick(view_.live())}};
+  if (leave_request_.set_wave_size(wave_size)) commit_.ask_to_leave(leave_request_);
   step();
 }
 
@@ -203,15 +212,15 @@ void ModelStore::flush() {
   const Watermarks& known = watermarks();
   if (known.written_settled != applied_.written_settled && known.written_settled == flush_.flush) {
     later([this, flush = known.written_settled,
-           count = known.parts_written_of(known.written_settled).count] {
-      record_commit(flush, count);
+           parts = known.parts_written_of(known.written_settled)] {
+      record_commit(flush, parts);
       if (flush_.flush != flush) return;
       flush_.stage = FlushStage::recorded;
       flush_.is_shared =
-          disk_.folders.contains(flush) && examine(disk_, flush).counted_parts() >= count;
+          disk_.folders.contains(flush) && disk_.examine(flush).counted_parts() >= parts.count;
     });
   }
-  const auto [started, layout] = known.flushing;
+  const auto [started, layout, leavers] = known.flushing;
   if (started != flush_.flush && started > known.on_disk && layout.view == view_.number()) {
     const Flush previous = std::exchange(flush_, {started}).flush;
     TOCSIN_ASSERT(hosts(layouts_.at(layout), self_));
@@ -224,7 +233,7 @@ void ModelStore::flush() {
       if (flush_.flush != flush) return;
       flush_ = {flush, FlushStage::written, {self_}};
       for (const auto& [older, folder] : disk_.folders) {
-        if (known.must_supersede(older)) flush_.superseded.push_back(examine(disk_, older));
+        if (known.must_supersede(older)) flush_.superseded.push_back(disk_.examine(older));
       }
     });
   }
@@ -235,10 +244,11 @@ void ModelStore::flush() {
   }
 }
 
-void ModelStore::record_commit(const Flush& flush, std::uint32_t parts_written) {
+void ModelStore::record_commit(const Flush& flush, const PartCount& parts) {
   const auto folder = disk_.folders.find(flush);
   if (folder == disk_.folders.end() || std::exchange(folder->second.is_committed, true)) return;
-  folder->second.parts_written = parts_written;
+  folder->second.parts_written = parts.count;
+  folder->second.uncounted = parts.uncounted;
 }
 
 void ModelStore::search() {
@@ -252,7 +262,7 @@ void ModelStore::search() {
         start.parts[self_];
         start.parts_written = view_.node_count();
       }
-      record_commit(history.source, history.source_parts.count);
+      record_commit(history.source, history.source_parts);
       if (history.source_parts.count > 0 && !disk_.folders.contains(history.source))
         disk_.folders[history.source].parts_written = history.source_parts.count;
       search_.history_recorded = std::max(search_.history_recorded, history.revision);
@@ -265,7 +275,7 @@ void ModelStore::search() {
       search_.flushes.clear();
       search_.branches.assign(disk_.branches.begin(), disk_.branches.end());
       for (const auto& [flush, folder] : disk_.folders)
-        search_.flushes.push_back(examine(disk_, flush));
+        search_.flushes.push_back(disk_.examine(flush));
     });
   }
   if (known.loading == applied_.loading) return;

@@ -20,9 +20,12 @@ struct ModelDisk {
     bool is_committed = false;
     std::uint32_t parts_written = 0;
     bool is_salvaged = false;
+    ShardRanges uncounted;
   };
   std::map<Flush, Folder> folders;
   std::set<Branch> branches;
+
+  [[nodiscard]] FoundFlush examine(const Flush& flush) const;
 };
 
 class ModelStore;
@@ -39,6 +42,8 @@ struct StoreWorld {
   bool trace = false;
   std::vector<std::unique_ptr<ModelStore>> stores;
   std::map<std::pair<NodeId, NodeId>, Instant> last_arrivals;
+  std::vector<NodeId> lost;   // In the order of their evictions.
+  std::set<NodeId> departed;  // Those of them that left once they were released.
 
   // Mostly short, and now and then long enough to be overtaken by a whole commit.
   [[nodiscard]] Duration draw_delay() {
@@ -61,6 +66,7 @@ class ModelStore {
   void on_eviction(NodeId node);
   void publish(const ShardKey& key);
   void request(const Watermarks& change);
+  void ask_to_leave(std::uint32_t wave_size);  // As in LeaveRequest.
   // Its files can go back to what the search has given.
   void consent();
   // It has lost its majority, and writes its part of the confirmed version as it exits.
@@ -74,6 +80,11 @@ class ModelStore {
   [[nodiscard]] bool needs_ranks_memory() const { return !lent_.empty(); }
   [[nodiscard]] NodeId id() const { return self_; }
   [[nodiscard]] bool is_lost() const { return is_lost_; }
+  [[nodiscard]] std::uint32_t wave_size() const { return leave_request_.wave_size; }
+  // Whether it asks to leave, and has got that answer.
+  [[nodiscard]] bool is_told(HandOverAnswer Watermarks::*answer) const {
+    return wave_size() > 0 && (watermarks().*answer).names({self_, leave_request_.ticket});
+  }
   [[nodiscard]] const Watermarks& watermarks() const { return commit_.watermarks(); }
   [[nodiscard]] const std::set<ShardKey>& shards() const { return shards_; }
   [[nodiscard]] const std::set<DecisionId>& parity() const { return parity_; }
@@ -89,7 +100,7 @@ class ModelStore {
   void encode(const Layout& layout);
   void adopt(const Adoption& adoption);
   void flush();
-  void record_commit(const Flush& flush, std::uint32_t parts_written);
+  void record_commit(const Flush& flush, const PartCount& parts);
   void search();
   [[nodiscard]] Progress own_progress() const;
 
@@ -106,6 +117,7 @@ class ModelStore {
   bool is_lost_ = false;
   bool is_short_of_memory_ = false;
   bool keeps_one_copy_ = false;
+  LeaveRequest leave_request_;
 
   std::set<ShardKey> shards_;
   std::map<ShardKey, bool> lent_;  // Those still in the ranks, and whether their copy has begun.

@@ -1,4 +1,4 @@
-"""Shows that `tocsin-sim sweep checkpoints` can fail: plants one bug at a time in a scratch copy of the protocol.
+"""Shows that `tocsin-sim sweep checkpoints` and `sweep notices` can fail: plants one bug at a time in a scratch copy of the protocol.
 
     planted_bugs.py [SEEDS [WORD]]     With WORD, only the bugs whose description has it.
 """
@@ -51,6 +51,12 @@ BUGS = {
         "watermarks.cpp", "older < flushing.flush", "false"),
     "A search does not use the parity on disk": (
         "search_coordinator.cpp", "order(step, flush, true, std::move(seats));", "return Outcome::failed;"),
+    "A leaver is released before the others have taken over": (
+        "hand_over.cpp", "!depends_on_leaver(step, committed)", "true"),
+    "A leaver that holds only parity is released at once": (
+        "hand_over.cpp", "(!std::ranges::binary_search(layout.without_parity, leaver.node) ||", "(false ||"),
+    "A leaver is released before the flush": ("hand_over.cpp", "!disk_depends_on_leaver(step) ||", "true ||"),
+    "A leaver's disk counts in the majority": ("flush_coordinator.cpp", "count_parts(job, leavers)", "count_parts(job, {})"),
 }
 
 MAIN = """
@@ -59,7 +65,10 @@ MAIN = """
 #include <exception>
 #include "sim/checkpoints/scenario.hpp"
 int main(int, char** argv) {
-  try { tocsin::sim::run_checkpoints(std::atoi(argv[1])); } catch (const std::exception& e) { std::puts(e.what()); return 1; }
+  try {
+    tocsin::sim::run_checkpoints(std::atoi(argv[1]));
+    tocsin::sim::run_notices(std::atoi(argv[1]));
+  } catch (const std::exception& e) { std::puts(e.what()); return 1; }
 }
 """
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "sim/cluster.hpp"
 
@@ -24,6 +25,11 @@ void PromiseChecker::check(Random& random) {
     if (known.in_memory <= in_memory_) continue;
     require(known.in_memory.version >= in_memory_.version, "confirmations never go back");
     in_memory_ = known.in_memory;
+    std::erase_if(given_notice_, [this](const auto& notice) {
+      const auto& [node, label] = notice;
+      return in_memory_.version.label > label && world_.store(node).wave_size() == 0 &&
+             !std::ranges::binary_search(committed_.at(in_memory_).without_parity, node);
+    });
   }
   if (!in_memory_) return;
 
@@ -41,11 +47,14 @@ void PromiseChecker::check(Random& random) {
 }
 
 std::size_t PromiseChecker::losses_left() const {
-  const auto is_lost = [](const auto& store) { return store->is_lost(); };
-  const std::size_t lost = std::ranges::count_if(world_.stores, is_lost);
-  const std::size_t live = world_.stores.size() - lost;
-  const std::size_t lost_since = lost - std::min<std::size_t>(lost, in_memory_.view);
-  return std::min(2 - std::min<std::size_t>(2, lost_since), live - 1);
+  const std::size_t staying = std::ranges::count_if(world_.stores, [this](const auto& store) {
+    return !store->is_lost() && !given_notice_.contains(store->id());
+  });
+  // A departure uses up none of the losses that are promised.
+  const std::size_t lost_since =
+      std::ranges::count_if(world_.lost | std::views::drop(in_memory_.view),
+                            [this](NodeId node) { return !world_.departed.contains(node); });
+  return std::min(2 - std::min<std::size_t>(2, lost_since), std::max<std::size_t>(staying, 1) - 1);
 }
 
 void PromiseChecker::check_restorable(const Version& version) const {
@@ -61,6 +70,9 @@ void PromiseChecker::check_nothing_is_left_over() const {
     require(store->is_lost() ||
                 (std::ranges::all_of(store->shards(), is_confirmed) && store->parity().size() == 1),
             "old and abandoned versions are dropped");
+    require(store->is_lost() ||
+                !std::ranges::binary_search(committed_.at(in_memory_).without_parity, store->id()),
+            "a node that has stayed holds parity again");
   }
 }
 

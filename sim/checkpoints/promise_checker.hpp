@@ -6,7 +6,8 @@
 
 namespace tocsin::sim {
 
-// Checks promise 12 from outside, by what the model stores really hold. Its calls throw Violation.
+// Checks promises 12 and 24 from outside, by what the model stores really hold. Its calls throw
+// Violation.
 class PromiseChecker {
  public:
   explicit PromiseChecker(const StoreWorld& world) : world_(world) {}
@@ -16,6 +17,8 @@ class PromiseChecker {
   void check(Random& random);
   // Whether the promise covers the loss of one more node.
   [[nodiscard]] bool may_lose_another() const { return losses_left() > 0; }
+  // The job is then as safe as one without that node, until a newer version has used it again.
+  void on_notice(NodeId node, std::int64_t label) { given_notice_[node] = label; }
 
   // `version` is what some node was told to restore.
   void check_restorable(const Version& version) const;
@@ -34,6 +37,7 @@ class PromiseChecker {
   std::map<DecisionId, Layout> committed_;  // By any root, even one that was lost.
   DecisionId in_memory_;
   Version on_disk_;
+  std::map<NodeId, std::int64_t> given_notice_;  // With the newest label at that time.
   std::map<DecisionId, ParitySets> sets_;
 };
 

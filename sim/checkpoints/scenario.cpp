@@ -19,6 +19,7 @@ struct Site {
   Random random;
   bool trace = false;
   bool keeps_one_copy = false;
+  bool gives_notices = false;
   bool is_shared = random.chance(0.3);
   std::size_t node_count = random.between(1, random.chance(0.5) ? 6 : node_count_max);
   std::vector<ModelDisk> disks = std::vector<ModelDisk>(node_count_max);
@@ -58,7 +59,7 @@ class Job {
  public:
   explicit Job(Site& site);
   void run(bool loses_power);
-  void try_resuming_on_some_disks();
+  void try_resuming_on_some_disks(bool must_succeed = false);
 
  private:
   [[nodiscard]] std::vector<ModelStore*> live() const;
@@ -66,6 +67,10 @@ class Job {
   bool run_until(const std::function<bool(const Watermarks&)>& condition, const char* what);
   void inject_faults();
   void lose(ModelStore& victim);
+  void give_notice();
+  void see_out(std::vector<ModelStore*> wave, Instant deadline);
+  void depart(ModelStore& leaver);
+  void check_disks_without_departed() const;
   void undo_files(const Version& version);
   void vouch_for_disks();
   [[nodiscard]] bool lacks_most_of_a_flush();
@@ -93,6 +98,7 @@ class Job {
   std::int64_t label_ = 0;
   bool has_faults_ = true;
   bool is_interrupted_ = false;
+  bool has_had_notice_ = false;
 };
 
 Job::Job(Site& site) : site_(site) {
@@ -142,6 +148,7 @@ void Job::inject_faults() {
 void Job::lose(ModelStore& victim) {
   const bool crashes = random_.chance(0.5);
   crashes ? victim.crash() : victim.give_up_for_dead();
+  world_.lost.push_back(victim.id());
   const Instant now = world_.scheduler.now();
   if (site_.trace) {
     fmt::print("{:9} us  node {} {}\n", now.time_since_epoch() / 1us, index_of(victim.id()),
@@ -156,6 +163,86 @@ void Job::lose(ModelStore& victim) {
   world_.scheduler.at(decided + 100 * world_.delay_max, [&victim] { victim.crash(); });
 }
 
+// Other faults go on meanwhile.
+void Job::give_notice() {
+  std::vector<ModelStore*> wave = live();
+  const double share = random_.pick({0.25, 0.5, 0.75});
+  std::erase(wave, random_.pick(wave));
+  std::erase_if(wave, [&](const ModelStore*) { return !random_.chance(share); });
+  for (const ModelStore* store : wave) checker_.on_notice(store->id(), label_);
+  has_had_notice_ |= !wave.empty();
+  const bool is_short = random_.chance(0.4);
+  const Instant deadline =
+      world_.scheduler.now() + (is_short ? random_.up_to(40 * world_.delay_max) : hang_limit);
+  const std::size_t departed_before = world_.departed.size();
+  see_out(wave, deadline);
+
+  // Those that are left are killed, as far as a crash would be survived, or else stay.
+  const bool are_killed = random_.chance(0.5);
+  for (ModelStore* store : wave) {
+    if (store->is_lost()) continue;
+    const Watermarks& known = store->watermarks();
+    const bool needs_reload = known.resumed > known.committed.version();
+    const bool cannot_flush = store->is_told(&Watermarks::handed_over) &&
+                              known.memory_failure.flush.version == known.committed.version();
+    checker_.require(
+        is_short || store->is_told(&Watermarks::held_back) || needs_reload || cannot_flush,
+        "a node with time to hand over is released, or told why not");
+    if (are_killed && checker_.may_lose_another()) {
+      lose(*store);
+      is_interrupted_ = true;
+    } else {
+      store->ask_to_leave(0);
+    }
+  }
+  if (world_.departed.size() > departed_before) check_disks_without_departed();
+}
+
+// Each node of the wave asks, and leaves, at a time of its own.
+void Job::see_out(std::vector<ModelStore*> wave, Instant deadline) {
+  const auto is_refused = [](const ModelStore* store) {
+    return store->is_told(&Watermarks::held_back);
+  };
+  const auto has_step_due = [&](const ModelStore* store) {
+    return store->wave_size() != wave.size() || store->is_told(&Watermarks::released);
+  };
+  while (!std::ranges::all_of(wave, is_refused) && world_.scheduler.now() < deadline) {
+    if (ModelStore* store = random_.pick(wave); store->is_told(&Watermarks::released)) {
+      depart(*store);
+    } else if (has_step_due(store)) {
+      store->ask_to_leave(wave.size());
+    }
+    const bool is_any_due = std::ranges::any_of(wave, has_step_due);
+    world_.scheduler.step(is_any_due ? world_.scheduler.now() + world_.delay_max : deadline);
+    checker_.check(random_);
+    std::erase_if(wave, [](const ModelStore* store) { return store->is_lost(); });
+  }
+}
+
+void Job::depart(ModelStore& leaver) {
+  world_.departed.insert(leaver.id());
+  lose(leaver);
+  is_interrupted_ = true;
+}
+
+// In copies of the site, the power fails now.
+void Job::check_disks_without_departed() const {
+  if (site_.is_shared || site_.was_vouched_for) return;
+  const auto has_failed_flush = [](const auto& store) {
+    return static_cast<bool>(store->watermarks().flush_failure.flush);
+  };
+  for (const bool keeps_departed : {false, true}) {
+    Site copy = site_;
+    copy.on_disk = std::max(copy.on_disk, checker_.confirmed_on_disk());
+    copy.time_of_day += Duration(3h).count();
+    for (std::size_t host = 0; host < copy.node_count; ++host) {
+      if (world_.departed.contains(node_at(host)) != keeps_departed) copy.disks[host] = {};
+    }
+    Job(copy).try_resuming_on_some_disks(!keeps_departed &&
+                                         std::ranges::none_of(world_.stores, has_failed_flush));
+  }
+}
+
 void Job::undo_files(const Version& version) {
   checker_.require(!version || site_.undoable.contains(version),
                    "a version is restored only over its own files");
@@ -165,20 +252,16 @@ void Job::undo_files(const Version& version) {
 }
 
 bool Job::lacks_most_of_a_flush() {
-  std::map<Flush, std::pair<std::size_t, std::size_t>> held_and_written;
+  std::map<Flush, FoundFlush> flushes;
   for (const ModelStore* store : live()) {
     for (const auto& [flush, folder] : store->disk().folders) {
-      if (!flush.version) continue;
-      auto& [held, written] = held_and_written[flush];
-      held += folder.parts.size();
-      written = std::max<std::size_t>(written, folder.parts_written);
+      if (flush.version) flushes[flush].add(store->disk().examine(flush));
     }
   }
   const Watermarks& known = live().front()->watermarks();
   const Flush last = std::max(known.on_disk, known.history.source);
-  return std::any_of(
-      held_and_written.lower_bound(last), held_and_written.end(),
-      [](const auto& entry) { return 2 * entry.second.first < entry.second.second; });
+  return std::any_of(flushes.lower_bound(last), flushes.end(),
+                     [](const auto& entry) { return !entry.second.suffices_to_supersede(); });
 }
 
 // As the user does who removes the files `written-*`.
@@ -198,10 +281,12 @@ const SearchResult& Job::search_disks() {
   return live().front()->watermarks().search_result;
 }
 
-void Job::try_resuming_on_some_disks() {
+void Job::try_resuming_on_some_disks(bool must_succeed) {
   const SearchResult& result = search_disks();
   checker_.require(!result.version || result.version >= site_.on_disk,
                    "no set of disks passes an older version off as the newest");
+  checker_.require(!must_succeed || result.version >= site_.on_disk,
+                   "a run resumes without the disks of the nodes that were released");
 }
 
 void Job::resume_from_disk() {
@@ -289,6 +374,7 @@ void Job::run(bool loses_power) {
   inject_faults();
   for (auto rounds = random_.chance(0.2) ? 0 : random_.between(1, 12); rounds > 0; --rounds) {
     std::exchange(is_interrupted_, false) ? roll_back() : save(random_.chance(0.2));
+    if (site_.gives_notices && random_.chance(0.3)) give_notice();
   }
   has_faults_ = false;
   if (loses_power && random_.chance(0.4)) run_into_a_flush();
@@ -340,7 +426,10 @@ void Job::change_disks() {
   const auto swap_disk = [this](std::size_t host) {
     std::swap(site_.disks[host], site_.disks_away[host]);
   };
-  if (!checker_.confirmed_on_disk()) {
+  if (has_had_notice_) {
+    // The last flush may count on as few as one disk.
+    if (checker_.confirmed_on_disk()) changed.clear();
+  } else if (!checker_.confirmed_on_disk()) {
     // The last flush was made with the disks as they were before, so those may return.
     if (random_.chance(0.7)) std::ranges::for_each(std::exchange(changed, {}), swap_disk);
   } else if (!site_.is_shared) {
@@ -357,10 +446,11 @@ void Job::change_disks() {
   if (site_.is_shared) site_.node_count = random_.between(1, node_count_max);
 }
 
-}  // namespace
-
-void run_checkpoints(std::uint64_t seed, bool trace) {
-  Site site{.random = Random(seed), .trace = trace, .keeps_one_copy = seed % 3 == 0};
+void run_jobs(std::uint64_t seed, bool trace, bool gives_notices) {
+  Site site{.random = Random(seed),
+            .trace = trace,
+            .keeps_one_copy = seed % 3 == 0,
+            .gives_notices = gives_notices};
   for (int jobs_left = 4; jobs_left > 0; --jobs_left) {
     if (trace) fmt::print("A job of {} nodes begins\n", site.node_count);
     Job(site).run(jobs_left > 1 && site.random.chance(0.7));
@@ -374,5 +464,10 @@ void run_checkpoints(std::uint64_t seed, bool trace) {
     Job(stale).try_resuming_on_some_disks();
   }
 }
+
+}  // namespace
+
+void run_checkpoints(std::uint64_t seed, bool trace) { run_jobs(seed, trace, false); }
+void run_notices(std::uint64_t seed, bool trace) { run_jobs(seed, trace, true); }
 
 }  // namespace tocsin::sim

@@ -25,11 +25,9 @@ namespace {
 using SweepScenario = void (*)(std::uint64_t seed, bool trace);
 
 std::map<std::string, SweepScenario> scenarios() {
-  return {{"chaos", run_chaos},
-          {"checkpoints", run_checkpoints},
-          {"forwarders", run_dying_forwarders},
-          {"joins", run_joins},
-          {"recoveries", run_recoveries}};
+  return {
+      {"chaos", run_chaos}, {"checkpoints", run_checkpoints}, {"forwarders", run_dying_forwarders},
+      {"joins", run_joins}, {"notices", run_notices},         {"recoveries", run_recoveries}};
 }
 
 struct Sweep {

@@ -89,7 +89,7 @@ void Flusher::advance() {
       flush == progress_.flush && flush > watermarks.on_disk && record_task_ == 0) {
     record_commit(watermarks.parts_written_of(flush));
   }
-  if (const auto& [flush, layout] = watermarks.flushing;
+  if (const auto& [flush, layout, leavers] = watermarks.flushing;
       flush != progress_.flush &&
       flush > std::max(watermarks.on_disk, watermarks.flush_failure.flush) &&
       layout.view == context_.view.number() &&

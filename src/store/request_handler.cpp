@@ -296,6 +296,7 @@ void RequestHandler::begin(const Operation& operation) {
             {.outlived_by_all = note.by_all, .outlived_by_any = note.by_any, .is_protected = true});
       },
       [&](const GiveUpAged& request) { commit.merge({.aged_floor = request.below}); },
+      [&](const checkpoints::LeaveRequest& request) { commit.ask_to_leave(request); },
       [&](const RequestClaim& request) {
         commit.merge(request.is_for_world ? Watermarks{.world_requested = request.claim}
                                           : Watermarks{.claim_requested = request.claim});

@@ -164,7 +164,7 @@ struct Salvage {};
 using Operation =
     std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon, Settle, List,
                  LoadFromDisk, Fetch, StopWaiting, RequestClaim, RecordHistory, TouchSpilled,
-                 Salvage, NoteOutlived, Borrow, GiveUpAged>;
+                 Salvage, NoteOutlived, Borrow, GiveUpAged, checkpoints::LeaveRequest>;
 
 struct Request {
   std::uint64_t id = 0;

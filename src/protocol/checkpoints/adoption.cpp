@@ -4,10 +4,12 @@
 #include <map>
 #include <set>
 
+#include "protocol/checkpoints/hand_over.hpp"
+
 namespace tocsin::checkpoints {
 namespace {
 
-// The number of shards on each live node that has room for more.
+// The number of shards on each node that stays, and has room for more.
 using Loads = std::map<NodeId, std::uint64_t>;
 
 Loads loads_of(const RootStep& step, const Version& version) {
@@ -21,16 +23,31 @@ Loads loads_of(const RootStep& step, const Version& version) {
       loads.erase(holding.node);
     }
   }
+  for (const Leaver& leaver : step.leavers) loads.erase(leaver.node);
   return loads;
 }
 
+// Takes the bequeathed shards out of `missing`, and adds them to their heirs' loads.
+ShardsByNode grant_bequests(const RootStep& step, ShardRanges& missing, Loads& loads) {
+  ShardsByNode heirs;
+  for (const auto& [range, heir] : step.job.bequests) {
+    const ShardRanges shards = subtract({range}, subtract({range}, missing));
+    if (shards.empty() || !loads.contains(heir)) continue;
+    heirs[heir] = unite(std::move(heirs[heir]), shards);
+    loads[heir] += count_of(shards);
+    missing = subtract(missing, shards);
+  }
+  return heirs;
+}
+
 // A column goes where its ranks are likely to run next, so that their restore finds it there: to
-// its owner if that lives, else to the first spare, and else shard by shard to the least loaded.
-ShardsByNode choose_heirs(const Layout& layout, const ShardRanges& missing, const Loads& loads,
-                          bool is_of_this_job) {
+// the heir that a leaver has named, to its owner if that stays, else to the first spare, and else
+// shard by shard to the least loaded.
+ShardsByNode choose_heirs(const RootStep& step, const Layout& layout, ShardRanges missing,
+                          Loads loads, bool is_of_this_job) {
+  ShardsByNode heirs = grant_bequests(step, missing, loads);
   std::set<std::pair<std::uint64_t, NodeId>> by_load;
   for (const auto& [node, load] : loads) by_load.emplace(load, node);
-  ShardsByNode heirs;
   const auto give = [&](const ShardRanges& shards) {
     auto least = by_load.extract(by_load.begin());
     auto& [load, node] = least.value();
@@ -78,7 +95,7 @@ bool awaits_heirs(const RootStep& step, const Version& version) {
 bool adopt_missing_shards(RootStep& step, const Layout& layout, const LoadedLayout& source) {
   const Version& version = layout.version();
   const ShardRanges missing =
-      subtract(all_shards(version.shard_count), step.job.shards_held(version));
+      subtract(all_shards(version.shard_count), held_by_stayers(step).shards_held(version));
   if (missing.empty()) return true;
   const Loads loads = loads_of(step, version);
   if (loads.empty()) return false;
@@ -97,7 +114,7 @@ bool adopt_missing_shards(RootStep& step, const Layout& layout, const LoadedLayo
     if (unassigned.empty()) return true;
   }
   adoption = {step.next_id(newest, version),
-              Directory(choose_heirs(layout, missing, loads, !source.layout.id)), source};
+              Directory(choose_heirs(step, layout, missing, loads, !source.layout.id)), source};
   return true;
 }
 

@@ -1,5 +1,5 @@
-// Chooses the nodes that rebuild the shards which no live node holds. They begin at the eviction,
-// and do not wait for the program to restore.
+// Chooses the nodes that rebuild the shards which no live node holds, or copy those which only
+// leavers hold. They begin at the eviction, and do not wait for the program to restore.
 #pragma once
 
 #include "protocol/checkpoints/root.hpp"

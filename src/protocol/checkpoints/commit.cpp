@@ -1,6 +1,7 @@
 #include "protocol/checkpoints/commit.hpp"
 
 #include "protocol/checkpoints/adoption.hpp"
+#include "protocol/checkpoints/hand_over.hpp"
 #include "protocol/checkpoints/memory_coordinator.hpp"
 
 namespace tocsin::checkpoints {
@@ -8,6 +9,11 @@ namespace tocsin::checkpoints {
 void CommitProtocol::on_report(NodeId from, Report report) {
   merge(std::exchange(report.watermarks, {}));
   reports_[from] = std::move(report);
+}
+
+void CommitProtocol::ask_to_leave(const LeaveRequest& request) {
+  leave_request_ = request;
+  watermarks_.is_in_use = true;
 }
 
 CommitProtocol::Effects CommitProtocol::step(Instant now, Stamp time_of_day, Progress own) {
@@ -20,6 +26,11 @@ CommitProtocol::Effects CommitProtocol::step(Instant now, Stamp time_of_day, Pro
   own.committed = watermarks_.committed.id;
   own.rollback = watermarks_.rollback.next;
   own.written = watermarks_.written;
+  own.wave_size = leave_request_.wave_size;
+  if (own.wave_size > 0) {
+    own.leavers = {{self_, leave_request_.ticket}};
+    own.bequests = leave_request_.bequests;
+  }
   Progress progress = subtree(std::move(own));
   if (const auto parent = view_.parent(self_)) {
     Report report{view_.number(), watermarks_, std::move(progress)};
@@ -58,6 +69,7 @@ Progress CommitProtocol::subtree(Progress own) const {
 }
 
 void CommitProtocol::decide(RootStep& step) {
+  step.leavers = choose_leavers(step);
   coordinate_memory(step);
   const auto grant = [](const Claim& requested, Claim& granted) {
     if (granted.epoch < requested.epoch) granted = requested;
@@ -73,12 +85,13 @@ void CommitProtocol::decide(RootStep& step) {
     searches_.step(step);
   } else if (!watermarks_.history.voids(watermarks_.committed.version())) {
     const DecisionId& layout = watermarks_.committed.id;
-    if (!adopt_missing_shards(step, watermarks_.committed)) {
+    if (!adopt_missing_shards(step, watermarks_.committed) && !hold_leavers_back(step)) {
       const DecisionId now{step.view.number(), layout.stamp, layout.version};
       watermarks_.without_heirs = std::max(watermarks_.without_heirs, now);
     }
   }
   flushes_.step(step);
+  release_leavers(step);
 }
 
 }  // namespace tocsin::checkpoints

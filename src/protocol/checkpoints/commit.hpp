@@ -42,9 +42,12 @@ class CommitProtocol {
   void merge(const Watermarks& watermarks) { watermarks_.merge(watermarks); }
   void on_report(NodeId from, Report report);
 
+  // Asks the other nodes to take over from this one. It replaces any earlier request.
+  void ask_to_leave(const LeaveRequest& request);
+
   // Call it after any change to the watermarks, the reports, the view or `own`, whose `committed`,
-  // `rollback` and `written` it fills in itself. Messages must arrive in order, but all except the
-  // newest to each node may be left out.
+  // `rollback`, `written` and request to leave it fills in itself. Messages must arrive in
+  // order, but all except the newest to each node may be left out.
   [[nodiscard]] Effects step(Instant now, Stamp time_of_day, Progress own);
 
  private:
@@ -54,6 +57,7 @@ class CommitProtocol {
   NodeId self_;
   const View& view_;
   Watermarks watermarks_;
+  LeaveRequest leave_request_;
   std::map<NodeId, Report> reports_;
   Report last_report_;
   std::pair<std::uint32_t, Watermarks> last_sent_;

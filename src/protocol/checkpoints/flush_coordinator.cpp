@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/checkpoints/hand_over.hpp"
 #include "protocol/checkpoints/lack_of_room.hpp"
 #include "protocol/checkpoints/memory_coordinator.hpp"
 
@@ -38,7 +39,7 @@ std::string describe_minority(const FoundFlush& previous) {
       previous.counted_parts(), previous.parts_written, previous.flush.version.label);
 }
 
-PartCount count_parts(const FlushProgress& job) {
+PartCount count_parts(const FlushProgress& job, const Leavers& leavers) {
   ShardRanges uncounted;
   const auto leave_out = [&](NodeId node) {
     const auto seat = static_cast<std::uint32_t>(index_of(node));
@@ -46,8 +47,32 @@ PartCount count_parts(const FlushProgress& job) {
   };
   std::ranges::for_each(job.slow_disks, leave_out, &SlowDisk::node);
   std::ranges::for_each(job.failed, leave_out);
-  return {job.flush, static_cast<std::uint32_t>(job.written.size()),
-          unite(std::move(uncounted), {})};
+  std::ranges::for_each(leavers, leave_out, &Leaver::node);
+  const auto count =
+      std::ranges::count_if(job.written, [&](NodeId node) { return !has_node(leavers, node); });
+  return {job.flush, static_cast<std::uint32_t>(count), unite(std::move(uncounted), {})};
+}
+
+// A resume needs most of the counted parts, and their parity makes up for two.
+std::uint32_t count_spare_disks(const FlushProgress& job, const PartCount& parts) {
+  if (!job.slow_disks.empty() || !job.failed.empty() || parts.count == 0) return 0;
+  return std::min<std::uint32_t>(parity_count_max, (parts.count - 1) / 2);
+}
+
+// The leavers that a flush would not count, if it began now.
+Leavers leavers_of_next_flush(const RootStep& step) {
+  return depends_on_leaver(step, step.watermarks.committed) ? Leavers() : step.leavers;
+}
+
+// Whether the version on disk counts on the own disk of a node that has handed over, or does not
+// count on that of one which has stayed after all.
+bool counts_wrong_disks(const RootStep& step) {
+  const Writers& writers = step.watermarks.writers;
+  const auto has_stayed = [&](const Leaver& leaver) {
+    return step.view.is_live(leaver.node) && !has_node(step.leavers, leaver.node);
+  };
+  return (!leavers_of_next_flush(step).empty() && disk_depends_on_leaver(step)) ||
+         (!writers.share_folder && std::ranges::any_of(writers.leavers, has_stayed));
 }
 
 // Returns false if the version needs a flush. One that is whole in a shared folder does not, and a
@@ -106,8 +131,11 @@ void FlushCoordinator::step(RootStep& step) {
 void FlushCoordinator::continue_flush(RootStep& step) {
   Watermarks& watermarks = step.watermarks;
   const FlushProgress& job = step.job.flush;
-  const auto [flush, layout] = watermarks.flushing;
+  const auto [flush, layout, leavers] = watermarks.flushing;
   if (layout.view != step.view.number()) return began_.reset();
+  // Once it had a commit record, the next flush could not do without the leavers' disks.
+  if (watermarks.written != flush && !std::ranges::includes(leavers, leavers_of_next_flush(step)))
+    return began_.reset();
   if (job.flush != flush) return;
   if (is_lack_of_room(job.failure) && give_up_aged(watermarks)) return began_.reset();
 
@@ -123,8 +151,9 @@ void FlushCoordinator::continue_flush(RootStep& step) {
     give_up_if_stalled(step);
   } else if (job.stage == FlushStage::recorded) {
     watermarks.on_disk = flush;
-    watermarks.writers = {flush, layout.view, static_cast<std::uint32_t>(step.view.node_count()),
-                          job.is_shared};
+    watermarks.writers = {
+        flush,         layout.view, static_cast<std::uint32_t>(step.view.node_count()),
+        job.is_shared, leavers,     count_spare_disks(job, watermarks.parts_written)};
     std::string cause = "every node has synced its file";
     if (!job.slow_disks.empty()) {
       cause = fmt::format("{} took too long, and the others have every shard",
@@ -136,7 +165,7 @@ void FlushCoordinator::continue_flush(RootStep& step) {
     step.log(flush.version, "on_disk", std::move(cause));
   } else if (watermarks.written != flush) {
     watermarks.written = flush;
-    watermarks.parts_written = count_parts(job);
+    watermarks.parts_written = count_parts(job, leavers);
   }
 
   if (watermarks.flush_failure.flush == flush) {
@@ -200,6 +229,8 @@ Instant FlushCoordinator::next_flush_time(const RootStep& step) const {
   if (watermarks.writers.are_outdated(step.view) &&
       watermarks.flushing.layout.view < step.view.number())
     return step.now;
+  if (counts_wrong_disks(step) && watermarks.flushing.leavers != leavers_of_next_flush(step))
+    return step.now;
   if (failed.version == version && failed == watermarks.flushing.flush)
     return watermarks.retry_requested == failed ? step.now : retry_at_;
   return watermarks.flush_requested >= version ? step.now : pause_until_;
@@ -210,7 +241,9 @@ void FlushCoordinator::begin_flush(RootStep& step) {
   const Layout& layout = watermarks.committed;
   const Version& version = layout.version();
   if (version < std::max(watermarks.on_disk, watermarks.flush_failure.flush).version) return;
-  if (version == watermarks.on_disk.version && !watermarks.writers.are_outdated(step.view)) return;
+  if (version == watermarks.on_disk.version && !watermarks.writers.are_outdated(step.view) &&
+      !counts_wrong_disks(step))
+    return;
   if (watermarks.folder.empty() || watermarks.history.voids(version)) return;
   if (watermarks.history_settled < watermarks.history.revision) return;
   if (keep_source(step)) return;
@@ -221,7 +254,7 @@ void FlushCoordinator::begin_flush(RootStep& step) {
   const Stamp begun =
       std::max({step.time_of_day, watermarks.flushing.flush.begun + 1,
                 watermarks.flush_failure.flush.begun + 1, watermarks.history.newest().next});
-  watermarks.flushing = {{version, begun}, layout.id};
+  watermarks.flushing = {{version, begun}, layout.id, leavers_of_next_flush(step)};
   watermarks.fallbacks = choose_fallbacks(watermarks);
   if (const Flush& last = watermarks.newest_on_disk(); last && last.version < version)
     watermarks.aged = choose_aged(watermarks, last, begun);

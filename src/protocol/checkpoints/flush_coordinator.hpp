@@ -13,8 +13,8 @@ namespace tocsin::checkpoints {
 // rebuilt from what the others have written.
 //
 // Every flush writes the whole version. The same version is flushed again by a job that has resumed
-// from it, unless it passes the SourceCheck; after a flush that failed; and once the job has lost
-// or gained a disk.
+// from it, unless it passes the SourceCheck; after a flush that failed; once the job has lost or
+// gained a disk; and before it loses one by choice (hand_over.hpp).
 class FlushCoordinator {
  public:
   explicit FlushCoordinator(const DiskTimeouts& timeouts) : timeouts_(timeouts) {}

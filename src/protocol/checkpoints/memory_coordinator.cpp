@@ -8,6 +8,7 @@
 
 #include "protocol/checkpoints/adoption.hpp"
 #include "protocol/checkpoints/crowding.hpp"
+#include "protocol/checkpoints/hand_over.hpp"
 
 namespace tocsin::checkpoints {
 namespace {
@@ -25,7 +26,7 @@ void commit(RootStep& step) {
   // one.
   const bool predates_rollback = layout.version().stamp < watermarks.rollback.next;
   if (predates_rollback && !watermarks.is_rollback_settled()) return;
-  if (watermarks.is_abandoned(layout.version())) return;
+  if (watermarks.is_abandoned(layout.version()) || depends_on_leaver(step, layout)) return;
   // Only at a version's first commit does each shard still lie where its rank runs.
   if (layout.version() > watermarks.newest_safe()) {
     Crowding crowding{layout.id, find_indispensable(step, layout.version())};
@@ -39,13 +40,14 @@ void confirm(RootStep& step) {
   const DecisionId& known_to_all = step.job.committed;
   if (known_to_all <= step.watermarks.in_memory) return;
   if (std::exchange(step.watermarks.in_memory, known_to_all).version == known_to_all.version) {
+    if (!step.leavers.empty()) return;
     step.log(known_to_all.version, "copied_afresh", "what was lost with a node has been rebuilt");
   } else {
     step.log(known_to_all.version, "in_memory", "every shard has its copies or its parity");
   }
 }
 
-// Whether as many nodes, and as many machines, could be lost as if every live node had room.
+// Whether as many nodes, and as many machines, could be lost as if all of `live` had room.
 bool has_enough_holders(const Layout& layout, const std::vector<NodeId>& live) {
   std::vector<NodeId> holders;
   std::ranges::set_difference(live, layout.without_parity, std::back_inserter(holders));
@@ -54,29 +56,31 @@ bool has_enough_holders(const Layout& layout, const std::vector<NodeId>& live) {
              std::min(parity_count_max + 1, layout.machines.count_among(live));
 }
 
-// Returns false if too few nodes have room for the version's parity.
-bool lay_out(RootStep& step, const Version& version) {
+// Returns false if too few nodes have room for the version's parity. `stayers` has their holdings.
+bool lay_out(RootStep& step, const Progress& stayers, const Version& version) {
   Watermarks& watermarks = step.watermarks;
-  const Layout& previous =
-      watermarks.encoding.version() == version ? watermarks.encoding : watermarks.committed;
+  const bool is_begun =
+      watermarks.encoding.version() == version && !leaves_out_stayer(step, watermarks.encoding);
+  const Layout& previous = is_begun ? watermarks.encoding : watermarks.committed;
   Layout layout{
       .id = watermarks.encoding.id,
       .node_count = static_cast<std::uint16_t>(step.view.node_count()),
       .without_parity = step.view.evicted(),
-      .owners = choose_owners(step.job, version, previous.owners, heirs_of(watermarks, version)),
+      .owners = choose_owners(stayers, version, previous.owners, heirs_of(watermarks, version)),
       .machines = needs_locations(watermarks, step.view) ? Machines(step.job.locations)
                                                          : watermarks.encoding.machines,
       .has_wide_groups = watermarks.is_short_of_memory,
       .has_newcomers = step.view.number() > step.view.evicted().size()};
   std::uint64_t bytes_max = 0;
   const Holding* refusing = nullptr;
-  for (const Holding& holding : step.job.held) {
+  for (const Holding& holding : stayers.held) {
     if (holding.version != version) continue;
     bytes_max = std::max(bytes_max, holding.bytes);
     if (holding.refusal.empty()) continue;
     refusing = &holding;
     layout.without_parity.push_back(holding.node);
   }
+  for (const Leaver& leaver : step.leavers) layout.without_parity.push_back(leaver.node);
   std::ranges::sort(layout.without_parity);
   if (layout.id.version == version && layout.id.view == step.view.number()) {
     layout.is_coded = watermarks.encoding.is_coded;
@@ -84,7 +88,8 @@ bool lay_out(RootStep& step, const Version& version) {
     if (layout == watermarks.encoding) return true;
   }
 
-  if (refusing != nullptr && !has_enough_holders(layout, step.view.live())) {
+  if (refusing != nullptr && !has_enough_holders(layout, nodes_that_stay(step))) {
+    if (hold_leavers_back(step)) return true;
     if (watermarks.memory_failure.flush.version < version) {
       watermarks.memory_failure = {{version}, refusing->refusal};
       step.log(version, "failed", refusing->refusal);
@@ -100,6 +105,15 @@ bool lay_out(RootStep& step, const Version& version) {
   }
   watermarks.encoding = std::move(layout);
   return true;
+}
+
+// Whether the committed version needs no other layout. One that was begun for a hand-over which has
+// been called off is replaced too.
+bool is_laid_out_as_wanted(const RootStep& step) {
+  const Layout& committed = step.watermarks.committed;
+  const Layout& encoding = step.watermarks.encoding;
+  return is_fully_redundant(step) && !depends_on_leaver(step, committed) &&
+         (encoding.version() != committed.version() || !leaves_out_stayer(step, encoding));
 }
 
 }  // namespace
@@ -146,7 +160,8 @@ Directory choose_owners(const Progress& job, const Version& version, const Direc
 bool is_fully_redundant(const RootStep& step) {
   const Layout& committed = step.watermarks.committed;
   return committed.id && committed.id.view == step.view.number() &&
-         choose_owners(step.job, committed.version(), committed.owners) == committed.owners;
+         choose_owners(step.job, committed.version(), committed.owners) == committed.owners &&
+         !leaves_out_stayer(step, committed);
 }
 
 void coordinate_memory(RootStep& step) {
@@ -164,11 +179,12 @@ void coordinate_memory(RootStep& step) {
   };
   if (step.job.is_closed && std::ranges::none_of(versions, may_be_confirmed))
     watermarks.is_closed = true;
+  const Progress stayers = held_by_stayers(step);
   for (const Version& version : versions) {
     if (version < watermarks.committed.version()) return;
-    if (watermarks.is_abandoned(version) || !is_complete(step.job, version)) continue;
-    if (version == watermarks.committed.version() && is_fully_redundant(step)) return;
-    if (awaits_heirs(step, version) || lay_out(step, version)) return;
+    if (watermarks.is_abandoned(version) || !is_complete(stayers, version)) continue;
+    if (version == watermarks.committed.version() && is_laid_out_as_wanted(step)) return;
+    if (awaits_heirs(step, version) || lay_out(step, stayers, version)) return;
   }
 }
 

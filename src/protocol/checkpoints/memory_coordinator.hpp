@@ -1,6 +1,7 @@
 // The root's decisions about versions in memory. One rule protects a new version, restores the
-// redundancy that a lost node took with it, and protects a version that was read from disk: the
-// newest version whose shards are all on live nodes gets a layout for the present view.
+// redundancy that a lost node took with it, protects a version that was read from disk, and
+// relieves nodes that are about to leave: the newest version whose shards are all on nodes that
+// stay gets a layout on those nodes, for the present view.
 #pragma once
 
 #include <cstdint>

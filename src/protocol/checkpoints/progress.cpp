@@ -81,6 +81,10 @@ void Progress::add(const Progress& other) {
   is_closed &= other.is_closed;
   concatenate(rooms, other.rooms);
   concatenate(locations, other.locations);
+  concatenate(leavers, other.leavers);
+  std::ranges::sort(leavers);
+  concatenate(bequests, other.bequests);
+  wave_size = std::max(wave_size, other.wave_size);
 }
 
 ShardRanges Progress::shards_held(const Version& version) const {
@@ -102,7 +106,11 @@ bool Report::is_valid() const {
   const auto is_valid_disk = [&](const DiskReport& disk) {
     return std::ranges::all_of(disk.flushes, is_valid_flush);
   };
-  return watermarks.is_valid() && std::ranges::all_of(progress.flush.superseded, is_valid_flush) &&
+  const auto is_valid_bequest = [](const Bequest& bequest) {
+    return is_within({bequest.shards}, shard_count_max);
+  };
+  return watermarks.is_valid() && std::ranges::all_of(progress.bequests, is_valid_bequest) &&
+         std::ranges::all_of(progress.flush.superseded, is_valid_flush) &&
          progress.loaded_layout.layout.is_valid() &&
          std::ranges::all_of(progress.held, is_valid_holding) &&
          std::ranges::all_of(progress.disks, is_valid_disk);

@@ -169,6 +169,9 @@ struct Progress {
   std::vector<Room> rooms;  // Only of nodes that have little to spare, in memory and on disk.
   std::vector<Location> locations;
   bool is_closed = false;  // Every node's processes have ended, and `held` has all their shards.
+  Leavers leavers;
+  std::vector<Bequest> bequests;
+  std::uint32_t wave_size = 0;  // How many nodes mean to leave together; the maximum.
 
   void add(const Progress& other);
   [[nodiscard]] ShardRanges shards_held(const Version& version) const;
@@ -177,7 +180,8 @@ struct Progress {
   static auto fields(auto& self) {
     return std::tie(self.node_count, self.held, self.encoded, self.committed, self.rollback,
                     self.written, self.failed_adoption, self.flush, self.source_check, self.disks,
-                    self.loaded_layout, self.work, self.rooms, self.locations, self.is_closed);
+                    self.loaded_layout, self.work, self.rooms, self.locations, self.is_closed,
+                    self.leavers, self.bequests, self.wave_size);
   }
 };
 

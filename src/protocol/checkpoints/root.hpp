@@ -22,6 +22,7 @@ struct RootStep {
   const View& view;
   const Progress& job;
   Watermarks& watermarks;
+  Leavers leavers;  // The nodes that are to be given no shard and no parity.
 
   std::vector<LogEvent> events;
   std::optional<Instant> step_again;

@@ -24,9 +24,13 @@ bool Watermarks::is_obsolete(const DecisionId& layout) const {
 // still be writing or relying on.
 bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
                               const Flush& previous) const {
-  if (std::ranges::count(kept_flushes(), flush) > 0) return false;
+  const std::vector<Flush> kept = kept_flushes();
+  if (std::ranges::count(kept, flush) > 0) return false;
   const bool is_settled = history_settled == history.revision;
-  if (is_settled && (history.voids(flush.version) || flush < history.source)) return true;
+  // A disk that lacks the source may have nothing else to show that a kept flush is not the newest.
+  const bool supersedes_kept = has_commit_record && !kept.empty() && kept.front() < flush;
+  if (is_settled && (history.voids(flush.version) || (flush < history.source && !supersedes_kept)))
+    return true;
   const bool is_vouched_for = has_commit_record || !flush.version || flush == written ||
                               flush == on_disk || flush == history.source;
   return !is_vouched_for &&

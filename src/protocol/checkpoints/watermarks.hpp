@@ -10,6 +10,7 @@
 #include "protocol/checkpoints/fallbacks.hpp"
 #include "protocol/checkpoints/history.hpp"
 #include "protocol/checkpoints/layout.hpp"
+#include "protocol/checkpoints/leavers.hpp"
 #include "protocol/checkpoints/view.hpp"
 
 namespace tocsin::checkpoints {
@@ -75,9 +76,10 @@ struct Adoption {
 struct StartedFlush {
   Flush flush;
   DecisionId layout;  // The flush is abandoned if the view changes from this one's.
+  Leavers leavers;    // Their parts are empty, and count in no majority.
 
   friend auto operator<=>(const StartedFlush&, const StartedFlush&) = default;
-  static auto fields(auto& self) { return std::tie(self.flush, self.layout); }
+  static auto fields(auto& self) { return std::tie(self.flush, self.layout, self.leavers); }
 };
 
 // The nodes that wrote a confirmed flush.
@@ -86,15 +88,28 @@ struct Writers {
   std::uint32_t view = 0;
   std::uint32_t node_count = 0;
   bool share_folder = false;  // Each saw all the parts, so none is lost with a node.
+  Leavers leavers;            // As in StartedFlush.
+  // A later job can resume it without any so many of the other writers' disks.
+  std::uint32_t spare_disks = 0;
 
   // Whether a flush by the nodes of `now` would survive losses that this one no longer does.
   [[nodiscard]] bool are_outdated(const View& now) const {
     return flush && (share_folder ? node_count < now.node_count() : view < now.number());
   }
+  // Whether `node` has seen all the parts. A node that joined later may have a folder of its own.
+  [[nodiscard]] bool share_folder_with(NodeId node) const {
+    return share_folder && index_of(node) < node_count;
+  }
+  // Whether a later job could resume it without those nodes' own disks.
+  [[nodiscard]] bool can_spare(const std::vector<NodeId>& nodes) const {
+    const auto is_counted = [this](NodeId node) { return !has_node(leavers, node); };
+    return std::ranges::count_if(nodes, is_counted) <= spare_disks;
+  }
 
   friend auto operator<=>(const Writers&, const Writers&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.flush, self.view, self.node_count, self.share_folder);
+    return std::tie(self.flush, self.view, self.node_count, self.share_folder, self.leavers,
+                    self.spare_disks);
   }
 };
 
@@ -195,8 +210,11 @@ struct Watermarks {
   bool is_short_of_memory = false;  // Some node has had room for only one copy of its shards.
   Crowding crowding;
   Adoption adoption;
-  DecisionId damaged;        // Some node could neither fetch nor rebuild a shard of that layout.
-  DecisionId without_heirs;  // In that view, no node could take the version's missing shards.
+  DecisionId damaged;          // Some node could neither fetch nor rebuild a shard of that layout.
+  DecisionId without_heirs;    // In that view, no node could take the version's missing shards.
+  HandOverAnswer handed_over;  // The version in memory no longer depends on those nodes.
+  HandOverAnswer released;     // Nor does the one on disk, unless its flush has failed.
+  HandOverAnswer held_back;    // The other nodes could not take over from them.
   Rollback rollback;
   // Every node knew of that rollback. Its abandoned versions may be dropped.
   Stamp rollback_settled = 0;
@@ -263,7 +281,7 @@ struct Watermarks {
         self.reload_begun, self.history, self.history_settled, self.history_recorded,
         self.work_changes, self.outlived_by_all, self.outlived_by_any, self.fallbacks, self.writers,
         self.retry_requested, self.is_protected, self.aged, self.aged_floor, self.published,
-        self.is_closed, self.has_finished);
+        self.is_closed, self.has_finished, self.handed_over, self.released, self.held_back);
   }
 
   // Such a version is not to be committed.

@@ -58,5 +58,15 @@ TEST(Fallbacks, AJobThatReportsNoProgressKeepsNone) {
   EXPECT_THAT(kept_after_many(until(0), until(0)), IsEmpty());
 }
 
+// On a disk that lacks the source, nothing else would show that the fallback is not the newest.
+TEST(Fallbacks, AFlushBetweenAFallbackAndTheSourceIsNotLeftOver) {
+  const Flush fallback{{4}, 10};
+  const Flush between{{5}, 20};
+  Watermarks watermarks{.history = {.source = {{5}, 30}}};
+  EXPECT_TRUE(watermarks.is_left_over(between, true, {}));
+  watermarks.fallbacks.flushes = {fallback};
+  EXPECT_FALSE(watermarks.is_left_over(between, true, {}));
+}
+
 }  // namespace
 }  // namespace tocsin::checkpoints

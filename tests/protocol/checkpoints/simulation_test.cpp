@@ -13,6 +13,12 @@ TEST(SimulatedCheckpoints, AConfirmedVersionIsKeptThroughLossesRollbacksAndPower
   }
 }
 
+TEST(SimulatedCheckpoints, NodesThatGetNoticeLeaveTheVersionAsSafeAsItWas) {
+  for (std::uint64_t seed = test_seed(); seed < test_seed() + 20; ++seed) {
+    ASSERT_NO_THROW(run_notices(seed)) << "tocsin-sim sweep notices --trace --first " << seed;
+  }
+}
+
 TEST(SimulatedCheckpoints,
      AFlushThatLostMostOfItsDisksBeforeItWasConfirmedDoesNotPassForTheNewest) {
   EXPECT_NO_THROW(run_checkpoints(1054));
