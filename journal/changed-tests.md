@@ -868,3 +868,5 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | The cases there in which a guest needs a missing file's bytes | Their files are now private or large, since a checkpoint holds other small ones. "A listed folder" also reads its file, since the rename alone is now right | The same refusals |
 | `test_a_guest_that_has_been_misled_is_not_saved` | No call misleads any longer. `test_nothing_makes_up_for_bytes_that_were_missed` takes its place | Stricter: a later removal excuses nothing |
 | Seven cases in `tests/known_bugs/hosts` on staged files | They are cured, and in `test_protect_moved_answers.py` and `test_protect_large_scratch.py`. Two more now show what is left of them | Stricter: most also passed if the job ended |
+| `test_sigterm_to_a_minority_with_spares_among_it` | It demanded that two holders of one copy leave in different views. They now leave together. It demands a hand-over before each departure instead | Stricter: every leaver is checked, and none may take a copy that is still needed |
+| `test_hosts_that_get_notice_together_share_a_checkpoint_and_a_rollback[disk]` | It waited for a second checkpoint after the departure, which is no longer taken. It waits for the first to reach the shared folder | Yes, with the new tests of resuming from the disks that stay |

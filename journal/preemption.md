@@ -1,33 +1,65 @@
 # Notice of preemption to many hosts at once
 
-**Problem.** Hosts that got SIGTERM together left one at a time, each with a checkpoint, half a second of grace and a rollback. Ranks often moved to a host
-whose own turn was next. So the notice had to last as many checkpoints as there were hosts. If it ran out with three members of a parity set still in the job,
-the version in memory was lost, and without a `--checkpoint-dir` so was the job.
+**Problem.** Hosts that got SIGTERM together first left one at a time, each with a checkpoint and a rollback. Version 0.3 gave them one checkpoint and one rollback, and had them leave in waves,
+one from each parity set, with a rebuild after each. A rebuild was then under way at nearly all times, so [a notice that ran out lost the job](bugs/notice-that-ends-in-a-rebuild-loses-job.md).
 
 | Option | Outcome |
 |---|---|
-| All leave after one checkpoint | Right only if a shared disk has that checkpoint |
-| The store lays the version out on the hosts that stay, and then all leave | The fastest: one copy and one encoding. Not built, since the commit protocol would need a second kind of view, with members that serve shards but own none |
-| Waves of two from each parity set | Half the waves, but one real fault meanwhile would lose the version |
-| **One checkpoint, waves of one from each parity set, and one rollback** | Chosen. Each wave costs a rebuild, with no pause, flush or restore. There are about as many waves as the most leavers in one set, and the last two are covered even if the notice runs out |
+| All leave after one checkpoint | Right only if a shared disk has that checkpoint, and then the ranks wait for a file server |
+| Waves of one from each parity set | Version 0.3. Each wave lowers the redundancy, and a half of the hosts take five waves or more |
+| **The store lays the version out on the hosts that stay, and then all leave** | Chosen. It had been put off as needing a second kind of view. It does not: a layout could already leave out a node without room, and heirs could already copy |
+| The same, but the checkpoint's first layout is already that one | Not built. It saves one encoding. But no version is committed until the end, so a short notice loses more, and the checks before a move need a committed one |
+| Roll back first, and hand over while the ranks run | Not built. It would save the ranks one encoding's wait. The hosts could leave only after the rollback, which may wait for a file server |
 
-## What it took
+## The hand-over
 
-- **No agreement for each wave.** A host leaves if none of its parity partners is evicted, or is a lower host of the same turn. A first design also demanded that the version be fully redundant.
-  But the first eviction of a wave ends that within a millisecond, so the others would have missed their chance.
-- **A new layout shuffles the sets.** A host could decide by the old one just as others decide by the new. So it freezes its store's votes first, and checks every layout that can still be committed.
+The rule is in `protocol/checkpoints/hand_over.hpp`.
+
+- **Each node asks for itself**, in its report. A node that changes its mind, or is lost, needs no message. A ticket tells a new request from a withdrawn one.
+- **The root waits for the whole wave.** Otherwise the first leaver's shards would go to the second.
+- **A layout that gives a leaver anything is not committed.** So a release stays true, whichever node is the root, and no votes need to be frozen.
+- **A leaver names the heir of its images**: the host that will run their ranks. The first version scattered them, as after a crash, on the guess that this cost the same.
+  But the restore then fetched them again, beside the next encoding. With ten hosts of twenty at 40 Mbit/s, that took 11 s.
+- **A turn is begun again, once, for hosts whose signals came up to 8 s late.** Five signals 0.5 s apart had taken two hand-overs, the first of them to hosts that were next to go.
+  To do that only before the hand-over began gained nothing, since an incremental checkpoint is over by the second signal.
+- **A halt counts only for the turn that it was made for.** Some hosts of a second turn once took the first one's halt for theirs, and held the rollback up for the others, who waited 30 s for a checkpoint.
 - **The rollback waits**, because a host that is about to leave does not finish the `freeze` phase.
-- **Any objection dissolves the turn**, such as too little room for all the ranks. The hosts then take single turns as before, so as many leave as can.
+- **Any objection dissolves the turn**, such as too little room for all the ranks. The hosts then take single turns, so as many leave as can.
 
-With a disk in each host, the leavers may take more of the version on disk than its parity covers. So the others write a new one straight after the rollback.
+The majority of the nodes is untouched: a clean leave never counted against it (`models/eviction.pml`).
 
-**Cost.** A signalled host waits 200 ms for further signals before its checkpoint begins. The ranks run meanwhile.
-With small ranks, on four shared cores (`test_protect_preemption.py`):
+The [majority of the disks](disk-majorities.md) does move. Three disks of eight may not supersede a flush, so after five hosts had left, the job could never have written another.
+The leavers therefore take part in one last flush, with empty parts that are not counted. All eight disks tell of it, and two of the three suffice to resume it.
+`tocsin-sim sweep notices` cuts the power after each wave, and resumes once from the disks that stay and once from the others.
+One seed in 6,000 found an older flaw. A later job had the leavers' disks remove that flush as left over, but keep an older one as a fallback, and those disks alone then passed the fallback off as the newest.
+A committed flush now stays for as long as an older one is kept, until the next is confirmed.
 
-| | One at a time | Together |
-|---|--:|--:|
-| Checkpoints and rollbacks, for 7 hosts of 8 | 7 of each | 1 of each |
-| From one departure to the next | Over 500 ms | About 50 ms |
+### Measured
+
+Twenty hosts in network namespaces, with 8 MiB each and ports of 40 Mbit/s, so that one host's state takes 1.8 s to send. No folder, one run each, on three shared cores. No work was lost to any notice.
+
+| Hosts with notice | 0.3.1: the last has left | 0.3.1: the job stood still | Now: all have left | Now: the job stood still |
+|--:|--:|--:|--:|--:|
+| 1 | 1.2 s | 5.6 s | 8.0 s | 9.4 s |
+| 5 | 31 s | 54 s | 8.0 s | 9.5 s |
+| 10 | 106 s | 141 s | 8.2 s | 9.1 s |
+| 15 | 185 s | 221 s | 15.7 s | 17.3 s |
+
+A single host pays for the rule: it now stays until the others have their new parity. Its crash stopped the job for 10.1 s, and 2.5 s of work were repeated.
+
+## Stop or drain
+
+A scheduler's time limit signals every host, and a spot pool some. SIGTERM to most was taken for the first, which [stranded a run on the disks that were about to go](bugs/notice-to-most-hosts-strands-run-on-their-disks.md).
+
+| Option | Outcome |
+|---|---|
+| Stop only when every host has been signalled | Simplest. But SIGTERM to most nodes of a job with a shared folder is documented to stop it, and that loses nothing |
+| Tell a shared folder by its file system's type | A local file system may be shared by containers, and each host may have its own export |
+| **Try a stop, and call it off if the flush shows that the folder is not shared** | Chosen. It is not tried if an earlier flush has shown that. A folder that is full or stalled calls it off too |
+
+A scheduler's signals may be seconds apart. Once most hosts have had one, they wait until none has come for 2 s, or 8 s in all, while their checkpoint is taken.
+If the rest come later still, the first hosts have been drained, and the others save the job and stop. A stop takes a checkpoint of its own, even if the ranks are halted for a departure. Once, hosts that had yet to hear of the stop ended that halt, and the ranks ran four steps past what was saved.
+A host whose drain was refused counts as signalled for ten minutes.
 
 ## Patience
 

@@ -30,19 +30,6 @@ checkpoints::Location location_of(const AgentSettings& settings) {
           settings.rack.empty() ? 0 : checksum(std::as_bytes(std::span(settings.rack))) | 1};
 }
 
-// The members of every parity set in which `node` has a lane or holds parity.
-std::vector<NodeId> parity_partners(const checkpoints::Layout& layout, NodeId node) {
-  const checkpoints::ParitySets all(layout);
-  std::vector<NodeId> partners;
-  for (const auto& sets : {all.covering(node), all.held_by(node)}) {
-    for (const checkpoints::ParitySet& set : sets) {
-      partners.insert(partners.end(), set.holders.begin(), set.holders.end());
-      for (const checkpoints::Lane& lane : set.lanes) partners.push_back(lane.owner);
-    }
-  }
-  return partners;
-}
-
 // A host that has booted again may now run a node of this very job, at the old port.
 bool is_other_job_at(const std::vector<NodeAddress>& nodes, const std::string& endpoint) {
   const auto is_there = [&](const NodeAddress& node) {
@@ -121,20 +108,6 @@ std::optional<store::PossibleCommits> CheckpointServerHost::set_commits_frozen(b
   if (are_frozen) return server_ ? server_->freeze_commits() : store::PossibleCommits{};
   if (were_frozen && server_ && !is_retired_) server_->thaw_commits();
   return std::nullopt;
-}
-
-bool CheckpointServerHost::retire(const checkpoints::NodePredicate& is_gone) {
-  const auto can_spare_self = [&](const checkpoints::Layout& layout) {
-    return std::ranges::none_of(parity_partners(layout, context_.settings.self), is_gone);
-  };
-  // A version that is being loaded from the disks may need this node's.
-  const checkpoints::Layout committed = inventory().committed;
-  const bool is_in_memory =
-      server().is_fully_redundant() || (committed.id && !server().would_lose_version({}));
-  if (!is_in_memory || !can_spare_self(committed)) return false;
-  is_retired_ = std::ranges::all_of(server().freeze_commits(), can_spare_self);
-  if (!is_retired_ && !are_commits_frozen_) server().thaw_commits();
-  return is_retired_;
 }
 
 void CheckpointServerHost::dial_server(NodeId node, store::ChannelId channel) {

@@ -52,9 +52,6 @@ class CheckpointServerHost final : store::AgentInterface {
   }
   // Returns what may have been committed, if they are frozen.
   [[nodiscard]] std::optional<store::PossibleCommits> set_commits_frozen(bool are_frozen);
-  // For a node that wants to leave beside others. Returns whether none of its parity sets has a
-  // member that `is_gone`. If so, it votes for no further layout, in which that might be false.
-  [[nodiscard]] bool retire(const checkpoints::NodePredicate& is_gone);
   // From now on the job commits no version, unless this node is evicted.
   void stop_committing() {
     is_retired_ = true;

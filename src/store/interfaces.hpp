@@ -115,8 +115,6 @@ class ServerInterface {
   virtual void thaw_commits() = 0;
   // Whether the committed version could not be rebuilt without these nodes and the evicted ones.
   [[nodiscard]] virtual bool would_lose_version(std::span<const NodeId> lost) const = 0;
-  // Whether the newest safe version, if there is one, has all its copies or parity on live nodes.
-  [[nodiscard]] virtual bool is_fully_redundant() const = 0;
   // Whether the other nodes would have no room for checkpoints without this one.
   [[nodiscard]] virtual bool is_indispensable() const = 0;
   // Tries whether this node has room for that load in a job of one node fewer, and keeps the disk

@@ -46,7 +46,6 @@ class CheckpointServer final : public ServerInterface {
   [[nodiscard]] PossibleCommits freeze_commits() override;
   void thaw_commits() override;
   [[nodiscard]] bool would_lose_version(std::span<const NodeId> lost) const override;
-  [[nodiscard]] bool is_fully_redundant() const override;
   [[nodiscard]] bool is_indispensable() const override { return is_indispensable_; }
   void try_room(const Load& load, std::function<void(bool)> done) override;
   void end_room_trial() override;
@@ -144,10 +143,8 @@ class CheckpointServer final : public ServerInterface {
   Layout voted_for_;
   std::uint64_t freezes_ = 0;  // How many were asked for, and up to which they have ended.
   std::uint64_t thawed_ = 0;
-  bool is_safe_version_committed_ = true;
   std::atomic<bool> is_indispensable_ = false;
-  std::vector<NodeId> evicted_;     // Used only on the agent's thread.
-  std::size_t admitted_count_ = 0;  // Likewise.
+  std::vector<NodeId> evicted_;  // Used only on the agent's thread.
 
   // The threads come last, so that they end before anything that they use.
   Workers workers_;
@@ -245,7 +242,6 @@ void CheckpointServer::on_eviction(NodeId node) {
 }
 
 void CheckpointServer::on_admission(NodeId node) {
-  ++admitted_count_;
   loop_.post([this, node] {
     {
       const auto closed = holdings_.gate().close();
@@ -452,9 +448,6 @@ void CheckpointServer::publish() {
   confirmed_.is_closed = watermarks.is_closed;
   confirmed_.has_finished = watermarks.has_finished;
   confirmed_.flush_failure = watermarks.flush_failure;
-  const Version& safe = watermarks.newest_safe();
-  is_safe_version_committed_ = !watermarks.is_searching() && !watermarks.history.voids(safe) &&
-                               safe == watermarks.committed.version();
 }
 
 // To report that a layout is encoded is to vote for its commit.
@@ -479,13 +472,6 @@ void CheckpointServer::thaw_commits() {
     thawed_ = freezes;
     has_changed_ = true;
   });
-}
-
-bool CheckpointServer::is_fully_redundant() const {
-  const std::lock_guard lock(published_mutex_);
-  const DecisionId& layout = inventory_.committed.id;
-  return is_safe_version_committed_ &&
-         (!layout || layout.view == evicted_.size() + admitted_count_);
 }
 
 Inventory CheckpointServer::inventory() const {

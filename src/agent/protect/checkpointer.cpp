@@ -33,6 +33,8 @@ constexpr std::uint64_t none_has_advanced = 32;
 constexpr std::uint64_t is_standing_still = 64;
 constexpr std::uint64_t has_copied = 128;
 constexpr std::uint64_t avoids_folder = 256;
+constexpr std::uint64_t knows_of_stop = 512;
+constexpr std::uint64_t knows_of_termination = 1024;
 
 // A host's note when it is ready. No image may hold a link to a process that has departed, whose
 // announcement may still be on its way.
@@ -88,15 +90,25 @@ Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& 
 }
 
 void Checkpointer::on_demand() {
-  // The stop or the departure may have been refused. If another still stands, this halts again.
-  const bool is_refused = (halted_at_ || parked_since_) &&
-                          services_.demands.refusal_count() != refusals_at_halt_ &&
-                          !has_lost_ranks();
-  if (is_refused) parked_since_.reset();  // Other hosts may go on before this one can.
-  if (halted_at_ && is_refused) end_halt();
+  // If another demand still stands, this halts again.
+  if ((halted_at_ || parked_since_) && is_halt_called_off() && !has_lost_ranks()) {
+    parked_since_.reset();  // Other hosts may go on before this one can.
+    if (halted_at_) end_halt();
+  }
   if (!is_resting_ || !is_wanted()) return;
   losses_.on_try("");  // The room may be back, so a command must not fail by what is old.
   timer_.start(Duration::zero());
+}
+
+bool Checkpointer::is_halt_called_off() const {
+  const Demands& demands = services_.demands;
+  if (halt_cause_ == HaltCause::departure)
+    return demands.refusal_count() != refusals_at_halt_ || (halted_at_ && demands.is_stopping());
+  return halt_cause_ == HaltCause::stop && demands.stop().refusal_count() != stop_refusals_at_halt_;
+}
+
+std::optional<store::Version> Checkpointer::halted_for_stop() const {
+  return halt_cause_ != HaltCause::departure || has_lost_ranks() ? halted_at_ : std::nullopt;
 }
 
 void Checkpointer::end_halt() {
@@ -344,6 +356,7 @@ void Checkpointer::on_parking_decided(const Decision& decision) {
   }
   question_ = Question::saved;
   precedes_departure_ = must_halt() && !services_.demands.is_stopping();
+  refusals_at_halt_ = services_.demands.refusal_count();
   const auto save = [this](const std::optional<Obstacle>& obstacle) {
     if (obstacle) return on_saved(obstacle);
     snapshot_->save({stamp_, precedes_departure_, is_leaving()},
@@ -363,7 +376,11 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
     obstacles_.clear();
   }
   const bool is_saved = !obstacle && !is_spoilt_ && !is_past_finalize() && snapshot_->is_complete();
-  refusals_at_halt_ = services_.demands.refusal_count();
+  // After a refusal, the turn may have passed to hosts that were not saved as leavers.
+  const std::uint64_t refusals = services_.demands.refusal_count();
+  if (std::exchange(refusals_at_halt_, refusals) != refusals) precedes_departure_ = false;
+  stop_refusals_at_halt_ = services_.demands.stop().refusal_count();
+  halt_cause_ = HaltCause::departure;
   parked_since_ = stamp_;
   const bool halts = must_halt() && (precedes_departure_ || services_.demands.is_stopping());
   Remark remark{.shared = snapshot_->shared_nameless_file()};
@@ -371,6 +388,8 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
     remark.pause_max_us = interval_.pause_max(Clock::now()) / 1us;
   const bool is_news = remark.shared || remark.pause_max_us > 0;
   vote({.flags = (is_saved ? has_saved : 0) | (halts ? knows_why_to_halt : 0) |
+                 (services_.demands.is_stopping() ? knows_of_stop : 0) |
+                 (services_.demands.termination() ? knows_of_termination : 0) |
                  (snapshot_->must_stay_parked() ? 0 : has_copied),
         .notes = std::vector<Bytes>(is_news ? 1 : 0, wire::encode(remark))});
 }
@@ -392,6 +411,8 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
     outlived_.on_saved(stamp_, count_operations(services_.attempt.local_processes()));
   }
   halts_ = all_saved && (decision.flags & knows_why_to_halt) != 0;
+  if ((decision.flags & knows_of_stop) != 0) halt_cause_ = HaltCause::stop;
+  if ((decision.flags & knows_of_termination) != 0) halt_cause_ = HaltCause::termination;
   keeps_one_copy_ = awaits_copies_ = all_saved && (decision.flags & has_copied) == 0;
   is_held_ = all_saved && !halts_ && !awaits_copies_ && pause_max_us > 0;
   if (is_held_) hold_.start(parked_at_ + std::chrono::microseconds(pause_max_us));

@@ -52,7 +52,7 @@ class Checkpointer {
   Checkpointer(const ProtectServices& services, CheckpointInterval& interval, std::uint64_t stamp,
                std::uint64_t restored_stamp, ConfirmationHandler on_confirmed);
 
-  // Takes a checkpoint sooner if one is demanded, and ends a halt whose demand was refused.
+  // Takes a checkpoint sooner if one is demanded, and ends a halt that has been called off.
   void on_demand();
   // Lets the processes of a halted checkpoint run. If a demand still stands, this halts again.
   void end_halt();
@@ -72,6 +72,11 @@ class Checkpointer {
   [[nodiscard]] std::uint64_t next_stamp() const { return stamp_ + 1; }
   // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
   [[nodiscard]] const std::optional<store::Version>& halted_at() const { return halted_at_; }
+  // The same, if the job may stop there. A host that has yet to hear of the stop may end a halt
+  // that was made for a departure.
+  [[nodiscard]] std::optional<store::Version> halted_for_stop() const;
+  // Whether every host knew, at that checkpoint, that the stop cannot be refused.
+  [[nodiscard]] bool halts_for_termination() const { return halt_cause_ == HaltCause::termination; }
   // The version since which no process has run. This is known before its confirmation, which a host
   // that leaves may be the first to hear of.
   [[nodiscard]] const std::optional<store::Stamp>& parked_since() const { return parked_since_; }
@@ -91,6 +96,8 @@ class Checkpointer {
   [[nodiscard]] const BusyPercents& busy_percents() const { return busy_percents_; }
 
  private:
+  enum class HaltCause : std::uint8_t { departure, stop, termination };  // That every host knew of.
+
   // What the agreement that comes next is about.
   enum class Question : std::uint8_t { ready, parked, saved, copied };
 
@@ -100,6 +107,7 @@ class Checkpointer {
   [[nodiscard]] bool is_past_finalize() const;
   [[nodiscard]] bool has_lost_ranks() const;
   [[nodiscard]] bool must_halt() const;
+  [[nodiscard]] bool is_halt_called_off() const;
   [[nodiscard]] bool is_wanted() const;
   [[nodiscard]] bool awaits_progress();
   [[nodiscard]] bool can_wait_for_room(const Obstacle& obstacle) const;
@@ -150,7 +158,9 @@ class Checkpointer {
   bool awaits_copies_ = false;  // Some host's processes hold the only copy of their images.
   std::map<NodeId, std::uint64_t> bytes_of_host_;  // Of its images, as predicted.
   std::int64_t note_count_ = 0;  // In the last agreement that all hosts were ready.
+  HaltCause halt_cause_ = HaltCause::departure;
   std::uint64_t refusals_at_halt_ = 0;
+  std::uint64_t stop_refusals_at_halt_ = 0;
   std::optional<store::Version> halted_at_;
   std::optional<store::Stamp> parked_since_;
   std::optional<HostSnapshot> snapshot_;

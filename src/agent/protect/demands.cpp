@@ -18,6 +18,10 @@ constexpr std::uint64_t termination_subject = checkpoint_subject + 2;
 
 // Signals that were sent together arrive within this time, and so their hosts share a turn.
 constexpr Duration gathering_time = 200ms;
+// The hosts of a rack that comes back join within this time of one another, and get ranks together.
+constexpr Duration joining_time = 1s;
+// A host that could not leave, and is still there after so long, is not about to be killed.
+constexpr Duration notice_lifetime = 10min;
 
 // The least payload wins, so numbers that grow are inverted.
 BigEndian inverted(std::uint64_t number) { return big_endian(~number); }
@@ -42,9 +46,7 @@ void update(Demand& demand, const Bytes& payload) {
   if (announced) demand = {from_inverted(announced->attempt), announced->state, announced->text};
 }
 
-std::uint64_t refusals_of(const Demand& demand) {
-  return demand.attempt - (demand.stands() ? 1 : 0);
-}
+bool shares_turn(State state) { return state == State::signalled || state == State::crowded; }
 
 }  // namespace
 
@@ -57,8 +59,8 @@ std::uint64_t Demands::ask_to_leave(NodeId host, State state, const std::string&
   return known.is_signalled() ? known.attempt : ask(index_of(host), known, state, cause);
 }
 
-std::uint64_t Demands::ask_to_stop(const std::string& cause) {
-  return ask(stop_subject, stop_, State::asked, cause);
+std::uint64_t Demands::ask_to_stop(const std::string& cause, State state) {
+  return ask(stop_subject, stop_, state, cause);
 }
 
 void Demands::ask_to_terminate(const std::string& cause) {
@@ -70,15 +72,20 @@ void Demands::refuse_to_leave(const std::string& reason) {
   announce(index_of(self), encode({turns_.at(self).attempt, State::refused, reason}));
 }
 
-void Demands::ask_to_leave_alone() {
+void Demands::ask_again(State state) {
   const NodeId self = context_.settings.self;
-  announce(index_of(self),
-           encode({turns_.at(self).attempt + 1, State::signalled_alone, departure_of(self).text}));
+  announce(index_of(self), encode({turns_.at(self).attempt + 1, state, departure_of(self).text}));
 }
 
 void Demands::withdraw(NodeId host) {
   announce(index_of(host), encode({departure_of(host).attempt, State::refused,
                                    "its ranks were being moved, so ask again"}));
+}
+
+void Demands::tell_if_relieved(bool is_relieved) {
+  const NodeId self = context_.settings.self;
+  announce(index_of(self),
+           encode({turns_.at(self).attempt, is_relieved ? State::relieved : State::unrelieved}));
 }
 
 void Demands::refuse_to_stop(std::uint64_t attempt, const std::string& reason) {
@@ -87,7 +94,7 @@ void Demands::refuse_to_stop(std::uint64_t attempt, const std::string& reason) {
 
 std::uint64_t Demands::ask(std::uint64_t subject, const Demand& known, State state,
                            const std::string& cause) {
-  const std::uint64_t attempt = refusals_of(known) + 1;
+  const std::uint64_t attempt = known.refusal_count() + 1;
   announce(subject, encode({attempt, state, cause}));
   return attempt;
 }
@@ -108,8 +115,9 @@ void Demands::on_announced(const protocol::Announcement& announcement) {
   } else if (subject < context_.settings.nodes.size()) {
     Demand& demand = departures_[node_at(subject)];
     update(demand, announcement.payload);
-    if (demand.state == State::signalled && !gathering_.running()) gathering_.start(gathering_time);
-    terminate_if_most_are_signalled();
+    if (shares_turn(demand.state) && !gathering_.running()) gathering_.start(gathering_time);
+    if (demand.is_signalled()) on_notice(node_at(subject));
+    terminate_if_all_have_notice();
     pass_turn();
   }
   on_change_();
@@ -132,7 +140,8 @@ Demands::Turns Demands::choose(const std::vector<Turn>& candidates) {
   const Turn first = std::ranges::min(candidates);
   Turns chosen{{first.host, first}};
   for (const Turn& turn : candidates) {
-    if (turn.state == State::signalled && turn.is_new == first.is_new) chosen[turn.host] = turn;
+    if (shares_turn(turn.state) && turn.state == first.state && turn.is_new == first.is_new)
+      chosen[turn.host] = turn;
   }
   return chosen;
 }
@@ -142,38 +151,65 @@ void Demands::on_view() {
     newcomer_count_ = context_.settings.newcomer_count;
     round_ = 0;
     has_voted_ = false;
+    joining_.start(joining_time);
     // Some hosts may never learn the last decision of the old series, so it is made again.
     for (Turn& turn : turns_ | std::views::values) turn.is_new = false;
     if (!turns_.empty()) vote_for(std::exchange(turns_, {}));
   }
+  terminate_if_all_have_notice();
   pass_turn();
   on_change_();
 }
 
+void Demands::on_notice(NodeId host) {
+  const Instant now = Clock::now();
+  const auto [notice, is_first] = notices_.try_emplace(host, now);
+  if (now - std::exchange(notice->second, now) <= notice_lifetime && !is_first) return;
+  const auto is_waiting = [&](NodeId other) {
+    return other != host && departure_of(other).is_signalled();
+  };
+  if (std::ranges::none_of(given_notice(), is_waiting)) first_notice_ = now;
+  last_notice_ = now;
+  // One signal that has missed the gathering suggests that more will follow.
+  const Instant until = std::min(now + notice_gap_max, first_notice_ + notice_spread_max);
+  if (now - first_notice_ > gathering_time && until > now + gathering_time) gathering_.start(until);
+}
+
 // A scheduler signals every host. Without a folder the job would be lost, so it then goes on for as
 // long as any host stays.
-void Demands::terminate_if_most_are_signalled() {
-  std::size_t live = 0;
-  std::vector<std::string> causes;
-  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
-    if (context_.node.is_evicted(node_at(index))) continue;
-    ++live;
-    const Demand demand = departure_of(node_at(index));
-    if (demand.is_signalled()) causes.push_back(demand.text);
+void Demands::terminate_if_all_have_notice() {
+  std::vector<NodeId> hosts = given_notice();
+  if (!has_checkpoint_folder(context_.settings))
+    std::erase_if(hosts, [this](NodeId host) { return !departure_of(host).is_signalled(); });
+  if (!hosts.empty() && hosts.size() == live_count() && !termination_)
+    ask_to_terminate(termination_.emplace(sigterm_cause));
+}
+
+std::vector<NodeId> Demands::given_notice() const {
+  std::vector<NodeId> hosts;
+  for (const auto& [host, heard] : notices_) {
+    if (!context_.node.is_evicted(host) &&
+        (departure_of(host).is_signalled() || Clock::now() - heard <= notice_lifetime))
+      hosts.push_back(host);
   }
-  const std::size_t needed = has_checkpoint_folder(context_.settings) ? live / 2 + 1 : live;
-  if (!causes.empty() && causes.size() >= needed && !termination_)
-    ask_to_terminate(termination_.emplace(causes.front()));
+  return hosts;
+}
+
+std::size_t Demands::live_count() const {
+  return std::ranges::count_if(
+      std::views::iota(std::size_t{0}, context_.settings.nodes.size()),
+      [this](std::size_t index) { return !context_.node.is_evicted(node_at(index)); });
 }
 
 void Demands::pass_turn() {
   std::erase_if(turns_, [this](const auto& each) {
     const auto& [host, turn] = each;
-    return context_.node.is_evicted(host) || refusals_of(departure_of(host)) >= turn.attempt;
+    return context_.node.is_evicted(host) || departure_of(host).refusal_count() >= turn.attempt;
   });
   if (!turns_.empty() || !may_vote_ || has_voted_ || gathering_.running()) return;
   std::vector<Turn> candidates;
   for (const auto& [host, demand] : departures_) {
+    if (demand.is_to_be_relieved() && joining_.running()) continue;
     if (demand.stands() && !context_.node.is_evicted(host))
       candidates.push_back({true, demand.state, host, demand.attempt});
   }
@@ -204,6 +240,13 @@ Demand Demands::departure_of(NodeId host) const {
   return found != departures_.end() ? found->second : Demand{};
 }
 
+bool Demands::has_latecomer() const {
+  return std::ranges::any_of(departures_, [this](const auto& each) {
+    const auto& [host, demand] = each;
+    return demand.state == State::signalled && !has_turn(host) && !context_.node.is_evicted(host);
+  });
+}
+
 bool Demands::is_any_leaving() const {
   return std::ranges::any_of(departures_, [this](const auto& each) {
     return each.second.is_to_leave() && !context_.node.is_evicted(each.first);
@@ -217,8 +260,8 @@ bool Demands::halts(const protocol::Placement& placement) const {
 }
 
 std::uint64_t Demands::refusal_count() const {
-  std::uint64_t count = refusals_of(stop_);
-  for (const Demand& demand : departures_ | std::views::values) count += refusals_of(demand);
+  std::uint64_t count = stop_.refusal_count();
+  for (const Demand& demand : departures_ | std::views::values) count += demand.refusal_count();
   return count;
 }
 

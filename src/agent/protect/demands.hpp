@@ -13,15 +13,24 @@
 
 namespace tocsin::agent {
 
+inline constexpr const char* sigterm_cause = "it got SIGTERM";
+// The signals of a preemption, or of a scheduler, may be seconds apart. Where more are expected,
+// the hosts wait so long after each, and so long in all.
+inline constexpr Duration notice_gap_max = 2s;
+inline constexpr Duration notice_spread_max = 8s;
+
 // A request to stop the job, or for one host to leave.
 struct Demand {
   // Of two announcements about one attempt, the earlier of these prevails.
   enum class State : std::uint8_t {
     refused,
-    signalled,        // It may soon be killed. All such hosts share one turn.
+    signalled,        // It may soon be killed. All such hosts share one turn. For a stop: most are.
     signalled_alone,  // The same, but not all of them could leave, so it has a turn of its own.
     asked,
-    crowded,  // It stays, and only hands over some of its ranks (rebalancer.hpp).
+    // In these three it stays, and hands some of its ranks to newcomers (rebalancer.hpp).
+    relieved,    // It has found that some can move.
+    unrelieved,  // It has found that none can.
+    crowded,     // It has yet to find out. All such hosts share one turn.
   };
 
   std::uint64_t attempt = 0;  // Counts from 1. A demand that was refused may be made again.
@@ -30,7 +39,9 @@ struct Demand {
   std::string text;
 
   [[nodiscard]] bool stands() const { return state != State::refused; }
-  [[nodiscard]] bool is_to_leave() const { return stands() && state != State::crowded; }
+  [[nodiscard]] std::uint64_t refusal_count() const { return attempt - (stands() ? 1 : 0); }
+  [[nodiscard]] bool is_to_leave() const { return stands() && !is_to_be_relieved(); }
+  [[nodiscard]] bool is_to_be_relieved() const { return state >= State::relieved; }
   [[nodiscard]] bool is_signalled() const {
     return state == State::signalled || state == State::signalled_alone;
   }
@@ -56,13 +67,15 @@ class Demands {
   void ask_for_checkpoint(std::uint64_t stamp);
   // These return the attempt.
   std::uint64_t ask_to_leave(NodeId host, Demand::State state, const std::string& cause);
-  std::uint64_t ask_to_stop(const std::string& cause);
+  std::uint64_t ask_to_stop(const std::string& cause, Demand::State state = Demand::State::asked);
   // A stop that cannot be refused: the job ends even if it cannot be saved.
   void ask_to_terminate(const std::string& cause);
-  // These two give up this host's turn. The second asks for another, which it will not share.
+  // These two give up this host's turn. The second asks for another, as a signalled host.
   void refuse_to_leave(const std::string& reason);
-  void ask_to_leave_alone();
+  void ask_again(Demand::State state);
   void withdraw(NodeId host);
+  // In this host's turn as a crowded one.
+  void tell_if_relieved(bool is_relieved);
   void refuse_to_stop(std::uint64_t attempt, const std::string& reason);
 
   void on_announced(const protocol::Announcement& announcement);
@@ -82,8 +95,14 @@ class Demands {
   [[nodiscard]] bool has_turn(NodeId host) const { return turns_.contains(host); }
   // The hosts that have the turn, in ascending order.
   [[nodiscard]] std::vector<NodeId> hosts_in_turn() const;
+  // Whether a host that could share this turn has been signalled too late for it.
+  [[nodiscard]] bool has_latecomer() const;
   // Whether a live host has been asked to leave, in this turn or a later one.
   [[nodiscard]] bool is_any_leaving() const;
+  // The live hosts that have had SIGTERM, and so may soon be killed, even if they could not leave.
+  [[nodiscard]] std::vector<NodeId> given_notice() const;
+  [[nodiscard]] Instant last_notice() const { return last_notice_; }  // When one was last added.
+  [[nodiscard]] std::size_t live_count() const;
   // Whether the ranks are to stay parked after the next checkpoint.
   [[nodiscard]] bool halts(const protocol::Placement& placement) const;
   // Grows with each refusal.
@@ -112,7 +131,8 @@ class Demands {
   void announce(std::uint64_t subject, Bytes payload);
   std::uint64_t ask(std::uint64_t subject, const Demand& known, Demand::State state,
                     const std::string& cause);
-  void terminate_if_most_are_signalled();
+  void on_notice(NodeId host);
+  void terminate_if_all_have_notice();
   void pass_turn();
   void vote_for(const Turns& turns);
 
@@ -120,11 +140,15 @@ class Demands {
   std::function<void()> on_change_;
   std::uint64_t wanted_stamp_ = 0;
   std::map<NodeId, Demand> departures_;
+  std::map<NodeId, Instant> notices_;  // When each host was last heard to be signalled.
+  Instant first_notice_;               // Of the hosts that are now waiting to leave.
+  Instant last_notice_;
   Demand stop_;
   std::optional<std::string> termination_;
 
   Turns turns_;
-  Timer gathering_{context_.loop, [this] { pass_turn(); }};  // Runs while more signals may come.
+  Timer gathering_{context_.loop, [this] { pass_turn(); }};  // Runs while more may share a turn.
+  Timer joining_{context_.loop, [this] { pass_turn(); }};    // Runs while more hosts may join.
   // Each admission changes the voters, and so begins a new series of agreements.
   std::size_t newcomer_count_ = context_.settings.newcomer_count;
   std::uint64_t round_ = 0;  // How many turns have been given in this series.

@@ -31,6 +31,16 @@ std::vector<NodeId> DepartureCheck::passed_over() const {
   return {hosts.begin(), hosts.end()};
 }
 
+std::vector<checkpoints::Bequest> DepartureCheck::bequests() const {
+  if (!inquiry_ || !inquiry_->proposed) return {};
+  std::vector<checkpoints::Bequest> bequests;
+  for (const auto& block : inquiry_->before.blocks_on(context_.settings.self)) {
+    bequests.push_back({{block.first_rank, block.first_rank + block.count - 1},
+                        inquiry_->proposed->host_of(block.node)});
+  }
+  return bequests;
+}
+
 void DepartureCheck::forget() {
   if (inquiry_ && !inquiry_->refusal) end_trials();
   inquiry_.reset();
@@ -136,7 +146,10 @@ protocol::Placement DepartureCheck::predict() const {
   if (!leavers.empty())
     return before.without(unavailable, {}, shared_machines(context_.settings), passed_over);
   unavailable.merge(passed_over);
-  return before.relieving(context_.settings.self, unavailable);
+  protocol::Placement after = before;
+  for (const NodeId host : inquiry_->move.relieved_first)
+    after = after.relieving(host, unavailable);
+  return after.relieving(context_.settings.self, unavailable);
 }
 
 void DepartureCheck::propose(const protocol::Placement& after, const std::vector<NodeId>& heirs) {

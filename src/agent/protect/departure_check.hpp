@@ -27,9 +27,10 @@ class DepartureCheck {
     // The hosts that give up all their ranks. If there are none, this one only hands some of its
     // logical nodes to idle hosts.
     std::vector<NodeId> leavers;
-    // A trial may fill a disk for a moment, so it needs parked ranks and no flush under way.
-    // Without one, the store's estimate counts.
+    // A trial may fill a disk for a moment, so it needs parked ranks. Without one, the store's
+    // estimate counts.
     bool tries_room = false;
+    std::vector<NodeId> relieved_first;  // Other hosts that hand logical nodes to idle ones.
   };
 
   // `on_done` is called whenever `refusal_of` has an answer.
@@ -46,6 +47,8 @@ class DepartureCheck {
   [[nodiscard]] std::optional<std::string> refusal_of(const Move& move);
   // The hosts that could not take the ranks, in that check.
   [[nodiscard]] std::vector<NodeId> passed_over() const;
+  // The hosts that would take this one's ranks, whose images are the shards of the same numbers.
+  [[nodiscard]] std::vector<checkpoints::Bequest> bequests() const;
   // Makes the next question begin anew.
   void forget();
 

@@ -81,6 +81,12 @@ void ImageStore::record_history(const Lifetime& caller, Handler done) {
   });
 }
 
+void ImageStore::get_status(const Lifetime& caller,
+                            std::function<void(const store::Watermarks&)> done) {
+  submit(store::GetStatus{},
+         [done = caller.guard(std::move(done))](Reply& reply) { done(reply.response.status); });
+}
+
 ImageStore::RoomTrial ImageStore::try_room(const checkpoints::Load& load, const Lifetime& caller,
                                            std::function<void(bool)> done) {
   host_.server().try_room(load, [&loop = loop_, done = caller.guard(std::move(done))](bool fits) {

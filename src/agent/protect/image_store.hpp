@@ -69,10 +69,8 @@ class ImageStore {
   void close() { host_.server().close(); }
   void give_up_aged(store::Stamp below = UINT64_MAX) { submit(store::GiveUpAged{below}); }
   [[nodiscard]] store::Confirmed confirmed() const { return host_.confirmed(); }
-  [[nodiscard]] bool is_fully_redundant() const { return host_.server().is_fully_redundant(); }
-  [[nodiscard]] bool retire(const checkpoints::NodePredicate& is_gone) {
-    return host_.retire(is_gone);
-  }
+  void ask_to_leave(const checkpoints::LeaveRequest& request) { submit(request); }
+  void get_status(const Lifetime& caller, std::function<void(const store::Watermarks&)> done);
   // Whether the evicted nodes have taken more of the committed version than can be rebuilt.
   [[nodiscard]] bool has_lost_version() const { return host_.server().would_lose_version({}); }
   [[nodiscard]] bool has_spilled() const { return !host_.server().spill_folder().empty(); }

@@ -137,9 +137,14 @@ def test_sigterm_to_a_minority_with_spares_among_it(job):
         job.launchers[node].send_signal(signal.SIGTERM)
     assert {job.wait_for_exit(job.launchers[node]) for node in (4, 5, 6)} == {128 + signal.SIGTERM}
     finish_with_no_step_twice(job, 5)
-    views = {event["subject"]: event["view"] for event in job.events("eviction")}
-    assert set(views) == {4, 5, 6}
-    assert views[4] != views[6], "node 6 holds a copy of node 4's checkpoint, so they must not leave together"
+    evictions = job.events("eviction")
+    assert {event["subject"] for event in evictions} == {4, 5, 6}
+    handed_over = {event["time_ns"]: int(re.search(r"(\d+) nodes that stay", event["cause"])[1])
+                   for event in job.events("checkpoint") if event["state"] == "handed_over"}
+    for eviction in evictions:
+        gone = {event["subject"] for event in evictions if event["time_ns"] <= eviction["time_ns"]}
+        assert any(time < eviction["time_ns"] and staying <= 7 - len(gone) for time, staying in handed_over.items()), \
+            "each node holds a copy of another's checkpoint, so none may leave before those that stay have all the copies"
 
 
 def test_nodes_that_get_no_checkpoint_do_not_lose_patience_together(job):

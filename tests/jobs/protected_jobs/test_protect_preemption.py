@@ -1,26 +1,68 @@
 """Many hosts of a protected job get notice together, or fail together."""
 
+import os
 import re
+import shutil
 import signal
 from collections import Counter
 from itertools import pairwise
 
 import pytest
 from harness import processes
-from protecting import ORDINARY, check_files, finish, generation, kill_nodes, needs_images, tocsin
+from harness.disks import LoopDisk, memory_disk
+from protecting import ORDINARY, check_files, finish, generation, kill_nodes, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
 
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
 ON_DISK = ["--checkpoint-dir", "saved"]
+SAVED, DRAINED = 85, 128 + signal.SIGTERM
 
 
-def give_notice(job, nodes):
+def give_notice(job, nodes, *other_signals):
     """No turn is given without every node's vote, so pausing the agents makes the signals simultaneous."""
     job.wait_until(lambda: len(job.events("agent_start")) == len(job.launchers), "every agent's first event")
     agents = [event["pid"] for event in job.events("agent_start") if event["node"] in nodes]
-    for number in (signal.SIGSTOP, signal.SIGTERM, signal.SIGCONT):
+    for number in (signal.SIGSTOP, signal.SIGTERM, *other_signals, signal.SIGCONT):
         processes.send(agents, number)
+
+
+def await_steps(job):
+    job.wait_for_output("^step", count=len(job.records("step")) + 10)
+
+
+def statuses_of(job, nodes):
+    return {job.wait_for_exit(job.launchers[node]) for node in nodes}
+
+
+def states(job, state):
+    return [event for event in job.events("checkpoint") if event["state"] == state]
+
+
+def finish_with_no_step_twice(job, ranks):
+    job.launchers.sort(key=lambda launcher: launcher.returncode is not None)  # The first one's status counts.
+    steps = finish(job, ranks)
+    assert sorted(record["number"] for record in job.records("step")) == list(range(steps))
+
+
+def start_on_own_disks(job, disks):
+    job.plan(ORDINARY, "counts_aloud", ranks=8, nodes=len(disks), flags=[*ON_DEMAND, "--run-id", "one"])
+    for node, disk in enumerate(disks):
+        job.start_node(node, flags=["--checkpoint-dir", f"saved{disk}"])
+    await_steps(job)
+
+
+def check_resume(new_job, job, disks):
+    """The other disks have gone with their hosts. The run goes on from those, with no step lost."""
+    steps = len(job.records("step"))
+    for lost in set(range(8)) - set(disks):
+        shutil.rmtree(job.folder / f"saved{lost}")
+    again = new_job()
+    again.folder = job.folder
+    (job.folder / "events.jsonl").unlink()
+    start_on_own_disks(again, disks)
+    finish(again, 8)
+    assert again.records("step")[0]["number"] == steps
 
 
 @pytest.mark.parametrize("scenario, nodes, leaving, storage", [
@@ -35,11 +77,106 @@ def test_hosts_that_get_notice_together_share_a_checkpoint_and_a_rollback(job, s
     assert {job.wait_for_exit(job.launchers[node]) for node in leaving} == {128 + signal.SIGTERM}
     job.wait_for_output("^step", count=len(job.records("step")) + 10)
     if storage:
-        job.wait_until(lambda: any(event["state"] == "on_disk" and event["version"] > 1 for event in job.events("checkpoint")), "the others' checkpoint")
-    job.launchers.sort(key=lambda launcher: launcher.returncode is not None)  # The first one's status counts.
-    steps = finish(job, nodes)
-    assert sorted(record["number"] for record in job.records("step")) == list(range(steps))
+        job.wait_until(lambda: states(job, "on_disk"), "the checkpoint to reach the disk")
+    finish_with_no_step_twice(job, nodes)
     assert {(event["attempt"], event["version"]) for event in job.events("rollback")} == {(1, 1)}
+
+
+@pytest.mark.parametrize("leaving", [range(2), range(3, 7), range(2, 8)], ids=["a quarter", "a half", "three quarters"])
+def test_hosts_hand_their_shards_over_before_any_of_them_leaves(job, leaving):
+    job.start_nodes(ORDINARY, "holds_much", ranks=8, nodes=8, flags=ON_DEMAND)
+    await_steps(job)
+    give_notice(job, leaving)
+    assert statuses_of(job, leaving) == {DRAINED}
+    await_steps(job)
+    finish_with_no_step_twice(job, 8)
+    first = states(job, "handed_over")[0]
+    assert f"the {8 - len(leaving)} nodes that stay" in first["cause"]
+    assert first["time_ns"] < min(event["time_ns"] for event in job.events("eviction"))
+    assert generation(job) == 1
+
+
+def test_hosts_whose_notice_comes_late_leave_with_the_first(job):
+    """A stopped rank holds the first host's checkpoint back until the others have been signalled."""
+    job.start_nodes(ORDINARY, "counts_aloud", ranks=6, nodes=6, flags=[*ON_DEMAND, "--stall-timeout", "never"])
+    await_steps(job)
+    rank = pid_of(job, 0)
+    processes.send([rank], signal.SIGSTOP)
+    job.wait_until(lambda: all(processes.state(thread) in ("t", "T") for thread in os.listdir(f"/proc/{rank}/task")), "the rank to stop")
+    give_notice(job, [5])
+    job.wait_until(lambda: job.events("parking_failed"), "a try at the checkpoint")
+    give_notice(job, [3, 4])
+    processes.send([rank], signal.SIGCONT)
+    assert statuses_of(job, [3, 4, 5]) == {DRAINED}
+    await_steps(job)
+    finish_with_no_step_twice(job, 6)
+    assert "the 3 nodes that stay" in states(job, "handed_over")[0]["cause"] and generation(job) == 1
+
+
+@pytest.mark.parametrize("has_flushed", [True, False], ids=["after a flush", "before the first"])
+def test_most_hosts_with_disks_of_their_own_are_drained_and_the_rest_can_resume(job, new_job, has_flushed):
+    start_on_own_disks(job, range(8))
+    assert not has_flushed or "is on disk" in tocsin(job, "checkpoint").stdout
+    give_notice(job, range(3, 8))
+    assert statuses_of(job, range(3, 8)) == {DRAINED}
+    await_steps(job)
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
+    check_resume(new_job, job, range(3))
+
+
+def test_a_stop_is_saved_on_the_disks_of_the_hosts_without_notice(job, new_job):
+    start_on_own_disks(job, range(8))
+    give_notice(job, range(3, 8), signal.SIGPWR)  # As the launcher passes its own SIGTERM on.
+    assert job.wait() == SAVED and not job.events("rollback")
+    check_resume(new_job, job, range(3))
+
+
+def test_signals_that_reach_every_host_in_the_end_save_and_stop_the_job(job, new_job):
+    start_on_own_disks(job, range(8))
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+    give_notice(job, range(5))
+    job.wait_until(lambda: len(states(job, "saved")) == 2, "the checkpoint for their departure")
+    give_notice(job, range(5, 8))
+    job.wait()
+    assert statuses_of(job, range(5, 8)) == {SAVED} and statuses_of(job, range(5)) <= {SAVED, DRAINED}
+    check_resume(new_job, job, range(8))
+
+
+def test_notice_to_most_hosts_stops_a_job_with_a_shared_folder(job):
+    job.start_nodes(ORDINARY, "counts_aloud", ranks=4, nodes=4, flags=[*ON_DEMAND, *ON_DISK])
+    await_steps(job)
+    give_notice(job, range(1, 4))
+    assert statuses_of(job, range(4)) == {SAVED} and "because it got SIGTERM" in job.stderr
+
+
+def test_they_are_drained_instead_if_that_folder_is_full(job, tmp_path):
+    (tmp_path / "disk").mkdir()
+    with memory_disk(tmp_path / "disk", "size=64m,mode=700") as disk:
+        (disk / "ballast").write_bytes(bytes((64 << 20) - (256 << 10)))
+        job.start_nodes(ORDINARY, "counts_aloud", ranks=4, nodes=4, flags=[*ON_DEMAND, "--checkpoint-dir", disk / "saved"])
+        await_steps(job)
+        give_notice(job, range(1, 4))
+        assert statuses_of(job, range(1, 4)) == {DRAINED}
+        await_steps(job)
+        finish_with_no_step_twice(job, 4)
+
+
+@pytest.mark.parametrize("has_flushed", [True, False], ids=["after a flush", "before the first"])
+def test_a_drain_does_not_wait_for_a_shared_folder(job, tmp_path, has_flushed):
+    with LoopDisk(tmp_path / "loop") as disk:
+        if not disk.is_mounted:
+            pytest.skip("a loop mount needs root")
+        job.start_nodes(ORDINARY, "counts_aloud", ranks=4, nodes=4, flags=[*ON_DEMAND, "--checkpoint-dir", disk.path / "saved"])
+        await_steps(job)
+        assert not has_flushed or "is on disk" in tocsin(job, "checkpoint").stdout
+        disk.freeze()
+        give_notice(job, [3])
+        job.wait_until(lambda: job.events("rollback"), "the rollback")
+        await_steps(job)
+        assert states(job, "handed_over") and "without waiting any longer for the disk" not in job.stderr
+        disk.thaw()
+        assert statuses_of(job, [3]) == {DRAINED}
+        finish_with_no_step_twice(job, 4)
 
 
 @pytest.mark.parametrize("victim", [4, 6], ids=["one of them", "another"])
