@@ -73,7 +73,7 @@ But `--local-nodes 4` makes four logical nodes of each machine, which share no m
 
 - An admission changes the store's view, so the newest checkpoint is laid out again, and a flush under way begins again.
 - The view log is never cut: about 50 bytes on the wire for a loss and a return. A layout lists every evicted seat, at two bytes each.
-- Crowded hosts hand over their ranks one at a time, each with a checkpoint and a rollback.
+- Crowded hosts [hand over their ranks together](bugs/rack-rejoins-with-one-rollback-each.md), a second after the last admission.
 
 `tocsin-sim churn` loses a node each minute, and has a new one ask 20 s later. It runs the membership protocols alone. No healthy node was evicted.
 

@@ -38,9 +38,7 @@ class Protection final : public Rollback {
   void check_departure(std::function<void(bool)> done) override;
   [[nodiscard]] std::vector<NodeId> passed_over() const override;
   [[nodiscard]] bool is_waiting_for_host() const { return room_.is_waiting(); }
-  [[nodiscard]] bool hands_over_ranks() const override {
-    return rebalancer_.has_ended_generation();
-  }
+  [[nodiscard]] bool hands_over_ranks() const override { return rebalancer_.hands_over_ranks(); }
   [[nodiscard]] bool repeats_work(std::uint64_t version) const override {
     return version != parked_since_ && !has_just_joined_;
   }

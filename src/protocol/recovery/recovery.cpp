@@ -280,6 +280,7 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
     plan_.placement = Placement(policy_.shape.with_seats(seat_count_), unavailable);
   }
   unavailable.merge(passed_over);
+  std::ranges::sort(crowded);
   for (const NodeId host : crowded) plan_.placement = plan_.placement.relieving(host, unavailable);
 }
 

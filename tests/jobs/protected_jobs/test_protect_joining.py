@@ -1,9 +1,12 @@
 """A machine that joins a protected job is a spare, and takes over ranks that share a host."""
 
 import json
+import os
+import signal
+from functools import partial
 
 import pytest
-from harness import HANG_LIMIT, HAS_ROOT, tool
+from harness import HANG_LIMIT, HAS_ROOT, processes, tool
 from joining import Hosts, await_newcomer, await_ranks_on
 from protecting import (
     ORDINARY,
@@ -12,7 +15,9 @@ from protecting import (
     await_fresh_checkpoint,
     check_files,
     finish,
+    generation,
     needs_images,
+    pid_of,
     tocsin,
 )
 
@@ -34,6 +39,29 @@ def test_every_host_is_replaced_in_turn(job, storage):
     check_files(job, 6, finish(job, 6))
     assert [launcher.returncode for launcher in job.launchers] == [0, 0, 0]
     assert not list(job.folder.glob(".tocsin*"))
+
+
+@pytest.mark.parametrize("returning", [3, 2], ids=["all", "fewer than are crowded"])
+def test_hosts_that_join_together_get_their_ranks_in_one_rollback(job, returning):
+    """A stopped rank holds the first checkpoint back, so the hosts have all joined by then."""
+    flags = ["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved", "--stall-timeout", "never"]
+    job.start_nodes(ORDINARY, "files", ranks=7, nodes=7, flags=flags)
+    job.wait_for_output("^running", count=7)
+    assert tocsin(job, "checkpoint").returncode == 0
+    job.kill_nodes(4, 5, 6)
+    job.wait_until(lambda: len({event["subject"] for event in job.events("eviction")}) == 3, "the evictions")
+    assert tocsin(job, "checkpoint").returncode == 0
+    before = generation(job)
+    rank = pid_of(job, 0)
+    processes.send([rank], signal.SIGSTOP)
+    job.wait_until(lambda: all(processes.state(thread) in ("t", "T") for thread in os.listdir(f"/proc/{rank}/task")), "the rank to stop")
+    for host in range(4, 4 + returning):
+        await_newcomer(job, partial(job.start_node, host, flags=["--join"]))
+    processes.send([rank], signal.SIGCONT)
+    job.wait_until(lambda: {event["node"] for event in job.events("start")} >= set(range(7, 7 + returning)), "ranks on them")
+    assert tocsin(job, "checkpoint").returncode == 0
+    assert generation(job) == before + 1 and job.stderr.count("no work is lost") == 1
+    check_files(job, 7, finish(job, 7))
 
 
 def test_a_host_that_is_back_before_its_eviction_gets_a_new_seat(job):
