@@ -16,6 +16,7 @@
 #include "sim/scenarios/chaos.hpp"
 #include "sim/scenarios/floods.hpp"
 #include "sim/scenarios/job_workload.hpp"
+#include "sim/scenarios/racks.hpp"
 #include "sim/tool/commands.hpp"
 #include "sim/tool/parallel.hpp"
 
@@ -25,9 +26,13 @@ namespace {
 using SweepScenario = void (*)(std::uint64_t seed, bool trace);
 
 std::map<std::string, SweepScenario> scenarios() {
-  return {
-      {"chaos", run_chaos}, {"checkpoints", run_checkpoints}, {"forwarders", run_dying_forwarders},
-      {"joins", run_joins}, {"notices", run_notices},         {"recoveries", run_recoveries}};
+  return {{"chaos", run_chaos},
+          {"checkpoints", run_checkpoints},
+          {"forwarders", run_dying_forwarders},
+          {"joins", run_joins},
+          {"notices", run_notices},
+          {"racks", run_racks},
+          {"recoveries", run_recoveries}};
 }
 
 struct Sweep {
