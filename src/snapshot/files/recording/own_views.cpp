@@ -126,6 +126,7 @@ LookupAnswer OwnViews::answer(const Lookup& lookup, NodeId node, int links_left)
       refuse_missing(*missing);
     }
   }
+  if (!residents_.disks().is_local(passed.back())) return {};
   // Inputs has to prove a file that is opened. A program that is not found is sought elsewhere.
   const bool executes = lookup.call == SYS_execve || lookup.call == SYS_execveat;
   if (!(changes || lookup.opens_file || executes) || !status_of(parent_of(passed.back())))

@@ -202,6 +202,11 @@ void StagedView::require_known(const std::string& path, NodeId node) const {
   if (!exemptions_.is_needed_by_run(path) && !is_taken_on_trust(path, node)) refuse_unknown(path);
 }
 
+// A file server is not asked.
+bool StagedView::lacks_locally(const std::string& path) const {
+  return residents_.disks().is_local(path) && !status_of(path);
+}
+
 std::vector<AddedEntry> StagedView::missing_in(const std::string& folder, NodeId node) const {
   const Survey& survey = staged_.of(node);
   std::vector<AddedEntry> missing;
@@ -364,7 +369,7 @@ void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread
       refuse_missing(*there);
     if (!creates && is_hidden(path, node) && !owned_.belongs_to_stranger(path, node))
       throw LookupError(path, ENOENT);
-    if (!replaces && !status_of(path)) require_known(path, node);
+    if (!replaces && lacks_locally(path)) require_known(path, node);
     if (creates) make_way(path, node, perform);
     return;
   }
@@ -394,7 +399,7 @@ void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread
 bool StagedView::removes_missing(const change::Remove& removal, NodeId node) {
   const StagedEntry* missing = find_missing(removal.path, node);
   if (missing == nullptr) {
-    if (!status_of(removal.path)) require_known(removal.path, node);
+    if (lacks_locally(removal.path)) require_known(removal.path, node);
     return false;
   }
   if (removal.needs_folder != missing->is_folder())
@@ -408,10 +413,11 @@ bool StagedView::removes_missing(const change::Remove& removal, NodeId node) {
 // A program may overlook that such a call has failed, and no later call could make up for it.
 void StagedView::require_present(const std::string& path, NodeId node) const {
   if (const StagedEntry* missing = find_missing(path, node)) refuse_missing(*missing);
-  if (!status_of(path)) require_known(path, node);
+  if (lacks_locally(path)) require_known(path, node);
 }
 
 void StagedView::before_rename(const change::Rename& rename, NodeId node, const Perform& perform) {
+  if (!residents_.disks().is_local(rename.path)) return;
   require_present(rename.path, node);
   const std::optional<Status> moved = status_of(rename.path);
   if (!moved || is_at_or_under(rename.to, rename.path)) return;
@@ -445,6 +451,7 @@ bool StagedView::stands_in_for(const change::Change& change, NodeId node, pid_t 
         return false;
       },
       [&](const change::Create& create) {
+        if (!residents_.disks().is_local(create.path)) return false;
         if (const StagedEntry* source = staged_.find(node, create.source);
             source != nullptr && source->state == State::partial)
           refuse_missing(*source);

@@ -74,6 +74,7 @@ class StagedView {
 
   [[nodiscard]] bool is_compared(const StagedEntry& entry, NodeId node) const;
   [[nodiscard]] bool is_taken_on_trust(const std::string& path, NodeId node) const;
+  [[nodiscard]] bool lacks_locally(const std::string& path) const;
   [[nodiscard]] bool is_back(const StagedEntry& entry, NodeId node) const;
   void remove_again(NodeId node, const Perform& perform);
   void make_way(const std::string& path, NodeId node, const Perform& perform);
