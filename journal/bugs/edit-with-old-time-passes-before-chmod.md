@@ -11,6 +11,12 @@ The comparison between two calls had never taken effect, since the first record 
 
 **Test.** The second of `tests/jobs/protected_runs/test_protect_unproved_inputs.py`.
 
-**Left.** By reading, such an edit still passes if the file has several names, if the job also links, removes or writes it, or if an undo was interrupted.
+**Later.** An edit did pass if the job also linked the file, before or after it. A link now records the ctime that it found, and already had the one that it left, so it counts as one more such call. So does a removal, for the ctime that it found.
+The record is a new kind, since a run that begins afresh reads the logs of an earlier release. The third test in that file has five orders of the edit and the calls.
+
+At first that refused a second rollback of an unchanged file. An undo that removes a link moves the file's ctime, and lists only the folder. So a ctime also passes if it is no later than one that an undo has left on another inode: that restore had judged all before it.
+A link costs one more `stat`, and on a file server only for a file of over 64 MiB.
+
+**Left.** By reading, such an edit still passes if the file had several names at the checkpoint, if the job writes it, if it came after the job had removed one of its names, or if an undo was interrupted.
 
 Reproducers: edit-with-old-time-passes-before-chmod

@@ -47,6 +47,29 @@ def test_a_large_input_on_a_server_that_the_job_touches_after_the_edit(job, earl
         assert job.wait() == status and ("no checksum to tell by" in job.stderr) == bool(status)
 
 
+@pytest.mark.parametrize("before, after", [
+    ("true", "ln served/input served/twin"), ("ln served/input served/twin", "true"),
+    ("ln served/input served/twin", "ln served/input served/third"), ("ln served/input served/twin", "rm served/twin"),
+    ("true", "chmod 600 served/input; ln served/input served/twin"),
+], ids=["linked after", "linked before", "twice", "link removed", "mode and link"])
+@pytest.mark.parametrize("edit, status", [(EDIT.replace("$(ls server)", "input"), 1), ("true", 0)], ids=["edited", "unchanged"])
+def test_a_large_input_on_a_server_that_the_job_links(job, before, after, edit, status):
+    shell(job, "mkdir server served; truncate -s 65M server/input; touch -d 2020-01-01 server/input")
+    with Mount(job.folder / "server", job.folder / "served", by_paths=True) as mount:
+        job.start("sh", "-c", 'exec "$@" 5<served/input', "sh", STEPS, "@a", f"0:{before}", "@b", f"0:{after}", "@c", flags=ON_DEMAND,
+                  under=mount.enter(job.folder))
+        save_at(job, "a")
+        go_on(job, "a", "b")
+        shell(job, edit)
+        go_on(job, "b", "c")
+        job.kill_rank(0)
+        if status == 0:  # The second rollback finds the ctime that the first has left.
+            job.wait_for_output("^at c", count=2)
+            job.kill_rank(0)
+        (job.folder / "c").touch()
+        assert job.wait() == status and ("no checksum to tell by" in job.stderr) == bool(status)
+
+
 @pytest.mark.parametrize("edit, status", [("echo new >input", 1), ("touch input", 0)], ids=["edited", "touched"])
 def test_an_input_that_a_lost_host_with_its_own_working_folder_had_read_again(job, edit, status):
     shell(job, "mkdir work disk0 disk1 disk2; echo old >input")

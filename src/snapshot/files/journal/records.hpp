@@ -275,6 +275,13 @@ struct Created {
   static auto fields(auto& self) { return std::tie(self.path, self.folder); }
 };
 
+// Follows the Created of a hard link to a local or large file. See undo/masked_changes.hpp.
+struct LinkSource {
+  Sighting file;
+
+  static auto fields(auto& self) { return std::tie(self.file); }
+};
+
 // The job has made or emptied an ignored file. There is nothing to undo, unless some node then
 // renames that file to a watched path (recording/renames.cpp).
 struct MadeIgnored {
@@ -443,7 +450,7 @@ using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExt
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
                            Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden,
                            Transit, Resetting, Share, OldHole, MadeIgnored, LeftIgnored, SavedAt,
-                           MovedByCopy, RemovedIgnored, BurstLeft, OldChecksum>;
+                           MovedByCopy, RemovedIgnored, BurstLeft, OldChecksum, LinkSource>;
 
 // A node runs its calls by path in turns (tracer/turns.hpp). The calls of one turn have no name in
 // common and run at once, so a crash may leave any of them undone. Their numbers share a prefix.

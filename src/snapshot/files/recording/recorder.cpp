@@ -19,6 +19,12 @@ bool can_be_replaced(const std::string& file) {
          ::access(parent_of(*path).c_str(), W_OK) == 0;
 }
 
+// A file server is asked only about a file that may be an input with no checksum.
+bool is_worth_a_look(const std::string& file, const Journal& journal) {
+  return !journal.is_networked() ||
+         cached_status_of(file).value_or(Status()).stamp.size > served_size_max;
+}
+
 // Empty if the file cannot be read, or the disk has no room.
 std::optional<std::string> keep_copy(const Target& target, Journal& journal) {
   const Place copy(journal.path_for_copy());
@@ -114,11 +120,7 @@ void Recorder::after(const Call& call, std::optional<long> result) {
   const std::optional<Sighting> made =
       call.may_create && !failed ? after_creation(call) : std::nullopt;
   if (call.arrival && !failed) contents_.on_arrived(*call.arrival);
-  // A file server is asked only about a file that may be an input with no checksum.
-  const bool has_subject =
-      call.subject && !failed &&
-      (!call.journal->is_networked() ||
-       cached_status_of(*call.subject).value_or(Status()).stamp.size > served_size_max);
+  const bool has_subject = call.subject && !failed && is_worth_a_look(*call.subject, *call.journal);
   const std::optional<Status> left = has_subject ? status_of(*call.subject) : std::nullopt;
   call.journal->append_outcome(
       CallEnd{failed, made, left ? std::optional(inode_state_of(*left)) : std::nullopt,
@@ -299,6 +301,9 @@ void Recorder::record(const change::Create& create, Call& call) {
   call.link_source = create.source;
   call.arrival = create.path;
   call.journal->append(Created{create.path, folder_of(create.path, *call.journal)}, call.number);
+  if (create.source.empty() || !is_worth_a_look(create.source, *call.journal)) return;
+  if (const std::optional<Status> source = status_of(create.source))
+    call.journal->append(LinkSource{sighting_of(*source)}, call.number);
 }
 
 void Recorder::record(const change::Remove& remove, Call& call) {

@@ -108,7 +108,9 @@ bool Forecast::has_others_change(const std::string& path, const image::FileEditi
 
 bool Forecast::may_be_of_undo(std::uint64_t inode, std::int64_t changed_ns) const {
   const auto has_left_it = [&](const image::Renewal& renewal) {
-    return renewal.after.number == inode && renewal.changed_after_ns == changed_ns;
+    // An undo that removes a link lists only the folder, whose ctime it moves no earlier.
+    return renewal.after.number == inode ? renewal.changed_after_ns == changed_ns
+                                         : renewal.changed_after_ns >= changed_ns;
   };
   return std::ranges::any_of(journals_.opened() | std::views::values, [&](const Journal& journal) {
     const std::vector<image::Renewal> renewals = read_renewals(journal, version_);

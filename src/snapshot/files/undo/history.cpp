@@ -101,6 +101,13 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
         steps[each->second].burst_left = left->state;
       return;
     }
+    if (const auto* source = std::get_if<LinkSource>(&record.entry)) {
+      for (auto [each, end] = in_calls.equal_range(record.call); each != end; ++each) {
+        if (std::holds_alternative<Created>(steps[each->second].entry))
+          steps[each->second].link_source = source->file;
+      }
+      return;
+    }
     if (const auto* old = std::get_if<OldChecksum>(&record.entry)) {
       for (auto [each, end] = in_bursts.equal_range(old->inode); each != end; ++each)
         steps[each->second].old_checksum = old->checksum;

@@ -23,6 +23,7 @@ struct History {
     std::optional<Sighting> made;                 // By its call.
     std::optional<InodeState> left;               // The same.
     std::optional<std::int64_t> folders_left_ns;  // The same.
+    std::optional<Sighting> link_source;          // Of a Created. See LinkSource.
     std::optional<Transit> transit;               // Of a CallStart, if the fence can stop its call.
     bool leaves_ignored = false;  // It is a rename from a place that does not go back.
     bool spares_twin = false;  // It is a removal that can be undone without the file's other name.

@@ -7,22 +7,54 @@ namespace {
 
 using Step = History::Step;
 
-// Null unless the step is a rename, or sets attributes.
+// The file that the step's call renames, links, removes or gives attributes, as the call found it.
 const Sighting* found_by(const Step& step) {
   if (const auto* renamed = std::get_if<Renamed>(&step.entry)) return &renamed->seen;
+  if (const auto* removed = std::get_if<Removed>(&step.entry)) return &removed->seen;
+  if (step.link_source) return &*step.link_source;
   const auto* attributes = std::get_if<OldAttributes>(&step.entry);
   return attributes != nullptr ? &attributes->seen : nullptr;
 }
 
-// A write, a link, a removal or a call in an ignored folder moves the ctime too, and has no record
-// of the new one.
+bool is_call_on(const Step& step, std::uint64_t inode) {
+  const Sighting* found = found_by(step);
+  return found != nullptr && found->inode == inode;
+}
+
+// The ctime that the call left that file with. A removal has no record of it.
+std::optional<std::int64_t> left_by(const Step& step, std::uint64_t inode) {
+  if (step.made && step.made->inode == inode) return step.made->changed_ns;
+  if (step.left && step.left->inode == inode) return step.left->changed_ns;
+  return std::nullopt;
+}
+
+// A write or a call in an ignored folder moves the ctime too, and has no record of the new one.
 bool may_change_otherwise(const Step& step, std::uint64_t inode) {
   if (const auto* renamed = std::get_if<Renamed>(&step.entry)) return renamed->crosses_edge;
   if (const auto* burst = std::get_if<BurstStart>(&step.entry))
     return burst->inode == inode && step.may_have_written;
-  if (const auto* removed = std::get_if<Removed>(&step.entry)) return removed->seen.inode == inode;
-  if (!std::holds_alternative<Created>(step.entry)) return false;
+  if (!std::holds_alternative<Created>(step.entry) || is_call_on(step, inode)) return false;
   return step.made ? step.made->inode == inode : step.outcome == History::Outcome::unknown;
+}
+
+// For a file that had one name, and that the job has linked. Its calls on different names are in no
+// order, so the newest ctime counts.
+bool has_change_after_links(std::span<const History> histories, const std::string& path,
+                            std::uint64_t inode) {
+  std::uint32_t links = 1;
+  std::int64_t known_ns = 0;
+  const Status now = status_of(path).value_or(Status());
+  for (const History& history : histories) {
+    for (const Step& step : history.steps) {
+      if (may_change_otherwise(step, inode)) return false;
+      if (!is_call_on(step, inode) || step.outcome == History::Outcome::failed) continue;
+      const std::optional<std::int64_t> left_ns = left_by(step, inode);
+      if (!left_ns || found_by(step)->stamp != now.stamp) return false;
+      known_ns = std::max(known_ns, *left_ns);
+      if (std::holds_alternative<Created>(step.entry)) ++links;
+    }
+  }
+  return links > 1 && now.id.inode == inode && now.links == links && now.changed_ns > known_ns;
 }
 
 }  // namespace
@@ -32,19 +64,20 @@ bool has_change_before_call(const History& history, const image::FileEdition& no
   std::vector<const Step*> calls;
   for (const Step& step : history.steps) {
     if (may_change_otherwise(step, noted.inode)) return false;
-    const Sighting* found = found_by(step);
-    if (found == nullptr || found->inode != noted.inode) continue;
-    if (found->has_other_names || found->stamp != Stamp{noted.modified_ns, noted.size})
-      return false;
+    if (!is_call_on(step, noted.inode)) continue;
+    if (found_by(step)->stamp != Stamp{noted.modified_ns, noted.size}) return false;
     calls.push_back(&step);
   }
   std::ranges::stable_sort(calls, {}, [](const Step* call) { return found_by(*call)->changed_ns; });
+  // A call on a name that the job has not made may have no record.
+  if (!calls.empty() && found_by(*calls.front())->has_other_names) return false;
   std::int64_t known_ns = noted.changed_ns;
   for (const Step* call : calls) {
     const std::int64_t found_ns = found_by(*call)->changed_ns;
     if (found_ns > known_ns && !may_be_of_undo(found_ns)) return true;
-    if (!call->left || call->left->inode != noted.inode) return false;
-    known_ns = std::max(known_ns, call->left->changed_ns);
+    const std::optional<std::int64_t> left_ns = left_by(*call, noted.inode);
+    if (!left_ns) return false;
+    known_ns = std::max(known_ns, *left_ns);
   }
   return false;
 }
@@ -59,6 +92,7 @@ bool has_change_after_calls(std::span<const History> histories, std::string path
       left = step.left && step.left->inode == inode ? step.left : std::nullopt;
     }
   }
+  if (has_change_after_links(histories, path, inode)) return true;
   if (!left || left->links != 1) return false;  // A call on another name moves the ctime too.
   const Status now = status_of(path).value_or(Status());
   return now.id.inode == inode && now.links == 1 && now.stamp == left->stamp &&
