@@ -9,3 +9,6 @@
 **Test.** `test_a_client_opens_the_file_that_another_has_just_renamed_into_place`, in `tests/jobs/in_guests/test_protect_nfs_turns.py`.
 
 **Cost.** One more call to the server for each `open` of an existing file in a folder that the user can write.
+
+**`execve`** had the same fault, and now gets the same call. A first attempt to show that had failed, since its program was so small that the journal kept a copy and not a link.
+With one of 9 MiB, another host ran the old program on NFS 3 and 4.2. `test_protect_nfs_outsiders.py` checks it.

@@ -15,6 +15,7 @@
 | `list_folder` takes `ESTALE` for an empty folder, and `is_fenced` for a fence | Read: both now wait for a missing export |
 | Old bytes and the audit's reads go through a stale NFS cache | Read: they now use `open_undelegated`, which passes the cache |
 | On NFS 3, a name that another host made in the same tick is recorded as vacant | [Shown, and fixed for an open](../bugs/nfs-name-of-same-tick-looks-vacant.md) |
+| On NFS, `execve` runs a program that another host has replaced | [Shown, and fixed](../bugs/nfs-client-opens-replaced-file.md) |
 
 ## Open
 
@@ -25,4 +26,3 @@
 | On a full disk, a woken undoer removes the live folder of locks | Read: still so, if it freezes between the look at the fence and the removal |
 | A dead FUSE client's hidden files stay | Read: still so. Its handles mean nothing on another client |
 | `stat` differed between two jobs on FUSE | Not run again. The tests' file system believes attributes until the next `open`, which would explain it |
-| On NFS, `execve` runs a program that another host has replaced | Not shown. In one run on NFS 3, in two emulated machines, a shell ran the new program just after the rename |

@@ -1,6 +1,7 @@
 #include "snapshot/tracer/node_files.hpp"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -135,6 +136,8 @@ Tracer::Views NodeFiles::views_for(std::span<const NodeRecord> records) {
 }
 
 void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
+  if ((lookup.call == SYS_execve || lookup.call == SYS_execveat) && cached_status_of(lookup.path))
+    drop_outdated_name(resolve_path(lookup.path));
   const std::optional<NodeId> node = node_of(thread);
   if (!node) return;
   if (lookup.kind == Lookup::Kind::enters) links_.before_following(lookup.path, *node);

@@ -23,11 +23,15 @@ def save_at(job, guests, gate):
 
 
 def test_a_follower_a_late_writer_and_an_edit_come_through_a_rollback(job, new_guests):
-    """The server is the other host. Each version of NFS has a folder, and a follower on a client too."""
+    """The server is the other host. Each version of NFS has a folder, and a follower on a client too.
+    Since guests take long to boot, the job first checks that one host runs the program that the other has just replaced."""
     guests = new_guests(3).start_nfs()
     guests.run(0, "cd /disk/export; for v in 3 4; do mkdir $v; echo dt=1 >$v/table; echo old >$v/log; touch -d 2020-06-01 $v/table $v/log; done")
+    guests.run(0, "cd /disk/export; for v in 3 4; do cp /bin/false $v/program; truncate -s 1M $v/program; cp /bin/true $v/next; done")
     each = "for v in 3 4; do cd /nfs$v/$v; {}; done".format
-    start_on_clients(job, guests, "@a", "0:" + each("date +%N >>log; date +%N >new"),
+    # The journal keeps a large file that the job replaces, so a client's cached name for it does not go stale by itself.
+    replaces_program = ["1:" + each("! env ./program"), "0:" + each("mv next program"), "1:" + each("env ./program || exit")]
+    start_on_clients(job, guests, *replaces_program, "@a", "0:" + each("date +%N >>log; date +%N >new"),
                      f"1:until [ -e {job.folder}/enough ]; do {each('echo more >>table')}; done; {each('echo last >>table')}", "@b")
     save_at(job, guests, "a")
     guests.run(0, "cd /disk/export; until grep -q more 4/table; do sleep 0.1; done; for v in 3 4; do echo dt=2 1<>$v/table; done")
@@ -41,7 +45,7 @@ def test_a_follower_a_late_writer_and_an_edit_come_through_a_rollback(job, new_g
     (job.folder / "a").unlink()
     await_rollback(job, lambda: guests.run(2, f"kill -9 {pid_of(job, 1)}"))
     job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
-    assert guests.run(0, "cd /disk/export; cat ?/table ?/log; find ? -newermt 2021-01-01 -type f | sort") == "dt=2\n" * 2 + "old\n" * 2 + "3/table\n4/table\n"
+    assert guests.run(0, "cd /disk/export; cat ?/table ?/log; find ? -newermt 2021-01-01 -type f ! -name program | sort") == "dt=2\n" * 2 + "old\n" * 2 + "3/table\n4/table\n"
     for gate in "ab":
         (job.folder / gate).touch()
     assert job.wait() == 0 and "kept" not in job.stderr
