@@ -871,3 +871,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_sigterm_to_a_minority_with_spares_among_it` | It demanded that two holders of one copy leave in different views. They now leave together. It demands a hand-over before each departure instead | Stricter: every leaver is checked, and none may take a copy that is still needed |
 | `test_hosts_that_get_notice_together_share_a_checkpoint_and_a_rollback[disk]` | It waited for a second checkpoint after the departure, which is no longer taken. It waits for the first to reach the shared folder | Yes, with the new tests of resuming from the disks that stay |
 | `flush-after-a-loss-voids-the-lost-hosts-disk`, in `tests/known_bugs` | Removed. [No resume can be right there](bugs/flush-after-a-loss-voids-the-lost-hosts-disk.md), and two tests in `test_flushing_again.py` already hold the refusal and its cure | No: it asked for a resume that promise 12 forbids |
+| `stolen_signals_in_reads` in `parking.cpp` | It also makes direct calls, through copies of the descriptor and through one that another thread has opened | Stricter |

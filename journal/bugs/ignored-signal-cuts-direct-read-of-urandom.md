@@ -1,12 +1,15 @@
-# An ignored signal cuts short a direct read of `/dev/urandom`
+# An ignored signal cut short a direct read of `/dev/urandom`
 
 **Showed.** In a protected program with two threads, `syscall(SYS_read)` of 1 MiB came back short under a stream of `SIGWINCH`.
 
 **Found by.** [A reading of the manual's caveats](../checks/caveats.md) (model-run).
 
-**Cause.** [The fix for `read`](ignored-signal-cuts-read-of-urandom.md) is in the preloaded library, which a direct call does not pass.
+**Cause.** [The fix for `read`](ignored-signal-cuts-read-of-urandom.md) was in the preloaded library, which a direct call does not pass.
 
-**Fix.** `preadv2` now has a stand-in, which `stolen_signals_in_reads` in `tests/programs/parking.cpp` tests. A direct call is not fixed. These ways were weighed, and none was built:
+**Fix.** Each read of such a device that is long enough to be cut now stops as it returns, and the tracer has the thread read the rest (`endless_reads.hpp`). Only a process that makes such reads, or keeps the device open, [gets that trap](../added-filters.md).
+`getrandom` stops in every process, but only for more than a page, or before Linux 5.18 for more than 256 bytes. The preloaded stand-ins are gone.
+
+These ways were weighed earlier:
 
 | Way | Against it |
 |---|---|
@@ -15,4 +18,6 @@
 | Give the device a high number, which the filter stops | `open` would no longer give the lowest free number, and `dup2` undoes it |
 | Mend the call when the other thread stops for the signal | The reader never stops, and has by then returned the short count |
 
-**Test.** [`ignored-signal-cuts-direct-read-of-urandom`](../../tests/known_bugs/parking/ignored-signal-cuts-direct-read-of-urandom), which is expected to fail.
+**Test.** `stolen_signals_in_reads` in `tests/programs/parking.cpp`, and two tests of the stops in `test_protect_costs.py`.
+
+**Left.** By reading, a descriptor of the device that comes through a socket is not watched.

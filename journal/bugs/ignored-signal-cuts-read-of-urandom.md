@@ -12,4 +12,4 @@
 
 **Cost.** One more function call for each read. Under `--protect`, one `statx` for a short read of a multiple of 64 bytes, and for any short `readv`.
 
-**Left.** A direct system call, and a static command. `fread` has always read on by itself.
+**Since.** That missed a direct system call and a static command, and [a trap has taken its place](ignored-signal-cuts-direct-read-of-urandom.md).

@@ -13,6 +13,6 @@ To edit the results of `fstat` instead would stop every such call, and need each
 
 **Cost.** The copy, and a new inode after a rollback. Removing a small file on NFS takes one or two more calls.
 
-**Left.** The link still counts for another user's file, if there is no room for a copy, and for an unlocked file that is on FUSE, or is large and on a server.
+**Since.** The link still counted for another user's file, if there was no room for a copy, and for an unlocked file on FUSE, or a large one on a server. The tracer now [takes it off the result](removed-file-of-other-user-keeps-a-link.md).
 
 Reproducers: removed-open-file-still-has-a-link

@@ -12,4 +12,5 @@
 
 **Cost.** Such a pid is above 4,194,304.
 
-**Left.** A process that `MPI_Comm_spawn` starts after a restore, and its descendants, keep their real pids.
+**Since.** A process that `MPI_Comm_spawn` started after a restore, and its descendants, kept their real pids. Now such a family [gets the filter](../added-filters.md) when one of its pids turns out to be taken, and not before.
+The test is `test_nor_does_a_spawned_process_or_its_child`. A spawned process keeps its host's clock: it is a new rank, and no two ranks are promised one clock.

@@ -1,6 +1,6 @@
 add_library(tocsin-preload MODULE preload.cpp job_variables.cpp fortran_sentinels.cpp
             opened_libraries.cpp embedded_mpi.cpp kept_locks.cpp process_end.cpp opened_scripts.cpp
-            write_gate.cpp executed_commands.cpp whole_reads.cpp new_groups.cpp
+            write_gate.cpp executed_commands.cpp new_groups.cpp
             python_exec.cpp refused_writes.cpp)
 target_include_directories(tocsin-preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # It is loaded into wrappers too, which have no sanitizer's runtime, and need no C++ library.

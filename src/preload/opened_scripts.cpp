@@ -341,6 +341,12 @@ long make_entry(Next& next, auto... values) {
   return result;
 }
 
+long read_file(Next& next, long file, long buffer, long asked_size, auto... rest) {
+  const long size = next(file, buffer, asked_size, rest...);
+  sourced_files.on_read(static_cast<int>(file), asked_size, size);
+  return size;
+}
+
 long close_file(Next& next, long file, auto... rest) {
   sourced_files.on_close(static_cast<int>(file));
   // As in `open_and_report`.
@@ -357,10 +363,8 @@ long duplicate_file(Next& next, auto... arguments) {
 // After vfork the child's call reaches its parent's memory.
 void on_command_start() { sourced_files.on_other_use(); }
 
-void on_read(int file, long asked_size, long size) {
-  sourced_files.on_read(file, asked_size, size);
-}
-
+TOCSIN_STAND_IN(read, read_file)
+TOCSIN_STAND_IN(__read_chk, read_file)  // What _FORTIFY_SOURCE makes of it.
 TOCSIN_STAND_IN(close, close_file)
 TOCSIN_STAND_IN(dup2, duplicate_file)
 TOCSIN_STAND_IN(creat, make_entry<0>)

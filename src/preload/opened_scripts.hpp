@@ -5,8 +5,6 @@ namespace tocsin::preload {
 
 // The process starts a command, so a file that it has just opened is that command's input.
 void on_command_start();
-// A read of that descriptor has given `size`.
-void on_read(int file, long asked_size, long size);
 
 }  // namespace tocsin::preload
 #pragma GCC visibility pop

@@ -302,7 +302,22 @@ void stolen_signals_in_reads() {
     CHECK_EQ(readv(source, pieces.data(), pieces.size()), std::ssize(noise));
     CHECK_EQ(preadv2(source, pieces.data(), pieces.size(), -1, 0), std::ssize(noise));
     CHECK_EQ(getrandom(noise.data(), noise.size(), 0), std::ssize(noise));
+    CHECK_EQ(syscall(SYS_read, source, noise.data(), noise.size()), std::ssize(noise));
+    CHECK_EQ(syscall(SYS_getrandom, noise.data(), noise.size(), 0), std::ssize(noise));
+    const int copy = round % 2 == 0 ? dup(source) : fcntl(source, F_DUPFD, 100);
+    CHECK_EQ(syscall(SYS_pread64, copy, noise.data(), noise.size(), 0), std::ssize(noise));
+    close(copy);
   }
+  // Another thread opens the device, and makes no further call.
+  std::atomic<int> opened = -1;
+  const std::jthread opener([&](const std::stop_token& stop) {
+    open("/dev/null", O_RDONLY);  // It takes the number that the copies have had.
+    opened = open("/dev/urandom", O_RDONLY);
+    while (!stop.stop_requested()) continue;
+  });
+  while (opened < 0) continue;
+  for (int round = 0; round < 300; ++round)
+    CHECK_EQ(syscall(SYS_read, opened.load(), noise.data(), noise.size()), std::ssize(noise));
 }
 
 // The same for the other transfers that only a signal can cut short.

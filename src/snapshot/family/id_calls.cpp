@@ -200,6 +200,12 @@ std::vector<image::CallPattern> undiverted_id_calls() {
   return patterns;
 }
 
+std::vector<image::CallPattern> diverted_id_calls() {
+  std::vector<image::CallPattern> patterns(diverted.size());
+  std::ranges::transform(diverted, patterns.begin(), &IdCall::pattern);
+  return patterns;
+}
+
 bool has_known_ids(pid_t caller, const user_regs_struct& call) {
   return find_call(call) != nullptr && !is_raw(caller, call);
 }

@@ -16,6 +16,8 @@ namespace tocsin::snapshot::family {
 
 // Those that no other filter stops.
 [[nodiscard]] std::vector<image::CallPattern> undiverted_id_calls();
+// The others.
+[[nodiscard]] std::vector<image::CallPattern> diverted_id_calls();
 
 // False also for the calls of the code for images, whose ids are real.
 [[nodiscard]] bool has_known_ids(pid_t caller, const user_regs_struct& call);

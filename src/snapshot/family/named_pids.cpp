@@ -78,9 +78,7 @@ void answer_readlink(pid_t thread, user_regs_struct& call, std::string_view targ
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &call);
 }
 
-}  // namespace
-
-void trap_named_pids() {
+std::vector<image::CallPattern> calls_that_name_pids() {
   std::vector<image::CallPattern> patterns = undiverted_id_calls();
   for (const long number : looks) patterns.push_back({.number = number, .passes_if_marked = true});
   for (const long number : looks_at) {
@@ -89,7 +87,17 @@ void trap_named_pids() {
     if (number == SYS_newfstatat || number == SYS_statx)
       patterns.back().conditions[0] = {number == SYS_statx ? 2U : 3U, AT_EMPTY_PATH, 0};
   }
-  image::install_call_filter(patterns, 0);
+  return patterns;
+}
+
+}  // namespace
+
+void trap_named_pids() { image::install_call_filter(calls_that_name_pids(), 0); }
+
+std::vector<sock_filter> filter_for_known_ids() {
+  std::vector<image::CallPattern> patterns = calls_that_name_pids();
+  std::ranges::copy(diverted_id_calls(), std::back_inserter(patterns));
+  return image::call_filter_for_other(patterns);
 }
 
 std::string path_of(pid_t thread, int descriptor) {

@@ -2,6 +2,7 @@
 // The tracer puts the real ones into those paths, and the known ones into what /proc shows.
 #pragma once
 
+#include <linux/filter.h>
 #include <sys/user.h>
 
 #include <functional>
@@ -17,6 +18,8 @@ namespace tocsin::snapshot::family {
 // Has the tracer see the calls, of this process and of all that it starts, that may name a process
 // and that it does not see already.
 void trap_named_pids();
+// For a process that descends from no restored one, and yet has to be shown known ids.
+[[nodiscard]] std::vector<sock_filter> filter_for_known_ids();
 
 class NamedPids {
  public:

@@ -122,17 +122,7 @@ void trap_unless_ours(Program& program, const CallPattern& pattern, std::uint32_
   program.decide(SECCOMP_RET_TRACE | data);
 }
 
-}  // namespace
-
-bool CallPattern::matches(const SystemCall& call) const {
-  return call.number == number && std::ranges::all_of(conditions, [&](const Condition& condition) {
-           const std::uint32_t bits = call.arguments[condition.index] & condition.mask;
-           return condition.mask == 0 || (condition.value ? bits == condition.value : bits != 0);
-         });
-}
-
-void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t data) {
-  Program program;
+void add_patterns(Program& program, std::span<const CallPattern> patterns, std::uint32_t data) {
   program.load(offsetof(seccomp_data, arch));
   program.allow_unless(BPF_JEQ, AUDIT_ARCH_X86_64);
   for (const CallPattern& pattern : patterns) {
@@ -145,7 +135,27 @@ void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t da
     });
   }
   program.decide(SECCOMP_RET_ALLOW);
+}
 
+}  // namespace
+
+bool CallPattern::matches(const SystemCall& call) const {
+  return call.number == number && std::ranges::all_of(conditions, [&](const Condition& condition) {
+           const std::uint32_t bits = call.arguments[condition.index] & condition.mask;
+           return condition.mask == 0 || (condition.value ? bits == condition.value : bits != 0);
+         });
+}
+
+std::vector<sock_filter> call_filter_for_other(std::span<const CallPattern> patterns) {
+  Program program;
+  add_patterns(program, patterns, 0);
+  const sock_fprog filter = program.finish();
+  return {filter.filter, filter.filter + filter.len};
+}
+
+void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t data) {
+  Program program;
+  add_patterns(program, patterns, data);
   const sock_fprog filter = program.finish();
   system_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
   require_success(system_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER,

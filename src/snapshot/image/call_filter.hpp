@@ -2,10 +2,13 @@
 // test where a call comes from.
 #pragma once
 
+#include <linux/filter.h>
+
 #include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "snapshot/image/system_call.hpp"
 
@@ -32,5 +35,7 @@ struct CallPattern {
 // to all threads of the process, and to all that they start.
 // `data` is what the tracer is shown at each stop.
 void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t data);
+// The same for a process that has no translator. Its calls from system_call() stop too.
+[[nodiscard]] std::vector<sock_filter> call_filter_for_other(std::span<const CallPattern> patterns);
 
 }  // namespace tocsin::image

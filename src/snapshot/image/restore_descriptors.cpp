@@ -17,7 +17,9 @@
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/unwatched.hpp"
+#include "snapshot/image/diversion.hpp"
 #include "snapshot/image/host.hpp"
+#include "snapshot/image/long_reads.hpp"
 #include "snapshot/image/offset_use.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
@@ -168,6 +170,10 @@ void DescriptorTable::open_all() {
     if (!held_.contains(file.number)) open(file);
     move_into_place(file.number, held_[file.number]);  // Opening it may have taken the number.
     set_status_flags(held_[file.number], file);
+    const bool is_endless = file.kind == Kind::duplicate
+                                ? std::ranges::count(endless_, file.other) > 0
+                                : is_name_of_endless_device(image_.text(file.path));
+    if (is_endless && can_divert()) endless_.push_back(file.number);
     // A named file is locked as it is opened.
     if (file.kind != Kind::named) take_locks(image_, file, held_[file.number]);
   }
@@ -221,6 +227,11 @@ void DescriptorTable::open(const OpenFile& file) {
 
 void DescriptorTable::open_named(const OpenFile& file) {
   const std::string path = image_.text(file.path);
+  // Unseen by the tracer, which would watch the number that the device gets first.
+  if (is_name_of_endless_device(path) && file.other < 0) {
+    return hold(file.number, raw::open(path.c_str(), file.status_flags & lasting_flags),
+                "open " + path);
+  }
   // Whoever started the process shares the offset, and may write after it.
   Start::Inherited* inherited = find_inherited(file.other);
   struct stat status {};
@@ -311,6 +322,7 @@ void DescriptorTable::install() {
   for (const OpenFile& file : image_.open_files) {
     if (file.kind == Kind::epoll) register_interests(file);
     if (file.kind != Kind::duplicate) restore_signal_owner(file, relatives_);
+    if (std::ranges::count(endless_, file.number) > 0) stop_long_reads(file.number);
   }
 }
 

@@ -59,6 +59,7 @@ class DescriptorTable {
   std::span<const NewPid> relatives_;
   std::map<std::int64_t, int> held_;  // For each of the image's numbers, the present one.
   std::vector<int> kept_;
+  std::vector<int> endless_;  // The numbers of /dev/urandom and its like. See long_reads.hpp.
 };
 
 }  // namespace tocsin::image

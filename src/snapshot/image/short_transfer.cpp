@@ -76,6 +76,7 @@ WholeOn whole_on(const SystemCall& call) {
     case SYS_pread64:
     case SYS_readv:
     case SYS_preadv:
+    case SYS_preadv2:
       return WholeOn::endless_device;
     case SYS_recvfrom:
       return whole_with_flags(call.arguments[3]);
@@ -111,6 +112,7 @@ std::optional<SystemCall> rest_of_call(const SystemCall& call, std::uint64_t don
       return rest_of_pieces({SYS_write, {file}}, pieces(), done);
     case SYS_readv:
     case SYS_preadv:
+    case SYS_preadv2:
       return rest_of_pieces({SYS_read, {file}}, pieces(), done);
     case SYS_sendmsg:
       return rest_of_pieces({SYS_sendto, {file, 0, 0, arguments[2]}},

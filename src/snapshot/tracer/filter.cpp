@@ -16,6 +16,7 @@
 #include "base/unwatched.hpp"
 #include "snapshot/files/listed_folders.hpp"
 #include "snapshot/image/call_timeout.hpp"
+#include "snapshot/image/long_reads.hpp"
 #include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/image/mapping_origins.hpp"
 #include "snapshot/image/offset_use.hpp"
@@ -171,6 +172,10 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
     code.insert(code.end(), {if_equal(number, 0, 4), load_argument(flags),
                              BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, MSG_WAITALL, 0, 1), trap, allow});
   }
+  // Only a request for random bytes that a signal could cut short.
+  code.insert(code.end(), {if_equal(SYS_getrandom, 0, 4), load_argument(1),
+                           BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, image::whole_read_size_max(), 0, 1),
+                           trap, allow});
   // Nothing else tells who has sent a signal, if it is SIGKILL or its sender has ended.
   for (const long number : std::array<long, 2>{SYS_kill, family::pidfd_send_signal_number}) {
     code.insert(code.end(),
@@ -197,6 +202,20 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   }
   std::ranges::copy(family::unsaved_state_traps(), std::back_inserter(code));
   code.push_back(allow);
+  return code;
+}
+
+// The `statx` of a covered write passes.
+Code open_status_filter() {
+  constexpr sock_filter if_of_descriptor =
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, AT_EMPTY_PATH, 0, 1);
+  constexpr sock_filter stop = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE | open_status);
+  Code code{load(offsetof(seccomp_data, nr)), if_equal(SYS_fstat, 0, 1), stop};
+  code.insert(code.end(),
+              {if_equal(SYS_newfstatat, 0, 4), load_argument(3), if_of_descriptor, stop, allow});
+  code.insert(code.end(),
+              {if_equal(SYS_statx, 0, 5), load_argument(5), if_equal(unwatched_mark, 3, 0),
+               load_argument(2), if_of_descriptor, stop, allow});
   return code;
 }
 

@@ -13,10 +13,15 @@ namespace tocsin::snapshot::files {
 inline constexpr std::uint16_t foreign_call = 1;
 // That for a dup, dup2 or dup3 which only descriptor_swaps.hpp has to see.
 inline constexpr std::uint16_t plain_swap = 2;
+// That of `open_status_filter`.
+inline constexpr std::uint16_t open_status = 4;
 
 // The seccomp filter that stops a thread for its tracer: at each of the `watched_calls`, as it
 // looks up a path, as it sends or takes a signal, as it makes a timer, at the start of the calls of
 // woken_calls.hpp, and as it uses one of the inherited descriptors.
 [[nodiscard]] std::vector<sock_filter> seccomp_filter(const Settings& settings, ExtraTraps extra);
+
+// One more filter, which stops `fstat` in all its forms. See link_counts.hpp.
+[[nodiscard]] std::vector<sock_filter> open_status_filter();
 
 }  // namespace tocsin::snapshot::files

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/seccomp.h>
 #include <sys/ptrace.h>
 #include <sys/signalfd.h>
 
@@ -12,6 +11,7 @@
 #include "snapshot/family/remote.hpp"
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/image/offset_use.hpp"
+#include "snapshot/tracer/added_filters.hpp"
 #include "snapshot/tracer/detours.hpp"
 
 namespace tocsin::snapshot::files {
@@ -62,15 +62,9 @@ int SignalReads::made_by(pid_t thread, const user_regs_struct& call) {
 }
 
 void SignalReads::watch(pid_t thread, const user_regs_struct& call, int descriptor) {
-  const std::vector<sock_filter> code = image::descriptor_filter(std::array{descriptor});
-  const std::size_t size = code.size() * sizeof(sock_filter);
-  const std::uint64_t code_address = (call.rsp - stack_in_use - size) & ~7UL;
-  const sock_fprog filter{static_cast<unsigned short>(code.size()),
-                          reinterpret_cast<sock_filter*>(code_address)};
-  Detour detour{.call = call, .filter = code_address - sizeof filter};
-  if (!family::write_remote(thread, code_address, code.data(), size) ||
-      !family::write_remote(thread, detour.filter, &filter, sizeof filter) ||
-      ::ptrace(PTRACE_GETSIGMASK, thread, sizeof detour.blocked, &detour.blocked) < 0 ||
+  const auto filter = place_filter(thread, call, image::descriptor_filter(std::array{descriptor}));
+  Detour detour{.call = call, .filter = filter.value_or(0)};
+  if (!filter || ::ptrace(PTRACE_GETSIGMASK, thread, sizeof detour.blocked, &detour.blocked) < 0 ||
       !begin_detour(thread, call)) {
     return;
   }
@@ -82,10 +76,7 @@ void SignalReads::watch(pid_t thread, const user_regs_struct& call, int descript
 bool SignalReads::on_call(pid_t thread) const {
   const auto found = detours_.find(thread);
   if (found == detours_.end()) return false;
-  substitute_call(
-      thread, {SYS_seccomp,
-               {SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_TSYNC,
-                found->second.filter}});
+  substitute_filter(thread, found->second.filter);
   return true;
 }
 

@@ -10,6 +10,7 @@
 #include "base/interrupted_call.hpp"
 #include "base/unwatched.hpp"
 #include "snapshot/family/remote.hpp"
+#include "snapshot/family/stopped_call.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/listed_folders.hpp"
 #include "snapshot/image/hidden_links.hpp"
@@ -74,6 +75,7 @@ void Tracer::attach(pid_t child) {
 bool Tracer::poll() {
   const bool has_handled_all = handle_stops();
   turns_.start();
+  attempt(0, [this] { link_counts_.watch_holders(processes_); });
   return has_handled_all;
 }
 
@@ -122,11 +124,18 @@ bool Tracer::add_to_round(idtype_t kind, pid_t thread) {
 void Tracer::on_stop(pid_t thread, int signal, int event) {
   swaps_.forget(thread);
   copying_.erase(thread);
+  using enum AddedFilters::Stop;
+  const AddedFilters::Stop stop = event == PTRACE_EVENT_SECCOMP ? trap
+                                  : event == PTRACE_EVENT_STOP  ? job_control
+                                  : signal == call_returned     ? call
+                                                                : other;
+  if (added_filters_.on_stop(thread, stop)) return;
   if (event == PTRACE_EVENT_SECCOMP) return on_trap(thread);
   if (event == PTRACE_EVENT_STOP) return on_job_control(thread, signal != SIGTRAP);
   if (event == 0)
     return signal == call_returned ? on_call_returned(thread) : on_signal(thread, signal);
 
+  bool stops_again = false;
   if (event == PTRACE_EVENT_EXEC) {
     // If another thread than the first called execve, it has taken over the first one's id.
     on_gone(thread);
@@ -135,9 +144,18 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
   } else if (event == PTRACE_EVENT_EXIT) {
     families_.on_exiting(thread);
   } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
-    if (families_.on_forked(thread, static_cast<pid_t>(*child))) return resume_until_return(thread);
+    stops_again = families_.on_forked(thread, static_cast<pid_t>(*child));
   }
-  resume(thread);
+  add_filters_for_known_ids(thread);
+  stops_again ? resume_until_return(thread) : resume(thread);
+}
+
+void Tracer::add_filters_for_known_ids(pid_t thread) {
+  for (const pid_t process : families_.take_unfiltered()) {
+    attempt(thread, [&] {
+      added_filters_.add(process, {AddedFilters::known_ids_key, family::filter_for_known_ids()});
+    });
+  }
 }
 
 void Tracer::on_trap(pid_t thread) {
@@ -149,6 +167,11 @@ void Tracer::on_trap(pid_t thread) {
   if (data && *data != foreign_call && checks_lookups && answers_lookup(thread)) return;
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
+  // That filter hides the data of a restored process's own, which is older.
+  const bool counts_links = data == open_status && registers;
+  if (counts_links && !family::is_raw(thread, *registers) &&
+      image::on_seccomp_stop(thread, image::divert_flag))
+    return resume(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
   if (r.orig_rax == SYS_sendfile || r.orig_rax == SYS_copy_file_range) copying_.insert(thread);
@@ -158,6 +181,7 @@ void Tracer::on_trap(pid_t thread) {
   if (families_.needs_result(thread, r) || r.orig_rax == SYS_rt_sigpending ||
       SignalReads::is_watched(r))
     return resume_until_return(thread);
+  if (counts_links && link_counts_.on_call(thread, r)) return resume_until_return(thread);
   if (extra_traps().status && is_status_call(r)) return resume_until_return(thread);
   if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
     return resume_until_return(thread);
@@ -348,6 +372,7 @@ bool Tracer::ends_reserved_write(pid_t thread) {
 }
 
 void Tracer::on_call_returned(pid_t thread) {
+  if (!attempt(thread, [this] { link_counts_.watch_holders(processes_); })) return;
   if (reserved_.leads(thread) && !ends_reserved_write(thread)) return;
   if (in_plain_swap_.erase(thread) > 0) return resume(thread);
   if (turns_.on_reopened(thread)) return;
@@ -363,7 +388,13 @@ void Tracer::on_call_returned(pid_t thread) {
       on_signal_taken(thread, *registers, *info);
   }
   if (registers) change_times_.on_returned(thread, *registers);
-  if (registers && !attempt(thread, [&] { show_visible_links(thread, *registers); })) return;
+  if (registers && !attempt(thread, [&] {
+        show_visible_links(thread, *registers);
+        link_counts_.on_returned(thread, *registers);
+        endless_reads_.on_returned(thread, *registers);
+      })) {
+    return;
+  }
   if (registers && SignalReads::is_watched(*registers)) {
     on_signal_descriptor_used(thread, *registers);
     watch_copy_of_inherited(thread, *registers);
@@ -493,7 +524,6 @@ void Tracer::on_job_control(pid_t thread, bool stopped) {
     restart_interrupted_call(thread);
     cut_transfers_.on_ignored_signal(thread);
   }
-  ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
   attempt(thread, [&] {
     if (process_of(thread) != thread) return;
     processes_.insert(thread);
@@ -503,6 +533,9 @@ void Tracer::on_job_control(pid_t thread, bool stopped) {
       handlers_.on_job_control({thread, stopped});
     }
   });
+  add_filters_for_known_ids(thread);
+  if (stopped) return void(::ptrace(PTRACE_LISTEN, thread, nullptr, nullptr));
+  attempt(thread, [&] { added_filters_.resume_interrupted(thread); });
 }
 
 void Tracer::on_gone(pid_t thread) {
@@ -518,6 +551,9 @@ void Tracer::on_gone(pid_t thread) {
   swaps_.forget(thread);
   in_plain_swap_.erase(thread);
   reserved_.forget(thread);
+  added_filters_.on_gone(thread);
+  endless_reads_.on_gone(thread);
+  link_counts_.on_gone(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   turns_.on_gone(thread);
   attempt(thread, [&] { recorder_.contents().grants().on_process_gone(thread); });

@@ -57,8 +57,8 @@ class Tracer {
         families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
                                     : Duration::max()),
         turns_(recorder, locks, handlers_.of_changes,
-               {room_waits_, offsets_, swaps_, reserved_, std::bind_front(&Tracer::on_trap, this),
-                std::bind_front(&Tracer::attempt, this)}) {
+               {room_waits_, offsets_, swaps_, reserved_, endless_reads_, link_counts_,
+                std::bind_front(&Tracer::on_trap, this), std::bind_front(&Tracer::attempt, this)}) {
     recorder.contents().removed().look_in(processes_);
   }
 
@@ -105,6 +105,7 @@ class Tracer {
   bool add_to_round(idtype_t kind, pid_t thread);
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
+  void add_filters_for_known_ids(pid_t thread);
   void note_use_of_inherited(pid_t thread, const user_regs_struct& call);
   [[nodiscard]] bool passes_swaps(pid_t thread, const user_regs_struct& call, bool is_plain_swap);
   // False if the thread has to stay stopped, for a rollback.
@@ -143,6 +144,9 @@ class Tracer {
   DescriptorSwaps swaps_{recorder_.contents().grants()};
   std::set<pid_t> in_plain_swap_;
   ReservedWrites reserved_;
+  AddedFilters added_filters_;
+  EndlessReads endless_reads_{added_filters_};
+  LinkCounts link_counts_{recorder_.journals(), added_filters_};
   RoomWaits room_waits_;
   InheritedOffsets offsets_;
   family::Families families_;

@@ -78,7 +78,8 @@ std::optional<image::SystemCall> rest_of_cut_transfer(pid_t thread, const user_r
     fetch(image::as_argument(message.msg_iov), message.msg_iovlen);
     message = {.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
     call.arguments[1] = image::as_argument(&message);
-  } else if (call.number == SYS_writev || call.number == SYS_readv || call.number == SYS_preadv) {
+  } else if (call.number == SYS_writev || call.number == SYS_readv || call.number == SYS_preadv ||
+             call.number == SYS_preadv2) {
     fetch(r.rsi, r.rdx);
     call.arguments[1] = image::as_argument(pieces.data());
     call.arguments[2] = pieces.size();

@@ -46,8 +46,11 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
       return;
     if (is_any_of<Write, SyncFile, Unprotect>(*change))
       return run_without_lock(thread, std::move(*change));
-    // The recorder looks afresh at the file of any other open.
     const auto* open = std::get_if<Open>(&*change);
+    if (open != nullptr && host_.endless_reads.on_open(thread, *open))
+      return resume_until_return(thread);
+    if (open != nullptr && host_.link_counts.on_open(thread, *open)) return;
+    // The recorder looks afresh at the file of any other open.
     if (open != nullptr && (open->flags & (O_ACCMODE | O_TRUNC | O_EXCL)) == O_RDONLY &&
         cached_status_of(open->file))
       drop_outdated_name(open->file);

@@ -20,9 +20,11 @@
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/tracer/calls.hpp"
 #include "snapshot/tracer/descriptor_swaps.hpp"
+#include "snapshot/tracer/endless_reads.hpp"
 #include "snapshot/tracer/fenced_calls.hpp"
 #include "snapshot/tracer/inherited_offsets.hpp"
 #include "snapshot/tracer/left_folder_calls.hpp"
+#include "snapshot/tracer/link_counts.hpp"
 #include "snapshot/tracer/reopenings.hpp"
 #include "snapshot/tracer/reserved_writes.hpp"
 #include "snapshot/tracer/room_waits.hpp"
@@ -48,6 +50,8 @@ class Turns {
     InheritedOffsets& offsets;
     DescriptorSwaps& swaps;
     ReservedWrites& reserved;
+    EndlessReads& endless_reads;
+    LinkCounts& link_counts;
     // Handles the trap of a thread that has waited, from its start.
     std::function<void(pid_t thread)> retry;
     // Runs the action. If that throws Error, it refuses the thread and returns false.

@@ -149,7 +149,9 @@ Duration TimedWaits::on_signal(pid_t thread, bool is_ignored) {
 bool CutTransfers::is_exposed(pid_t thread, const user_regs_struct& call) {
   if (call.orig_rax == SYS_sendto || call.orig_rax == SYS_sendmsg) return true;
   if (call.orig_rax == SYS_recvfrom || call.orig_rax == SYS_recvmsg) return true;
+  if (call.orig_rax == SYS_getrandom) return true;
   const bool may_be_long =
+      image::whole_on({static_cast<long>(call.orig_rax)}) == image::WholeOn::endless_device ||
       call.orig_rax == SYS_writev || (call.orig_rax == SYS_write && call.rdx > PIPE_BUF);
   return may_be_long && is_stream(thread, static_cast<int>(call.rdi));
 }

@@ -6,6 +6,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from gating import run_through_checkpoint_and_rollbacks, start
 from harness import Job, processes, tool
 from protecting import kill_rank, needs_images, pid_of, tocsin
 
@@ -73,6 +74,36 @@ def test_frequent_calls_do_not_stop_for_the_tracer_after_rollbacks(job, model):
     assert job.wait() == 0
     stops = job.records("stops")[-1]
     assert stops.pop("same") == 1 and max(stops.values()) < 100, stops
+
+
+def test_a_seed_and_a_removal_leave_later_calls_without_a_stop(job):
+    (job.folder / "old").write_bytes(bytes(1 << 20))
+    start(job, """
+import resource
+def stops(call):
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    for _ in range(1000): call()
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - before
+os.unlink("old")
+with open("/dev/urandom", "rb", 0) as device:
+    number, seed = device.fileno(), device.read(16)
+assert os.open("model.py", os.O_RDONLY) == number
+assert stops(lambda: os.pread(number, 1 << 16, 0)) < 100 and stops(lambda: os.fstat(number)) < 100
+assert stops(lambda: os.getrandom(256)) < 100
+""")
+    assert job.wait() == 0
+
+
+def test_a_restored_rank_has_its_long_reads_of_random_bytes_watched(job):
+    run_through_checkpoint_and_rollbacks(job, """
+import resource
+device = os.open("/dev/urandom", os.O_RDONLY)
+for number in device, os.dup(device), device:
+    gate()
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    assert all(len(os.read(number, 1 << 16)) == 1 << 16 for _ in range(100))
+    assert resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - before >= 100
+""")
 
 
 def cost_of_checkpoint(folder, model, ranks, nodes):

@@ -98,6 +98,45 @@ old.finish()
     assert job.wait() == 0
 
 
+@pytest.mark.usefixtures("as_root")
+@pytest.mark.parametrize("whose", ["own", "child"])
+def test_nor_does_a_spawned_process_or_its_child(new_job, whose):
+    job = resume(new_job, COMMAND + f"""
+SELF, NO_INFO, other = 0x44000001, 0x1c000000, ctypes.c_int()
+def aim_at(pid):
+    with open("/proc/sys/kernel/ns_last_pid", "w") as last:
+        last.write(str(pid - 1))
+mpi.MPI_Comm_get_parent(ctypes.byref(other))
+if len(sys.argv) > 1:
+    taken, pid = int(sys.argv[1]), os.getpid()
+    while {whose == "child"} and pid % 2**22 != taken:
+        aim_at(taken)
+        (new := Command()).check_ids(), new.finish()
+        pid = new.pid
+    assert pid != taken and os.readlink("/proc/self") == str(os.getpid())
+    open(f"pid.{{pid}}", "w").close()
+else:
+    taken = os.getpid()
+    gate(), gate()
+    # The agent's threads and the launcher's checks may take the pid first.
+    for ahead in itertools.cycle(range(4)):
+        if {whose == "own"}: aim_at(taken - ahead)
+        words = (ctypes.c_char_p * 4)(b"-B", b"model.py", b"%d" % taken, None)
+        mpi.MPI_Comm_spawn(sys.executable.encode(), words, 1, NO_INFO, 0, SELF, ctypes.byref(other), None)
+        mpi.MPI_Barrier(other)
+        if os.path.exists(f"pid.{{taken + 2**22}}"): break
+        mpi.MPI_Comm_disconnect(ctypes.byref(other))
+    gate()
+if len(sys.argv) > 1: mpi.MPI_Barrier(other)
+mpi.MPI_Comm_disconnect(ctypes.byref(other))
+""", hosts=(host(5000), host(100)))
+    checkpoint_at(job, 2)
+    open_gate(job, 2)
+    checkpoint_at(job, 3)
+    open_gate(job, 3)
+    assert job.wait() == 0
+
+
 def test_signals_and_locks_name_a_worker_by_its_known_pid(job):
     start(job, """
 file = open("locked", "w")

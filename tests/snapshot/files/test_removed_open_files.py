@@ -19,6 +19,21 @@ def test_an_open_file_has_no_links_once_it_is_removed(new_cluster, folder, remov
     assert tree(folder, times=True) == before and cluster.end_run() == {}
 
 
+@pytest.mark.parametrize("waiting", ["pass", "while os.access('one', os.F_OK): pass"], ids=["sleeping", "computing"])
+def test_a_file_whose_other_name_is_ignored_counts_only_that(new_cluster, folder, waiting):
+    cluster = new_cluster(ignored=[folder / "box"])
+    cluster[0].shell("mkdir box; echo old >one; ln one two")
+    cluster.cut(1)
+    reader, writer = cluster[0].worker(), cluster[0].worker()
+    reader("file = os.open('one', os.O_RDONLY)")
+    reader.send(waiting)
+    writer("file = os.open('one', os.O_WRONLY); os.rename('two', 'box/two'); os.unlink('one'); os.write(file, b'new')")
+    reader.receive()
+    assert (folder / "box/two").stat().st_nlink == 2
+    assert writer("result = os.fstat(file).st_nlink") == 1
+    assert reader("FSTAT = 5; libc.syscall(FSTAT, file, status := (ctypes.c_long * 18)()); result = status[2]") == 1
+
+
 def test_a_symbolic_link_loses_one_of_its_two_names(new_cluster, folder):
     cluster = new_cluster()
     cluster[0].shell("ln -s nowhere one; ln -P one two")

@@ -25,9 +25,6 @@
 namespace tocsin::snapshot::family {
 namespace {
 
-// Holds the number of a memory file with an Assignment.
-constexpr const char* assignment_variable = "TOCSIN_ASSIGNMENT";
-
 void set_descriptor_flags(const Assignment& assignment, int flags) {
   for (const int descriptor : assignment.descriptors()) ::fcntl(descriptor, F_SETFD, flags);
 }

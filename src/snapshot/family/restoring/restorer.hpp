@@ -10,6 +10,8 @@ namespace tocsin::snapshot::family {
 // To restore a rank, an agent runs its own executable with this one argument, in place of the job's
 // command. That process changes none of the job's files until it is told to restore.
 inline constexpr const char* restorer_command = "restore-rank";
+// For the programs that it executes: the number of a memory file with an Assignment.
+inline constexpr const char* assignment_variable = "TOCSIN_ASSIGNMENT";
 
 // Becomes the first process of the saved family, and starts the others. Returns an exit status only
 // if the agent has gone.

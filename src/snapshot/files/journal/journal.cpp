@@ -185,7 +185,7 @@ std::string Journal::make_version_folder(std::uint64_t version) const {
   return folder;
 }
 
-std::optional<std::string> Journal::keep(int handle, std::uint64_t inode) {
+std::optional<std::string> Journal::keep(int handle, std::uint64_t inode, bool may_be_open) {
   check_fence();
   const std::string path =
       kept_path(log_ ? parent_of(log_->path()) : make_version_folder(version_), inode);
@@ -196,6 +196,7 @@ std::optional<std::string> Journal::keep(int handle, std::uint64_t inode) {
     return std::nullopt;
   }
   if (durable_) sync_path(parent_of(path));
+  if (may_be_open) linked_.insert(cached_status_of(handle).value_or(Status()).id);
   return name_of(path);
 }
 

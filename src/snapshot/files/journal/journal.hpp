@@ -94,7 +94,10 @@ class Journal {
   // a durable journal syncs this folder before its next commit.
   void on_folder_changed(std::string folder);
   // Gives the file behind `handle` a name in the journal, for a record, if the file system can.
-  [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode);
+  [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode,
+                                                bool may_be_open = true);
+  // The files that it has so named since the last call, and that may be open.
+  [[nodiscard]] std::set<FileId> take_linked() { return std::exchange(linked_, {}); }
   // For a new file in the journal, which goes with the current version.
   [[nodiscard]] std::string path_for_copy();
 
@@ -163,6 +166,7 @@ class Journal {
   std::uint64_t version_ = 0;
   std::vector<std::uint64_t> log_versions_;  // Of each log that this node has begun.
   std::uint64_t copy_count_ = 0;
+  std::set<FileId> linked_;
   std::uint64_t time_ = 0;  // Of the last record.
   std::optional<LogWriter> log_;
   std::optional<WriteLog> writes_;

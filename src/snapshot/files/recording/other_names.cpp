@@ -115,7 +115,8 @@ bool is_numbered(std::string_view name, std::string_view prefix) {
          name.find_first_not_of("0123456789abcdef", prefix.size()) == name.npos;
 }
 
-// The file's links in the journals that this node has open, and in versions that are being removed.
+}  // namespace
+
 std::uint64_t count_kept(FileId id, Journals& journals) {
   std::uint64_t count = 0;
   for (const Journal& journal : journals.opened() | std::views::values) {
@@ -126,8 +127,6 @@ std::uint64_t count_kept(FileId id, Journals& journals) {
   }
   return count;
 }
-
-}  // namespace
 
 bool is_hidden_by_fuse(std::string_view name) { return is_numbered(name, ".fuse_hidden"); }
 

@@ -11,6 +11,10 @@ namespace tocsin::snapshot::files {
 // The same by the name alone, for FUSE.
 [[nodiscard]] bool is_hidden_by_fuse(std::string_view name);
 
+// The file's links in the journals that this node has open, and in versions that are being removed.
+// Throws Error.
+[[nodiscard]] std::uint64_t count_kept(FileId id, Journals& journals);
+
 // Whether any of the file's `links` is the program's: not in a journal, and not a hidden
 // `old_path`. Throws Error.
 [[nodiscard]] bool has_own_name(FileId id, std::uint64_t links, const std::string& old_path,

@@ -394,10 +394,12 @@ void Recorder::keep_file(const Target& target, Removed& removed, Call& call) {
     if (twin && !journals_.is_ignored(*twin)) removed.kept = twin;
     if (removed.kept) return;
   }
-  if (status.is_regular() && status.links == 1 &&
-      should_copy_removed(target, locked_.contains(status.id)))
-    return;
-  removed.kept = call.journal->keep(target.handle.get(), status.id.inode);
+  const Keeping keeping = status.is_regular() && status.links == 1
+                              ? how_to_keep_removed(target, locked_.contains(status.id))
+                              : Keeping::link;
+  if (keeping == Keeping::copy) return;
+  removed.kept = call.journal->keep(target.handle.get(), status.id.inode,
+                                    status.is_regular() && keeping == Keeping::link);
   if (status.links == 1) call.kept = removed.kept;
 }
 

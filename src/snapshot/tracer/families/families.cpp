@@ -12,6 +12,7 @@
 
 #include "base/logical_node.hpp"
 #include "snapshot/family/remote.hpp"
+#include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/family/shifted_vdso.hpp"
 #include "snapshot/family/survey.hpp"
 #include "snapshot/image/fatal_signals.hpp"
@@ -27,6 +28,14 @@ namespace {
 pid_t status_field(pid_t thread, std::string_view key) {
   const image::ShortText path("/proc/{}/status", thread);
   return static_cast<pid_t>(image::read_field(path.c_str(), key).value_or(0));
+}
+
+bool is_restorer(pid_t process) {
+  std::ifstream words(image::ShortText("/proc/{}/cmdline", process).c_str());
+  std::string word;
+  std::getline(words, word, '\0');
+  return (std::getline(words, word, '\0') && word == restorer_command) ||
+         number_in_variable(process, assignment_variable);
 }
 
 // Tocsin's own seccomp filters carry the mark of base/unwatched.hpp, and do not stop.
@@ -90,8 +99,10 @@ void Families::on_executed(pid_t process) {
   // A process that is spawned beside restored ranks shares their host, and so its old name.
   const std::optional<std::uint32_t> node = number_in_variable(process, logical_node_variable);
   for (const auto& neighbor : restored_) {
-    if (index_of(neighbor->known_ids()->node()) == node) family->settle_beside(*neighbor);
+    if (index_of(neighbor->known_ids()->node()) == node)
+      family->settle_beside(*neighbor, is_restorer(process));
   }
+  if (family->is_spawned()) choose_known_pid(process, *family);
 }
 
 void Families::on_exiting(pid_t thread) const {

@@ -72,6 +72,8 @@ class Families {
   // Whether a thread must stop again as this call returns, for `on_returned`.
   [[nodiscard]] bool needs_result(pid_t thread, const user_regs_struct& call) const;
   void on_returned(pid_t thread, user_regs_struct& call);
+  // The processes that have come to need `filter_for_known_ids` since the last call.
+  [[nodiscard]] std::vector<pid_t> take_unfiltered() { return std::exchange(unfiltered_, {}); }
   // Call it last for a thread that is about to be given a signal.
   void show_known_sender(pid_t thread) const;
   // Returns the signal that the thread is to get instead, or zero for none. Empty if the thread has
@@ -130,6 +132,7 @@ class Families {
   std::map<pid_t, Process> processes_;
   mutable std::map<pid_t, pid_t> thread_groups_;  // A cache of the process of each other thread.
   std::set<std::shared_ptr<Family>> restored_;    // Until the last of their processes has ended.
+  std::vector<pid_t> unfiltered_;
   NamedPids named_pids_;
   std::map<pid_t, image::SystemCall> edited_calls_;  // By thread, as the program has made them.
   std::optional<OpenFileIndex> open_files_;          // Made since the last time that a rank parked.

@@ -42,7 +42,7 @@ class Family {
   [[nodiscard]] image::SocketPairs& socket_pairs() { return socket_pairs_; }
   [[nodiscard]] MappingLocks& mapping_locks() { return mapping_locks_; }
 
-  // Empty unless the family has been restored.
+  // Empty unless the family has been restored, or is spawned and has met a pid that is taken.
   [[nodiscard]] std::optional<KnownIds>& known_ids() { return known_ids_; }
   // Only the code for images then runs in it, which uses the kernel's ids.
   [[nodiscard]] bool is_being_saved(pid_t process) const {
@@ -50,10 +50,12 @@ class Family {
   }
 
   // For a family that is spawned beside a restored one, on the same logical node.
-  void settle_beside(const Family& neighbor) {
+  void settle_beside(const Family& neighbor, bool is_restorer) {
+    is_spawned_ = !is_restorer;
     old_host_name_ = neighbor.old_host_name_;
     node_ = neighbor.node_;
   }
+  [[nodiscard]] bool is_spawned() const { return is_spawned_; }
   // Its logical node. Empty unless it has been restored, or spawned beside one that has.
   [[nodiscard]] std::optional<NodeId> node() const { return node_; }
   // For a call of uname that has filled the struct at `address`.
@@ -126,6 +128,7 @@ class Family {
   bool has_checked_rank_ = false;  // Its namespaces and its user, since it parked.
   Duration grace_;
   std::optional<NodeId> node_;
+  bool is_spawned_ = false;
   Succession succession_;  // Until the restore is complete.
   std::optional<KnownIds> known_ids_;
   std::optional<HostName> old_host_name_;  // Programs name files after it.

@@ -23,12 +23,23 @@ bool Families::is_taken(pid_t known) const {
   });
 }
 
-// Only in a restored family does getpid stop, so that it can give another.
+// In a restored family getpid stops, so that it can give another. A spawned family is spared those
+// stops until one of its pids is taken.
 void Families::choose_known_pid(pid_t process, Family& family) {
   on_id_reused(process);
   pid_t known = process;
   while (is_taken(known)) known += image::id_limit;
-  if (known != process && family.known_ids()) family.known_ids()->rename(process, known);
+  if (known == process) return;
+  if (family.is_spawned() && !family.known_ids()) {
+    family.known_ids().emplace(family.node().value(), Succession());
+    restored_.insert(processes_.at(process).family);
+    for (auto& [pid, each] : processes_) {
+      if (each.family.get() != &family) continue;
+      each.shifting_code = image::Range{};
+      unfiltered_.push_back(pid);
+    }
+  }
+  if (family.known_ids()) family.known_ids()->rename(process, known);
 }
 
 bool Families::translate_fork(pid_t thread, pid_t child) {

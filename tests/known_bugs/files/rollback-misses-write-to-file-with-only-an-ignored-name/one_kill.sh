@@ -1,0 +1,1 @@
+../../support/one_kill.sh
