@@ -6,9 +6,10 @@
 
 **Cause.** Such a file has no checksum, and an equal size and time were taken for proof.
 
-**Fix.** Only an unchanged inode and ctime prove it. Otherwise the resume is refused, and names `--same-files`.
+**Tried and taken back.** The resume was refused unless the inode and the ctime were unchanged too. But the job's own later write, and its undo, move the ctime.
+So every job that crashed after writing to a write-only log needed `--same-files`, though nobody else had touched it.
 To give the file a readable mode for a moment was rejected: that moves the ctime at each checkpoint, and a crash would leave the mode.
 
-**Test.** `test_protect_unreadable_outputs.py`.
+**Fix.** Not fixed. The undo would have to note the ctime that it leaves, and the journal the one that the job's last write left.
 
-**Cost.** A job that has crashed after writing to such a file needs that flag too, since the undo moves the ctime.
+**Test.** `test_protect_unreadable_outputs.py`. The case with the edit is expected to fail.

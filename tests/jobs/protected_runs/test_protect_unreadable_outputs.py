@@ -1,16 +1,17 @@
-"""An output that the user cannot read has no checksum, so only its inode can show that it is unchanged."""
+"""An output that the user cannot read has no checksum, so a resume goes by its size and its time."""
 
 import os
 
 import pytest
 from protecting import needs_images
-from test_protect_resuming import ON_DISK, STEPS, stop_at
+from test_protect_resuming import ON_DISK, STEPS, go_on, kill_all, save_at, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 
 pytestmark = needs_images
+ONLY_BY_TIME = pytest.mark.xfail(strict=True, reason="the file has no checksum, and the job's own undo moves its ctime too")
 
 
-@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+@pytest.mark.parametrize("is_edited", [pytest.param(True, marks=ONLY_BY_TIME), False], ids=["edited", "undisturbed"])
 def test_an_edit_that_keeps_the_size_and_the_time_is_not_accepted(next_run, is_edited):
     def start(*flags):
         return next_run().start(STEPS, "0+table", "0=dt=1", "0:chmod 200 table", "@a", "0=end", flags=[*ON_DISK, *flags])
@@ -26,3 +27,16 @@ def test_an_edit_that_keeps_the_size_and_the_time_is_not_accepted(next_run, is_e
     assert start(*["--same-files", "table"] * is_edited).wait() == 0
     table.chmod(0o600)
     assert table.read_text() == f"dt={1 + is_edited}\nend\n"
+
+
+def test_a_job_that_has_written_to_it_since_the_checkpoint_resumes_after_a_crash(next_run):
+    def start():
+        return next_run().start(STEPS, "0+log", "0=one", "0:chmod 200 log", "@a", "0=two", "@b", flags=ON_DISK)
+
+    save_at(job := start(), "a")
+    go_on(job, "a", "b")
+    kill_all(job)
+    (job.folder / "b").touch()
+    assert (resumed := start()).wait() == 0 and "resuming" in resumed.stderr
+    (job.folder / "log").chmod(0o600)
+    assert (job.folder / "log").read_text() == "one\ntwo\n"

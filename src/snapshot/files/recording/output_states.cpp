@@ -19,7 +19,7 @@ using Use = OutputState::Use;
 constexpr std::uint64_t others_bytes_max = 16 << 20;
 
 // `longer` is somebody else's addition, since the undo has taken back the job's own.
-enum class Difference : std::uint8_t { none, longer, unknown, unreadable, contents, gone };
+enum class Difference : std::uint8_t { none, longer, unknown, contents, gone };
 
 Difference compare(const OutputState& state, const Preview& file) {
   using enum BlockChecksums::Verdict;
@@ -33,7 +33,6 @@ Difference compare(const OutputState& state, const Preview& file) {
   const BlockChecksums::Verdict verdict = state.all_checksums->compare(file, size);
   if (verdict == unknown) return Difference::unknown;
   if (verdict == different || (verdict == unreadable && !has_stamp)) return Difference::contents;
-  if (verdict == unreadable && size > 0) return Difference::unreadable;
   return stamp->size > size ? Difference::longer : Difference::none;
 }
 
@@ -60,9 +59,8 @@ bool is_as_left(const StatesByPath& by_path, const OutputState& one, const Previ
   }
   if (latest == nullptr) return false;
   const Difference difference = compare(*latest, file);
-  const bool is_in_doubt =
-      difference == Difference::unknown || difference == Difference::unreadable;
-  return difference == Difference::none || (is_in_doubt && exemptions.is_vouched_for(one.path));
+  return difference == Difference::none ||
+         (difference == Difference::unknown && exemptions.is_vouched_for(one.path));
 }
 
 bool may_go_on(const OutputState& state, Difference difference) {
@@ -72,12 +70,6 @@ bool may_go_on(const OutputState& state, Difference difference) {
 }
 
 [[noreturn]] void refuse(const OutputState& state, Difference difference) {
-  if (difference == Difference::unreadable) {
-    throw Error(
-        fmt::format("{} cannot be read, and may have changed since the checkpoint\n"
-                    "  If it has not, name it with --same-files.",
-                    state.path));
-  }
   if (difference == Difference::unknown) {
     throw Error(fmt::format(
         "{} has bytes that the job did not write, and they may have changed since the checkpoint\n"
