@@ -24,4 +24,9 @@ Nobody has to know who shares the offset, and the search for them is gone.
 | `sendfile` of 64 KiB | 2 | 12 | 0.47 ms | 0.56 ms |
 | `sendfile` of 128 MiB | 2 | 136 | 167 ms | 235 ms |
 
+**Edges.** A comparison of thirty odd calls with the kernel's showed five differences. A negative count and `/dev/null` now run as they are, since they write nothing.
+A short write is followed by another, which raises `SIGXFSZ`. After `EINVAL` the pieces shrink to the kernel's 64 KiB, so with `O_DIRECT` only an unaligned last one fails.
+
+**Left.** A copy onto an overlapping range of the same file leaves other bytes, since the kernel writes from the very pages that it changes. To let it run as it is would bring the race back.
+
 Reproducers: rollback-misses-sendfile-after-other-threads-seek, sendfile-makes-far-edit-end-the-job, rollback-misses-sendfile-on-renumbered-descriptor, rollback-misses-sendfile-into-large-file

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 #include "snapshot/family/remote.hpp"
@@ -23,6 +24,16 @@ using Next = ReservedWrites::Next;
 
 // Each piece takes four stops, which are about a twentieth of the time to copy it.
 constexpr long piece_size_max = 4 << 20;
+// The kernel's own pieces. With O_DIRECT, only the one that has an unaligned end fails.
+constexpr long kernel_piece_size = 64 << 10;
+
+// A sendfile of no bytes does not give the errors of these.
+bool sends_nothing(pid_t thread, const user_regs_struct& call) {
+  std::error_code ignored;
+  const std::string source = Tracee(thread, {}).descriptor(static_cast<int>(call.rsi));
+  return static_cast<long>(call.r10) < 0 ||
+         std::filesystem::read_symlink(source, ignored) == "/dev/null";
+}
 
 user_regs_struct at_offset(user_regs_struct call, long offset) {
   if (call.orig_rax == SYS_write) call.orig_rax = SYS_pwrite64;
@@ -65,6 +76,7 @@ ReservedWrites::Start ReservedWrites::Write::begin() {
     step_ = &Write::after_copying;
     return Start::edited;
   }
+  if (call_.orig_rax == SYS_sendfile && sends_nothing(thread_, call_)) return Start::runs_as_it_is;
   block_signals();
   if (call_.orig_rax == SYS_sendfile) {
     substitute_call(thread_, {SYS_sendfile, {call_.rdi, call_.rsi, call_.rdx, 0}});
@@ -126,16 +138,17 @@ Next ReservedWrites::Write::after_mapping(long address) {
   return read_piece();
 }
 
-Next ReservedWrites::Write::read_piece() {
+Next ReservedWrites::Write::read_piece(long) {
   if (written_ == size_) return unmap_buffer();
-  return make_unrecorded(
-      {source_offset_ ? SYS_pread64 : SYS_read,
-       {call_.rsi, buffer_, as_argument(std::min(size_ - written_, piece_size_max)),
-        as_argument(source_offset_.value_or(0) + written_)}},
-      &Write::after_reading_piece);
+  const long size = has_small_pieces_ ? kernel_piece_size : piece_size_max;
+  return make_unrecorded({source_offset_ ? SYS_pread64 : SYS_read,
+                          {call_.rsi, buffer_, as_argument(std::min(size_ - written_, size)),
+                           as_argument(source_offset_.value_or(0) + written_)}},
+                         &Write::after_reading_piece);
 }
 
 Next ReservedWrites::Write::after_reading_piece(long count) {
+  if (shrinks_pieces(count)) return read_piece();
   if (count <= 0) {
     error_ = count;
     return unmap_buffer();
@@ -152,10 +165,14 @@ Next ReservedWrites::Write::after_writing_piece(long count) {
   error_ = std::min(count, 0L);
   written_ += count - error_;
   const long unwritten = piece_size_ - (count - error_);
-  if (unwritten == 0) return read_piece();
-  if (source_offset_) return unmap_buffer();
-  return make_unrecorded({SYS_lseek, {call_.rsi, as_argument(-unwritten), SEEK_CUR}},
-                         &Write::unmap_buffer);
+  // The kernel goes on after a short write too, which at RLIMIT_FSIZE raises SIGXFSZ.
+  const Step next = count > 0 || shrinks_pieces(count) ? &Write::read_piece : &Write::unmap_buffer;
+  if (unwritten == 0 || source_offset_) return (this->*next)(0);
+  return make_unrecorded({SYS_lseek, {call_.rsi, as_argument(-unwritten), SEEK_CUR}}, next);
+}
+
+bool ReservedWrites::Write::shrinks_pieces(long result) {
+  return result == -EINVAL && !std::exchange(has_small_pieces_, true);
 }
 
 Next ReservedWrites::Write::unmap_buffer(long) {

@@ -76,9 +76,10 @@ class ReservedWrites {
 
     Next after_checking(long result);
     Next after_mapping(long address);
-    Next read_piece();
+    Next read_piece(long ignored = 0);
     Next after_reading_piece(long count);
     Next after_writing_piece(long count);
+    [[nodiscard]] bool shrinks_pieces(long result);
     Next unmap_buffer(long ignored = 0);
     Next move_offset(long ignored = 0);
 
@@ -100,6 +101,7 @@ class ReservedWrites {
     // Of a sendfile.
     std::uint64_t buffer_ = 0;
     long piece_size_ = 0;
+    bool has_small_pieces_ = false;
     std::optional<long> source_offset_;
   };
 

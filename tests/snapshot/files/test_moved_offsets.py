@@ -108,6 +108,39 @@ def outcome(call, *arguments):
     assert (folder / "out").read_bytes() == old and cluster.end_run() == {}
 
 
+EDGES = {
+    "negative count": "result = send(source, -1)",
+    "empty device": "result = send(os.open('/dev/null', os.O_RDONLY), 99)",
+    "size limit": "resource.setrlimit(resource.RLIMIT_FSIZE, (8199, -1)); result = send(source, 99)",
+    "overlap": "result = send(os.open(name, os.O_RDONLY), 1 << 19)",
+    "unaligned direct end": "result = send(os.open('source', os.O_RDONLY | os.O_DIRECT), 81930)",
+}
+BUFFERED = pytest.mark.xfail(strict=True, reason="the kernel passes on the file's own pages, and the tracer a copy of them")
+
+
+@pytest.mark.parametrize("edge", [pytest.param(edge, marks=[BUFFERED] * (edge == "overlap")) for edge in EDGES])
+def test_an_odd_sendfile_over_old_bytes_does_what_it_does_to_a_new_file(new_cluster, folder, edge):
+    (folder / "source").write_bytes(os.urandom(1 << 20))
+    (folder / "out").write_bytes(os.urandom(1 << 20))
+    if "direct" in edge:
+        try:
+            os.close(os.open(folder / "source", os.O_RDONLY | os.O_DIRECT))
+        except OSError:
+            pytest.skip("the file system lacks O_DIRECT")
+    worker = new_cluster()[0].worker()
+    worker("""import ctypes, hashlib, resource, shutil, signal
+shutil.copy('out', 'new'), signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGXFSZ])
+def send(source, size):
+    out = os.open(name, os.O_RDWR)
+    os.lseek(out, 8192, 0)
+    count = ctypes.CDLL(None, use_errno=True).sendfile(out, source, None, ctypes.c_long(size))
+    return [count, count < 0 and ctypes.get_errno(), os.lseek(out, 0, 1), os.lseek(source, 0, 1),
+            bool(signal.sigtimedwait([signal.SIGXFSZ], 0)), hashlib.sha1(os.pread(out, 1 << 21, 0)).hexdigest()]
+""")
+    new, old = (worker(f"name = {name!r}; source = os.open('source', os.O_RDONLY); {EDGES[edge]}") for name in ("new", "out"))
+    assert old == new
+
+
 def test_a_signal_reaches_a_splice_that_waits_to_overwrite(new_cluster, folder):
     (folder / "source").touch()
     (folder / "out").write_bytes(bytes(1 << 20))
