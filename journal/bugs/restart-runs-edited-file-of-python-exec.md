@@ -25,4 +25,7 @@ The first form of this opened and mapped the file again to compare it. That rele
 
 **Cost.** Without `--protect`, Python takes about 15 µs to open and close a file outside the system's folders, against 10, and then reads up to 4 KiB of it. Nothing else is slower.
 
+**Later.** A restart was refused after a driver had run and rewritten `state` in each of two folders. A process remembered only the relative names that it had reported as written, so the second was never released.
+It now remembers each with its inode, which takes one `fstat` for each open to write. The test is `test_the_job_may_rewrite_files_of_one_name_in_several_folders`.
+
 **Left.** A text that the program changes before it runs it is [an input](../limits.md#code-that-looks-like-input). So is the first such file of a process, if another thread runs it before the main one has executed any Python.

@@ -149,10 +149,19 @@ bool resolve_links(Path& path) {
 }
 
 // A shell may have sourced a file of any name, which the job then rewrites for its next attempt. So
-// a process reports each other name that it writes too, unless it remembers having done so.
-bool is_newly_written(std::string_view name) {
+// a process reports each other name that it writes too, unless it remembers having done so for that
+// very file: the name may be relative, or lead through a link that has moved.
+bool is_newly_written(int folder, const char* name, int file) {
   static constinit std::array<std::atomic<std::uint64_t>, 512> hashes{};
-  const std::uint64_t hash = hash_of(name);
+  const int error = errno;
+  struct stat status {};
+  if (file >= 0) {
+    ::syscall(SYS_fstat, file, &status);
+  } else {
+    ::syscall(SYS_newfstatat, folder, name, &status, 0);
+  }
+  errno = error;
+  const std::uint64_t hash = hash_of(name) ^ (status.st_ino << 1) ^ (status.st_dev << 40);
   return hashes[hash / 2 % hashes.size()].exchange(hash) != hash;
 }
 
@@ -161,7 +170,8 @@ bool is_newly_written(std::string_view name) {
 void report_if_script(Use use, int folder, const char* name, int file = -1) {
   if (!agent.is_found()) return;
   if (use != Use::placed && !has_script_ending(name) &&
-      !(use == Use::read ? std::string_view(name).ends_with(".pyc") : is_newly_written(name))) {
+      !(use == Use::read ? std::string_view(name).ends_with(".pyc")
+                         : is_newly_written(folder, name, file))) {
     if (use == Use::read && is_python()) watch_python(file, folder, name);
     return;
   }

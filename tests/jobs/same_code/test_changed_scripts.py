@@ -108,6 +108,21 @@ def test_a_file_of_any_name_counts_if_python_runs_it(job, use, text, status, opt
     assert restart(job) == status and ("settings.conf is not what it was" in job.stderr) == (status != 0)
 
 
+def test_the_job_may_rewrite_files_of_one_name_in_several_folders(job):
+    for member in "ab":
+        (job.folder / member).mkdir()
+        (job.folder / member / "state").write_text("step = 9\n")
+    (job.folder / "driver.py").write_text("""import os
+for member in "ab":
+    os.chdir(member)
+    exec(open("state").read())
+    open("state", "w").write(f"step = {step + 1}")
+    os.chdir("..")
+""")
+    start(job, f"[ $TOCSIN_RANK = 1 ] || {sys.executable} -W ignore driver.py; {WAIT}")
+    assert restart(job) == 0 and (job.folder / "b/state").read_text() == "step = 11"
+
+
 @pytest.mark.parametrize("wrapped", ["read", "close", "dup2"])
 @pytest.mark.parametrize("edited, status", [("settings", 127), ("step", 0)])
 def test_a_preloaded_tool_hides_from_us_no_use_of_a_file(job, wrapped, edited, status):
