@@ -2,11 +2,12 @@
 
 import signal
 
+import pytest
 from harness import processes
-from protected_jobs.test_protect_one_copy import FILLS, RANKS, before_the_copy, go_on_to_the_end, needs_root, start
+from protected_jobs.test_protect_one_copy import FILLS, NODES, RANKS, before_the_copy, go_on_to_the_end, needs_root, start
 from protecting import kill_rank, needs_images, pid_of
 from recovering import confirmed
-from storing import WITH_SHOWN_MEMORY, checkpoint, keepers, show_spare
+from storing import ON_DEMAND, WITH_SHOWN_MEMORY, checkpoint, go_to_stage, keepers, show_spare
 
 pytestmark = [needs_images, needs_root]
 
@@ -40,3 +41,16 @@ def test_it_ends_if_the_way_to_its_start_would_have_taken_much_room(job):
     (job.folder / "large").write_bytes(b"x" * (20 << 20))
     kill_ranks_and_keepers(job, 3, '[ "$TOCSIN_RANK" != 0 ] || rm large')
     assert job.wait() == 1 and "checkpoint 2 is lost" in job.stderr and "begins again" not in job.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the records from the start go once a checkpoint has had two copies")
+def test_it_begins_again_though_its_first_checkpoint_had_two_copies(job):
+    job.start_nodes(FILLS, job.folder, 4, 24, ranks=RANKS, nodes=NODES,
+                    flags=[*ON_DEMAND, "--spare-nodes", NODES - RANKS, "--checkpoint-memory", "52M", "--checkpoint-spill", "none"])
+    for stage in 0, 1:
+        go_to_stage(job, stage)
+        checkpoint(job)
+    checkpoint(job)
+    job.kill_nodes(1, 2, 3)
+    job.wait_until(lambda: "is lost" in job.stderr, "the loss")
+    assert "begins again" in job.stderr
