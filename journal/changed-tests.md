@@ -872,3 +872,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_hosts_that_get_notice_together_share_a_checkpoint_and_a_rollback[disk]` | It waited for a second checkpoint after the departure, which is no longer taken. It waits for the first to reach the shared folder | Yes, with the new tests of resuming from the disks that stay |
 | `flush-after-a-loss-voids-the-lost-hosts-disk`, in `tests/known_bugs` | Removed. [No resume can be right there](bugs/flush-after-a-loss-voids-the-lost-hosts-disk.md), and two tests in `test_flushing_again.py` already hold the refusal and its cure | No: it asked for a resume that promise 12 forbids |
 | `stolen_signals_in_reads` in `parking.cpp` | It also makes direct calls, through copies of the descriptor and through one that another thread has opened | Stricter |
+| `test_an_edit_that_keeps_the_size_and_the_time_is_not_accepted[edited]` | It is expected to fail. [Its fix](bugs/unreadable-output-is-judged-by-time.md) refused ordinary resumes, and was taken back | It asserts the same, and the README lists the bug |
