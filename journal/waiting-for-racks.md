@@ -33,6 +33,7 @@ Leaving at once would make a cut of a few seconds cost work, or the run. The pro
 
 - A newcomer's first report said that the job needs the newest checkpoint, by default. With an older one on disk, the others then saw no hope, and evicted the rest of the rack. `tocsin-sim sweep racks` found that in 8 runs of 2,160.
 - The overlay admitted before it evicted. A replacement would have drawn new rings, and given every silent node new witnesses with new timeouts.
+- Going back to an older version [waited for the consent of the newcomers](bugs/joining-host-hangs-rollback-to-older-version.md), which have no part in that rollback. The tests had one version only.
 
 ## What is left
 

@@ -1,5 +1,6 @@
 #include "store/loader.hpp"
 
+#include "protocol/checkpoints/onlooker.hpp"
 #include "store/part_format.hpp"
 
 namespace tocsin::store {
@@ -35,6 +36,7 @@ void Loader::report(Progress& progress) const {
   DiskReport& report = progress.disks.emplace_back(report_);
   report.is_stalled = is_stalled;
   if (report.is_stalled) report.failure = disk_.outage();
+  if (is_onlooker_) report.history_accepted = checkpoints::abstention;
   if (!watermarks.history.needs_consent) report.history_accepted = watermarks.history.revision;
   progress.loaded_layout = {order_, layout_};
 }

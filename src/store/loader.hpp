@@ -8,8 +8,11 @@ namespace tocsin::store {
 // root gives it into the holdings, and records the history.
 class Loader {
  public:
-  Loader(const ServerContext& context, Disk& disk)
-      : context_(context), disk_(disk), report_{context.self} {}
+  Loader(const ServerContext& context, Disk& disk, std::size_t founder_count)
+      : context_(context),
+        disk_(disk),
+        report_{context.self},
+        is_onlooker_(index_of(context.self) >= founder_count) {}
 
   // Starts what the watermarks require.
   void advance();
@@ -18,6 +21,8 @@ class Loader {
   // Of the parts that this node has read for the current order. Empty if there are none.
   [[nodiscard]] const Layout& layout() const { return layout_; }
   void consent() { report_.history_accepted = context_.watermarks().history.revision; }
+  // The agent has begun a rollback, and takes part in every one from now on.
+  void end_onlooking() { is_onlooker_ = false; }
 
  private:
   void list(Stamp search);
@@ -29,6 +34,7 @@ class Loader {
   const ServerContext& context_;
   Disk& disk_;
   DiskReport report_;
+  bool is_onlooker_;  // See protocol/checkpoints/onlooker.hpp.
   SourceCheck source_check_ = SourceCheck::pending;
   Layout layout_;
   Stamp search_ = 0;

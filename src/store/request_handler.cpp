@@ -286,6 +286,7 @@ void RequestHandler::begin(const Operation& operation) {
       [&](const Abandon& request) { commit.merge({.rollback = request.rollback}); },
       [&](const Settle& request) {
         is_relied_on_ = true;
+        loader_.end_onlooking();
         commit.merge({.rollback = {request.next, commit.watermarks().resumed}});
       },
       [&](const List&) { is_relied_on_ = true; },

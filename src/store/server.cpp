@@ -118,7 +118,7 @@ class CheckpointServer final : public ServerInterface {
   Fetcher fetcher_{context_};
   Disk disk_;
   Flusher flusher_{context_, disk_};
-  Loader loader_{context_, disk_};
+  Loader loader_;
   StoredPartsWatch stored_parts_{context_, disk_};
   RequestHandler requests_{context_, fetcher_, loader_, disk_};
   std::map<ProcessId, ClientSocket> clients_;
@@ -165,6 +165,7 @@ CheckpointServer::CheckpointServer(AgentInterface& agent, NodeId self, std::size
       commit_(self, view_, timeouts),
       buffers_(room),
       disk_(context_, timeouts, user, node_count),
+      loader_(context_, disk_, node_count),
       workers_({self_, loop_, agent_, view_, holdings_, chains_,
                 std::bind_front(&Encoder::keep_p, &encoder_)},
                worker_count_) {

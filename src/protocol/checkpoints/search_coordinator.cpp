@@ -5,6 +5,7 @@
 
 #include "protocol/checkpoints/adoption.hpp"
 #include "protocol/checkpoints/memory_coordinator.hpp"
+#include "protocol/checkpoints/onlooker.hpp"
 
 namespace tocsin::checkpoints {
 namespace {
@@ -193,10 +194,11 @@ void record_history(RootStep& step) {
   Watermarks& watermarks = step.watermarks;
   const std::uint32_t revision = watermarks.history.revision;
   const std::vector<DiskReport>& disks = step.job.disks;
-  if (!watermarks.is_recording() || disks.size() < step.view.live().size() ||
-      std::ranges::min(disks, {}, &DiskReport::history_accepted).history_accepted < revision) {
-    return;
-  }
+  if (!watermarks.is_recording() || disks.size() < step.view.live().size()) return;
+  const std::uint32_t accepted =
+      std::ranges::min(disks, {}, &DiskReport::history_accepted).history_accepted;
+  // Onlookers may be all that is left of a job whose undo was refused.
+  if (accepted < revision || accepted == abstention) return;
   watermarks.history_settled = revision;
 
   bool is_recorded = false;

@@ -52,14 +52,15 @@ def checkpoint(job, network):
     assert job.wait_for_exit(begin_command(job, network, "checkpoint")) == 0
 
 
-def cut_off_before_the_flush(job, network, *sides):
-    job.wait_until(lambda: len(list(job.folder.glob("saved*/.tocsin-start.*/node-*"))) == NODES, "the record of the start")
+def cut_off_before_the_flush(job, network, *sides, version=1):
+    if version == 1:
+        job.wait_until(lambda: len(list(job.folder.glob("saved*/.tocsin-start.*/node-*"))) == NODES, "the record of the start")
     with thread_held(job.agent_pid(RACK[0]), "checkpoint-disk"), thread_held(job.agent_pid(RACK[1]), "checkpoint-disk"), \
             thread_held(job.agent_pid(RACK[2]), "checkpoint-disk"):
         command = begin_command(job, network, "checkpoint")
-        job.wait_until(lambda: confirmed(job, "saved"), "the confirmation")
+        job.wait_until(lambda: version in confirmed(job, "saved"), "the confirmation")
         # A node begins to write only once it knows that the version is committed.
-        job.wait_until(lambda: len(matching(job.folder, "saved*/version-*/part-*")) == len(REST), "the other nodes' parts")
+        job.wait_until(lambda: len(matching(job.folder, f"saved*/version-{version}.*/part-*")) == len(REST), "the other nodes' parts")
         network.partition(*sides)
     command.kill()
     command.wait()
@@ -137,6 +138,42 @@ def test_so_does_a_host_that_was_evicted_before_the_wait(job, network):
     job.wait_until(lambda: job.events("rollback"), "a rollback")
     assert job.events("rollback")[0]["version"] == 1
     check_files(job, NODES, finish(job, NODES))
+
+
+def lose_rack_with_second_checkpoint(job, network, folder):
+    start(job, network, folder, "--outage-timeout", "1h")
+    checkpoint(job, network)
+    cut_off_before_the_flush(job, network, *([node] for node in RACK), REST, version=2)
+    job.kill_nodes(*RACK)
+    for node in RACK:  # Their disks were released just before. The power cut takes what they wrote in that moment.
+        for part in matching(job.folder, f"saved*/version-2.*/part-{node}*"):
+            part.unlink()
+
+
+def expect_rollback_to_first_checkpoint(job):
+    job.wait_until(lambda: confirmed(job, "restored"), "the rollback to end")
+    assert confirmed(job, "restored")[0] == 1
+    check_files(job, NODES, finish(job, NODES))
+
+
+@pytest.mark.parametrize("returning", [RACK, RACK[:1]], ids=["all", "enough"])
+def test_hosts_that_restart_and_join_bring_an_older_checkpoint_back(job, network, returning):
+    lose_rack_with_second_checkpoint(job, network, "saved.%")
+    job.wait_for_output(WAIT)
+    network.heal()
+    for node in returning:
+        start_host(job, node, "saved.%", "--join")
+    expect_rollback_to_first_checkpoint(job)
+
+
+def test_a_host_may_join_while_a_rollback_searches_a_shared_folder(job, network):
+    lose_rack_with_second_checkpoint(job, network, "saved")
+    with thread_held(job.agent_pid(REST[0]), "checkpoint-disk"):
+        job.wait_until(lambda: evicted(job) == set(RACK), "the evictions")
+        network.heal()
+        start_host(job, RACK[0], "saved", "--join")
+        job.wait_until(lambda: job.events("admission"), "the admission")
+    expect_rollback_to_first_checkpoint(job)
 
 
 def test_at_the_outage_timeout_both_sides_write_their_parts(job, network):
