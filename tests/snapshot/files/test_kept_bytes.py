@@ -62,6 +62,27 @@ def test_bytes_are_the_jobs_whichever_call_has_written_them(new_cluster, folder,
     assert cluster.end_run() == {}
 
 
+@pytest.mark.parametrize("size", [100, 5000])
+@pytest.mark.parametrize("copy", ["os.copy_file_range(source, out, 1 << 62)", "os.sendfile(out, source, 0, 1 << 30)"],
+                         ids=["copy_file_range", "sendfile"])
+def test_a_copy_that_ends_with_its_source_leaves_the_rest_of_its_last_block_the_jobs(new_cluster, folder, copy, size):
+    (folder / "header").write_bytes(os.urandom(size))
+    cluster = new_cluster()
+    assert cluster[0].worker()(f"out = os.open('out', os.O_WRONLY | os.O_CREAT); os.pwrite(out, b'x' * {size + 9000}, 0)\n"
+                               f"source = os.open('header', 0); {copy}") is None
+    cluster.roll_back(0)
+    assert cluster.end_run() == {}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_so_does_a_splice_that_ends_with_what_its_pipe_holds(new_cluster):
+    cluster = new_cluster()
+    cluster[0].worker()("out = os.open('out', os.O_WRONLY | os.O_CREAT); os.pwrite(out, b'x' * 9000, 0)\n"
+                        "ends = os.pipe(); os.write(ends[1], os.urandom(5000)); os.splice(ends[0], out, 1 << 20)")
+    cluster.roll_back(0)
+    assert cluster.end_run() == {}
+
+
 def test_a_file_from_an_ignored_folder_or_with_no_name_is_the_jobs(new_cluster, folder):
     (folder / "scratch").mkdir()
     cluster = new_cluster(ignored=["scratch"])

@@ -22,7 +22,8 @@ struct Source {
   // Fills `out` with the bytes from `from` on, and returns how many there are. It is empty if they
   // cannot be seen beforehand, as in a pipe.
   std::function<std::size_t(std::uint64_t from, std::span<std::byte> out)> read;
-  bool is_file = false;  // Then the call may copy much less than it was asked to.
+  // What a file has left to copy, which may be much less than the call asks for.
+  std::optional<std::uint64_t> size_in_file = std::nullopt;
 };
 
 struct Write {

@@ -37,7 +37,7 @@ change::Source source_in_file(const Tracee& tracee, int descriptor, std::uint64_
     const ssize_t size = ::pread(opened.get(), out.data(), out.size(), start + from);
     return static_cast<std::size_t>(std::max<ssize_t>(size, 0));
   };
-  return {read, true};
+  return {read, status->stamp.size - std::min(*offset, status->stamp.size)};
 }
 
 }  // namespace tocsin::snapshot::files

@@ -33,13 +33,15 @@ WriteHashes::Call WriteHashes::plan(Handle handle, const change::Write& write,
                      : write.effect == Effect::zeroes ? write.size
                                                       : 0,
              .may_move = call.appends || write.uses_own_offset};
+  const std::uint64_t end_max = planned.end();  // The source may yet grow.
+  planned.size = std::min(planned.size, write.source.size_in_file.value_or(UINT64_MAX));
   bool displaces = may_displace(planned, size);
   if (handle.journal.is_networked()) {
     // Ranks that fill a new part of a file in strides write into holes, and each look at one would
     // be a call to the server.
     displaces = displaces && (planned.offset < size_at_burst_ ||
                               written_.first_from(planned.offset).begin < planned.end());
-    if (write.effect == Effect::copies) written_.add({planned.offset, planned.end()});
+    if (write.effect == Effect::copies) written_.add({planned.offset, end_max});
   }
   if (const Descriptor file = displaces ? open_to_read(handle.descriptor) : Descriptor()) {
     try {
@@ -65,7 +67,7 @@ WriteHashes::Call WriteHashes::start(Handle handle, Call call) {
   const change::Write& write = call.change;
   if (write.effect == Effect::copies && write.source.read) {
     Written ahead = call.planned;
-    if (write.source.is_file && ahead.size > copy_hashed_ahead_max) {
+    if (write.source.size_in_file && ahead.size > copy_hashed_ahead_max) {
       ahead.size = copy_hashed_ahead_max - ahead.offset % piece_size_max;
     }
     call.hashed = log(handle, ahead, write.source);
