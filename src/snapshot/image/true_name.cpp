@@ -21,21 +21,28 @@ bool leads_to(const char* path, const struct stat& status) {
   return raw::stat(path, &named) == 0 && named.st_ino == status.st_ino;
 }
 
+// An empty query, which the tracer comes to once it has ended what it is doing.
+void await_tracer() { std::ignore = raw::write(NameQuery::address, nullptr, sizeof(NameQuery)); }
+
 }  // namespace
 
 // FUSE answers fstat by the file's name, and a seek from the end by the open file. This seek fails,
-// so it moves nothing, but leaves the answer in the cache. Another thread may overwrite that.
+// so it moves nothing, but leaves the answer in the cache. Any look-up of the name overwrites that,
+// so of two inodes the open file's is the one that the name does not lead to afterwards.
 int true_status(int descriptor, struct stat& status) {
   constexpr int tries_max = 3;
   if (raw::fstat(descriptor, &status) < 0) return -1;
   if (!S_ISREG(status.st_mode) || !is_on_fuse(descriptor)) return 0;
   for (int tries = 0; tries < tries_max; ++tries) {
+    if (tries > 0) await_tracer();  // Its cut looks the name up, and can spoil only one try so.
     struct statx cached {};
     raw::lseek(descriptor, -INT64_MAX, SEEK_END);
     if (raw::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &cached) <
         0)
       break;
     if (cached.stx_ino == status.st_ino) continue;
+    struct stat named {};
+    if (raw::fstat(descriptor, &named) == 0 && named.st_ino == cached.stx_ino) break;
     status.st_ino = cached.stx_ino;
     status.st_nlink = cached.stx_nlink;
     status.st_size = static_cast<off_t>(cached.stx_size);

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from harness import HAS_ROOT, program
 from harness.shared_folder import Mount
-from protecting import await_fresh_checkpoint, await_rollback, kill_rank, needs_images, tocsin
+from protecting import await_fresh_checkpoint, await_rollback, kill_rank, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
 
@@ -14,9 +14,10 @@ ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
 WRITES = ["1=one", "@a", "1=two", "@b", "1=three"]
 
 
-def roll_back_and_finish(job, fault=lambda job: kill_rank(job, 1)):
+def roll_back_and_finish(job, fault=lambda job: kill_rank(job, 1), after_checkpoint=lambda: None):
     job.wait_for_output("^at a")
     assert tocsin(job, "checkpoint").returncode == 0
+    after_checkpoint()
     (job.folder / "a").touch()
     job.wait_for_output("^at b")
     fault(job)
@@ -73,8 +74,12 @@ def test_a_frozen_node_does_not_count_as_sharing_an_unlinked_file(job):
     assert job.wait() == 0
 
 
-def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job):
+@pytest.mark.parametrize("overtaken", [
+    "never", "once", pytest.param("always", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))])
+def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job, overtaken):
+    """On FUSE, a look-up of the old name can overtake the save's question about the open file."""
     server = new_job().folder
+    marker = server.with_name(server.name + ".overtaken")
     (folder := job.folder / "mounted").mkdir()
     with contextlib.ExitStack() as stack:
         mounts = [stack.enter_context(Mount(server, folder)) for _ in range(2)]
@@ -83,7 +88,10 @@ def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job):
                  flags=ON_DEMAND)
         for node, mount in enumerate(mounts):
             job.start_node(node, prefix=mount.enter(job.folder))
-        roll_back_and_finish(job)
+        job.wait_for_output("^at a")
+        if overtaken != "never":
+            marker.write_text(f"{pid_of(job, 1)} {overtaken}")
+        roll_back_and_finish(job, after_checkpoint=lambda: marker.unlink(missing_ok=True))
     assert {path.name: path.read_text() for path in server.iterdir()} == {"log.1": "two\nthree\n", "log": "new\n"}
 
 
