@@ -6,7 +6,7 @@ import os
 
 import pytest
 from harness.shared_folder import Mount
-from nodes import Cluster, Node, Refused, preloading, tree, wait_until
+from nodes import JOURNAL, Cluster, Node, Refused, preloading, tree, wait_until
 from test_parallel_file_systems import WHOLE_SECONDS
 
 # Holds the tracer before its Nth call of these kinds, where N is the size of the file ../armed.
@@ -154,6 +154,18 @@ def test_a_job_that_ends_after_its_undoer_has_died_leaves_no_file_aside(new_site
     cluster.evict(cluster[1], may_wake=False)
     assert cluster.end_run() == {}
     assert set(tree(cluster.disk)) == {"log"} and (cluster.disk / "log").read_text() == "old\nours\n"
+
+
+@pytest.mark.xfail(raises=FileNotFoundError, strict=True, reason="a known issue")
+def test_the_next_job_finds_a_file_that_a_killed_job_had_aside(new_node, folder, tmp_path):
+    (folder / "log").write_text("old\n")
+    cluster = Cluster([new_node(folder, 0, enter=preloading(WAITS_BEFORE_CUTTING, tmp_path / "waits.so"))])
+    cluster[0].shell("echo ours >>log")
+    with (folder / "log").open():
+        assert halt_undo(cluster, cluster[0], tmp_path, 1)
+        cluster[0].kill()
+    new_node(folder, 0, job=2, journal=JOURNAL + "-2").shell("touch started")
+    assert (folder / "log").read_text().startswith("old\n")
 
 
 @pytest.mark.parametrize("new_site", ["served", "served by paths"], indirect=True)
