@@ -196,6 +196,72 @@ def test_a_job_of_one_host_does_not_miss_what_was_staged_in_its_cleaned_tmpdir(n
     assert result_after(run()) == ["input", "42"]
 
 
+@pytest.mark.parametrize("staging, edit, answer", [
+    ("mkdir q; echo 1 > q/a", "mv q/a q/b; echo 2 > q/c", ["./q/b:1", "./q/c:2"]),
+    ("echo 1 > a", "mv a b", ["./b:1"]),
+    ("echo 1 | tee input hold.pid", "rm hold.pid", ["./input:1"]),
+    ("echo 1 > hold.pid", "rm hold.pid", []),
+    (f"echo 1 > input; mkdir old; {LARGE} old/log", "rm -r old", ["./input:1"]),
+    ("echo 1 | tee a b", "rm a b", ["./a:1", "./b:1"]),
+], ids=["renamed and added", "the only one renamed", "removed", "the only one removed", "a large one removed", "emptied"])
+def test_what_the_user_does_to_a_tmpdir_that_was_not_cleaned_stands(next_run, disks, staging, edit, answer):
+    def run():
+        job = next_run()
+        return start(job, [[*disks[0], "env", f"TMPDIR={job.folder}/own/job"]], "@a",
+                     "0:cd $TMPDIR; grep -rH . ./* | sort > $OLDPWD/result", flags=ON_DISK)
+
+    shell(disks[0], f"mkdir own/job; cd own/job; {staging}")
+    stop_at(run(), "a")
+    shell(disks[0], f"cd own/job; {edit}")
+    assert result_after(run()) == answer
+
+
+@pytest.mark.parametrize("size", ["true", f"{LARGE} own/f; chmod 600 own/f"], ids=["small", "large"])
+@pytest.mark.parametrize("step", ["rm own/f; test -e own/f || echo new > own/f", "echo new > own/f", "echo new > own/g; mv own/g own/f"],
+                         ids=["removed", "replaced", "renamed over"])
+def test_the_new_hosts_other_file_of_the_same_size_is_kept(next_run, disks, step, size):
+    shell(disks[2], f"echo 12345678 > own/f; {size}")
+    shell(disks[3], f"echo precious > own/f; {size}")
+    job = start(next_run(), disks, "@a", f"2:{step}; cat own/f > result", spares=1)
+    lose_node_2(job)
+    assert result_after(job, "a") == ["new"]
+    [kept] = job.events("kept")
+    assert shell(disks[3], f"head -n1 {kept['place']}") == "precious\n"
+
+
+def left(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+TWINS = ("echo 1 > f; chmod 755 f; touch -d @1000 f", "echo 1 > f; touch -d @2000 f")
+FILLED = "yes | head -c 99999 > f"
+MAPS = "import os, mmap; print(mmap.mmap(os.open('f', os.O_RDWR), 0, access=mmap.ACCESS_COPY)[0], flush=True); os.open('f', os.O_RDWR | os.O_TRUNC)"
+
+
+@pytest.mark.parametrize("first, spare, step, answer, may_end", [
+    pytest.param("echo 1 > f; ln f g", "true", "echo 2 >> f; cat g", ["1", "2"], True, id="hard links"),
+    pytest.param("touch f; ln f g", "true", "echo 2 >> f; cat g", ["2"], True, id="empty hard links"),
+    pytest.param(*TWINS, "test -x f && stat -c %a,%Y f; cp f g; cat g", ["755,1000", "1"], False, id="mode and time"),
+    pytest.param(*TWINS, "stat -c %a,%Y - < f", ["755,1000"], True, id="mode and time of an open file", marks=left("fstat is not answered")),
+    pytest.param(FILLED, "true", "exec 3>>f; head -c1 /dev/fd/3", ["y"], True, id="hole by descriptor"),
+    pytest.param(FILLED, "true", f'/usr/bin/python3 -c "{MAPS}"', ["121"], True, id="hole by mapping", marks=left("the hole is read")),
+    pytest.param("mkdir d; echo 1 > d/a", "true", "tar cf - d > t; echo $?", ["0"], True, id="tar", marks=left("the folder's times move")),
+    pytest.param("cp /bin/echo t", "cp /bin/basename t", "./t a/b", ["a/b"], True, id="another program", marks=left("programs are trusted")),
+    pytest.param("mkdir -p lib/python3; echo 1 > lib/python3/m.py", "true", "test -e lib/python3/m.py; echo $?", ["0"], True, id="python's folder",
+                 marks=left("that folder is trusted")),
+])
+def test_a_moved_rank_is_not_misled_by_what_stands_in_for_a_file(next_run, disks, first, spare, step, answer, may_end):
+    shell(disks[2], f"cd own; {first}")
+    shell(disks[3], f"cd own; {spare}")
+    job = start(next_run(), disks, "@a", f"2:(cd own; {step}) > result; true", spares=1)
+    lose_node_2(job)
+    (job.folder / "a").touch()
+    if job.wait() == 0:
+        assert (job.folder / "result").read_text().split() == answer
+    else:
+        assert may_end and "here is not as it was" in job.stderr
+
+
 @pytest.mark.parametrize("on_spare", ["dt=1", "dt=2"], ids=["a copy", "other bytes"])
 @pytest.mark.parametrize("move", [lose_node_2, lambda job: (job.wait_for_output("^at a"), drain(job, 2))], ids=["lost", "drained"])
 def test_a_checkpoint_proves_a_large_input_that_every_host_was_given(next_run, disks, move, on_spare):

@@ -112,6 +112,9 @@ LookupAnswer OwnViews::answer(const Lookup& lookup, NodeId node, int links_left)
       return {.result = -ENOENT};
     }
     const StagedEntry* missing = staged_view_.find_missing(path, node);
+    if (missing == nullptr && is_last && needs_only_status(lookup)) {
+      if (const auto twin = staged_view_.status_of_twin(path, node)) return {.status = twin};
+    }
     if (missing == nullptr) continue;
     if ((!is_last || needs_real_entry(lookup, *missing)) &&
         staged_view_.make_again(*missing, node)) {

@@ -41,6 +41,54 @@ std::optional<std::vector<StagedEntry>> read_list(const std::string& path) {
       read_at(list.get(), 0, std::min(size, list_size_max), path));
 }
 
+// The innermost top at or above the entry `path`. A survey reads a top before the folder that it
+// lies in.
+const StagedEntry* top_above(const Survey& survey, const std::string& path) {
+  for (auto folder = survey.find(path);;) {
+    const auto above = survey.find(parent_of(folder->first));
+    const std::int64_t read_ns = folder->second.as_of_ns;
+    if (above == survey.end() || above == folder || above->second.as_of_ns == 0 ||
+        (read_ns != 0 && read_ns < above->second.as_of_ns))
+      return &folder->second;
+    folder = above;
+  }
+}
+
+// Where births are not known: a folder that is made anew changes the one that it lies in.
+bool is_old_folder(const StagedEntry& top) {
+  const std::optional<Status> now = status_of(top.path);
+  const std::optional<Status> above = status_of(parent_of(top.path));
+  if (!now || !above) return false;
+  if (now->born_ns != 0) return now->born_ns == top.came_ns;
+  return above->id.device == now->id.device && above->stamp.modified_ns < top.as_of_ns;
+}
+
+// A cleaner leaves nothing of the user's in `top`, under whatever name, that the survey could see.
+// If the folder itself is the old one, a single entry is as likely to have been removed by hand.
+bool has_been_cleaned(const StagedEntry& top, const NodeRecord& record,
+                      const Exemptions& exemptions) {
+  const auto has_gone = [&](const auto& entry) {
+    return is_at_or_under(entry.path, top.path) && !status_of(entry.path);
+  };
+  const auto gone_count = std::ranges::count_if(record.staged, has_gone) +
+                          std::ranges::count_if(record.local.owned, has_gone);
+  const bool is_old = is_old_folder(top);
+  if (is_old && gone_count == 1) return false;
+  const auto is_left_out = [&](const std::string& path, bool) {
+    return exemptions.covers(path) || exemptions.is_needed_by_run(path);
+  };
+  const auto is_shut = [&](const std::string& folder) { return folder != top.path; };
+  const auto has_survived = [&](const StagedEntry& entry) {
+    const Status status = status_of(entry.path).value_or(Status{});
+    const std::int64_t came_ns = status.born_ns != 0 ? status.born_ns
+                                 : is_old            ? entry.modified_ns  // A rename keeps that.
+                                                     : status.changed_ns;
+    return entry.attributes.owner == ::geteuid() && came_ns < top.as_of_ns;
+  };
+  const Survey now = take_survey({top.path}, {is_left_out, is_shut});
+  return std::ranges::none_of(entries_under(now, top.path) | std::views::values, has_survived);
+}
+
 }  // namespace
 
 std::string StagedEntries::list_of(NodeId host) const {
@@ -241,8 +289,13 @@ void StagedEntries::on_read(std::span<const InputReading> readings, std::span<No
 
 // An empty file may be only a mark, which the user may well remove.
 void StagedEntries::mark_cleaned(NodeRecord& record) const {
+  const Survey survey = survey_of(record.staged);
+  std::map<const StagedEntry*, bool> is_cleaned;  // By top.
   for (StagedEntry& entry : record.staged) {
     if (entry.is_away || !exemptions_.may_be_cleaned(entry.path) || status_of(entry.path)) continue;
+    const StagedEntry* top = top_above(survey, entry.path);
+    if (!is_cleaned.contains(top)) is_cleaned[top] = has_been_cleaned(*top, record, exemptions_);
+    if (!is_cleaned[top]) continue;
     entry.is_away = !entry.is_regular() || entry.size > 0 || !status_of(parent_of(entry.path));
   }
 }

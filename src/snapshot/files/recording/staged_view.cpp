@@ -179,6 +179,39 @@ const StagedEntry* StagedView::find_missing(const std::string& path, NodeId node
   return staged_.is_leftover(*here, look_up_in(staged_.of(node), path).as_of_ns) ? there : nullptr;
 }
 
+// The first host's file, if this host has had a file of its own under that name.
+const StagedEntry* StagedView::find_twinned(const std::string& path, NodeId node) const {
+  const StagedEntry* there = staged_.find(node, path);
+  if (there == nullptr || !there->is_shown() || !there->is_regular() ||
+      !residents_.is_guest(node, path) || exemptions_.covers(path) || owned_.has_owner(path) ||
+      is_installed(path))
+    return nullptr;
+  const std::optional<StagedEntry> here = describe_staged(path);
+  return here && here->is_regular() &&
+                 staged_.is_leftover(*here, look_up_in(staged_.of(node), path).as_of_ns)
+             ? there
+             : nullptr;
+}
+
+// For a call that would destroy what is here. An equal size does not make that the node's file.
+const StagedEntry* StagedView::find_unproved(const std::string& path, NodeId node) const {
+  if (const StagedEntry* missing = find_missing(path, node)) return missing;
+  const StagedEntry* there = find_twinned(path, node);
+  return there != nullptr && !staged_.is_copy(node, path) ? there : nullptr;
+}
+
+std::optional<Status> StagedView::status_of_twin(const std::string& path, NodeId node) const {
+  const StagedEntry* there = find_twinned(path, node);
+  std::optional<Status> status = there != nullptr ? status_of(path) : std::nullopt;
+  if (!status || status->stamp.size != there->size ||
+      (status->attributes.mode == there->attributes.mode &&
+       status->stamp.modified_ns == there->modified_ns))
+    return std::nullopt;
+  status->attributes.mode = there->attributes.mode;
+  status->stamp.modified_ns = there->modified_ns;
+  return status;
+}
+
 // The loader and PATH try many names in folders that no survey has room for.
 bool StagedView::is_taken_on_trust(const std::string& path, NodeId node) const {
   const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
@@ -336,7 +369,7 @@ void StagedView::keep_and_remove(const std::string& path, const Perform& perform
 
 // Before the node puts something at `path`. What a stranger owns is left to OwnedPaths.
 void StagedView::make_way(const std::string& path, NodeId node, const Perform& perform) {
-  if ((!is_hidden(path, node) && find_missing(path, node) == nullptr) || !status_of(path) ||
+  if ((!is_hidden(path, node) && find_unproved(path, node) == nullptr) || !status_of(path) ||
       left_folders().is_hidden(path) || owned_.belongs_to_stranger(path, node))
     return;
   if (!can_write_in(parent_of(path))) throw LookupError(path, EACCES);
@@ -361,16 +394,18 @@ void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread
   const int access = open.flags & O_ACCMODE;
   const bool creates = (open.flags & O_CREAT) != 0;
   const bool replaces = (open.flags & (O_TRUNC | O_EXCL)) != 0;
-  const StagedEntry* found = find_missing(path, node);
+  const StagedEntry* found = replaces ? find_unproved(path, node) : find_missing(path, node);
   if (found == nullptr) {
-    const StagedEntry* there = staged_.find(node, path);
+    // A link in /proc, such as /dev/fd/3 leads to, opens the file again.
+    const std::string name = path.starts_with("/proc/") ? read_link(path).value_or("") : path;
+    const StagedEntry* there = staged_.find(node, name);
     if (there != nullptr && there->state == State::partial && !replaces && access != O_WRONLY &&
-        !exemptions_.covers(path) && !probes_.contains(thread))
+        !exemptions_.covers(name) && !probes_.contains(thread))
       refuse_missing(*there);
     if (!creates && is_hidden(path, node) && !owned_.belongs_to_stranger(path, node))
       throw LookupError(path, ENOENT);
     if (!replaces && lacks_locally(path)) require_known(path, node);
-    if (creates) make_way(path, node, perform);
+    if (creates && is_hidden(path, node)) make_way(path, node, perform);
     return;
   }
   StagedEntry missing = *found;
@@ -397,7 +432,7 @@ void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread
 }
 
 bool StagedView::removes_missing(const change::Remove& removal, NodeId node) {
-  const StagedEntry* missing = find_missing(removal.path, node);
+  const StagedEntry* missing = find_unproved(removal.path, node);
   if (missing == nullptr) {
     if (lacks_locally(removal.path)) require_known(removal.path, node);
     return false;
@@ -429,7 +464,7 @@ void StagedView::before_rename(const change::Rename& rename, NodeId node, const 
     }
     return;
   }
-  if (const StagedEntry* missing = find_missing(rename.to, node)) {
+  if (const StagedEntry* missing = find_unproved(rename.to, node)) {
     if (!rename.may_replace) throw LookupError(rename.to, EEXIST);
     if (missing->is_folder()) refuse_missing(*missing);
     if (moved->is_folder()) throw LookupError(rename.to, ENOTDIR);
@@ -456,7 +491,7 @@ bool StagedView::stands_in_for(const change::Change& change, NodeId node, pid_t 
             source != nullptr && source->state == State::partial)
           refuse_missing(*source);
         if (!create.source.empty()) require_present(create.source, node);
-        if (find_missing(create.path, node) != nullptr)
+        if (find_unproved(create.path, node) != nullptr)
           throw LookupError(create.path, create.error_if_taken);
         if (!create.folder_mode || !status_of(create.path).value_or(Status{}).is_folder())
           make_way(create.path, node, perform);

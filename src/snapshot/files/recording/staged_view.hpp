@@ -43,6 +43,8 @@ class StagedView {
   // Whether `path` has something that the node's first host did not have, or that it has removed.
   [[nodiscard]] bool is_hidden(const std::string& path, NodeId node) const;
   [[nodiscard]] const StagedEntry* find_missing(const std::string& path, NodeId node) const;
+  // For a file like the first host's: its status, with that one's mode and time if they differ.
+  [[nodiscard]] std::optional<Status> status_of_twin(const std::string& path, NodeId node) const;
   // Throws Error unless all of the names in `folder` are known.
   [[nodiscard]] std::vector<AddedEntry> missing_in(const std::string& folder, NodeId node) const;
   // Throws Error if nothing tells whether the first host had `path`.
@@ -73,6 +75,8 @@ class StagedView {
   };
 
   [[nodiscard]] bool is_compared(const StagedEntry& entry, NodeId node) const;
+  [[nodiscard]] const StagedEntry* find_twinned(const std::string& path, NodeId node) const;
+  [[nodiscard]] const StagedEntry* find_unproved(const std::string& path, NodeId node) const;
   [[nodiscard]] bool is_taken_on_trust(const std::string& path, NodeId node) const;
   [[nodiscard]] bool lacks_locally(const std::string& path) const;
   [[nodiscard]] bool is_back(const StagedEntry& entry, NodeId node) const;

@@ -145,7 +145,9 @@ void read_contents(StagedEntry& entry) try {
   const Descriptor file = open_to_read(entry.path);
   const Bytes bytes = file ? read_at(file.get(), 0, entry.size + 1, entry.path) : Bytes();
   if (bytes.size() != entry.size) return;
-  entry.contents.emplace(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  // Each name of a file would be made again as a file of its own.
+  if (status_of(file.get()).value_or(Status{}).links == 1)
+    entry.contents.emplace(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   entry.checksum = image::FileChecksum::of(file.get(), entry.size);
 } catch (const Error&) {
   return;  // Only a rank that needs the file has to fail.
@@ -190,7 +192,7 @@ std::optional<StagedEntry> describe_staged(const std::string& path) {
     entry.size = entry.contents->size();
   } else if (status->is_regular()) {
     entry.size = status->stamp.size;
-    if (entry.size == 0) entry.contents.emplace();
+    if (entry.size == 0 && status->links == 1) entry.contents.emplace();
   } else if (!status->is_folder() && !status->is_pipe()) {
     return std::nullopt;
   }
