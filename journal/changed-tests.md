@@ -852,6 +852,8 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 
 | Test | Change | As strict? |
 |---|---|---|
+| `rank-that-will-die-is-saved`, `spinning-hang-replaces-good-checkpoint` | Replaced by `tests/jobs/protected_jobs/test_protect_fallbacks.py` | No: without a folder they asked for [the impossible](limits.md#a-checkpoint-of-a-hang-or-of-a-doomed-rank). With one, the job has to end with 0 |
+| `test_a_crash_loop_gives_up_no_result_and_no_checkpoint[folder]`, `test_a_checkpoint_from_before_a_noted_signal_is_kept` | Their signal now leads to a fallback. `test_a_fault_outside_the_job_costs_no_result_and_no_checkpoint` and `test_the_user_can_go_back_where_the_job_would_not` take their places | Yes: the first also resumes from the newest checkpoint |
 | `three-killed-keepers-lose-the-one-copy` | Replaced by `tests/jobs/protected_jobs/test_protect_lost_copy.py`, with the same fault | No: it asked for [the impossible](limits.md#one-copy-and-the-oom-killer). The job now has to begin again, and end with the right files |
 | `test_so_does_one_whose_slow_disk_refuses_it_only_after_the_program_has_ended` | Its program writes by a direct system call. A refused `fwrite` now stops the job before the disk counts as slow | Yes: it reaches the same late refusal, and a new test has the `fwrite` |
 | `thawed-rank-writes-past-the-gate` | Replaced by `tests/jobs/faults/test_thawed_writes.py` | No: it asked for [the impossible](limits.md#a-thawed-rank-without---protect). All three ways of writing are now checked under `--protect` |

@@ -40,3 +40,27 @@ The age doubles from ten minutes, since a hang is often noticed only the next mo
 That cured the reproducers, but a rewind within a running job [proved unsafe](bugs/crash-loop-removes-all-results.md).
 
 **Not covered.** A job without a folder has no older version. Nor has one that overwrites or removes more than 16 MiB between checkpoints, or has no room. A hang can outlast any age.
+
+## Trying an older one
+
+**Problem.** A job in a crash loop ended, and named `tocsin rewind`, though a good checkpoint lay in its folder. But the cause may lie outside the job, and [going back then only destroys results](bugs/crash-loop-removes-all-results.md).
+Only running the older version tells the two apart, and an undo of files cannot be undone.
+
+| Option | Outcome |
+|---|---|
+| Always go back, and keep the bytes that the undo destroys | A licence server that is down would cost hours of work, and move the results out of their places |
+| Go back one step, and on only if the job then gets further than it had | A rank that polls makes every count of operations meaningless |
+| Record the undo, so that the files can come forward again | That would make every trial free. It needs an inverse for each step of the undo, on every host's disks, and was not built |
+| **Take files back only for a reason, and otherwise try only what costs nothing** | Chosen (`agent/protect/fallback_choice.hpp`) |
+
+The reason is the tracer's word that a process caught a signal from outside the job before some checkpoint. Then the newest version is flushed, the older one is loaded, and the undo, the inputs and the images are checked as for a resume.
+Only then is the branch recorded. The older version's parity is that on disk. Each signal is answered once.
+
+With no reason, the job tries a version only if the journals hold no change between it and the newest. The files then go back to the newest, as in any rollback, and only the processes come from the older one.
+No branch is needed, so a trial that fails leaves the newest as it was.
+
+The choice is part of the agreed plan, and all hosts repeat it until there is a new checkpoint. Each try goes further back than the last, so a bug that every run meets still ends the job.
+
+**Cost.** Such a bug can make a job that writes no files repeat its work once for each kept version. An input that was edited after the job had read it is read again as it now is, as in a slower run.
+
+**Not covered.** A job that is doomed by anything but a signal, and has written a file since its last good checkpoint, still needs `tocsin rewind`. A signal is forgotten at a resume, and one that is taken by `sigwait` is not noted.

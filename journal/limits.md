@@ -135,3 +135,17 @@ The job destroys that edit without a fault too. What a rollback adds is that the
 
 On a file server the same holds for a `write`, since the job's next one hides the edit's time. There the sure way is to fetch every block before it is overwritten, which costs a call to the server for each write.
 The tracer does that only where it is cheap: [for a small file that the job opens again, and after a pause in which the time has moved](bugs/rollback-reverts-users-edit-of-rewritten-file.md). `test_overwritten_edits.py` shows what is kept.
+
+## A checkpoint of a hang, or of a doomed rank
+
+In one history a loop converges, or a signal's flag only asks for a report. In the other the loop is endless, or the flag kills. They look alike for as long as one likes.
+A store with room for k checkpoints has to drop one for the next. Let the trouble have begun just after the one that it drops. A store that drops none leaves the healthy job unprotected.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| Always keep the start of the run, which takes no room | Its undo records do, without bound. And to go there [removes all results](bugs/crash-loop-removes-all-results.md), for a cause that may lie outside the job |
+| Take no checkpoint after a signal, or while no rank calls MPI | Healthy jobs do both for hours |
+| Compare two images of a rank that spins | An endless loop may count, and a rank that waits for a file changes nothing |
+| Keep a second version in memory | That makes k two. It costs every job half as much memory again, and the next checkpoint defeats it |
+
+So a folder [keeps older versions, and a job tries them](fallback-checkpoints.md#trying-an-older-one). A job without a folder has only its newest.

@@ -13,7 +13,9 @@
 - parity for the older version before the newest goes;
 - a rollback that remembers which inputs were read before its version (`Inputs::restore`).
 
-**Test.** `test_a_crash_loop_gives_up_no_result_and_no_checkpoint` in `tests/jobs/protected_jobs/test_protect_aged_versions.py`.
+A job with a folder now [has such a way](../fallback-checkpoints.md#trying-an-older-one).
+
+**Test.** `test_a_fault_outside_the_job_costs_no_result_and_no_checkpoint` in `tests/jobs/protected_jobs/test_protect_fallbacks.py`.
 
 **Cost.** A job without a folder again has no way back.
 

@@ -6,8 +6,11 @@
 
 **Cause.** Nothing tells such a rank from a healthy one, and memory holds one version.
 
-**Tried.** Commit b1132692 kept older versions on the spill disk, and let the running job go back to one. That [caused worse bugs](crash-loop-removes-all-results.md), and was taken out, so this one is still open.
-With a folder, [an older version now stays](../fallback-checkpoints.md#versions-that-are-kept-for-their-age) for `tocsin rewind`. The job's last message names that cure, and `test_a_checkpoint_from_before_a_noted_signal_is_kept` follows it.
+**Tried.** Commit b1132692 kept older versions on the spill disk, and let the running job go back to one. That [caused worse bugs](crash-loop-removes-all-results.md), and was taken out.
+
+**Fix.** With a folder, the job [goes back to an older version by itself](../fallback-checkpoints.md#trying-an-older-one). Without one, this is [a limit](../limits.md#a-checkpoint-of-a-hang-or-of-a-doomed-rank).
+
+**Test.** `tests/jobs/protected_jobs/test_protect_fallbacks.py`.
 
 These rules were weighed for a job without a folder. None was built:
 

@@ -6,8 +6,11 @@
 
 **Cause.** Older versions are kept only in a folder.
 
-**Tried.** Commit b1132692 kept older versions on the spill disk, and let the running job go back to one. That [caused worse bugs](crash-loop-removes-all-results.md), and was taken out, so this one is still open.
+**Tried.** Commit b1132692 kept older versions on the spill disk, and let the running job go back to one. That [caused worse bugs](crash-loop-removes-all-results.md), and was taken out.
 The reproducer's kill can never be the way back: ranks that compute look the same as ones that spin, and after a kill promise 12 owes them the newest checkpoint.
-Nor can the second checkpoint be refused: a job that computes for hours between MPI calls would then never be saved. So a fix needs a command that rewinds a running job, with [the four safeguards](crash-loop-removes-all-results.md) that the first one lacked. That has not been built.
+Nor can the second checkpoint be refused: a job that computes for hours between MPI calls would then never be saved. So this is [a limit](../limits.md#a-checkpoint-of-a-hang-or-of-a-doomed-rank).
+With a folder, `tocsin rewind` goes back, and a job with `--hang-timeout` [tries that by itself](../fallback-checkpoints.md#trying-an-older-one).
+
+**Test.** `tests/jobs/protected_jobs/test_protect_fallbacks.py`.
 
 Reproducers: spinning-hang-replaces-good-checkpoint

@@ -405,6 +405,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     if (protection_) protection_->demands().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::reread) {
     if (protection_) protection_->files().rereads().on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::caught_signal) {
+    if (protection_) protection_->fallbacks().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::journal) {
     if (protection_) protection_->files().journals().on_announced(announcement);
   } else {

@@ -39,6 +39,7 @@ enum class Topic : std::uint8_t {
   held_lock,           // checkpoint_server_host.hpp
   script,              // code/script_record.hpp
   reread,              // protect/rereads.hpp
+  caught_signal,       // protect/fallback_choice.hpp
 };
 
 // Among announcements with one key, the payload that is least in byte order wins. A number that

@@ -304,7 +304,12 @@ void RequestHandler::begin(const Operation& operation) {
       },
       [&](const LoadFromDisk& request) {
         commit.merge({.search = {request.search, request.accepts_older, request.accepts_none,
-                                 request.undoes_files}});
+                                 request.undoes_files, request.wanted}});
+      },
+      [&](const Unload& request) {
+        if (request.version >= commit.watermarks().newest_safe()) return;
+        for (const std::uint32_t number : numbers_in(context_.holdings.shards_of(request.version)))
+          context_.holdings.drop({request.version, number});
       },
       [&](const Fetch& request) {
         if (request.recheck) recheck(request.key);

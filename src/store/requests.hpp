@@ -113,12 +113,20 @@ struct List {
 // `failure_text` if there was one. `status.search_result` has the details.
 struct LoadFromDisk {
   Stamp search = 0;            // The nodes that give the same stamp share one search.
-  bool accepts_older = false;  // See Search for these three.
+  bool accepts_older = false;  // See Search for these four.
   bool accepts_none = false;
   bool undoes_files = false;
+  Stamp wanted = 0;
   static auto fields(auto& self) {
-    return std::tie(self.search, self.accepts_older, self.accepts_none, self.undoes_files);
+    return std::tie(self.search, self.accepts_older, self.accepts_none, self.undoes_files,
+                    self.wanted);
   }
+};
+
+// Frees this node's shards of an older version that a search has loaded beside the newest.
+struct Unload {
+  Version version;
+  static auto fields(auto& self) { return std::tie(self.version); }
 };
 
 // This node's files can go back to what a search that `undoes_files` has given. Answered once every
@@ -164,7 +172,7 @@ struct Salvage {};
 using Operation =
     std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon, Settle, List,
                  LoadFromDisk, Fetch, StopWaiting, RequestClaim, RecordHistory, TouchSpilled,
-                 Salvage, NoteOutlived, Borrow, GiveUpAged, checkpoints::LeaveRequest>;
+                 Salvage, NoteOutlived, Borrow, GiveUpAged, checkpoints::LeaveRequest, Unload>;
 
 struct Request {
   std::uint64_t id = 0;

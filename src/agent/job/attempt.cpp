@@ -504,6 +504,12 @@ void Attempt::stop_if_crash_looping(const ExitRecord& record) {
   if (has_checkpoint_folder(context_.settings))
     reason +=
         "\nIf the last checkpoint itself is doomed, `tocsin rewind` goes back to an older one.";
+  // A process that is killed from outside, or for lack of memory, owes that to no checkpoint.
+  const auto status = static_cast<std::uint8_t>(record.job_status());
+  if (status != 128 + SIGKILL && status != 128 + SIGTERM && verdict->follows_one_rank &&
+      attribution_.falls_back(
+          {status, attribution_.crash() + "\n  The job stopped because " + reason}))
+    return;
   attribution_.abort_for_good({.reason = reason, .victim = record.process});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -55,6 +56,14 @@ class FailureAttribution {
   void interrupt(const Explanation& why);
   // Ends the job, even if restarts remain. A stop outlasts the attempt in which it was announced.
   void stop(const Explanation& why);
+  // For a protected job that is about to end because each rollback fails alike. Returns true if the
+  // next rollback is to try an older checkpoint, as the function given to `offer_fallback` decides.
+  [[nodiscard]] bool falls_back(const Explanation& why) const {
+    return choose_fallback_ && choose_fallback_(why);
+  }
+  void offer_fallback(std::function<bool(const Explanation&)> choose) {
+    choose_fallback_ = std::move(choose);
+  }
 
   // Events from any node.
   void on_announced(const protocol::Announcement& announcement);
@@ -112,6 +121,7 @@ class FailureAttribution {
   InputDigest job_input_;
   StatusFlags seen_here_;
   DeathLedger ledger_;
+  std::function<bool(const Explanation&)> choose_fallback_;
   std::optional<ProcessId> untold_death_;
 };
 

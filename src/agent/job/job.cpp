@@ -12,6 +12,31 @@ namespace tocsin::agent {
 
 using protocol::Phase;
 
+namespace {
+
+std::string describe_rollback(const protocol::Plan& plan) {
+  if (!plan.fallback)
+    return fmt::format("Rolling all ranks back to {}.",
+                       plan.version != 0 ? "the last checkpoint" : "the start");
+  return fmt::format(
+      "Every rollback to checkpoint {} has failed, so the job tries checkpoint {}{}.",
+      label_of(plan.fallback->failed), label_of(plan.fallback->version),
+      plan.fallback->takes_files_back
+          ? ",\n  from before a rank caught a signal. Its files go back too"
+          : "");
+}
+
+// If its fallback is refused, a job ends for the failure that this was to cure.
+FailureAttribution::Explanation explain_refusal(const protocol::Plan& plan,
+                                                const std::string& why) {
+  if (!plan.fallback) return {1, why};
+  return {plan.fallback->status,
+          fmt::format("{}\nThe job could not go back to checkpoint {} by itself: {}",
+                      plan.fallback->explanation, label_of(plan.fallback->version), why)};
+}
+
+}  // namespace
+
 Job::Job(const AgentContext& context, Attempt::Services services, Rollback* rollback)
     : context_(context),
       services_(services),
@@ -208,15 +233,15 @@ void Job::report_recovery(const std::string& crash) const {
   const AgentSettings& settings = context_.settings;
   LogEvent event{
       rollback_ != nullptr ? "rollback" : "restart", crash, {{"attempt", plan.generation}}};
-  if (rollback_ != nullptr) event.details.push_back({"version", label_of(plan.version)});
+  const std::uint32_t label = label_of(plan.version_of_processes());
+  if (rollback_ != nullptr) event.details.push_back({"version", label});
   context_.log.record(std::move(event));
   if (rollback_ != nullptr && rollback_->repeats_work(plan.version))
-    RollbackMark(context_, services_.resources).print(label_of(plan.version));
+    RollbackMark(context_, services_.resources).print(label);
 
   if (recovery_.first_host() != settings.self) return;
   context_.print(rollback_ != nullptr
-                     ? fmt::format("{}\n  Rolling all ranks back to {}.", crash,
-                                   plan.version != 0 ? "the last checkpoint" : "the start")
+                     ? fmt::format("{}\n  {}", crash, describe_rollback(plan))
                      : fmt::format("{}\n  Starting all ranks again: restart {} of at most {}.",
                                    crash, plan.generation, settings.max_restarts));
 }
@@ -234,7 +259,7 @@ void Job::begin_rollback_phase(Phase phase) {
         if (attempt_->move_first_ranks(result.reason)) return;
         [[fallthrough]];
       case PhaseResult::Kind::fatal:
-        return attempt_->attribution().stop({1, result.reason});
+        return attempt_->attribution().stop(explain_refusal(recovery_.plan(), result.reason));
     }
   });
 }
@@ -252,6 +277,7 @@ void Job::freeze() {
       protocol::Recovery::Frozen frozen{newest_version, health.statement()};
       if (rollback_->hands_over_ranks()) frozen.crowded = context_.settings.self;
       frozen.room = rollback_->room();
+      frozen.fallback = rollback_->wanted_fallback();
       frozen.passed_over = rollback_->passed_over();
       recovery_.on_frozen(generation, std::move(frozen));
     };

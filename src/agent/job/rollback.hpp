@@ -50,6 +50,7 @@ class Rollback {
   virtual void check_departure(std::function<void(bool may_move)> done) = 0;
   // As in Recovery::Frozen.
   [[nodiscard]] virtual std::vector<NodeId> passed_over() const = 0;
+  [[nodiscard]] virtual std::optional<protocol::Fallback> wanted_fallback() const = 0;
   // False if the processes have been parked ever since that version, as for a drain.
   [[nodiscard]] virtual bool repeats_work(std::uint64_t version) const = 0;
   // The local processes have ended by themselves. False until what they wrote is as safe as a

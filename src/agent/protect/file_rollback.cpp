@@ -88,7 +88,10 @@ void FileRollback::on_new_journal(const files::NewJournal& made) {
 
 void FileRollback::cut(const files::Cut& cut, const Lifetime& caller,
                        std::function<void(const files::Answer&)> done) {
-  ask(cut, caller.guard(std::move(done)));
+  ask(cut, [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
+    was_signalled_ |= answer.was_signalled;
+    done(answer);
+  });
 }
 
 void FileRollback::carry(const files::Carry& carry, const Lifetime& caller,
@@ -148,6 +151,7 @@ void FileRollback::forget(const files::Forget& forget, const Lifetime& caller,
 
 void FileRollback::quiesce(const protocol::Plan& plan, const Lifetime& caller, Handler done) {
   hosts_ = plan.hosts;
+  was_signalled_ = false;
   shared_.reset();
   if (plan.generation > 0 && plan.hosts.size() > 1) shared_.emplace(context_, plan);
   files::Quiesce quiesce = describe_plan(plan, plan.version);
@@ -238,6 +242,12 @@ void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime&
 void FileRollback::foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
                                 Handler done) {
   ask(files::Foresee{describe_undo(plan, saver), refresh_}, caller, std::move(done));
+}
+
+void FileRollback::check_fallback(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
+                                  Handler done) {
+  ask(files::CheckFallback{describe_undo(plan, saver), plan.version_of_processes()},
+      [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
 }
 
 void FileRollback::check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,

@@ -51,6 +51,9 @@ class FileRollback {
   // `done` gets Answer::affordable_from. It is not called if this only repeats the last request.
   void forget(const snapshot::files::Forget& forget, const Lifetime& caller,
               std::function<void(std::uint64_t)> done);
+  // Whether a process had caught a signal from outside the job by the last cut, and since the last
+  // call or rollback.
+  [[nodiscard]] bool take_was_signalled() { return std::exchange(was_signalled_, false); }
   // The size of the files that this host's last checkpoint carried (carried_shards.hpp).
   [[nodiscard]] std::uint64_t carried_bytes() const { return carried_bytes_; }
   void set_carried_bytes(std::uint64_t bytes) { carried_bytes_ = bytes; }
@@ -66,6 +69,9 @@ class FileRollback {
   void check_inputs(snapshot::files::CheckInputs check, const Lifetime& caller,
                     std::function<void(const snapshot::files::Answer&)> done);
   void foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
+  // Fails if the files do not allow the plan's fallback. No file changes.
+  void check_fallback(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
+                      Handler done);
   void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void refresh(const Lifetime& caller, std::function<void(PhaseResult)> done);
@@ -102,6 +108,7 @@ class FileRollback {
   snapshot::files::Refresh refresh_;
   snapshot::files::Forget last_forget_;
   std::uint64_t carried_bytes_ = 0;
+  bool was_signalled_ = false;
   bool ignores_answers_ = false;
   bool shares_home_ = false;
   bool is_starting_ = true;

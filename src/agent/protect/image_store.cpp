@@ -75,6 +75,16 @@ void ImageStore::load(const store::LoadFromDisk& search, const Lifetime& caller,
   submit(search, [done = caller.guard(std::move(done))](Reply& reply) { done(reply.response); });
 }
 
+void ImageStore::list_kept(const Lifetime& caller,
+                           std::function<void(std::vector<store::Flush>)> done) {
+  submit(store::GetStatus{}, [done = caller.guard(std::move(done))](Reply& reply) {
+    const store::Watermarks& status = reply.response.status;
+    std::vector<store::Flush> kept = status.kept_flushes();
+    if (status.newest_on_disk()) kept.push_back(status.newest_on_disk());
+    done(std::move(kept));
+  });
+}
+
 void ImageStore::record_history(const Lifetime& caller, Handler done) {
   submit(store::RecordHistory{}, [done = caller.guard(std::move(done))](Reply& reply) {
     done(reply.response.failure_text);

@@ -63,6 +63,9 @@ class ImageStore {
   // Brings the newest version on disk into memory, if there is one.
   void load(const store::LoadFromDisk& search, const Lifetime& caller,
             std::function<void(const store::Response&)> done);
+  void unload(const store::Version& version) { submit(store::Unload{version}); }
+  // Gives the flushes that stay on disk when the newest version is there, oldest first.
+  void list_kept(const Lifetime& caller, std::function<void(std::vector<store::Flush>)> done);
   // Makes the versions after the one that was loaded void, for every later job.
   void record_history(const Lifetime& caller, Handler done);
   void note_outlived(const store::NoteOutlived& note) { submit(note); }

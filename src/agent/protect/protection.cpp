@@ -155,6 +155,8 @@ void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt
   phase_starts_[phase] = Clock::now();
   if (plan.before_overfilling) return room_.wait_for_host(attempt);
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
+  if (phase == Phase::undo && plan.fallback && plan.fallback->takes_files_back)
+    return check_fallback(plan, done);
   if (phase == Phase::undo) return undo(plan, done);
   files_.refresh(current_->lifetime, [this, done](const PhaseResult& refreshed) {
     if (refreshed.kind != PhaseResult::Kind::ok) return done(refreshed);
@@ -175,20 +177,61 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   store_.expect_ranks(plan.placement.ranks_on(context_.settings.self).size());
   const std::uint64_t stamp = plan.version;
   older_.on_generation(stamp);
-  if (stamp != settled_.stamp) return on_unavailable("the nodes disagree on the newest checkpoint");
+  fallbacks_.on_plan(plan);
+  if (stamp != settled_.stamp && (!plan.fallback || plan.fallback->failed != settled_.stamp))
+    return on_unavailable("the nodes disagree on the newest checkpoint");
   if (plan.generation > 0 || stamp != 0)
     attempt.local_processes().program().renew_inherited_files(plan.generation);
+  files_.quiesce(plan, current_->lifetime, unless_failed(done, [=, this] {
+                   if (plan.fallback) return load_fallback(plan, done);
+                   stamp == 0 ? done({}) : restore_from(settled_, plan, done);
+                 }));
+}
+
+// A search that takes the files back drops the newest version from memory, so that is flushed
+// first. On disk it stays valid until all hosts have passed `check_fallback`.
+void Protection::load_fallback(const protocol::Plan& plan, const PhaseHandler& done) {
+  const bool takes_files_back = plan.fallback->takes_files_back;
+  const auto on_found = [=, this](const store::Response& found) {
+    if (!found.version) return done({PhaseResult::Kind::fatal, "it is not whole on disk"});
+    (takes_files_back ? settled_ : current_->tried) = found.version;
+    restore_from(found.version, plan, done);
+  };
+  const auto load = unless_failed(done, [=, this] {
+    store_.load({.search = first_stamp_of(*run_, plan.generation) + 1,
+                 .accepts_older = takes_files_back,
+                 .undoes_files = takes_files_back,
+                 .wanted = plan.fallback->version},
+                current_->lifetime, on_found);
+  });
+  if (!takes_files_back) return files_.check_fallback(plan, settled_.job, current_->lifetime, load);
+  if (settled_.stamp == plan.version) return load("");  // A fault has cut the last try short.
+  store_.flush(settled_, current_->lifetime, load);
+}
+
+void Protection::restore_from(const store::Version& version, const protocol::Plan& plan,
+                              const PhaseHandler& done) {
   const auto on_held = [this, plan, done](const PhaseResult& result) {
     if (result.kind == PhaseResult::Kind::unfit_for_files) return done(result);
-    result.kind == PhaseResult::Kind::ok ? inspect(plan, done) : on_unavailable(result.reason);
+    if (result.kind != PhaseResult::Kind::ok) return on_unavailable(result.reason);
+    plan.fallback ? done({}) : inspect(plan, done);
   };
-  files_.quiesce(plan, current_->lifetime, unless_failed(done, [=, this] {
-                   stamp == 0 ? done({})
-                              : current_->restore
-                                    .emplace(services(), settled_,
-                                             std::bind_front(&Protection::on_unavailable, this))
-                                    .prepare(on_held);
-                 }));
+  current_->restore.emplace(services(), version, std::bind_front(&Protection::on_unavailable, this))
+      .prepare(on_held);
+}
+
+// This waits for the phase `undo`, since the journals are complete only once all hosts have
+// quiesced.
+void Protection::check_fallback(const protocol::Plan& plan, const PhaseHandler& done) {
+  const auto inspect_images = unless_failed(done, [=, this] {
+    current_->restore->inspect([=, this](const PhaseResult& result) {
+      result.kind == PhaseResult::Kind::ok ? undo(plan, done) : done(result);
+    });
+  });
+  files_.check_fallback(plan, settled_.job, current_->lifetime, unless_failed(done, [=, this] {
+                          files_.foresee_undo(plan, settled_.job, current_->lifetime,
+                                              inspect_images);
+                        }));
 }
 
 // Once an undo has begun, there is nothing left to spare, and other hosts' caches may be stale.
@@ -232,6 +275,12 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   }
   current_->restore.reset();
   store_.expect_ranks(std::nullopt);
+  if (current_->tried) store_.unload(current_->tried);
+  fallbacks_.on_ranks_running();
+  attempt.attribution().offer_fallback([this](const FailureAttribution::Explanation& failure) {
+    hangs_since_checkpoint_ = 0;
+    return fallbacks_.choose(failure);
+  });
   attempt.hang_watch().count_in(hangs_since_checkpoint_);
   if (frozen_at_) count_rollback(plan);
   view_of_last_retry_.reset();
@@ -286,7 +335,7 @@ void Protection::log_resumption(const protocol::Plan& plan) const {
   context_.log.record(
       {"checkpoint",
        frozen_at_ ? "the job rolled back" : "the job resumed from disk",
-       {{"version", label_of(plan.version)},
+       {{"version", label_of(plan.version_of_processes())},
         {"ranks", context_.settings.rank_count},
         {"state", "restored"},
         {"microseconds", (now - frozen_at_.value_or(context_.started)) / 1us},
@@ -305,6 +354,7 @@ void Protection::on_confirmed(const store::Version& version, Instant taken, Dura
                                      !store_.has_spilled());
   if (current_->checkpointer->uses_folder()) departure_.note_images_in_folder(version);
   const bool uses_disk = has_checkpoint_folder(context_.settings);
+  fallbacks_.on_confirmed(version.stamp, files_.take_was_signalled());
   older_.on_confirmed(version.stamp, current_->checkpointer->keeps_one_copy());
   const store::Confirmed confirmed = store_.confirmed();
   // Flushes skip versions and pause, unless one is awaited.

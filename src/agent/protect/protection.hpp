@@ -7,6 +7,7 @@
 #include "agent/protect/checkpointer.hpp"
 #include "agent/protect/commands.hpp"
 #include "agent/protect/disk_resumption.hpp"
+#include "agent/protect/fallback_choice.hpp"
 #include "agent/protect/full_disks.hpp"
 #include "agent/protect/host_restore.hpp"
 #include "agent/protect/older_versions.hpp"
@@ -39,11 +40,15 @@ class Protection final : public Rollback {
   [[nodiscard]] std::vector<NodeId> passed_over() const override;
   [[nodiscard]] bool is_waiting_for_host() const { return room_.is_waiting(); }
   [[nodiscard]] bool hands_over_ranks() const override { return rebalancer_.hands_over_ranks(); }
+  [[nodiscard]] std::optional<protocol::Fallback> wanted_fallback() const override {
+    return fallbacks_.wanted();
+  }
   [[nodiscard]] bool repeats_work(std::uint64_t version) const override {
     return version != parked_since_ && !has_just_joined_;
   }
 
   [[nodiscard]] FileRollback& files() { return files_; }
+  [[nodiscard]] FallbackChoice& fallbacks() { return fallbacks_; }
   [[nodiscard]] ArrivalChecks& arrivals() { return arrivals_; }
   [[nodiscard]] DepartureCheck& departure() { return departure_; }
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
@@ -62,6 +67,7 @@ class Protection final : public Rollback {
     Attempt& attempt;
     CheckpointChannels channels;
     std::optional<HostRestore> restore;
+    store::Version tried;  // A fallback that was loaded beside the newest version.
     std::optional<Checkpointer> checkpointer;
     std::optional<bool> has_synced_results;  // Empty until that has begun.
     Lifetime lifetime;
@@ -74,6 +80,10 @@ class Protection final : public Rollback {
   void begin_run(const std::function<void(std::uint64_t)>& done);
   void prepare(const protocol::Plan& plan, Attempt& attempt,
                const std::function<void(PhaseResult)>& done);
+  void load_fallback(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
+  void restore_from(const store::Version& version, const protocol::Plan& plan,
+                    const std::function<void(PhaseResult)>& done);
+  void check_fallback(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
   void inspect(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
   void undo(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
   bool on_request(Process& process, board::AgentRequest& request,
@@ -96,6 +106,7 @@ class Protection final : public Rollback {
   ArrivalChecks arrivals_{context_, store_, files_, room_};
   DepartureCheck departure_;
   OlderVersions older_{context_, store_, files_};
+  FallbackChoice fallbacks_{context_, store_};
   ImageSizes sizes_;
   CarryLimit carry_limit_{store_};
   std::uint32_t first_nodes_per_mpiexec_ = context_.settings.nodes_per_mpiexec;

@@ -77,8 +77,9 @@ void HangWatch::act_if_all_stand_still() {
                                  in_words(*settings.hang_timeout));
   if (has_checkpoint_folder(settings))
     text += "\nIf the last checkpoint hangs too, `tocsin rewind` goes back to an older one.";
-  const bool may_go_on =
-      hangs_ != nullptr ? ++*hangs_ < hangs_max : attempt_ < settings.max_restarts;
+  const bool may_go_on = hangs_ != nullptr
+                             ? ++*hangs_ < hangs_max || attribution_.falls_back({hang_status, text})
+                             : attempt_ < settings.max_restarts;
   may_go_on ? attribution_.interrupt({hang_status, text}) : attribution_.stop({hang_status, text});
 }
 

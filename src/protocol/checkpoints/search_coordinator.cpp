@@ -235,7 +235,8 @@ void SearchCoordinator::step(RootStep& step) {
   if (!choose(step, history, result, source)) return;
 
   const bool begins_afresh = result.failure.empty() && (!result.has_loss() || search.accepts_none);
-  if (result.version || begins_afresh) {
+  const bool only_loads = search.wanted != 0 && !search.undoes_files;
+  if ((result.version || begins_afresh) && !only_loads) {
     branch(step, history, result, source);
     if (awaits_record(step)) return;
     // A job may read from a folder that it cannot write to, if it leaves no known version behind.
@@ -269,7 +270,8 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
                                FoundFlush& source) {
   const Watermarks& watermarks = step.watermarks;
   const Version& safe = watermarks.newest_safe();
-  const bool accepts_older = watermarks.search.accepts_older;
+  const Stamp wanted = watermarks.search.wanted;
+  const bool accepts_older = watermarks.search.accepts_older || wanted != 0;
   // Otherwise only the disks can tell which version is the newest, and all of them must answer.
   const bool knows_newest = safe || accepts_older;
   std::optional<Listing> listing = gather_listings(step, !knows_newest);
@@ -283,10 +285,13 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     if (found.is_committed) of_its_kind = std::max(of_its_kind, flush.version);
   }
   if (!listing->is_complete && !knows_newest) listing->flushes.clear();
+  if (wanted != 0)
+    std::erase_if(listing->flushes,
+                  [&](const auto& each) { return each.first.version.stamp != wanted; });
 
   // The committed version may have been rebuilt before its parity was lost. It is then about to get
   // new parity, and there is no need to go back further.
-  if (newest && newest == watermarks.committed.version() && !history.voids(newest) &&
+  if (wanted == 0 && newest && newest == watermarks.committed.version() && !history.voids(newest) &&
       is_complete(step.job, newest)) {
     result.version = newest;
     return true;

@@ -127,10 +127,12 @@ struct Search {
   bool accepts_older = false;  // Than the newest that is known to have been committed.
   bool accepts_none = false;   // If no older one is whole either, the job begins afresh.
   bool undoes_files = false;   // The agents will take the files back to the result.
+  // If not 0, no other version will do. Unless `undoes_files`, the newer ones stay valid.
+  Stamp wanted = 0;
 
   friend auto operator<=>(const Search&, const Search&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.id, self.accepts_older, self.accepts_none, self.undoes_files);
+    return std::tie(self.id, self.accepts_older, self.accepts_none, self.undoes_files, self.wanted);
   }
 };
 

@@ -23,6 +23,15 @@ struct Newcomers {
   }
 };
 
+// Of several hosts' wishes the oldest wins. One is stale if the job has had a checkpoint since.
+void choose_fallback(Plan& plan, const std::set<Fallback>& wanted) {
+  const auto chosen = std::ranges::find_if(wanted, [&](const Fallback& each) {
+    return each.failed == plan.version || each.version == plan.version;
+  });
+  plan.fallback = chosen != wanted.end() ? std::optional(*chosen) : std::nullopt;
+  if (plan.fallback && plan.fallback->takes_files_back) plan.version = plan.fallback->version;
+}
+
 }  // namespace
 
 Recovery::Recovery(Host& host, NodeId self, const Policy& policy)
@@ -252,6 +261,7 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
   RankLimits limits;
   SharedMachines machines;
   std::set<NodeId> passed_over;
+  std::set<Fallback> fallbacks;
   for (const Bytes& note : notes) {
     std::optional<Frozen> frozen = wire::decode<Frozen>(note);
     if (!frozen) continue;
@@ -260,12 +270,14 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
       machines[room->host] = room->machine;
       if (room->ranks_max) limits[room->machine] = *room->ranks_max;
     }
+    if (frozen->fallback) fallbacks.insert(*frozen->fallback);
     if (frozen->crowded) crowded.push_back(*frozen->crowded);
     passed_over.insert(frozen->passed_over.begin(), frozen->passed_over.end());
     if (frozen->exclusion && is_voter(frozen->exclusion->host)) {
       exclusions.add(std::move(*frozen->exclusion));
     }
   }
+  choose_fallback(plan_, fallbacks);
 
   for (const Placement::Block& block : plan_.placement.blocks()) {
     if (!is_voter(block.host) && std::ranges::count(plan_.lost, block.node) == 0) {

@@ -109,10 +109,11 @@ class Recovery {
     std::optional<NodeId> crowded;
     std::optional<Room> room;         // Only if its machine is shared, or short of memory.
     std::vector<NodeId> passed_over;  // Hosts that cannot take the ranks which are to move.
+    std::optional<Fallback> fallback;
 
     static auto fields(auto& self) {
       return std::tie(self.newest_version, self.exclusion, self.crowded, self.room,
-                      self.passed_over);
+                      self.passed_over, self.fallback);
     }
   };
 

@@ -262,6 +262,16 @@ struct Foresee {
   static auto fields(auto& self) { return std::tie(self.undo, self.refresh); }
 };
 
+// Follows Quiesce, if the processes are to be restored from `version` because a newer one keeps
+// failing. If `undo` goes to that version too, this fails if the undo is sure to, and otherwise has
+// it hold what it destroys. If `undo` goes to the newer one, no file may have changed between them.
+struct CheckFallback {
+  Undo undo;
+  std::uint64_t version = 0;
+
+  static auto fields(auto& self) { return std::tie(self.undo, self.version); }
+};
+
 // Follows Quiesce, unless the job goes back to its start. Tells what the version has noted of the
 // logical nodes that now run here.
 struct Expect {
@@ -343,7 +353,7 @@ struct SampleStacks {
 using Request =
     std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave, Finish,
                  CheckParting, Running, CheckArrival, Foresee, ListKept, ReadInputs, TakeRecords,
-                 Expect, CheckInputs, SampleStacks, ShareUndo, Carry, Join>;
+                 Expect, CheckInputs, SampleStacks, ShareUndo, Carry, Join, CheckFallback>;
 
 // An unlinked file that one host writes and another has open. No checkpoint can hold that.
 struct SharedNamelessFile {
@@ -381,12 +391,15 @@ struct Answer {
   std::uint64_t log_bytes = 0;  // To a Quiesce: the size of this node's logs that are to be undone.
   ShareUndo::Outcome sharing;
   std::vector<CarriedSize> carried;  // To a Cut or an Expect: the shards that the tracer needs.
+  // To a Cut: since the last one, a process has caught a signal from outside the job.
+  bool was_signalled = false;
 
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
                     self.shared_nameless_file, self.held_paths, self.records, self.is_host_unfit,
                     self.is_to_forget, self.affordable_from, self.extra_traps, self.shares_home,
-                    self.has_other_disks, self.stacks, self.log_bytes, self.sharing, self.carried);
+                    self.has_other_disks, self.stacks, self.log_bytes, self.sharing, self.carried,
+                    self.was_signalled);
   }
 };
 

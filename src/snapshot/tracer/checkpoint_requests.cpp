@@ -108,7 +108,8 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
                          ? nameless_.find_shared(cut.version, tracer_.processes(), journals_)
                          : std::nullopt,
                  .held_paths = cut.is_leaving ? paths_to_find(held) : std::vector<std::string>(),
-                 .carried = std::move(carried)}};
+                 .carried = std::move(carried),
+                 .was_signalled = tracer_.take_was_signalled()}};
 }
 
 // A rank may work in a $TMPDIR that no other host has, and have written nothing there so far.

@@ -14,6 +14,7 @@
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/kept_folder.hpp"
 #include "snapshot/files/undo/renewals.hpp"
+#include "snapshot/files/undo/unchanged.hpp"
 #include "snapshot/tracer/held_files.hpp"
 #include "snapshot/tracer/process_variables.hpp"
 #include "snapshot/tracer/stack_sampling.hpp"
@@ -338,6 +339,19 @@ NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
   hints.drops_records = request.drops_records;
   forecast_.emplace(journals_, request.saver, request.version, std::move(hints));
   outputs_.states().check_ahead(refresh, *forecast_);
+  return {};
+}
+
+NodeFiles::Work NodeFiles::on(const CheckFallback& check) {
+  if (check.version == check.undo.version) {
+    for_each_to_undo(check.undo, rehearse_undo);
+    for (const Journal& journal : journals_.opened() | std::views::values)
+      KeptFolder(journal).ask_to_hold();
+    return {};
+  }
+  journals_.open_for_undo(check.undo.saver, check.undo.version);
+  for (const Journal& journal : journals_.opened() | std::views::values)
+    require_no_change(journal, check.version, check.undo.version);
   return {};
 }
 

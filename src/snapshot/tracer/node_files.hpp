@@ -58,6 +58,7 @@ class NodeFiles {
   Work on(const CheckInputs& check);
   Work on(const Quiesce& quiesce);
   Work on(const Foresee& foresee);
+  Work on(const CheckFallback& check);
   Work on(const ShareUndo& request);
   Work on(const Undo& request);
   Work on(const Refresh& refresh);

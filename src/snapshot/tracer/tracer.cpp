@@ -60,6 +60,13 @@ std::vector<siginfo_t> waiting_for_process(pid_t thread) {
   return signals;
 }
 
+// A handler may note such a signal, and have its process die of it later.
+bool may_ask_for_death(int signal) {
+  constexpr std::array harmless{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP,
+                                SIGTTIN, SIGTTOU, SIGURG,  SIGWINCH};
+  return signal != image::park_signal && std::ranges::count(harmless, signal) == 0;
+}
+
 }  // namespace
 
 void Tracer::attach(pid_t child) {
@@ -440,6 +447,7 @@ void Tracer::on_signal(pid_t thread, int received) {
     const Duration waited = timed_waits_.on_signal(thread, has_no_effect);
     image::on_signal_stop(thread, is_dropped ? 0 : signal, waited,
                           cut_transfers_.copy_size_of(thread));
+    was_signalled_ |= is_foreign && !has_no_effect && may_ask_for_death(signal);
     if (!has_no_effect) families_.show_known_sender(thread);
     if (has_no_effect) restart_interrupted_call(thread);
     if (has_no_effect && signal != SIGPIPE) cut_transfers_.on_ignored_signal(thread);

@@ -76,7 +76,12 @@ class Tracer {
   void retry_swaps();
 
   // Before a rollback.
-  void on_ranks_gone() { offsets_.on_ranks_gone(); }
+  void on_ranks_gone() {
+    offsets_.on_ranks_gone();
+    was_signalled_ = false;
+  }
+  // Whether a process has caught a signal from outside the job, since the last call or rollback.
+  [[nodiscard]] bool take_was_signalled() { return std::exchange(was_signalled_, false); }
   // What the processes that are about to be restored will ask for.
   void set_renewals(std::vector<image::Renewal> renewals) {
     change_times_ = ChangeTimes(renewals);
@@ -130,6 +135,7 @@ class Tracer {
 
   Recorder& recorder_;
   bool drops_sigterm_;
+  bool was_signalled_ = false;
   Handlers handlers_;
   Views views_;
   ListingAdditions additions_;

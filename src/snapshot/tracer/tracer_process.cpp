@@ -39,7 +39,8 @@ bool needs_whole_journal(const Request& request) {
   return std::holds_alternative<Quiesce>(request) || std::holds_alternative<Undo>(request) ||
          std::holds_alternative<Leave>(request) || std::holds_alternative<Finish>(request) ||
          std::holds_alternative<ListKept>(request) || std::holds_alternative<Foresee>(request) ||
-         std::holds_alternative<ShareUndo>(request);
+         std::holds_alternative<ShareUndo>(request) ||
+         std::holds_alternative<CheckFallback>(request);
 }
 
 // The job cannot go on if one of these fails.

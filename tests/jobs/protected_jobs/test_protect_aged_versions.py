@@ -4,7 +4,6 @@ import os
 import signal
 import subprocess
 
-import pytest
 from gating import ON_DEMAND, checkpoint_at, model, open_gate
 from harness import tool
 from protecting import needs_images, pid_of
@@ -72,21 +71,11 @@ def save_a_hang(job):
     (job.folder / "gates/mishap").unlink()
 
 
-@pytest.mark.parametrize("flags", [[], ON_DISK], ids=["memory", "folder"])
-def test_a_crash_loop_gives_up_no_result_and_no_checkpoint(job, flags):
-    start(job, NOTES_SIGNAL, *flags)
+def test_without_a_folder_a_crash_loop_ends_the_job_and_gives_up_no_result(job):
+    start(job, NOTES_SIGNAL)
     save_a_noted_signal(job)
     assert job.wait() == 128 + signal.SIGUSR2 and {event["version"] for event in job.events("rollback")} == {5}
     assert log_of(job)[0] == "one"
-
-
-def test_a_checkpoint_from_before_a_noted_signal_is_kept(job):
-    start_again = start(job, NOTES_SIGNAL, *ON_DISK)
-    save_a_noted_signal(job)
-    assert job.wait() == 128 + signal.SIGUSR2 and "`tocsin rewind`" in job.stderr
-    rewind_fully(job)
-    open_gate(job, 3)
-    assert start_again().wait() == 0 and log_of(job) == ["one", "two"]
 
 
 def test_a_checkpoint_from_before_an_endless_loop_of_messages_outlasts_a_resume(job):

@@ -1,1 +1,0 @@
-../../support/own_disks.py
