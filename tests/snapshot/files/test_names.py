@@ -437,3 +437,14 @@ def test_a_job_may_rename_or_remove_its_working_folder(new_cluster, folder, comm
     cluster[0].shell(f"echo 42 >result; cd ..; {command}")
     cluster.all("finish")
     assert os.listdir(folder.parent) == left
+
+
+def test_renames_of_a_folder_with_a_hard_link_do_not_grow_the_tracer(new_cluster, folder):
+    (folder / "input").write_text("data")
+    (node,) = new_cluster().nodes
+    worker = node.worker()
+    worker("os.mkdir('d'), os.link('input', 'd/link')")
+    before = processes.resident_bytes(node.tracer)
+    for name in "ef" * 9:
+        assert worker(f"os.rename('d', 'd/{name}')") == f"errno {errno.EINVAL}"
+    assert processes.resident_bytes(node.tracer) - before < 8 << 20

@@ -37,7 +37,9 @@ void Copies::on_change(const std::string& path) {
 void Copies::on_folder_renamed(const std::string& from, const std::string& to) {
   const std::vector<std::string> moved(paths_.lower_bound(from + '/'),
                                        paths_.lower_bound(from + static_cast<char>('/' + 1)));
-  for (const std::string& path : moved) on_change(to + path.substr(from.size()));
+  for (const std::string& path : moved) {
+    if (status_of(path)) on_change(to + path.substr(from.size()));
+  }
 }
 
 Copies::Outline Copies::outline_of(const std::string& path, const Status& status) {

@@ -84,12 +84,13 @@ std::string taken_over_by(const change::Change& change) {
   return std::visit(find, change);
 }
 
-// Gives the hard links that the call moves their new names.
+// Gives the hard links that the call moves their new names. The call may yet fail, so the old names
+// stay too, but only a name that is there can move: each rename could otherwise double them.
 void follow_rename(std::map<std::string, std::string>& link_sources, const change::Rename& rename) {
   std::map<std::string, std::string> moved;
   for (auto link = link_sources.lower_bound(rename.path);
        link != link_sources.end() && link->first.starts_with(rename.path); ++link) {
-    if (is_at_or_under(link->first, rename.path))
+    if (is_at_or_under(link->first, rename.path) && status_of(link->first))
       moved[rename.to + link->first.substr(rename.path.size())] = link->second;
   }
   link_sources.erase(rename.path);
@@ -199,7 +200,7 @@ void Inputs::note_made_name(const change::Change& change) {
 // Inputs follow their files. The call may yet fail, so both names stay until the next cut.
 void Inputs::before_rename(const change::Rename& rename) {
   const std::optional<Status> status = status_of(rename.path);
-  if (!status) return;
+  if (!status || rename.to.starts_with(rename.path + '/')) return;
   follow_rename(link_sources_, rename);
   std::vector<std::pair<NodeId, Entry>> moved;
   for (const std::string& name : {rename.path, rename.to}) {

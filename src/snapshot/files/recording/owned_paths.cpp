@@ -94,6 +94,7 @@ void OwnedPaths::add_owner(const std::string& path, Owner owner) {
 
 // The call may yet fail, so the old names keep their owners until `prune` finds them gone.
 void OwnedPaths::before_rename(const change::Rename& rename, NodeId node) {
+  if (rename.to.starts_with(rename.path + '/')) return;  // It is sure to fail.
   std::vector<std::string> moved;
   const auto add_moved = [&](const std::string& from, const std::string& to) {
     const std::string folder = from + "/";
