@@ -149,13 +149,15 @@ void FileRollback::forget(const files::Forget& forget, const Lifetime& caller,
   });
 }
 
-void FileRollback::quiesce(const protocol::Plan& plan, const Lifetime& caller, Handler done) {
+void FileRollback::quiesce(const protocol::Plan& plan, bool begins_again, const Lifetime& caller,
+                           Handler done) {
   hosts_ = plan.hosts;
   was_signalled_ = false;
   shared_.reset();
   if (plan.generation > 0 && plan.hosts.size() > 1) shared_.emplace(context_, plan);
   files::Quiesce quiesce = describe_plan(plan, plan.version);
   quiesce.rereads = rereads_.take(plan.generation);
+  quiesce.needs_all_inputs = begins_again || (plan.fallback && plan.fallback->takes_files_back);
   ask(quiesce, [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
     if (shared_) shared_->vote_on_size(answer.log_bytes);
     if (answer.entries.empty()) return done(error_of(answer));

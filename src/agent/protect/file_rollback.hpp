@@ -58,7 +58,7 @@ class FileRollback {
   [[nodiscard]] std::uint64_t carried_bytes() const { return carried_bytes_; }
   void set_carried_bytes(std::uint64_t bytes) { carried_bytes_ = bytes; }
 
-  void quiesce(const protocol::Plan& plan, const Lifetime& caller, Handler done);
+  void quiesce(const protocol::Plan& plan, bool begins_again, const Lifetime& caller, Handler done);
   // The job begins with the files as they are, whatever the journals hold (journal_verdict.hpp).
   void drop_old_records() { drops_records_ = true; }
   // From now on the journals hold this job's own changes.

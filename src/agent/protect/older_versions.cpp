@@ -3,7 +3,7 @@
 namespace tocsin::agent {
 
 void OlderVersions::on_generation(store::Stamp stamp) {
-  if (stamp == 0 && current_ != 0 && keeps_start_ &&
+  if (is_beginning_again(stamp) && keeps_start_ &&
       context_.first_live_node() == context_.settings.self)
     context_.print("the only copy of the checkpoint is lost, so the job begins again");
   current_ = stamp;

@@ -12,6 +12,10 @@ class OlderVersions {
   OlderVersions(const AgentContext& context, ImageStore& store, FileRollback& files)
       : context_(context), store_(store), files_(files) {}
 
+  // Whether a generation from the version `stamp` would give up all checkpoints.
+  [[nodiscard]] bool is_beginning_again(store::Stamp stamp) const {
+    return stamp == 0 && current_ != 0;
+  }
   // A generation begins from the version `stamp`.
   void on_generation(store::Stamp stamp);
   void on_confirmed(store::Stamp stamp, bool is_only_copy);

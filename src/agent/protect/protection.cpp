@@ -176,13 +176,14 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
   store_.expect_ranks(plan.placement.ranks_on(context_.settings.self).size());
   const std::uint64_t stamp = plan.version;
+  const bool begins_again = older_.is_beginning_again(stamp);
   older_.on_generation(stamp);
   fallbacks_.on_plan(plan);
   if (stamp != settled_.stamp && (!plan.fallback || plan.fallback->failed != settled_.stamp))
     return on_unavailable("the nodes disagree on the newest checkpoint");
   if (plan.generation > 0 || stamp != 0)
     attempt.local_processes().program().renew_inherited_files(plan.generation);
-  files_.quiesce(plan, current_->lifetime, unless_failed(done, [=, this] {
+  files_.quiesce(plan, begins_again, current_->lifetime, unless_failed(done, [=, this] {
                    if (plan.fallback) return load_fallback(plan, done);
                    stamp == 0 ? done({}) : restore_from(settled_, plan, done);
                  }));

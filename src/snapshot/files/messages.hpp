@@ -173,9 +173,12 @@ struct Quiesce {
   std::vector<Block> blocks;  // All logical nodes, in order of rank.
   std::vector<NodeId> hosts;  // All that take part in the rollback.
   std::vector<Reread> rereads;
+  // The job goes back past a confirmed checkpoint by its own choice, so an input that has gone
+  // stops it.
+  bool needs_all_inputs = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.blocks, self.hosts, self.rereads);
+    return std::tie(self.version, self.blocks, self.hosts, self.rereads, self.needs_all_inputs);
   }
 };
 

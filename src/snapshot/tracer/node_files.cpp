@@ -314,7 +314,8 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
     }
   }
   Work work;
-  if (const std::optional<std::string> path = inputs_.find_changed_since(quiesce.version)) {
+  if (const std::optional<std::string> path =
+          inputs_.find_changed_since(quiesce.version, quiesce.needs_all_inputs)) {
     work.answer.error = fmt::format(
         "somebody else has changed {} since the job read it, and the job would now read it again\n"
         "  If it may go on with a file that has been edited, name it with --same-files.",

@@ -12,12 +12,13 @@ from storing import ON_DEMAND, WITH_SHOWN_MEMORY, checkpoint, go_to_stage, keepe
 pytestmark = [needs_images, needs_root]
 
 
-def kill_ranks_and_keepers(job, keeper_count, preparation=":"):
+def kill_ranks_and_keepers(job, keeper_count, preparation=":", meanwhile=lambda: None):
     (job.folder / "model").write_text(f'#!/bin/sh\n{preparation}\nexec {FILLS} "$@"\n')
     (job.folder / "model").chmod(0o755)
     show_spare(job, 500)
     start(job, WITH_SHOWN_MEMORY, "./model")
     with before_the_copy(job):
+        meanwhile()
         processes.send([*keepers(job)[:keeper_count], *(pid_of(job, rank) for rank in range(RANKS))], signal.SIGKILL)
 
 
@@ -54,3 +55,10 @@ def test_it_begins_again_though_its_first_checkpoint_had_two_copies(job):
     job.kill_nodes(1, 2, 3)
     job.wait_until(lambda: "is lost" in job.stderr, "the loss")
     assert "begins again" in job.stderr
+
+
+def test_it_keeps_its_results_if_an_input_that_it_would_read_again_has_gone(job):
+    (job.folder / "input").write_text("tide\n")
+    kill_ranks_and_keepers(job, 3, "cat input >>log", meanwhile=(job.folder / "input").unlink)
+    assert job.wait() == 1 and "input since the job read it" in job.stderr
+    assert (job.folder / "log").read_text() == "tide\n" * RANKS

@@ -477,13 +477,14 @@ void Inputs::adopt(std::span<const ReadLog::Note> notes, NodeId node) {
   }
 }
 
-std::optional<std::string> Inputs::find_changed_since(std::uint64_t version) {
+std::optional<std::string> Inputs::find_changed_since(std::uint64_t version, bool counts_gone) {
   std::vector<std::string> changed;
   const auto compare = [&](const Entry& entry, const std::string& path) {
     const Input& input = entry.input;
     if (entry.is_code || input.is_live) return;
     // An edit in the very tick of the open is one that the first reading could have met too.
     const std::optional<FileEdition> found = edition_at(path);
+    if (!found && counts_gone) changed.push_back(path);
     if (!found || found->has_stamp_of(input.edition)) return;
     if (!input.allows(input.edition.compare(open_to_read(path).get()))) changed.push_back(path);
   };

@@ -66,7 +66,8 @@ class Inputs {
   // Before a rollback: adds what `node` has opened on another host since the checkpoint.
   void adopt(std::span<const ReadLog::Note> notes, NodeId node);
   // Before a rollback to `version`: a file that fails the first check above, if any. Throws Error.
-  [[nodiscard]] std::optional<std::string> find_changed_since(std::uint64_t version);
+  [[nodiscard]] std::optional<std::string> find_changed_since(std::uint64_t version,
+                                                              bool counts_gone);
   // Replaces all that is known. The open inputs have been checked.
   void restore(std::uint64_t version, std::span<const NodeRecord> records);
   // At a resume. Rollbacks to later checkpoints keep these.

@@ -1,0 +1,11 @@
+# A job began again though its input had gone
+
+**Showed.** An input was read before the first checkpoint, and later removed. When the job's one copy was lost, the undo took all its results away. The job then failed, or a program with defaults ended with 0.
+
+**Found by.** An attack on [beginning again](../limits.md#one-copy-and-the-oom-killer) (model-run).
+
+**Cause.** A rollback passes over an input that has gone, since a slower run would have missed it too. That risks one interval, but here it risked the whole run.
+
+**Fix.** A job that chooses to go back past a confirmed checkpoint, to its start or to [an older one](../fallback-checkpoints.md#trying-an-older-one), first needs every input that it would read again.
+
+**Test.** `test_it_keeps_its_results_if_an_input_that_it_would_read_again_has_gone`.
