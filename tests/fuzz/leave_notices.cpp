@@ -15,7 +15,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Node node(settings, fuzz::secret, now);
   LeaveProxy proxy(settings, fuzz::secret, wire::encode(paxos::SavedAcceptorState{settings.job}),
                    now);
-  const auto check = [&](NodeId other) { TOCSIN_ASSERT(index_of(other) < settings.node_count); };
+  std::size_t node_count = settings.node_count;  // A view may admit more.
+  const auto check = [&](NodeId other) { TOCSIN_ASSERT(index_of(other) < node_count); };
 
   for (; !input.empty(); now += input.below(4) * 50ms) {
     auto packet = input.draw<ControlPacket>();
@@ -35,13 +36,15 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     Effects effects;
     node.flush(now, effects);
     proxy.flush(now, effects.datagrams);
-    for (const Datagram& sent : effects.datagrams) check(sent.to);
     for (const Event& event : effects.events) {
       if (const auto* change = std::get_if<ViewChanged>(&event)) {
+        node_count += change->admissions.size();
+        for (const Admission& admission : change->admissions) check(admission.node);
         for (const Eviction& eviction : change->evictions) check(eviction.node);
       }
       if (std::holds_alternative<DrainWanted>(event)) node.on_channels_drained();
     }
+    for (const Datagram& sent : effects.datagrams) check(sent.to);
   }
   return 0;
 }
