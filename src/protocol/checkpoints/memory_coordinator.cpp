@@ -9,6 +9,7 @@
 #include "protocol/checkpoints/adoption.hpp"
 #include "protocol/checkpoints/crowding.hpp"
 #include "protocol/checkpoints/hand_over.hpp"
+#include "protocol/checkpoints/rack_cover.hpp"
 
 namespace tocsin::checkpoints {
 namespace {
@@ -70,7 +71,8 @@ bool lay_out(RootStep& step, const Progress& stayers, const Version& version) {
       .machines = needs_locations(watermarks, step.view) ? Machines(step.job.locations)
                                                          : watermarks.encoding.machines,
       .has_wide_groups = watermarks.is_short_of_memory,
-      .has_newcomers = step.view.number() > step.view.evicted().size()};
+      .has_newcomers = step.view.number() > step.view.evicted().size(),
+      .racks = Racks(step.job.locations, nodes_that_stay(step))};
   std::uint64_t bytes_max = 0;
   const Holding* refusing = nullptr;
   for (const Holding& holding : stayers.held) {
@@ -85,7 +87,9 @@ bool lay_out(RootStep& step, const Progress& stayers, const Version& version) {
   if (layout.id.version == version && layout.id.view == step.view.number()) {
     layout.is_coded = watermarks.encoding.is_coded;
     layout.has_wide_groups = watermarks.encoding.has_wide_groups;
+    layout.has_narrow_groups = watermarks.encoding.has_narrow_groups;
     if (layout == watermarks.encoding) return true;
+    layout.has_narrow_groups = false;
   }
 
   if (refusing != nullptr && !has_enough_holders(layout, nodes_that_stay(step))) {
@@ -99,6 +103,7 @@ bool lay_out(RootStep& step, const Progress& stayers, const Version& version) {
   layout.id = step.next_id(layout.id, version);
   layout.is_coded = bytes_max > copied_bytes_max;
   if (!layout.is_valid()) layout.is_coded = false;  // Too few nodes can hold parity.
+  cover_racks(step, layout);
   if (refusing != nullptr) {
     step.log(version, "rerouted",
              fmt::format("other nodes take its share, since {}", refusing->refusal));

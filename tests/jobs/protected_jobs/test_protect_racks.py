@@ -2,6 +2,7 @@
 
 import re
 
+import pytest
 from harness import program
 from joining import Hosts
 from protecting import await_rollback, needs_images, tocsin
@@ -42,3 +43,25 @@ def test_a_fifth_of_the_host_list_may_be_lost_after_hosts_have_come_back(job):
     checkpoint(job)
     assert "can lose any 2 hosts, or 4 in a row of the host list\n" in tocsin(job, "status").stdout
     survive_loss_of(job, [0, 1, 2, 3])
+
+
+@pytest.mark.parametrize("racks", ["aaaabbbbcccc", "abcabcabcabc", "aaaaabbbbbcc", "aaabbbb"], ids=str)
+def test_a_named_rack_may_be_lost(job, racks):
+    start(job, list(racks))
+    survive_loss_of(job, [host for host, rack in enumerate(racks) if rack == "a"])
+    assert not job.events("rack_warning")
+
+
+def test_so_it_may_after_hosts_have_come_back(job):
+    hosts = start(job, list("aaaabbbbcccc"))
+    for host in (1, 6):
+        reboot(job, hosts, host)
+    survive_loss_of(job, [0, 1, 2, 3])
+
+
+def test_a_job_without_room_for_that_says_so_at_its_first_checkpoint(job):
+    start(job, list("aaaaaabbbbbb"), ["--checkpoint-memory", "70M", "--checkpoint-spill", "none"], mebibytes=16)
+    checkpoint(job)
+    job.wait_for_output("checkpoint 1 would not survive the loss of a rack")
+    survive_loss_of(job, [0, 1])
+    assert job.stderr.count("would not survive") == 1
