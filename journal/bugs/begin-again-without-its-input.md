@@ -7,5 +7,8 @@
 **Cause.** A rollback passes over an input that has gone, since a slower run would have missed it too. That risks one interval, but here it risked the whole run.
 
 **Fix.** A job that chooses to go back past a confirmed checkpoint, to its start or to [an older one](../fallback-checkpoints.md#trying-an-older-one), first needs every input that it would read again.
+A node remembers its inputs across rollbacks for that, since the loss may show only once a rollback to the newest checkpoint has begun.
+
+**Left.** An input that only a lost node had read, before its last checkpoint, is not checked.
 
 **Test.** `test_it_keeps_its_results_if_an_input_that_it_would_read_again_has_gone`.

@@ -281,7 +281,7 @@ class Run:
         if answer.returncode != 0:
             assert "holds no checkpoint" in answer.stderr
             return
-        target, given_up = map(int, re.findall(r"\d+", answer.stdout))
+        target, given_up = map(int, re.search(r"from checkpoint (\d+), in place of (\d+)", answer.stdout).groups())
         if given_up >= self.safe:
             self.safe = min(self.safe, target)
 

@@ -477,19 +477,22 @@ void Inputs::adopt(std::span<const ReadLog::Note> notes, NodeId node) {
   }
 }
 
-std::optional<std::string> Inputs::find_changed_since(std::uint64_t version, bool counts_gone) {
+std::optional<std::string> Inputs::find_changed_since(std::uint64_t version, bool is_thorough) {
   std::vector<std::string> changed;
   const auto compare = [&](const Entry& entry, const std::string& path) {
     const Input& input = entry.input;
     if (entry.is_code || input.is_live) return;
     // An edit in the very tick of the open is one that the first reading could have met too.
     const std::optional<FileEdition> found = edition_at(path);
-    if (!found && counts_gone) changed.push_back(path);
+    if (!found && is_thorough) changed.push_back(path);
     if (!found || found->has_stamp_of(input.edition)) return;
     if (!input.allows(input.edition.compare(open_to_read(path).get()))) changed.push_back(path);
   };
   for (const Entry& entry : entries_ | std::views::values) {
-    if (entry.opened_in >= version) compare(entry, entry.input.path);
+    if (is_thorough || entry.opened_in >= version) compare(entry, entry.input.path);
+  }
+  for (const auto& [key, entry] : before_rollbacks_) {
+    if (is_thorough && !entries_.contains(key)) compare(entry, entry.input.path);
   }
   for (const auto& [key, each] : aliases_) {
     if (each.opened_in < version || each.alias.is_live) continue;
@@ -541,7 +544,9 @@ std::optional<std::string> Inputs::find_missed() const {
 void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records) {
   version_ = version;
   budget_ = bytes_per_version;
-  entries_.clear();
+  entries_.merge(before_rollbacks_);
+  before_rollbacks_ = std::exchange(entries_, {});
+  if (version == 0) before_rollbacks_.clear();
   changed_.clear();
   aliases_.clear();
   resolved_.clear();

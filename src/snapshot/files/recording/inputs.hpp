@@ -65,9 +65,10 @@ class Inputs {
 
   // Before a rollback: adds what `node` has opened on another host since the checkpoint.
   void adopt(std::span<const ReadLog::Note> notes, NodeId node);
-  // Before a rollback to `version`: a file that fails the first check above, if any. Throws Error.
+  // Before a rollback to `version`: a file that fails the first check above, if any. If
+  // `is_thorough`, every input of the run counts, and so does one that has gone. Throws Error.
   [[nodiscard]] std::optional<std::string> find_changed_since(std::uint64_t version,
-                                                              bool counts_gone);
+                                                              bool is_thorough);
   // Replaces all that is known. The open inputs have been checked.
   void restore(std::uint64_t version, std::span<const NodeRecord> records);
   // At a resume. Rollbacks to later checkpoints keep these.
@@ -119,7 +120,8 @@ class Inputs {
   std::uint64_t version_ = 0;
   std::uint64_t budget_ = 0;  // The bytes that `note_opened` may still read in this version.
   std::map<Key, Entry> entries_;
-  std::map<Key, Entry> at_cut_;  // As the checkpoint that is being taken will have them.
+  std::map<Key, Entry> before_rollbacks_;  // A rollback may fail before it has any records.
+  std::map<Key, Entry> at_cut_;            // As the checkpoint that is being taken will have them.
   // The paths that this host has changed in this version, or earlier if it has held them since.
   std::set<std::string> changed_;
   // What a node has read on another host's own disk, after the last checkpoint that it had there.
