@@ -877,3 +877,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_an_edit_that_keeps_the_size_and_the_time_is_not_accepted[edited]` | It is expected to fail. [Its fix](bugs/unreadable-output-is-judged-by-time.md) refused ordinary resumes, and was taken back | It asserts the same, and the README lists the bug |
 | The fuzzer `leave_notices` | It allows the nodes that a view has admitted, **after it failed once** on such a view | Yes, and it was wrong: it allowed only the founders |
 | `test_random_operations_are_undone[0]` of `test_cached_folders.py`, with `--full` | Seed 78 fails each time, and is a known issue | **No**: the even seeds after it do not run |
+| `test_the_newest_checkpoint_is_always_resumed` | It finds its two numbers in `tocsin rewind`'s answer by their words, since that now also names a file | Yes |

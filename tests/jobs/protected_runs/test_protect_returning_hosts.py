@@ -231,6 +231,14 @@ def test_a_loss_does_not_part_two_nodes_from_each_others_files_unseen(next_run, 
     assert "own/table, which a rank of its first host has" in refusal_after(job, "a") if is_missed else result_after(job, "a") == []
 
 
+def test_nor_if_something_was_mounted_between_their_starts(next_run, disks):
+    later = [*disks[1], "unshare", "--mount", "sh", "-c", 'mkdir -p extra && mount -t tmpfs disk extra && exec "$@"', "host"]
+    job = start(next_run(), [disks[0], disks[1], later, disks[3]], "1:echo 42 > own/table", "@a", "2:cat own/table; true", spares=1)
+    save_at(job, "a")
+    kill_nodes(job, 2)
+    assert "own/table, which a rank of its first host has" in refusal_after(job, "a")
+
+
 def test_a_guest_does_not_miss_a_staged_input_that_it_had_read_since_the_checkpoint(next_run, disks):
     shell(disks[2], "echo 42 > own/table")
     job = start(next_run(), disks, "@a", "2:cat own/table > result; true", "@b", spares=1)

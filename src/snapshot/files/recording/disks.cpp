@@ -86,6 +86,12 @@ const Disks::Mount* Disks::local_mount_of(const std::string& path) const {
   return found != nullptr && found->by_kernel != 0 ? found : nullptr;
 }
 
+// The first local mount was made as the machine booted.
+std::uint64_t Disks::machine() const {
+  const auto first = std::ranges::find_if(mounts_, &Mount::by_kernel);
+  return first != mounts_.end() ? first->by_kernel : 0;
+}
+
 bool Disks::is_local(const std::string& path) const { return local_mount_of(path) != nullptr; }
 
 std::vector<std::string> Disks::local_points() const {

@@ -17,6 +17,8 @@ class Disks {
   // These mounts, but with local disks that no other host has. `number` tells such hosts apart.
   [[nodiscard]] Disks of_unknown_host(std::uint64_t number) const;
 
+  // Equal for the tables of one machine, whatever has been mounted there in between.
+  [[nodiscard]] std::uint64_t machine() const;
   // Whether `path` is on a disk of that host, and not on a file server.
   [[nodiscard]] bool is_local(const std::string& path) const;
   [[nodiscard]] std::vector<std::string> local_points() const;

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "base/checksum.hpp"
+#include "base/wire.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -23,15 +23,30 @@ void append(const std::string& list, const std::string& items) {
   std::ignore = ::write(file.get(), items.data(), items.size());
 }
 
+// Of the node whose list that is.
+std::optional<Disks> read_first_disks(const std::string& list) {
+  const std::size_t node = std::strtoul(&list[list.find('.', list.rfind('/')) + 1], nullptr, 10);
+  const std::string path = join(parent_of(list), fmt::format("first.{}", node));
+  const Descriptor file(open_undelegated(path, O_RDONLY));
+  const std::optional<Status> status = file ? status_of(file.get()) : std::nullopt;
+  if (!status) return std::nullopt;
+  return wire::decode<Disks>(read_at(file.get(), 0, status->stamp.size, path));
+}
+
 }  // namespace
 
 void PartedNodes::restore(std::span<const NodeRecord> records, std::uint64_t round) {
   round_ = round;
   for (const auto& [node, resident] : std::exchange(by_node_, {})) ::unlink(resident.list.c_str());
   for (const NodeRecord& record : records) {
-    const std::string folder = home_.path(fmt::format("parted.{}-{:016x}", job_name(job_),
-                                                      checksum(wire::encode(record.first_disks))));
+    const std::string folder =
+        home_.path(fmt::format("parted.{}-{:016x}", job_name(job_), record.first_disks.machine()));
     ::mkdir(folder.c_str(), S_IRWXU);
+    const std::string first = join(folder, fmt::format("first.{}", index_of(record.node)));
+    const Bytes disks = wire::encode(record.first_disks);
+    if (const Descriptor file{open_undelegated(first, O_WRONLY | O_CREAT)})
+      std::ignore = ::write(file.get(), disks.data(), disks.size());
+    by_node_[record.node].first_disks = record.first_disks;
     std::string items;
     for (const OwnedPath& owned : record.local.owned) items += item(added, owned.path);
     const std::string name = fmt::format("{}.{}.{}", round, index_of(record.node), index_of(host_));
@@ -46,8 +61,9 @@ std::vector<PartedNodes::Sibling> PartedNodes::find_siblings(const Resident& res
     if (list == resident.list) continue;
     const NodeId host = node_at(std::strtoul(&list[list.rfind('.') + 1], nullptr, 10));
     std::optional<Disks> disks = residents_.disks_of(host);
-    if (disks && disks->differ_anywhere(residents_.disks()))
-      siblings.push_back({std::move(list), std::move(*disks)});
+    if (!disks || !disks->differ_anywhere(residents_.disks())) continue;
+    Disks first_disks = read_first_disks(list).value_or(resident.first_disks);
+    siblings.push_back({std::move(list), std::move(*disks), std::move(first_disks)});
   }
   return siblings;
 }
@@ -69,10 +85,15 @@ void PartedNodes::Sibling::catch_up() {
   }
 }
 
-void PartedNodes::check_open(const change::Open& open, std::span<Sibling> siblings) const {
-  for (Sibling& sibling : siblings) {
-    if (!sibling.disks.differ_at(open.file, residents_.disks()) || exemptions_.covers(open.file))
-      continue;
+bool PartedNodes::are_parted_at(const std::string& path, const Resident& resident,
+                                const Sibling& sibling) const {
+  return sibling.disks.differ_at(path, residents_.disks()) &&
+         !sibling.first_disks.differ_at(path, resident.first_disks);
+}
+
+void PartedNodes::check_open(const change::Open& open, Resident& resident) const {
+  for (Sibling& sibling : *resident.siblings) {
+    if (!are_parted_at(open.file, resident, sibling) || exemptions_.covers(open.file)) continue;
     sibling.catch_up();
     bool is_missed = (open.flags & O_TRUNC) == 0 && sibling.paths.contains(open.file) &&
                      !cached_status_of(open.file).value_or(Status{}).is_folder();
@@ -95,13 +116,11 @@ void PartedNodes::before(const change::Change& change, NodeId node) {
   if (!resident.siblings) resident.siblings = find_siblings(resident);
   const std::span<Sibling> siblings = *resident.siblings;
   const auto note = [&](char sign, const std::string& path) {
-    const auto lacks_it = [&](const Sibling& each) {
-      return each.disks.differ_at(path, residents_.disks());
-    };
+    const auto lacks_it = [&](const Sibling& each) { return are_parted_at(path, resident, each); };
     if (std::ranges::any_of(siblings, lacks_it)) append(resident.list, item(sign, path));
   };
   if (const auto* open = std::get_if<change::Open>(&change)) {
-    check_open(*open, siblings);
+    check_open(*open, resident);
     if ((open->flags & O_CREAT) != 0 &&
         ((open->flags & O_ACCMODE) == O_WRONLY || !cached_status_of(open->file)))
       note(added, open->file);

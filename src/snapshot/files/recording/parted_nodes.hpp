@@ -10,8 +10,9 @@ namespace tocsin::snapshot::files {
 // hosts they are *parted*, and one would simply not find what the other has written.
 //
 // So at each restore a node lists its local paths in the home journal, as
-// parted.JOB-DISKS/ROUND.NODE.HOST. While it is parted it keeps that list up to date, and may not
-// open a path in the others' lists. A full disk may leave a list short.
+// parted.JOB-MACHINE/ROUND.NODE.HOST, beside its first disks in first.NODE. While it is parted it
+// keeps that list up to date, and may not open a path in the others' lists. A full disk may leave a
+// list short.
 class PartedNodes {
  public:
   PartedNodes(const Journal& home, const Residents& residents, const Exemptions& exemptions,
@@ -27,6 +28,7 @@ class PartedNodes {
   struct Sibling {
     std::string list;
     Disks disks;
+    Disks first_disks;
     std::uint64_t read_size = 0;
     std::set<std::string> paths;
 
@@ -34,11 +36,15 @@ class PartedNodes {
   };
   struct Resident {
     std::string list;
+    Disks first_disks;
     std::optional<std::vector<Sibling>> siblings;  // Those on other hosts, once they are known.
   };
 
   [[nodiscard]] std::vector<Sibling> find_siblings(const Resident& resident) const;
-  void check_open(const change::Open& open, std::span<Sibling> siblings) const;
+  // Whether the two began on one disk at `path`, and now have different ones.
+  [[nodiscard]] bool are_parted_at(const std::string& path, const Resident& resident,
+                                   const Sibling& sibling) const;
+  void check_open(const change::Open& open, Resident& resident) const;
 
   const Journal& home_;
   const Residents& residents_;
