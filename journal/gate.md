@@ -17,14 +17,16 @@
 
 ## Results
 
-On 32 cores, all with eight other builds and test runs on the machine, at a load of 100 to 190:
+On 32 cores, all beside other builds or tests, at a load of 100 to 250:
 
 | Run | Tests | Seconds |
 |---|--:|--:|
 | With no times for the queue, and clang-tidy beside it | 5,695 | 946 for the tests |
 | A fresh clone, with half of clang-tidy still to do | 5,709 | 760, of which 630 for the tests |
+| A fresh clone, with most of the product changed | About 5,900 | 881 |
+| Another, beside jobs that an interrupted campaign had left running | 5,987 | 768, of which 634 for the tests |
 
-Neither had a failure. The longest single tests are simulations of 512 nodes, so those set the floor.
+Only the last had a failure, which was [a bug](bugs/run-of-0-3-1-is-refused-for-its-own-library.md). The longest single tests are simulations of 512 nodes, so those set the floor.
 
 ## What was not done
 

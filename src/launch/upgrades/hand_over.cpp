@@ -53,11 +53,11 @@ bool is_safe_to_run_in(const fs::path& runtime, const RuntimeLabel& label) {
   return label.release != "0.3.0" || !is_misread_by_linker(fs::canonical(runtime, ignored));
 }
 
-// Release 0.3.0 now and then recorded one of its own libraries as an input of the run, and would
-// refuse the run because the upgrade has replaced that.
+// Releases 0.3.0 and 0.3.1 now and then recorded one of their own libraries as an input of the run,
+// and would refuse the run because the upgrade has replaced that.
 std::vector<std::string> vouching_for_libraries(std::vector<std::string> words,
                                                 const fs::path& copy, const RuntimeLabel& label) {
-  if (label.release != "0.3.0" || label.installation.empty()) return words;
+  if (!label.release.starts_with("0.3.") || label.installation.empty()) return words;
   for (const fs::path& file : files_of_runtime(copy))
     words.insert(words.begin(), {"--same-files", label.installation / file});
   return words;

@@ -97,7 +97,8 @@ def test_a_run_outlives_an_upgrade_in_place(job, model, prefix):
     assert not (job.folder / "saved/.tocsin-runtime").exists()
 
 
-@pytest.mark.parametrize("build", [BUILD, pytest.param(RELEASE_0_3, marks=needs_release)], ids=["this build", "0.3.0"])
+@pytest.mark.parametrize("build", [BUILD, *(pytest.param(release, marks=needs_release) for release in (RELEASE_0_3, RELEASE_0_3_1))],
+                         ids=["this build", "0.3.0", "0.3.1"])
 def test_a_library_that_a_save_had_open_is_no_input_of_the_run(job, model, prefix, build):
     """A save has each library open for a moment, with these flags. Here one stays so, whenever the tracer looks."""
     install(build, prefix)
