@@ -10,7 +10,7 @@ while a node of its last run is frozen somewhere, with all its files open.
 | `flock` on the folder itself | NFS does not pass it to the server |
 | A lease alone | Every restart after a crash would wait, and a suspended job would lose its folder |
 
-So each node has a file that is both locked and renewed; `store/lock_files.hpp` has the table of what a new job concludes. A lock that is free proves
+So each node has a file that is both locked and renewed; `store/disk/lock_files.hpp` has the table of what a new job concludes. A lock that is free proves
 a death only if it was taken through the same mount of the same kernel, which the file names. A lease is judged by whether the file's
 time changes while the new job watches, so no clocks are compared.
 

@@ -6,7 +6,7 @@
 
 **Cause.** [The trial of that disk](drain-onto-spill-quota-ends-job.md) is for the worst case, and ran on the store's thread with no limit.
 
-**Fix.** It has a thread of its own, and is given up once it has made no step for 3 s (`store/buffer_pool.cpp`). The disk then counts as full, so the drain succeeds if memory will do, and is refused if not.
+**Fix.** It has a thread of its own, and is given up once it has made no step for 3 s (`store/memory/buffer_pool.cpp`). The disk then counts as full, so the drain succeeds if memory will do, and is refused if not.
 
 **Test.** `test_a_spill_disk_that_has_stalled_counts_as_full_for_a_drain`, in `tests/jobs/protected_jobs/test_protect_departures.py`.
 

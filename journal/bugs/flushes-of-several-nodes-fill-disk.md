@@ -8,7 +8,7 @@ exited with 0 and records missing. The same happened to one node under a quota t
 **Cause.** A node knew nothing of the others' parts, and a step of each together was more than the margin.
 
 **Fix.** Where room is scarce, nodes leave claims in the flush's folder and add them up, and write in steps that all fit in half of the margin
-(`store/room_check.hpp`). And under `--protect`, whose tracer sees the result of each call, a write that finds no room is held for up to 10 s. If room comes back,
+(`store/disk/room_check.hpp`). And under `--protect`, whose tracer sees the result of each call, a write that finds no room is held for up to 10 s. If room comes back,
 the job rolls back: up to ten times for a version that is not on disk, since a flush fails on node after node, and else once. That goes for the first flush too, and for ignored files on the disk of `--checkpoint-dir`, both of which a tester found left out. An `fallocate` that is refused while the disk has some room causes no rollback: another tester got ten for each node from it. Otherwise the program gets its error: a first attempt rolled back at once, and the undo found no room either.
 
 **Test.** `RoomCheck.*` in `tests/store/folder_test.cpp`, and `test_a_write_that_finds_the_disk_full_is_made_once_more` in `tests/jobs/protected_jobs/test_protect_departures.py`, and `tests/jobs/protected_files/test_protect_full_disks.py`.

@@ -5,7 +5,7 @@ The review of version 0.1 found it.
 
 **Cause.** Every node fetches the roster from that host, whose checkpoint server kept a connection in each direction for each.
 
-**Fix.** The connections of each direction get an eighth of the descriptor limit (`store/peers.hpp`). Outbound streams take turns, and the inbound connection
+**Fix.** The connections of each direction get an eighth of the descriptor limit (`store/streams/peers.hpp`). Outbound streams take turns, and the inbound connection
 that has been quiet for longest is closed. This holds for any shard that all nodes want.
 
 **Test.** `test_protect_many_nodes.py`.

@@ -35,7 +35,8 @@ class CheckpointServerHost final : store::AgentInterface {
   store::ServerInterface& server();
   void on_eviction(NodeId node);
   void on_admission(NodeId node);
-  // Some node has found another job's lock held in its checkpoint folder (store/lock_files.hpp).
+  // Some node has found another job's lock held in its checkpoint folder
+  // (store/disk/lock_files.hpp).
   void on_held_lock(const protocol::Announcement& announcement);
   // Writes this node's part of the newest checkpoint, for a node that has lost its majority.
   void salvage();

@@ -4,7 +4,8 @@
 
 namespace tocsin {
 
-// The subfolder of --checkpoint-dir into which ranks write their images (store/image_files.hpp).
+// The subfolder of --checkpoint-dir into which ranks write their images
+// (store/tiers/image_files.hpp).
 inline constexpr const char* image_folder_name = ".tocsin-images";
 
 // Such a file is not the program's, so a rollback must leave it alone.

@@ -24,10 +24,10 @@
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/later_files.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
+#include "store/disk/folder.hpp"
+#include "store/disk/lock_files.hpp"
 #include "store/files.hpp"
-#include "store/folder.hpp"
-#include "store/image_files.hpp"
-#include "store/lock_files.hpp"
+#include "store/tiers/image_files.hpp"
 
 namespace tocsin::launch {
 namespace {

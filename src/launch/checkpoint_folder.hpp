@@ -8,10 +8,10 @@
 //   .tocsin-inherited.  The launcher's variables (case_variables.hpp).
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
 //   .tocsin-stream...   The standard input of rank 0 (agent/children/input_record.hpp).
-//   .tocsin-branch...   Which checkpoint each run went on from (store/folder.hpp).
+//   .tocsin-branch...   Which checkpoint each run went on from (store/disk/folder.hpp).
 //   .tocsin-finished    The job has succeeded.
-//   .tocsin-lock...     Held by each node that runs (store/lock_files.hpp).
-//   version-...         Checkpoints (store/folder.hpp).
+//   .tocsin-lock...     Held by each node that runs (store/disk/lock_files.hpp).
+//   version-...         Checkpoints (store/disk/folder.hpp).
 //   .tocsin-undo-list   Where the undo records are (snapshot/files/journal/listing.hpp). They lie
 //                       beside the files, so a copy of this folder cannot miss any.
 //

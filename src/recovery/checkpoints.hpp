@@ -8,7 +8,7 @@
 #include "recovery/restore.hpp"
 #include "recovery/series_claim.hpp"
 #include "recovery/shared_blocks.hpp"
-#include "store/disk_warnings.hpp"
+#include "store/disk/disk_warnings.hpp"
 
 namespace tocsin::recovery {
 

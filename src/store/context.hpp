@@ -4,9 +4,9 @@
 
 #include "base/event_loop.hpp"
 #include "protocol/checkpoints/commit.hpp"
-#include "store/buffer_pool.hpp"
 #include "store/interfaces.hpp"
-#include "store/workers.hpp"
+#include "store/memory/buffer_pool.hpp"
+#include "store/streams/workers.hpp"
 
 namespace tocsin::store {
 

@@ -4,7 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "store/client.hpp"
-#include "store/salvage.hpp"
+#include "store/disk/salvage.hpp"
 #include "store/wording.hpp"
 
 namespace tocsin::store {

@@ -5,13 +5,13 @@
 #include <map>
 #include <optional>
 
-#include "store/disk.hpp"
-#include "store/fetcher.hpp"
-#include "store/folder_tier.hpp"
-#include "store/loader.hpp"
-#include "store/one_copy_tier.hpp"
+#include "store/disk/disk.hpp"
+#include "store/disk/loader.hpp"
 #include "store/pace.hpp"
-#include "store/tier_choice.hpp"
+#include "store/parity/fetcher.hpp"
+#include "store/tiers/folder_tier.hpp"
+#include "store/tiers/one_copy_tier.hpp"
+#include "store/tiers/tier_choice.hpp"
 
 namespace tocsin::store {
 

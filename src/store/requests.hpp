@@ -11,7 +11,7 @@
 #include <variant>
 #include <vector>
 
-#include "store/shard.hpp"
+#include "store/memory/shard.hpp"
 
 namespace tocsin::store {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "protocol/checkpoints/inventory.hpp"
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace tocsin::store {
 

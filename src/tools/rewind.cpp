@@ -9,8 +9,8 @@
 #include "base/mark_file.hpp"
 #include "launch/checkpoint_folder.hpp"
 #include "launch/remote/launch_commands.hpp"
-#include "store/folder.hpp"
-#include "store/lock_files.hpp"
+#include "store/disk/folder.hpp"
+#include "store/disk/lock_files.hpp"
 
 namespace tocsin::tools {
 namespace {

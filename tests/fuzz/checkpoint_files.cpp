@@ -1,8 +1,8 @@
 // The files of a checkpoint, and the names of its folders.
 #include "base/copy_bytes.hpp"
 #include "input.hpp"
-#include "store/folder.hpp"
-#include "store/part_format.hpp"
+#include "store/disk/folder.hpp"
+#include "store/disk/part_format.hpp"
 
 using namespace tocsin;
 using namespace tocsin::store;

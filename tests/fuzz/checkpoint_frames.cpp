@@ -1,8 +1,8 @@
 // The raw stream between two checkpoint servers. How it is cut into pieces must make no difference.
 #include "base/copy_bytes.hpp"
 #include "input.hpp"
-#include "store/frames.hpp"
-#include "store/messages.hpp"
+#include "store/streams/frames.hpp"
+#include "store/streams/messages.hpp"
 
 using namespace tocsin;
 using namespace tocsin::store;

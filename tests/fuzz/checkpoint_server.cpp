@@ -9,8 +9,8 @@
 #include "input.hpp"
 #include "sockets.hpp"
 #include "store/client.hpp"
-#include "store/frames.hpp"
-#include "store/messages.hpp"
+#include "store/streams/frames.hpp"
+#include "store/streams/messages.hpp"
 
 using namespace tocsin;
 using namespace tocsin::store;

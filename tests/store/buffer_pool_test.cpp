@@ -1,11 +1,11 @@
-#include "store/buffer_pool.hpp"
+#include "store/memory/buffer_pool.hpp"
 
 #include <gmock/gmock.h>
 
 #include <filesystem>
 #include <fstream>
 
-#include "store/spare_memory.hpp"
+#include "store/memory/spare_memory.hpp"
 
 namespace tocsin::store {
 namespace {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "server_cluster.hpp"
-#include "store/column.hpp"
+#include "store/parity/column.hpp"
 
 namespace tocsin::store {
 namespace {

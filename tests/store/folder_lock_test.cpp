@@ -1,9 +1,9 @@
-#include "store/folder_lock.hpp"
+#include "store/disk/folder_lock.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "store/lock_files.hpp"
+#include "store/disk/lock_files.hpp"
 
 namespace tocsin::store {
 namespace {

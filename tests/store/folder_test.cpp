@@ -1,4 +1,4 @@
-#include "store/folder.hpp"
+#include "store/disk/folder.hpp"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "store/room_check.hpp"
+#include "store/disk/room_check.hpp"
 
 namespace tocsin::store {
 namespace {

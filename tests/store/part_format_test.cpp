@@ -1,4 +1,4 @@
-#include "store/part_format.hpp"
+#include "store/disk/part_format.hpp"
 
 #include <gtest/gtest.h>
 

@@ -14,8 +14,8 @@
 
 #include "base/error.hpp"
 #include "store/client.hpp"
-#include "store/column.hpp"
 #include "store/files.hpp"
+#include "store/parity/column.hpp"
 #include "store/server.hpp"
 
 namespace tocsin::store {

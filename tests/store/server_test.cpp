@@ -8,7 +8,7 @@
 
 #include "base/copy_bytes.hpp"
 #include "server_cluster.hpp"
-#include "store/folder.hpp"
+#include "store/disk/folder.hpp"
 
 namespace tocsin::store {
 namespace {

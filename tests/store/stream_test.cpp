@@ -13,8 +13,8 @@
 
 #include "base/error.hpp"
 #include "store/files.hpp"
-#include "store/inbound_stream.hpp"
-#include "store/outbound_stream.hpp"
+#include "store/streams/inbound_stream.hpp"
+#include "store/streams/outbound_stream.hpp"
 
 namespace tocsin::store {
 namespace {

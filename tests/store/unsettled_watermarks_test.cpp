@@ -3,8 +3,8 @@
 #include <limits>
 
 #include "server_cluster.hpp"
-#include "store/frames.hpp"
-#include "store/messages.hpp"
+#include "store/streams/frames.hpp"
+#include "store/streams/messages.hpp"
 
 namespace tocsin::store {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "agent/children/input_digest.hpp"
 #include "agent/context.hpp"
-#include "store/disk_thread.hpp"
+#include "store/disk/disk_thread.hpp"
 
 namespace tocsin::agent {
 

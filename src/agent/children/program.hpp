@@ -15,7 +15,7 @@
 #include "agent/code/script_record.hpp"
 #include "agent/code/wrapper_watch.hpp"
 #include "agent/context.hpp"
-#include "store/disk_thread.hpp"
+#include "store/disk/disk_thread.hpp"
 
 namespace tocsin::agent {
 

@@ -12,7 +12,7 @@
 #include "agent/code/report_socket.hpp"
 #include "agent/context.hpp"
 #include "base/script_report.hpp"
-#include "store/disk_thread.hpp"
+#include "store/disk/disk_thread.hpp"
 
 namespace tocsin::agent {
 

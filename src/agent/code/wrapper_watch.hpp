@@ -9,7 +9,7 @@
 #include "agent/code/opaque_wrapper.hpp"
 #include "agent/code/report_socket.hpp"
 #include "agent/context.hpp"
-#include "store/disk_thread.hpp"
+#include "store/disk/disk_thread.hpp"
 
 namespace tocsin::agent {
 

@@ -4,7 +4,7 @@
 
 #include "agent/limits.hpp"
 #include "agent/protect/node_notes.hpp"
-#include "store/spare_memory.hpp"
+#include "store/memory/spare_memory.hpp"
 
 namespace tocsin::agent {
 namespace {

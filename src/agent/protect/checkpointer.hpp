@@ -37,8 +37,8 @@ inline constexpr const char* deadlock_excuse =
 //   agree    on whether every host has saved. No process runs until then, so the cut is consistent
 //   resume   and publish the images. The store confirms the version while the program runs
 //
-// If a host has room for only one copy (store/one_copy_tier.hpp), the images are published first.
-// The processes then resume once all hosts agree that they have made their copies.
+// If a host has room for only one copy (store/tiers/one_copy_tier.hpp), the images are published
+// first. The processes then resume once all hosts agree that they have made their copies.
 //
 // There is no coordinator: the host with the longest interval votes last, and so sets the pace.
 // A fault destroys this object, whatever it is doing.

@@ -9,8 +9,8 @@
 #include "base/mark_file.hpp"
 #include "snapshot/files/journal/journal.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
+#include "store/disk/lock_files.hpp"
 #include "store/files.hpp"
-#include "store/lock_files.hpp"
 
 namespace tocsin::agent {
 namespace {

@@ -48,7 +48,7 @@ class HostSnapshot {
   // False if a process has been spawned, here or from here, since this object was made.
   [[nodiscard]] bool is_complete() const;
   // Once it has saved: whether the images are still in the processes' own memory. They must then
-  // not resume until the store has confirmed the version (store/one_copy_tier.hpp).
+  // not resume until the store has confirmed the version (store/tiers/one_copy_tier.hpp).
   [[nodiscard]] bool must_stay_parked() const { return must_stay_parked_; }
   [[nodiscard]] std::uint64_t bytes() const;
   // What `bytes` is expected to be, before the images are written.

@@ -6,7 +6,7 @@
 
 #include "agent/job/wording.hpp"
 #include "protocol/checkpoints/crowding.hpp"
-#include "store/spare_memory.hpp"
+#include "store/memory/spare_memory.hpp"
 
 namespace tocsin::agent {
 namespace {

@@ -6,9 +6,9 @@
 #include <bit>
 
 #include "protocol/checkpoints/crowding.hpp"
-#include "store/buffer_pool.hpp"
-#include "store/spare_memory.hpp"
-#include "store/spill_folder.hpp"
+#include "store/memory/buffer_pool.hpp"
+#include "store/memory/spare_memory.hpp"
+#include "store/memory/spill_folder.hpp"
 #include "store/wording.hpp"
 
 namespace tocsin::launch {

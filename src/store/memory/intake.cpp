@@ -1,0 +1,58 @@
+#include "store/memory/intake.hpp"
+
+#include "store/memory/compression.hpp"
+#include "store/memory/loan.hpp"
+
+namespace tocsin::store {
+namespace {
+
+// A shard that cannot be read is left with no loan, and no buffer.
+void hash_lent(Shard& shard) {
+  shard.block_checksums = BlockChecksums(shard.info.size);
+  RunningChecksum whole;
+  Bytes block;
+  for (std::uint64_t offset = 0; shard.loan && offset < shard.info.size; offset += block.size()) {
+    block.resize(std::min(block_size, shard.info.size - offset));
+    if (!shard.loan->read(offset, block)) shard.loan = nullptr;
+    shard.block_checksums.record(offset, block);
+    whole.add(block);
+  }
+  shard.info.checksum = whole.finish();
+}
+
+}  // namespace
+
+void Intake::add(Shard shard) {
+  if (!shard.loan && shard.info.size <= block_size) {
+    shard.info.checksum = shard.block_checksums.record_all(shard.bytes());
+    return finish(std::move(shard));
+  }
+  ++unfinished_;
+  const auto shared = std::make_shared<Shard>(std::move(shard));
+  const auto prepare = [shared, buffers = context_.buffers] {
+    if (shared->loan) return hash_lent(*shared);
+    shared->info.checksum = shared->block_checksums.record_all(shared->bytes());
+    compress_if_worthwhile(*shared, buffers);
+  };
+  context_.workers.run(prepare, [this, shared] {
+    hashed_.push_back(std::move(*shared));
+    if (--unfinished_ > 0) return;
+    for (Shard& hashed : std::exchange(hashed_, {})) finish(std::move(hashed));
+    for (; unfinished_ == 0 && !waiting_.empty(); waiting_.pop_front()) waiting_.front()();
+  });
+}
+
+void Intake::when_done(std::function<void()> action) {
+  unfinished_ == 0 ? action() : waiting_.push_back(std::move(action));
+}
+
+void Intake::finish(Shard shard) {
+  if (!shard.buffer && !shard.loan)
+    return context_.report_lost(shard.info.key, "its keeper was killed");
+  // A process that was killed for a rollback may have its last request read after the rollback.
+  if (!context_.watermarks().comes_too_late(shard.info.key.version))
+    context_.holdings.add(std::move(shard));
+  context_.note_change();
+}
+
+}  // namespace tocsin::store

@@ -1,0 +1,58 @@
+// A shard is what one process saved in one checkpoint. The store does not look inside it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "base/checksum.hpp"
+#include "base/time.hpp"
+#include "base/wire.hpp"
+#include "protocol/checkpoints/watermarks.hpp"
+#include "store/memory/block_checksums.hpp"
+#include "store/memory/buffer.hpp"
+
+namespace tocsin::store {
+
+using namespace checkpoints;
+
+[[nodiscard]] inline Stamp time_of_day() { return wall_clock_ns(); }
+
+struct ShardInfo {
+  struct Original {
+    std::uint64_t size = 0;
+    std::uint64_t checksum = 0;
+    static auto fields(auto& self) { return std::tie(self.size, self.checksum); }
+  };
+
+  ShardKey key;
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;
+  Bytes summary;  // From the saver, for readers that must choose which shards to fetch.
+  std::optional<Original> original;  // Set if the store has compressed the shard.
+
+  // Then `original` describes a file in the checkpoint folder instead (folder_tier.hpp).
+  [[nodiscard]] bool is_in_folder() const { return original && size == 0; }
+
+  static auto fields(auto& self) {
+    return std::tie(self.key, self.size, self.checksum, self.summary, self.original);
+  }
+};
+
+class Loan;
+
+struct Shard {
+  ShardInfo info;
+  BufferPointer buffer;            // Null while the shard is lent.
+  BufferPointer original;          // Of a compressed shard, where it was saved or has been read.
+  BlockChecksums block_checksums;  // Empty unless it was published on this node.
+  std::shared_ptr<Loan> loan;      // Set while its bytes are in a parked rank (one_copy_tier.hpp).
+
+  [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(info.size); }
+  // A lent shard is verified whenever it is read instead.
+  [[nodiscard]] bool is_intact() const { return loan || checksum(bytes()) == info.checksum; }
+  // Reads whole units of its BlockChecksums. If they are gone or have changed, it ends the loan.
+  [[nodiscard]] bool read_lent(std::uint64_t offset, std::span<std::byte> units) const;
+};
+
+}  // namespace tocsin::store
