@@ -40,7 +40,7 @@ double time_memcpy(const std::vector<char>& state) {
 [[noreturn]] void restore() {
   const auto start = Clock::now();
   std::ignore = ::pwrite(time_file, &start, sizeof start, 0);
-  image::restore(image_file, 0, std::array{image_file, time_file});
+  image::restore({image_file}, 0, std::array{image_file, time_file});
 }
 
 // Saves the process twice, since a job reuses its memory files, and then replaces it.
@@ -50,12 +50,12 @@ void time_round(const std::vector<char>& state) {
   auto start = Clock::now();
   if (image::park()) std::abort();
   const double park_ms = milliseconds_since(start);
-  std::ignore = image::save(image_file, exclusions);
+  std::ignore = image::save({.image = {image_file}}, exclusions);
   start = Clock::now();
-  const std::uint64_t size = image::save(image_file, exclusions).size;
+  const std::uint64_t size = image::save({.image = {image_file}}, exclusions).tally.end;
   const double save_ms = milliseconds_since(start);
 
-  const image::Saved saved = image::save(image_file, exclusions);
+  const image::Saved saved = image::save({.image = {image_file}}, exclusions);
   if (saved.kind == image::Saved::Kind::refused) std::abort();
   if (saved.kind == image::Saved::Kind::written) ::execl("/proc/self/exe", "images", nullptr);
   image::resume();

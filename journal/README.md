@@ -106,6 +106,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [whole-job-checkpoints](whole-job-checkpoints.md) | Parking every rank without draining a link, and stopping, resuming and draining a job |
 | [departures](departures.md) | Nodes that leave in turns, while the newest version stays whole |
 | [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
+| [packing](packing.md) | Packing images, and keeping the blocks that do not change once |
 | [image-copies](image-copies.md) | Copying an image at the speed of memory |
 | [known-ids](known-ids.md) | One pid, start time and processor time for each process, and one clock for each family |
 | [pool-memory](pool-memory.md) | Letting forked workers share their pages again after a rollback |

@@ -90,7 +90,7 @@ struct MoveQuery {
   bool tries_room = false;          // The receiver then holds that room until MoveChecked.
   static auto fields(auto& self) {
     return std::tie(self.number, self.heirs, self.load.bytes, self.load.shards,
-                    self.load.others_bytes_max, self.load.bytes_before, self.ranks_max_now,
+                    self.load.others_bytes_max, self.load.more_memory, self.ranks_max_now,
                     self.tries_room);
   }
 };

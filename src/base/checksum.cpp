@@ -7,7 +7,7 @@
 namespace tocsin {
 namespace {
 
-constexpr xxh3::Variant sse2{XXH3_64bits, XXH3_64bits_update};
+constexpr xxh3::Variant sse2{XXH3_64bits, XXH3_64bits_update, XXH3_128bits_withSeed};
 
 const xxh3::Variant& fastest_variant() {
   // AVX-512 lowers the clock of the processors that came before VBMI2, and so would slow the
@@ -20,6 +20,11 @@ const xxh3::Variant& fastest_variant() {
 
 std::uint64_t checksum(ByteView bytes) {
   return fastest_variant().hash(bytes.data(), bytes.size());
+}
+
+WideHash wide_hash(ByteView bytes, std::uint64_t seed) {
+  const XXH128_hash_t hash = fastest_variant().wide_hash(bytes.data(), bytes.size(), seed);
+  return {hash.low64, hash.high64};
 }
 
 struct RunningChecksum::State : XXH3_state_t {};

@@ -1,14 +1,28 @@
-// The 64-bit XXH3 of some bytes. It detects corruption, not tampering.
+// The XXH3 of some bytes. It detects corruption, not tampering.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
+#include <tuple>
 
 #include "base/wire.hpp"
 
 namespace tocsin {
 
 [[nodiscard]] std::uint64_t checksum(ByteView bytes);
+
+// Describes the first `size` bytes of a file.
+struct Digest {
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;
+
+  static auto fields(auto& self) { return std::tie(self.size, self.checksum); }
+};
+
+// Long enough that equal hashes can be taken for equal bytes.
+using WideHash = std::array<std::uint64_t, 2>;
+[[nodiscard]] WideHash wide_hash(ByteView bytes, std::uint64_t seed);
 
 // The value of `checksum`, for bytes that arrive in pieces. It takes memory only while it has some.
 class RunningChecksum {

@@ -20,8 +20,11 @@ struct LentRun {
   std::uint64_t offset = 0;
   std::uint64_t address = 0;
   std::uint64_t size = 0;
+  // If that is more than `size`, the hole is for what Packer makes of one block.
+  std::uint64_t memory_size = 0;
 
   [[nodiscard]] std::uint64_t end() const { return offset + size; }
+  [[nodiscard]] bool is_packed() const { return size != memory_size; }
 };
 
 // The only message on the keeper's socket. The rank sends it.

@@ -17,32 +17,27 @@ constexpr std::uint64_t window_size = 64 << 20;
 // A smaller copy would not push much out of the caches.
 constexpr std::size_t streaming_size_min = 256 << 10;
 
-// A shared mapping at a multiple of the huge page size, where the kernel can map huge pages whole.
-class AlignedWindow {
- public:
-  AlignedWindow(long file, std::uint64_t offset, std::uint64_t size, long more_flags)
-      : reserved_size_(size + huge_page_size),
-        reserved_(::syscall(SYS_mmap, 0L, reserved_size_, long{PROT_NONE},
-                            long{MAP_PRIVATE | MAP_ANONYMOUS}, -1L, 0L)) {
-    if (reserved_ == -1) return;
-    const std::uint64_t start = (reserved_ + huge_page_size - 1) / huge_page_size * huge_page_size;
-    if (::syscall(SYS_mmap, start, size, long{PROT_READ | PROT_WRITE},
-                  MAP_SHARED | MAP_FIXED | more_flags, file, offset) != -1) {
-      start_ = reinterpret_cast<std::byte*>(start);
-    }
-  }
-  AlignedWindow(const AlignedWindow&) = delete;
-  ~AlignedWindow() {
-    if (reserved_ != -1) ::syscall(SYS_munmap, reserved_, reserved_size_);
-  }
+void unmap(std::span<std::byte> bytes) { ::syscall(SYS_munmap, bytes.data(), bytes.size()); }
 
-  [[nodiscard]] std::byte* start() const { return start_; }  // Null if it could not be mapped.
-
- private:
-  std::uint64_t reserved_size_;
-  long reserved_;
-  std::byte* start_ = nullptr;
-};
+// Maps at a multiple of the huge page size, where the kernel can map huge pages whole. Empty if
+// that fails.
+std::span<std::byte> map_aligned(long file, std::uint64_t offset, std::uint64_t size,
+                                 long more_flags) {
+  constexpr std::uint64_t page_size = 4096;
+  const long reserved = ::syscall(SYS_mmap, 0L, size + huge_page_size, long{PROT_NONE},
+                                  long{MAP_PRIVATE | MAP_ANONYMOUS}, -1L, 0L);
+  if (reserved == -1) return {};
+  const std::span whole(reinterpret_cast<std::byte*>(reserved), size + huge_page_size);
+  const std::size_t skipped = -static_cast<std::uint64_t>(reserved) % huge_page_size;
+  if (::syscall(SYS_mmap, &whole[skipped], size, long{PROT_READ | PROT_WRITE},
+                MAP_SHARED | MAP_FIXED | more_flags, file, offset) == -1) {
+    unmap(whole);
+    return {};
+  }
+  unmap(whole.first(skipped));
+  unmap(whole.subspan(std::min(skipped + size + -size % page_size, whole.size())));
+  return whole.subspan(skipped, size);
+}
 
 }  // namespace
 
@@ -61,24 +56,37 @@ void allocate_huge_pages(int file, std::uint64_t offset, std::uint64_t size) {
   for (std::uint64_t end = offset + huge_page_size; end <= offset + size; end += huge_page_size) {
     if (::syscall(SYS_fallocate, file, 0, end - 1, 1L) != 0) return;
   }
-  const AlignedWindow window(file, offset, size, 0);
-  if (window.start() != nullptr) ::syscall(SYS_madvise, window.start(), size, collapse);
+  const std::span window = map_aligned(file, offset, size, 0);
+  ::syscall(SYS_madvise, window.data(), window.size(), collapse);
+  unmap(window);
 }
 
-std::size_t copy_through_mapping(int file, std::uint64_t offset, ByteView bytes) {
-  // Not by fstat: a restored process diverts that, which may map a stack in the midst of its save.
-  const long file_size = std::max(::syscall(SYS_lseek, file, 0L, SEEK_END), 0L);
-  const std::uint64_t end = std::min<std::uint64_t>(offset + bytes.size(), file_size);
-  std::uint64_t position = offset;
-  while (position < end) {
-    const std::uint64_t first = position / huge_page_size * huge_page_size;
-    const std::uint64_t last = std::min(first + window_size, end);
-    const AlignedWindow window(file, first, last - first, MAP_POPULATE);
-    if (window.start() == nullptr) break;
-    stream_bytes(take_front(bytes, last - position), window.start() + (position - first));
-    position = last;
+// Not by fstat: a restored process diverts that, which may map a stack in the midst of its save.
+MappedOutput::MappedOutput(int file)
+    : file_(file), file_size_(std::max(::syscall(SYS_lseek, file, 0L, SEEK_END), 0L)) {}
+
+MappedOutput::~MappedOutput() {
+  fence_non_temporal();
+  unmap(window_);
+}
+
+std::size_t MappedOutput::write(std::uint64_t offset, ByteView bytes) {
+  std::uint64_t next = offset;
+  while (!bytes.empty() && next < file_size_) {
+    if (next - window_offset_ >= window_.size()) {
+      unmap(window_);
+      window_offset_ = next - next % huge_page_size;
+      window_ = map_aligned(file_, window_offset_,
+                            std::min(window_size, file_size_ - window_offset_), MAP_POPULATE);
+      if (window_.empty()) file_size_ = 0;
+      continue;
+    }
+    const std::span room = window_.subspan(next - window_offset_);
+    const ByteView piece = take_front(bytes, room.size());
+    copy_non_temporal(piece, room.data());
+    next += piece.size();
   }
-  return position - offset;
+  return next - offset;
 }
 
 }  // namespace tocsin

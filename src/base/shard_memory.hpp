@@ -26,9 +26,23 @@ void allocate_huge_pages(int file, std::uint64_t offset, std::uint64_t size);
 // MiB.
 void stream_bytes(ByteView from, std::byte* to);
 
-// Copies `bytes` to `offset` in `file`, and returns how many it has copied. That is fewer if the
-// file is too short or cannot be mapped, as under `ulimit -v`. No mapping is left afterwards, so a
-// stray store of the program's cannot reach the checkpoint.
-[[nodiscard]] std::size_t copy_through_mapping(int file, std::uint64_t offset, ByteView bytes);
+// Writes to a memory file through a mapping of a part of it, which is about twice as fast as
+// write(2). The mapping ends with this object, so a stray store cannot reach a checkpoint.
+class MappedOutput {
+ public:
+  explicit MappedOutput(int file);
+  MappedOutput(const MappedOutput&) = delete;
+  ~MappedOutput();
+
+  // Returns how many of the bytes it has written. That is fewer if the file is too short or cannot
+  // be mapped, as under `ulimit -v`.
+  [[nodiscard]] std::size_t write(std::uint64_t offset, ByteView bytes);
+
+ private:
+  int file_;
+  std::uint64_t file_size_;
+  std::uint64_t window_offset_ = 0;
+  std::span<std::byte> window_;
+};
 
 }  // namespace tocsin

@@ -12,7 +12,7 @@ namespace tocsin::board {
 namespace {
 
 struct alignas(cmsghdr) DescriptorSpace {
-  std::array<char, CMSG_SPACE(2 * sizeof(int))> bytes{};
+  std::array<char, CMSG_SPACE(CheckpointChannel::descriptor_count_max * sizeof(int))> bytes{};
 };
 
 }  // namespace

@@ -18,7 +18,9 @@
 #include <span>
 #include <string_view>
 
+#include "base/checksum.hpp"
 #include "base/descriptor.hpp"
+#include "base/image_tally.hpp"
 #include "base/protect_variable.hpp"
 
 namespace tocsin::board {
@@ -28,11 +30,10 @@ struct CheckpointMessage {
     // Orders.
     park,  // `number` is how many milliseconds to wait for an obstacle to pass.
     // `number` is how much of the agent's feed of standard input has been read. It comes with the
-    // file for the image, since only parking makes a process take the descriptors sent before.
-    // `characters` hold the lines of output that the process has begun. A second descriptor asks it
-    // to lend its memory (base/loan_format.hpp).
+    // descriptors of `rooms`, since only parking makes a process take those that were sent before.
+    // `characters` hold the lines of output that the process has begun.
     save,
-    // `number` is the image's size. A second descriptor is the node's new file for shared regions.
+    // It comes with the image, the node's new file for shared regions, and any still segment.
     restore,
     inspect,     // As `restore`, but before the undo, and it only looks
                  // (snapshot/image/inspection.hpp).
@@ -45,8 +46,8 @@ struct CheckpointMessage {
     inspected,
     verifying,  // It answers `verify`, and the process needs its tracer no more until the next
                 // order.
-    saved,      // `number` is the image's size.
-    started,    // `number` is the pid of the process that is to become the rank. It has no answer.
+    saved,
+    started,  // `number` is the pid of the process that is to become the rank. It has no answer.
     // With a descriptor of a file that the ranks had inherited, and that has been opened again.
     // Processes that began on one machine, and offer one with the same text, are to have one
     // offset.
@@ -59,10 +60,21 @@ struct CheckpointMessage {
     unfit,      // Its image cannot be restored on this host.
   };
 
+  // Where a process is to write. The descriptors that there are come in this order.
+  struct Room {
+    std::uint64_t size_max = 0;
+    bool has_file = false;
+    bool has_keeper_socket = false;  // The process is to lend its memory (base/loan_format.hpp).
+  };
+
   Kind kind = Kind::resume;
   std::uint64_t number = 0;
-  std::uint64_t checksum = 0;  // Of the image to restore.
-  std::uint64_t subject = 0;   // Of the obstacle that has postponed a checkpoint.
+  std::array<Room, 2> rooms{};  // For the image, and for a new still segment.
+  std::uint64_t still_id = 0;   // As in image::Targets.
+  ImageTally tally;             // With `saved`, and with `postponed` if a room was too small.
+  Digest image;                 // To restore.
+  Digest still;
+  std::uint64_t subject = 0;  // Of the obstacle that has postponed a checkpoint.
   std::array<char, 1024> characters{};
   bool has_moved = false;  // Whether that image was started by another host's mpiexec.
   bool is_parted = false;  // Whether others of that mpiexec's ranks are on another machine now.
@@ -74,9 +86,11 @@ struct CheckpointMessage {
 
 class CheckpointChannel {
  public:
+  static constexpr std::size_t descriptor_count_max = 4;
+
   struct Received {
     CheckpointMessage message;
-    std::array<Descriptor, 2> descriptors;
+    std::array<Descriptor, descriptor_count_max> descriptors;
   };
 
   explicit CheckpointChannel(Descriptor socket) : socket_(std::move(socket)) {}

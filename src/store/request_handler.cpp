@@ -29,6 +29,8 @@ std::string failure_of(const Watermarks& watermarks) {
 void RequestHandler::handle(Requester requester, Operation operation, Responder responder) {
   if (std::holds_alternative<Reserve>(operation)) {
     reserve_in_best_tier({requester, std::move(operation), std::move(responder)});
+  } else if (std::holds_alternative<Keep>(operation) && !requester) {
+    keep({requester, std::move(operation), std::move(responder)});
   } else if (const auto* loan = std::get_if<Borrow>(&operation)) {
     if (one_copy_tier_.has_reserved(loan->ticket))
       return respond(responder, one_copy_tier_.borrow(*loan));
@@ -116,6 +118,34 @@ void RequestHandler::recheck(const ShardKey& key) {
   context_.log_bad_copy(key.version, fmt::format("shard {} is damaged in memory", key.number));
 }
 
+// Damage must not pass to the next version, while the ranks still have the right bytes.
+void RequestHandler::keep(const Pending& pending) {
+  const Shard* held = context_.holdings.find(
+      {context_.watermarks().newest_safe(), std::get<Keep>(pending.operation).number});
+  if (held == nullptr || held->info.image().still_id == 0 || held->loan ||
+      held->info.is_in_folder())
+    return respond(pending.respond, {});
+  const auto shard = std::make_shared<std::optional<Shard>>(*held);
+  const auto verify = [shard] {
+    Shard& kept = **shard;
+    if (kept.block_checksums.record_all(kept.bytes()) != kept.info.checksum) shard->reset();
+  };
+  context_.workers.run(verify, [this, shard, pending] {
+    if (!*shard) return respond(pending.respond, {});
+    reservations_.emplace(++last_id_, Reservation{.buffer = (*shard)->buffer, .kept = *shard});
+    respond(pending.respond, {{.ticket = last_id_, .shards = {(*shard)->info}}});
+  });
+}
+
+// Memory that packed well may cease to, so an image can be far larger than was predicted.
+std::uint64_t RequestHandler::size_max_for(const Reserve& request) const {
+  constexpr std::uint64_t unchecked_growth = 2 << 20;
+  const double share = static_cast<double>(request.size) /
+                       static_cast<double>(std::max(request.node_image_bytes, request.size + 1));
+  return request.size + request.size / 64 + unchecked_growth +
+         static_cast<std::uint64_t>(share * static_cast<double>(tiers_.room_to_grow()));
+}
+
 // Only the agent saves images. If the folder cannot take them, memory is better than no checkpoint.
 void RequestHandler::reserve_in_best_tier(Pending pending) {
   const Reserve request = std::get<Reserve>(pending.operation);
@@ -143,6 +173,11 @@ void RequestHandler::reserve_in_best_tier(Pending pending) {
 }
 
 void RequestHandler::reserve_on_node(Tier tier, Pending pending) {
+  pending.respond = [respond = std::move(pending.respond),
+                     size_max = size_max_for(std::get<Reserve>(pending.operation))](Reply reply) {
+    reply.response.size = size_max;
+    respond(std::move(reply));
+  };
   if (tier != Tier::one_copy) {
     tiers_.on_reserved(tier);
     return reserve_in_pool(std::move(pending));
@@ -155,7 +190,10 @@ void RequestHandler::reserve_on_node(Tier tier, Pending pending) {
   if (known.committed.id.view == context_.view.number() && !known.is_searching())
     context_.holdings.drop_copies(known.committed, known);
   try {
-    respond(pending.respond, one_copy_tier_.reserve(++last_id_, request));
+    std::uint64_t kept_bytes = 0;
+    for (const auto& [ticket, each] : reservations_)
+      kept_bytes += each.kept ? each.kept->info.size : 0;
+    respond(pending.respond, one_copy_tier_.reserve(++last_id_, request, kept_bytes));
     tiers_.on_reserved(tier);
   } catch (const NoRoom& problem) {
     respond(pending.respond, explain(problem, request.size));
@@ -229,6 +267,7 @@ Reply RequestHandler::publish(Publish request) {
   const auto entry = reservations_.extract(request.ticket);
   const Version& version = request.key.version;
   try {
+    if (entry && entry.mapped().kept) request.size = entry.mapped().kept->info.size;
     if (entry && request.size > entry.mapped().buffer->bytes().size()) {
       context_.buffers.account_for_growth(*entry.mapped().buffer);
     }
@@ -244,7 +283,12 @@ Reply RequestHandler::publish(Publish request) {
     return {{.failure_text = "the shard does not match its reservation or its version"}};
   }
   Shard shard{{request.key, request.size, 0, std::move(request.summary)}, entry.mapped().buffer};
-  shard.buffer->take_back();
+  if (const std::optional<Shard>& kept = entry.mapped().kept) {
+    shard = *kept;
+    shard.info.key = request.key;
+  } else {
+    shard.buffer->take_back();
+  }
   context_.commit.merge({.published = version});
   context_.take_in(std::move(shard));
   return {};

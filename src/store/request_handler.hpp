@@ -51,8 +51,11 @@ class RequestHandler {
   struct Reservation {
     Requester requester;
     BufferPointer buffer;
+    std::optional<Shard> kept;
   };
 
+  void keep(const Pending& pending);
+  [[nodiscard]] std::uint64_t size_max_for(const Reserve& request) const;
   void reserve_in_best_tier(Pending pending);
   void reserve_on_node(Tier tier, Pending pending);
   void reserve_in_pool(Pending pending);

@@ -30,7 +30,8 @@ struct GetStatus {};
 struct TouchSpilled {};
 
 // Answered with `ticket` and a writable file of at least that size, which holds old contents; or
-// with `failure_text` if the node has no room.
+// with `failure_text` if the node has no room. If the answer has a `size`, an image must not
+// outgrow that.
 struct Reserve {
   std::uint64_t size = 0;
   // For a process image: how much the fullest node saves. The file may then be in the checkpoint
@@ -40,6 +41,13 @@ struct Reserve {
   bool may_lend = false;
   bool prefers_folder = false;  // Other nodes may have no room for this image's parity.
   static auto fields(auto& self) { return std::tie(self.size, self.node_image_bytes); }
+};
+
+// Reserves this node's still segment of that number in the newest version, to be published in the
+// next as well. Answered with `ticket` and its entry in `shards`, unless it is missing or damaged.
+struct Keep {
+  std::uint32_t number = 0;
+  static auto fields(auto& self) { return std::tie(self.number); }
 };
 
 // The rank has written an image of `size` bytes, and lent its memory (base/loan_format.hpp).
@@ -169,10 +177,10 @@ struct StopWaiting {};
 // of the newest version (salvage.hpp), or its disk has failed or stalled.
 struct Salvage {};
 
-using Operation =
-    std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon, Settle, List,
-                 LoadFromDisk, Fetch, StopWaiting, RequestClaim, RecordHistory, TouchSpilled,
-                 Salvage, NoteOutlived, Borrow, GiveUpAged, checkpoints::LeaveRequest, Unload>;
+using Operation = std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon,
+                               Settle, List, LoadFromDisk, Fetch, StopWaiting, RequestClaim,
+                               RecordHistory, TouchSpilled, Salvage, NoteOutlived, Borrow,
+                               GiveUpAged, checkpoints::LeaveRequest, Unload, Keep>;
 
 struct Request {
   std::uint64_t id = 0;

@@ -23,7 +23,7 @@ TEST(ShardMemory, ACopyAtAnyOffsetTouchesOnlyItsOwnBytesAndStopsAtTheFilesEnd) {
   Bytes expected(size);
   for (const std::size_t offset : {std::size_t{7}, size - 300'001}) {
     const std::size_t fitting = std::min(source.size(), size - offset);
-    EXPECT_EQ(copy_through_mapping(file.get(), offset, source), fitting);
+    EXPECT_EQ(MappedOutput(file.get()).write(offset, source), fitting);
     std::memcpy(&expected[offset], source.data(), fitting);
   }
   EXPECT_EQ(std::memcmp(Mapping::read_only(file.get(), size).bytes().data(), expected.data(), size),

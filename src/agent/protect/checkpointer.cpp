@@ -35,6 +35,7 @@ constexpr std::uint64_t has_copied = 128;
 constexpr std::uint64_t avoids_folder = 256;
 constexpr std::uint64_t knows_of_stop = 512;
 constexpr std::uint64_t knows_of_termination = 1024;
+constexpr std::uint64_t has_no_still_segment = 2048;
 
 // A host's note when it is ready. No image may hold a link to a process that has departed, whose
 // announcement may still be on its way.
@@ -42,7 +43,7 @@ struct Population {
   std::vector<ProcessId> spawned;
   std::vector<ProcessId> departed;
   std::vector<ProcessId> last_spawned;
-  std::uint64_t image_bytes = 0;  // As predicted.
+  HostLoad load;  // As predicted.
   NodeId host{};
   CheckpointInterval::FaultRate fault_rate;
   std::optional<std::uint8_t> busy_percent;
@@ -50,16 +51,20 @@ struct Population {
 
   // Every host gets every note, so a host sends one only for a generation's first checkpoint, and
   // when something has changed. `told` has the sizes from the earlier notes.
-  [[nodiscard]] bool is_news(const std::map<NodeId, std::uint64_t>& told) const {
+  [[nodiscard]] bool is_news(const std::map<NodeId, HostLoad>& told) const {
     if (!spawned.empty() || !departed.empty() || !last_spawned.empty() || !refusal.empty() ||
         !told.contains(host))
       return true;
-    const auto [less, more] = std::minmax(image_bytes, told.at(host));
-    return more - less > less / 64;
+    const auto differ = [](std::uint64_t one, std::uint64_t other, std::uint64_t parts) {
+      return std::max(one, other) - std::min(one, other) > std::min(one, other) / parts;
+    };
+    // How well the memory packs varies from one checkpoint to the next.
+    return differ(load.memory, told.at(host).memory, 64) ||
+           differ(load.stored, told.at(host).stored, 16);
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes, self.host,
+    return std::tie(self.spawned, self.departed, self.last_spawned, self.load, self.host,
                     self.fault_rate, self.busy_percent, self.refusal);
   }
 };
@@ -175,7 +180,8 @@ void Checkpointer::begin() {
     return timer_.start(readiness_interval);
   }
   readiness_wait_.reset();
-  snapshot_.emplace(services_).reserve(std::bind_front(&Checkpointer::on_reserved, this));
+  snapshot_.emplace(services_, label_of(next_stamp()))
+      .reserve(std::bind_front(&Checkpointer::on_reserved, this));
 }
 
 bool Checkpointer::is_ready() const {
@@ -220,13 +226,12 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   const Population population{snapshot_->spawned(),
                               attempt.early_exits().take_recent(),
                               attempt.local_processes().last_spawned(),
-                              snapshot_->predicted_bytes(),
+                              snapshot_->predicted_load(),
                               context_.settings.self,
                               interval_.fault_rate(Clock::now()),
                               attempt.busy_gauge().percent(),
                               obstacle ? obstacle->text : ""};
-  const bool is_news =
-      population.is_news(bytes_of_host_) || context_.settings.protect->replaces_slow_hosts;
+  const bool is_news = population.is_news(loads_) || context_.settings.protect->replaces_slow_hosts;
   const auto finding = outlived_.examine(count_operations(attempt.local_processes()));
   vote({.flags = (deadlock_check_.is_blocked(attempt.local_processes()) ? is_blocked : 0) |
                  (finding.all_have_advanced ? all_have_advanced : 0) |
@@ -280,13 +285,13 @@ void Checkpointer::on_all_ready(const Decision& decision) {
     if (refusal.empty()) refusal = host->refusal;
     if (host->busy_percent) busy_percents_[host->host] = *host->busy_percent;
     interval_.on_heard(Clock::now(), host->fault_rate);
-    bytes_of_host_[host->host] = host->image_bytes;
+    loads_[host->host] = host->load;
     roster_.spawned.insert(roster_.spawned.end(), host->spawned.begin(), host->spawned.end());
     std::ranges::copy(host->last_spawned, std::back_inserter(roster_.last_spawned));
     for (const ProcessId process : host->departed) services_.attempt.early_exits().post(process);
   }
   std::ranges::sort(roster_.spawned);
-  services_.sizes.record_hosts(bytes_of_host_);
+  services_.sizes.record_hosts(loads_);
   shortage_.on_try(refusal);
   // No host awaits that version any more, and its buffers would be in the way of the next.
   if (std::exchange(has_failed_version_, false))
@@ -390,6 +395,7 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   vote({.flags = (is_saved ? has_saved : 0) | (halts ? knows_why_to_halt : 0) |
                  (services_.demands.is_stopping() ? knows_of_stop : 0) |
                  (services_.demands.termination() ? knows_of_termination : 0) |
+                 (snapshot_->has_still_segments() ? 0 : has_no_still_segment) |
                  (snapshot_->must_stay_parked() ? 0 : has_copied),
         .notes = std::vector<Bytes>(is_news ? 1 : 0, wire::encode(remark))});
 }
@@ -403,6 +409,7 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
     if (!shared) shared = remark.shared;
     pause_max_us = std::max(pause_max_us, remark.pause_max_us);
   }
+  roster_.has_still_shards = (decision.flags & has_no_still_segment) == 0;
   shares_nameless_file_ = shared.has_value();
   if (shared) note({true, shared->reason, stamp_, shared->key});
   const bool all_saved = (decision.flags & has_saved) != 0 && !shared;
@@ -522,6 +529,7 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
   }
 
   if (context_.first_live_node() == context_.settings.self) {
+    const ImageTally saved = snapshot_->tally();
     context_.log.record({"checkpoint",
                          "every rank was parked and saved",
                          {{"version", version.label},
@@ -531,7 +539,9 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
                           {"microseconds", cost_.pause / 1us},
                           {"cost_us", cost_.total() / 1us},
                           {"held", is_held_ ? 1 : 0},
-                          {"node_bytes", static_cast<std::int64_t>(snapshot_->bytes())},
+                          {"node_bytes", static_cast<std::int64_t>(saved.end + saved.still)},
+                          {"node_still_bytes", static_cast<std::int64_t>(saved.still)},
+                          {"node_memory_bytes", static_cast<std::int64_t>(saved.memory)},
                           {"notes", note_count_},
                           {"interval_ms", interval_.get(parked_at_ + cost_.pause) / 1ms}}});
   }

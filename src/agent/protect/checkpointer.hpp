@@ -62,9 +62,7 @@ class Checkpointer {
   void on_report(ProcessId process, const board::CheckpointMessage& report);
   void on_place_regions(Process& process, const board::PlaceRegions& request);
 
-  [[nodiscard]] const std::map<NodeId, std::uint64_t>& bytes_of_host() const {
-    return bytes_of_host_;
-  }
+  [[nodiscard]] const std::map<NodeId, HostLoad>& loads() const { return loads_; }
   // Whether some host had room for only one copy, at the newest checkpoint.
   [[nodiscard]] bool keeps_one_copy() const { return keeps_one_copy_; }
   // Whether this host's images of that checkpoint went straight to the folder.
@@ -155,9 +153,9 @@ class Checkpointer {
   bool has_parity_failed_ = false;      // For lack of room. All images then go to the folder.
   bool keeps_one_copy_ = false;
   bool uses_folder_ = false;
-  bool awaits_copies_ = false;  // Some host's processes hold the only copy of their images.
-  std::map<NodeId, std::uint64_t> bytes_of_host_;  // Of its images, as predicted.
-  std::int64_t note_count_ = 0;  // In the last agreement that all hosts were ready.
+  bool awaits_copies_ = false;        // Some host's processes hold the only copy of their images.
+  std::map<NodeId, HostLoad> loads_;  // As predicted.
+  std::int64_t note_count_ = 0;       // In the last agreement that all hosts were ready.
   HaltCause halt_cause_ = HaltCause::departure;
   std::uint64_t refusals_at_halt_ = 0;
   std::uint64_t stop_refusals_at_halt_ = 0;

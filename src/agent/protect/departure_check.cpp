@@ -33,10 +33,14 @@ std::vector<NodeId> DepartureCheck::passed_over() const {
 
 std::vector<checkpoints::Bequest> DepartureCheck::bequests() const {
   if (!inquiry_ || !inquiry_->proposed) return {};
+  const Roster world{context_.settings.rank_count};
   std::vector<checkpoints::Bequest> bequests;
   for (const auto& block : inquiry_->before.blocks_on(context_.settings.self)) {
-    bequests.push_back({{block.first_rank, block.first_rank + block.count - 1},
-                        inquiry_->proposed->host_of(block.node)});
+    const std::uint32_t last_rank = block.first_rank + block.count - 1;
+    const NodeId heir = inquiry_->proposed->host_of(block.node);
+    bequests.push_back({{block.first_rank, last_rank}, heir});
+    bequests.push_back(
+        {{world.still_shard_of(block.first_rank), world.still_shard_of(last_rank)}, heir});
   }
   return bequests;
 }
@@ -160,16 +164,17 @@ void DepartureCheck::propose(const protocol::Placement& after, const std::vector
   std::vector<std::uint64_t> sizes;
   for (std::size_t seat = 0; seat < before.seat_count(); ++seat) {
     query.ranks_max_now = std::max(query.ranks_max_now, before.ranks_on(node_at(seat)).size());
-    sizes.push_back(room_.bytes_on(node_at(seat), after));
+    sizes.push_back(room_.load_on(node_at(seat), after).stored);
   }
   std::ranges::sort(sizes, std::greater());
   ask_all([&](NodeId host, std::uint64_t number) {
-    const std::uint64_t bytes = room_.bytes_on(host, after);
+    const auto [memory, bytes] = room_.load_on(host, after);
+    const std::uint64_t memory_before = room_.load_on(host, before).memory;
     query.number = number;
     query.load = {.bytes = bytes,
                   .shards = after.ranks_on(host).size(),
                   .others_bytes_max = sizes[bytes == sizes[0] ? 1 : 0],
-                  .bytes_before = room_.bytes_on(host, before)};
+                  .more_memory = memory_before > 0 ? memory - std::min(memory, memory_before) : 0};
     return query;
   });
 }

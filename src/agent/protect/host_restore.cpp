@@ -43,7 +43,10 @@ void HostRestore::start(const Roster& roster) {
   // Each process is to be held, and to have its image. The notes count as one more.
   unfinished_ = 2 * processes.processes().size() + 1;
   for (const Process& process : processes.processes() | std::views::values) {
-    parts_[process.id()].shard_number = roster.shard_of(process.id(), placement());
+    Part& part = parts_[process.id()];
+    part.shard_number = roster.shard_of(process.id(), placement());
+    if (roster.has_still_shards && process.rank())
+      part.still_number = roster.still_shard_of(*process.rank());
     fetch_image(process.id(), [this] { count_down(); });
   }
   fetch_notes_of(roster);
@@ -75,17 +78,34 @@ void HostRestore::fetch_notes_of(const Roster& roster) {
 
 void HostRestore::fetch_image(ProcessId process, std::function<void()> next) {
   Part& part = parts_.at(process);
-  services_.store.fetch(
-      {version_, part.shard_number}, part.was_damaged, lifetime_,
-      [this, &part, next = std::move(next)](ImageStore::Shard image, const std::string& error) {
-        part.is_in_folder = image.is_in_folder;
-        if (!error.empty() && !part.is_in_folder) return give_up_version(error);
-        if (!error.empty() && is_resuming()) return give_up_version(error + advice_to_rewind());
-        // This job has written it, so some host has the folder, though this one may lack the mount.
-        if (!error.empty()) return fail({PhaseResult::Kind::unfit_for_files, error});
-        part.image = std::move(image);
-        next();
-      });
+  const auto missing = std::make_shared<int>(part.still_number ? 2 : 1);
+  const auto on_fetched = [&part, missing, next = std::move(next)] {
+    if (--*missing > 0) return;
+    if (part.still.size == 1) part.still = {};
+    part.tally = {part.image.size, part.still.size};
+    next();
+  };
+  fetch_shard(part, part.shard_number, part.image, on_fetched);
+  if (part.still_number) fetch_shard(part, *part.still_number, part.still, on_fetched);
+}
+
+void HostRestore::fetch_shard(Part& part, std::uint32_t number, ImageStore::Shard& shard,
+                              std::function<void()> next) {
+  services_.store.fetch({version_, number}, part.was_damaged, lifetime_,
+                        [this, &part, &shard, next = std::move(next)](ImageStore::Shard fetched,
+                                                                      const std::string& error) {
+                          part.is_in_folder |= fetched.is_in_folder;
+                          if (!error.empty() && !fetched.is_in_folder)
+                            return give_up_version(error);
+                          if (!error.empty() && is_resuming())
+                            return give_up_version(error + advice_to_rewind());
+                          // This job has written it, so some host has the folder, though this one
+                          // may lack the mount.
+                          if (!error.empty())
+                            return fail({PhaseResult::Kind::unfit_for_files, error});
+                          shard = std::move(fetched);
+                          next();
+                        });
 }
 
 bool HostRestore::is_resuming() const { return version_.job != services_.context.settings.job; }
@@ -106,11 +126,9 @@ void HostRestore::on_held() { count_down(); }
 void HostRestore::start_verifying(Handler done) {
   done_ = std::move(done);
   unfinished_ = 1;
-  for (const auto& [process, part] : parts_) {
+  for (const ProcessId process : parts_ | std::views::keys) {
     // An order that cannot be sent only leaves the check to the restore.
-    if (services_.channels.send(process, {Kind::verify, part.image.size, part.image.checksum},
-                                std::array{part.image.file.get()}))
-      ++unfinished_;
+    if (send_with_files(process, {Kind::verify})) ++unfinished_;
   }
   count_down();
 }
@@ -147,27 +165,34 @@ void HostRestore::send_image(ProcessId process) {
     return first_machine_of(block.node) == first_machine_of(node) &&
            machine_of(block.host) != machine_of(settings.self);
   });
-  Descriptor& regions = regions_[node];
-  if (!regions) {
-    regions.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
-  }
-  ImageStore::Shard& image = parts_.at(process).image;
-  if (services_.channels.send(process,
-                              {.kind = order_,
-                               .number = image.size,
-                               .checksum = image.checksum,
-                               .has_moved = has_moved,
-                               .is_parted = is_parted,
-                               .replaced_outputs = settings.protect->replaced_outputs},
-                              std::array{image.file.get(), regions.get()})) {
-    if (order_ == Kind::restore) image = {};
+  if (send_with_files(process, {.kind = order_,
+                                .has_moved = has_moved,
+                                .is_parted = is_parted,
+                                .replaced_outputs = settings.protect->replaced_outputs}))
     return;
-  }
   unsent_.push_back(process);
   resend_timer_.start(resend_interval);
   if (resend_wait_) return;
   resend_wait_ = services_.context.waits.add(
       WaitKind::program, "this user's other processes to take the descriptors that are in flight");
+}
+
+bool HostRestore::send_with_files(ProcessId process, CheckpointMessage order) {
+  Descriptor& regions = regions_[placement().logical(process).node];
+  if (!regions) {
+    regions.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
+  }
+  Part& part = parts_.at(process);
+  order.image = {part.image.size, part.image.checksum};
+  order.still = {part.still.size, part.still.checksum};
+  const std::array files{part.image.file.get(), regions.get(), part.still.file.get()};
+  if (!services_.channels.send(process, order, std::span(files).first(part.still.file ? 3 : 2)))
+    return false;
+  if (order.kind == Kind::restore) {
+    part.image = {};
+    part.still = {};
+  }
+  return true;
 }
 
 void HostRestore::share_file(ProcessId process, const std::string& key, Descriptor offered) {
@@ -248,7 +273,18 @@ void HostRestore::rewind_input(std::uint64_t position) {
         "rank 0 cannot be restored: it was reading standard input, which this host was not given"});
 }
 
-void HostRestore::resume() { send_to_all(Kind::resume); }
+// The next checkpoint is planned by these images, and not by any later ones that were abandoned.
+void HostRestore::resume() {
+  for (const auto& [id, part] : parts_) {
+    if (const Process* process = services_.attempt.local_processes().find(id)) {
+      services_.sizes.record(placement().logical(id),
+                             {.memory = ImageSizes::Memory::of(process->pid()).total(),
+                              .tally = part.tally,
+                              .is_in_folder = part.is_in_folder});
+    }
+  }
+  send_to_all(Kind::resume);
+}
 
 void HostRestore::send_to_all(Kind order) const {
   for (const ProcessId process : parts_ | std::views::keys)

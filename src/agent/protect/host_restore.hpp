@@ -35,14 +35,22 @@ class HostRestore {
  private:
   struct Part {
     std::uint32_t shard_number = 0;
+    std::optional<std::uint32_t> still_number;
     ImageStore::Shard image;
+    ImageStore::Shard still;
+    ImageTally tally;
     bool is_in_folder = false;
     bool was_damaged = false;
   };
 
   void start(const Roster& roster);
   void fetch_notes_of(const Roster& roster);
+  // With its still segment.
   void fetch_image(ProcessId process, std::function<void()> next);
+  void fetch_shard(Part& part, std::uint32_t number, ImageStore::Shard& shard,
+                   std::function<void()> next);
+  // Returns false if too many descriptors are in flight.
+  bool send_with_files(ProcessId process, board::CheckpointMessage order);
   // Whether an earlier job has written the version.
   [[nodiscard]] bool is_resuming() const;
   [[nodiscard]] std::string advice_to_rewind() const;

@@ -20,16 +20,17 @@ using Kind = CheckpointMessage::Kind;
 constexpr Duration parking_max = 5s;
 
 constexpr std::uint64_t unchecked_growth = 8 << 20;
+constexpr std::uint32_t still_renewal_period = 8;  // In checkpoints.
 
 }  // namespace
 
-HostSnapshot::HostSnapshot(const ProtectServices& services)
+HostSnapshot::HostSnapshot(const ProtectServices& services, std::uint32_t label)
     : services_(services),
+      label_(label),
       parking_timeout_(services.context.loop, [this] { on_parking_timeout(); }) {
   for (const auto& [slot, process] : services.attempt.local_processes().processes()) {
     give_way_to_store(process, services.attempt.local_processes(), services.context.settings);
-    parts_[process.id()].memory = {private_memory(process.pid()),
-                                   private_memory_below(process.pid())};
+    parts_[process.id()].memory = ImageSizes::Memory::of(process.pid());
   }
 }
 
@@ -41,20 +42,22 @@ void HostSnapshot::reserve(Handler done) {
     done(obstacle ? obstacle : *refusal);
   });
   fullest_host_bytes_ = std::max(predicted_bytes(), services_.sizes.of_fullest_host());
+  for (Part& part : parts_ | std::views::values) part.buffers.emplace(services_.store);
+  const Roster world{services_.context.settings.rank_count};
   for (auto& [id, part] : parts_) {
-    services_.store.reserve({.size = predict(id, part),
-                             .node_image_bytes = fullest_host_bytes_,
-                             .may_lend = true,
-                             .prefers_folder = prefers_folder_},
-                            lifetime_,
-                            [this, refusal, &buffer = part.buffer](ImageStore::Buffer reserved,
-                                                                   const std::string& error) {
-                              buffer = std::move(reserved);
-                              const auto lack = buffer.is_for_folder ? Obstacle::Lack::folder
-                                                                     : Obstacle::Lack::memory;
-                              if (!error.empty()) *refusal = {.text = error, .lack = lack};
-                              count_down();
-                            });
+    const std::optional<std::uint32_t> rank = placement().rank_of(id);
+    const ImageBuffers::Plan plan{
+        .whole = {predict(id, part).stored, fullest_host_bytes_, /*may_lend=*/true,
+                  prefers_folder_},
+        .last = services_.sizes.last(placement().logical(id)),
+        .still_shard = rank ? std::optional(world.still_shard_of(*rank)) : std::nullopt,
+        .may_renew_still = label_ % still_renewal_period == 0};
+    part.buffers->reserve(plan, [this, refusal,
+                                 &buffers = *part.buffers](const std::string& error) {
+      const auto lack = buffers.is_for_folder() ? Obstacle::Lack::folder : Obstacle::Lack::memory;
+      if (!error.empty()) *refusal = {.text = error, .lack = lack};
+      count_down();
+    });
   }
   count_down();
 }
@@ -64,28 +67,26 @@ void HostSnapshot::reserve(Handler done) {
 bool HostSnapshot::leave_out_new_workers() {
   const std::uint64_t with_them = predicted_bytes();
   counts_new_workers_ = false;
-  if (predicted_bytes() == with_them) return false;
-  for (Part& part : parts_ | std::views::values) part.buffer = {};
-  return true;
+  return predicted_bytes() < with_them;
 }
 
-std::uint64_t HostSnapshot::predict(ProcessId id, const Part& part) const {
+HostLoad HostSnapshot::predict(ProcessId id, const Part& part) const {
   return services_.sizes.predict(placement().logical(id), part.memory, counts_new_workers_);
 }
 
 void HostSnapshot::move_to_folder(Handler done) {
   prefers_folder_ = true;
-  for (Part& part : parts_ | std::views::values) part.buffer = {};
   reserve(std::move(done));
 }
 
 bool HostSnapshot::uses_folder() const {
-  return std::ranges::any_of(parts_ | std::views::values,
-                             [](const Part& part) { return part.buffer.is_for_folder; });
+  return std::ranges::any_of(parts_ | std::views::values, [](const Part& part) {
+    return part.buffers && part.buffers->is_for_folder();
+  });
 }
 
-// The processes have run since their buffers were reserved. An image may extend its buffer, but
-// nothing checks that the node has room for that.
+// The processes have run since their buffers were reserved. An image that outgrows its
+// room costs another pause.
 void HostSnapshot::reserve_again_if_grown(Handler done) {
   const std::uint64_t reserved = predicted_bytes();
   for (auto& [id, part] : parts_) {
@@ -101,7 +102,6 @@ void HostSnapshot::reserve_again_if_grown(Handler done) {
       more <= 2 * less + unchecked_growth) {
     return done(std::nullopt);
   }
-  for (Part& part : parts_ | std::views::values) part.buffer = {};
   reserve(std::move(done));
 }
 
@@ -137,28 +137,27 @@ std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
                 fmt::format("{} {}", name_process(process, placement()), report.text()),
                 report.number, report.subject};
   }
+  if (report.tally.end > 0) {
+    part.saved = part.buffers->record_of(report.tally, part.memory.total());
+    services_.sizes.record(placement().logical(process), part.saved);
+  }
   if (has_resumed_) {
     part.stage = Stage::running;
     services_.channels.send(process, {Kind::resume});
     return obstacle;
   }
   part.stage = report.kind == Kind::saved ? Stage::saved : Stage::parked;
-  if (report.kind == Kind::saved) {
-    part.size = report.number;
-    services_.sizes.record(placement().logical(process), part.memory, part.size);
-    if (part.lends_memory) borrow(part);
-  }
+  if (report.kind == Kind::saved) borrow(part);
   count_down(obstacle);
   return obstacle;
 }
 
-void HostSnapshot::borrow(const Part& part) {
-  ++unfinished_;
-  services_.store.borrow(part.buffer, part.size, lifetime_,
-                         [this](bool must_stay_parked, const std::string& error) {
-                           must_stay_parked_ |= must_stay_parked;
-                           count_down_or_fail(error);
-                         });
+void HostSnapshot::borrow(Part& part) {
+  unfinished_ += part.buffers->borrow(part.saved.tally,
+                                      [this](bool must_stay_parked, const std::string& error) {
+                                        must_stay_parked_ |= must_stay_parked;
+                                        count_down_or_fail(error);
+                                      });
 }
 
 // Only now does nobody write to the shared regions, or to the files.
@@ -178,10 +177,10 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
       process->output.save_unfinished_lines(order.characters);
       cut.families.push_back({process->pid(), placement().logical(id).node});
     }
-    const auto keeper_socket = std::move(part.buffer.keeper_socket);
-    part.lends_memory = static_cast<bool>(keeper_socket);
-    const std::array sent{part.buffer.file.get(), keeper_socket ? keeper_socket->get() : -1};
-    if (!services_.channels.send(id, order, std::span(sent).first(part.lends_memory ? 2 : 1))) {
+    const std::vector<int> files = part.buffers->prepare_order(cut.version, order);
+    const bool is_sent = services_.channels.send(id, order, files);
+    part.buffers->close_keeper_sockets();
+    if (!is_sent) {
       flush_output();
       return count_down(
           Obstacle{true, "this user has too many descriptors in flight; raise `ulimit -Hn`"});
@@ -229,7 +228,7 @@ void HostSnapshot::resume() {
 }
 
 void HostSnapshot::publish(const store::Version& version, const Roster& roster, Handler done) {
-  begin_step(parts_.size() + 1, std::move(done));
+  begin_step(1, std::move(done));
   if (placement().block_of_rank(0)->host == services_.context.settings.self)
     publish_bytes({version, roster.own_shard()}, wire::encode(roster));
   services_.files.complete_cut(lifetime_, [=, this](const snapshot::files::Answer& answer) {
@@ -252,9 +251,11 @@ void HostSnapshot::flush_output() {
 
 void HostSnapshot::publish_images(const store::Version& version, const Roster& roster) {
   for (auto& [id, part] : parts_) {
-    services_.store.publish(std::move(part.buffer), {version, roster.shard_of(id, placement())},
-                            part.size, lifetime_,
-                            std::bind_front(&HostSnapshot::count_down_or_fail, this));
+    unfinished_ += part.buffers->publish(part.saved, {version, roster.shard_of(id, placement())},
+                                         std::bind_front(&HostSnapshot::count_down_or_fail, this));
+    const std::optional<std::uint32_t> rank = placement().rank_of(id);
+    if (roster.has_still_shards && rank && part.saved.tally.still == 0)
+      publish_bytes({version, roster.still_shard_of(*rank)}, Bytes(1));
   }
   count_down();
 }
@@ -325,16 +326,24 @@ bool HostSnapshot::is_complete() const {
          services_.attempt.spawner().request_count() == spawn_request_count_;
 }
 
-std::uint64_t HostSnapshot::bytes() const {
-  std::uint64_t bytes = 0;
-  for (const Part& part : parts_ | std::views::values) bytes += part.size;
-  return bytes;
+ImageTally HostSnapshot::tally() const {
+  ImageTally sums;
+  for (const Part& part : parts_ | std::views::values) {
+    sums.end += part.saved.tally.end;
+    sums.still += part.saved.tally.still;
+    sums.memory += part.saved.tally.memory;
+  }
+  return sums;
 }
 
-std::uint64_t HostSnapshot::predicted_bytes() const {
-  std::uint64_t bytes = services_.files.carried_bytes();
-  for (const auto& [id, part] : parts_) bytes += predict(id, part);
-  return bytes;
+HostLoad HostSnapshot::predicted_load() const {
+  HostLoad load{.stored = services_.files.carried_bytes()};
+  for (const auto& [id, part] : parts_) {
+    const HostLoad more = predict(id, part);
+    load.memory += more.memory;
+    load.stored += more.stored;
+  }
+  return load;
 }
 
 }  // namespace tocsin::agent

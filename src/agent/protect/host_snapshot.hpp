@@ -4,6 +4,7 @@
 #include <map>
 
 #include "agent/protect/carried_shards.hpp"
+#include "agent/protect/image_buffers.hpp"
 #include "agent/protect/node_notes.hpp"
 #include "agent/protect/obstacle.hpp"
 #include "agent/protect/region_layout.hpp"
@@ -18,7 +19,8 @@ class HostSnapshot {
  public:
   using Handler = std::function<void(const std::optional<Obstacle>&)>;
 
-  explicit HostSnapshot(const ProtectServices& services);
+  // `label` is the number of the checkpoint.
+  HostSnapshot(const ProtectServices& services, std::uint32_t label);
   HostSnapshot(const HostSnapshot&) = delete;
 
   // Fresh memory is slow, so the buffers are made ready while the program still runs.
@@ -50,9 +52,10 @@ class HostSnapshot {
   // Once it has saved: whether the images are still in the processes' own memory. They must then
   // not resume until the store has confirmed the version (store/tiers/one_copy_tier.hpp).
   [[nodiscard]] bool must_stay_parked() const { return must_stay_parked_; }
-  [[nodiscard]] std::uint64_t bytes() const;
-  // What `bytes` is expected to be, before the images are written.
-  [[nodiscard]] std::uint64_t predicted_bytes() const;
+  // Once it has saved: the sums for all its processes.
+  [[nodiscard]] ImageTally tally() const;
+  [[nodiscard]] bool has_still_segments() const { return tally().still > 0; }
+  [[nodiscard]] HostLoad predicted_load() const;
   // Once it has saved: an unlinked file that keeps the checkpoint from being of use, if any.
   [[nodiscard]] const std::optional<snapshot::files::SharedNamelessFile>& shared_nameless_file()
       const {
@@ -63,17 +66,17 @@ class HostSnapshot {
   enum class Stage : std::uint8_t { running, parking, parked, saving, saved };
   struct Part {
     Stage stage = Stage::running;
-    ImageStore::Buffer buffer;
-    bool lends_memory = false;
+    std::optional<ImageBuffers> buffers;
     ImageSizes::Memory memory;
-    std::uint64_t size = 0;  // Of the image.
+    ImageSizes::Record saved;
   };
 
   void reserve_again_if_grown(Handler done);
-  // Returns whether that lowers the prediction. If so, it frees the buffers.
+  // Returns whether that lowers the prediction.
   [[nodiscard]] bool leave_out_new_workers();
-  [[nodiscard]] std::uint64_t predict(ProcessId id, const Part& part) const;
-  void borrow(const Part& part);
+  [[nodiscard]] HostLoad predict(ProcessId id, const Part& part) const;
+  [[nodiscard]] std::uint64_t predicted_bytes() const { return predicted_load().stored; }
+  void borrow(Part& part);
   void on_parking_timeout();
   void flush_output();
   void withhold_unfinished_lines(bool withholds);
@@ -90,6 +93,7 @@ class HostSnapshot {
   }
 
   ProtectServices services_;
+  std::uint32_t label_;
   CarriedShards carried_{services_};
   std::uint64_t spawn_request_count_ = services_.attempt.spawner().request_count();
   std::map<ProcessId, Part> parts_;

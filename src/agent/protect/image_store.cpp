@@ -13,8 +13,20 @@ void ImageStore::reserve(const store::Reserve& request, const Lifetime& caller,
     done(Buffer{std::move(reply.file),
                 {this, Releaser{reply.response.ticket}},
                 std::move(reply.response.keeper_socket),
-                reply.response.is_for_folder},
+                reply.response.is_for_folder,
+                reply.response.size > 0 ? reply.response.size : UINT64_MAX},
          "");
+  });
+}
+
+void ImageStore::keep(std::uint32_t shard, const Lifetime& caller,
+                      std::function<void(Buffer)> done) {
+  submit(store::Keep{shard}, [this, done = caller.guard(std::move(done))](Reply& reply) {
+    if (reply.response.shards.empty()) return done(Buffer{});
+    const store::ShardInfo& info = reply.response.shards[0];
+    done(Buffer{.reservation = {this, Releaser{reply.response.ticket}},
+                .size = info.original ? info.original->size : info.size,
+                .still_id = info.image().still_id});
   });
 }
 
@@ -27,13 +39,13 @@ void ImageStore::borrow(const Buffer& buffer, std::uint64_t size, const Lifetime
 }
 
 void ImageStore::publish(Buffer buffer, const store::ShardKey& key, std::uint64_t size,
-                         const Lifetime& caller, Handler done) {
+                         const Lifetime& caller, Handler done, Bytes summary) {
   const std::uint64_t ticket = buffer.reservation.get_deleter().ticket;
   std::ignore = buffer.reservation.release();
   buffer.file.reset();
-  submit(store::Publish{ticket, key, size}, [done = caller.guard(std::move(done))](Reply& reply) {
-    done(reply.response.failure_text);
-  });
+  submit(
+      store::Publish{ticket, key, size, std::move(summary)},
+      [done = caller.guard(std::move(done))](Reply& reply) { done(reply.response.failure_text); });
 }
 
 void ImageStore::await(const store::Version& version, store::StorageLevel level,

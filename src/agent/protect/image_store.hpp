@@ -23,6 +23,9 @@ class ImageStore {
     std::unique_ptr<ImageStore, Releaser> reservation;
     std::shared_ptr<Descriptor> keeper_socket;  // If set, the process is to lend its memory.
     bool is_for_folder = false;                 // As in store::Response.
+    // The most that may be written. Or the size of a still segment that is kept, with no file.
+    std::uint64_t size = UINT64_MAX;
+    std::uint64_t still_id = 0;
   };
   struct TrialEnder {
     void operator()(ImageStore* store) const { store->host_.server().end_room_trial(); }
@@ -42,11 +45,13 @@ class ImageStore {
 
   void reserve(const store::Reserve& request, const Lifetime& caller,
                std::function<void(Buffer, const std::string& error)> done);
+  // See store::Keep. The buffer has no reservation if that fails.
+  void keep(std::uint32_t shard, const Lifetime& caller, std::function<void(Buffer)> done);
   // Follows the save of a process that has lent its memory.
   void borrow(const Buffer& buffer, std::uint64_t size, const Lifetime& caller,
               std::function<void(bool must_stay_parked, const std::string& error)> done);
   void publish(Buffer buffer, const store::ShardKey& key, std::uint64_t size,
-               const Lifetime& caller, Handler done);
+               const Lifetime& caller, Handler done, Bytes summary = {});
   // The handler is not called for a version that a rollback abandons. `on_lost_shard` is called
   // in its place if a node has lost an image of the version, which may then never be confirmed.
   void await(

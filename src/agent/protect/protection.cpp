@@ -350,7 +350,7 @@ void Protection::on_confirmed(const store::Version& version, Instant taken, Dura
   hangs_since_checkpoint_ = 0;
   covered_until_ = taken + cost;
   time_lost_.checkpoints += cost / 1us;
-  room_.on_measured(current_->attempt.placement(), current_->checkpointer->bytes_of_host());
+  room_.on_measured(current_->attempt.placement(), current_->checkpointer->loads());
   room_.set_keeps_one_copy_in_memory(current_->checkpointer->keeps_one_copy() &&
                                      !store_.has_spilled());
   if (current_->checkpointer->uses_folder()) departure_.note_images_in_folder(version);

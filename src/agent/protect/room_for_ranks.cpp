@@ -19,20 +19,23 @@ RoomForRanks::RoomForRanks(const AgentContext& context, std::function<bool()> is
     : context_(context), is_stopping_(std::move(is_stopping)) {}
 
 void RoomForRanks::on_measured(const protocol::Placement& placement,
-                               const std::map<NodeId, std::uint64_t>& bytes_of_host) {
+                               const std::map<NodeId, HostLoad>& loads) {
   placement_ = placement;
-  for (const auto& [host, bytes] : bytes_of_host) {
+  for (const auto& [host, load] : loads) {
+    const std::size_t count = placement.ranks_on(host).size();
     for (const protocol::Placement::Block& block : placement.blocks_on(host))
-      bytes_per_rank_[block.node] = bytes / placement.ranks_on(host).size();
+      load_per_rank_[block.node] = {load.memory / count, load.stored / count};
   }
 }
 
-std::uint64_t RoomForRanks::bytes_on(NodeId host, const protocol::Placement& placement) const {
-  std::uint64_t bytes = 0;
+HostLoad RoomForRanks::load_on(NodeId host, const protocol::Placement& placement) const {
+  HostLoad load;
   for (const protocol::Placement::Block& block : placement.blocks_on(host)) {
-    if (bytes_per_rank_.contains(block.node)) bytes += block.count * bytes_per_rank_.at(block.node);
+    if (!load_per_rank_.contains(block.node)) continue;
+    load.memory += block.count * load_per_rank_.at(block.node).memory;
+    load.stored += block.count * load_per_rank_.at(block.node).stored;
   }
-  return bytes;
+  return load;
 }
 
 std::optional<protocol::Recovery::Room> RoomForRanks::statement() const {
@@ -51,19 +54,21 @@ std::optional<std::uint32_t> RoomForRanks::ranks_max(
     std::int64_t ranks = 0;
     std::int64_t bytes = 0;
   } own, lost;
+  double stored = 0;
   for (const protocol::Placement::Block& block : placement_.blocks()) {
     const bool is_lost = context_.node.is_evicted(block.host);
     const bool is_here = protocol::machine_of(block.host, machines) ==
                          protocol::machine_of(context_.settings.self, machines);
     if (!is_lost && !is_here) continue;
-    if (!bytes_per_rank_.contains(block.node)) return std::nullopt;
+    if (!load_per_rank_.contains(block.node)) return std::nullopt;
     Load& load = is_lost ? lost : own;
     load.ranks += block.count;
-    load.bytes += static_cast<std::int64_t>(block.count * bytes_per_rank_.at(block.node));
+    load.bytes += static_cast<std::int64_t>(block.count * load_per_rank_.at(block.node).memory);
+    stored += static_cast<double>(block.count * load_per_rank_.at(block.node).stored);
   }
   if (lost.bytes == 0) return std::nullopt;
   // Only what certainly cannot fit is refused.
-  const std::int64_t limit = memory_for_ranks();
+  const std::int64_t limit = memory_for_ranks(stored / static_cast<double>(own.bytes + lost.bytes));
   const std::int64_t room = limit - own.bytes;
   if (limit <= 0 || room >= lost.bytes) return std::nullopt;
   return own.ranks + std::max<std::int64_t>(room, 0) * lost.ranks / lost.bytes;
@@ -82,13 +87,14 @@ void RoomForRanks::set_keeps_one_copy_in_memory(bool keeps) {
 
 // Fewer nodes need more room for the parity of the next checkpoint. That must not stop a restore.
 // The last node holds no parity at all.
-std::int64_t RoomForRanks::memory_for_ranks() const {
+std::int64_t RoomForRanks::memory_for_ranks(double packed_share) const {
   const std::int64_t limit = store::memory_limit();
   if (!one_copy_node_count_) return limit;
   const AgentSettings& settings = context_.settings;
   const std::size_t node_count = live_count() == 1 ? 1 : *one_copy_node_count_;
   constexpr std::uint64_t sample = 1 << 30;
   const double states =
+      packed_share *
       static_cast<double>(checkpoints::room_for_one_copy({sample, 0, sample}, node_count, {})) /
       sample;
   const double allowed =

@@ -7,6 +7,7 @@
 
 #include "agent/job/attempt.hpp"
 #include "agent/machines.hpp"
+#include "agent/protect/image_sizes.hpp"
 
 namespace tocsin::agent {
 
@@ -19,13 +20,12 @@ class RoomForRanks {
  public:
   RoomForRanks(const AgentContext& context, std::function<bool()> is_stopping);
 
-  // The ranks have run in `placement`. `bytes_of_host` is the size of each host's images, if known.
-  void on_measured(const protocol::Placement& placement,
-                   const std::map<NodeId, std::uint64_t>& bytes_of_host);
+  // The ranks have run in `placement`. `loads` has the hosts whose loads are known.
+  void on_measured(const protocol::Placement& placement, const std::map<NodeId, HostLoad>& loads);
   // Where the ranks have last run. It has none until they first have, in this host's time.
   [[nodiscard]] const protocol::Placement& placement() const { return placement_; }
-  // What that host would save in `placement`, as far as the sizes are known.
-  [[nodiscard]] std::uint64_t bytes_on(NodeId host, const protocol::Placement& placement) const;
+  // That host's load in `placement`, as far as the sizes are known.
+  [[nodiscard]] HostLoad load_on(NodeId host, const protocol::Placement& placement) const;
   // If so, the store cannot give way to more ranks, and needs more room for them itself.
   void set_keeps_one_copy_in_memory(bool keeps);
   // For this host's vote on a plan. Empty if it has nothing to say.
@@ -41,13 +41,14 @@ class RoomForRanks {
   [[nodiscard]] std::optional<std::uint32_t> ranks_max(
       const protocol::SharedMachines& machines) const;
   [[nodiscard]] std::size_t live_count() const;
-  [[nodiscard]] std::int64_t memory_for_ranks() const;
+  // For ranks whose images are `packed_share` of their memory.
+  [[nodiscard]] std::int64_t memory_for_ranks(double packed_share) const;
   void check_wait();
 
   const AgentContext& context_;
   std::function<bool()> is_stopping_;
   protocol::Placement placement_;
-  std::map<NodeId, std::uint64_t> bytes_per_rank_;  // By logical node.
+  std::map<NodeId, HostLoad> load_per_rank_;  // By logical node.
   // How many nodes shared the parity of the newest checkpoint, if that is one copy in memory.
   std::optional<std::size_t> one_copy_node_count_;
 

@@ -12,11 +12,11 @@
 namespace tocsin::agent {
 
 // Says which processes a checkpoint holds, and is itself one of its shards. The world's ranks come
-// first, each under its own number, then the roster, the processes that were spawned, the
-// logical nodes' carried files (carried_shards.hpp), and their notes on their files
-// (node_notes.hpp).
+// first, each under its own number, then the roster, the ranks' still segments if any has one, the
+// processes that were spawned, the logical nodes' carried files (carried_shards.hpp), and their
+// notes on their files (node_notes.hpp).
 struct Roster {
-  static constexpr std::uint32_t current_format = 3;
+  static constexpr std::uint32_t current_format = 4;
 
   std::uint32_t rank_count = 0;
   std::vector<ProcessId> spawned;  // Logical ids, sorted.
@@ -26,11 +26,18 @@ struct Roster {
   std::vector<ProcessId> last_spawned;
   // In the job's first run. So many logical nodes in a row share the offset of an inherited file.
   std::uint32_t nodes_per_mpiexec = 1;
+  bool has_still_shards = false;  // That of a rank without a segment has one byte.
   std::uint32_t format = current_format;
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
+  [[nodiscard]] std::uint32_t still_shard_of(std::uint32_t rank) const {
+    return own_shard() + 1 + rank;
+  }
+  [[nodiscard]] std::uint32_t first_spawned_shard() const {
+    return still_shard_of(has_still_shards ? rank_count : 0);
+  }
   [[nodiscard]] std::uint32_t shard_count() const {
-    return own_shard() + 1 + static_cast<std::uint32_t>(spawned.size() + 2 * nodes.size());
+    return first_spawned_shard() + static_cast<std::uint32_t>(spawned.size() + 2 * nodes.size());
   }
   [[nodiscard]] std::uint32_t notes_shard_of(NodeId node) const {
     return shard_count() - static_cast<std::uint32_t>(nodes.end() - std::ranges::find(nodes, node));
@@ -54,12 +61,12 @@ struct Roster {
                                        const protocol::Placement& placement) const {
     if (const auto rank = placement.rank_of(process)) return *rank;
     const auto found = std::ranges::lower_bound(spawned, placement.logical(process));
-    return own_shard() + 1 + static_cast<std::uint32_t>(found - spawned.begin());
+    return first_spawned_shard() + static_cast<std::uint32_t>(found - spawned.begin());
   }
 
   static auto fields(auto& self) {
     return std::tie(self.format, self.rank_count, self.spawned, self.nodes, self.last_spawned,
-                    self.nodes_per_mpiexec);
+                    self.nodes_per_mpiexec, self.has_still_shards);
   }
 };
 

@@ -1,3 +1,4 @@
 #include "base/xxh3/variant.hpp"
 
-const tocsin::xxh3::Variant tocsin::xxh3::avx512{XXH3_64bits, XXH3_64bits_update};
+const tocsin::xxh3::Variant tocsin::xxh3::avx512{XXH3_64bits, XXH3_64bits_update,
+                                                 XXH3_128bits_withSeed};

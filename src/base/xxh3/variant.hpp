@@ -11,6 +11,7 @@ namespace tocsin::xxh3 {
 struct Variant {
   decltype(&XXH3_64bits) hash;
   decltype(&XXH3_64bits_update) update;
+  decltype(&XXH3_128bits_withSeed) wide_hash;
 };
 
 extern const Variant avx2;

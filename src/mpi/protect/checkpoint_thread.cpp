@@ -95,6 +95,42 @@ image::Range range_of(std::span<const std::byte> bytes) {
   return image::Range::of(bytes.data(), bytes.size());
 }
 
+// The descriptors that have come with an order to save.
+class SaveFiles {
+ public:
+  static constexpr std::size_t count = 3;  // Of those `beside_image`.
+
+  SaveFiles(const CheckpointMessage& order, std::span<Descriptor> sent) {
+    auto next = sent.begin();
+    const auto take = [&](const CheckpointMessage::Room& room) {
+      image::Target target{.end_max = room.size_max};
+      if (room.has_file) target.file = image::open_shard((next++)->release(), O_WRONLY);
+      if (room.has_keeper_socket) target.keeper_socket = (next++)->release();
+      are_open_ &= !room.has_file || target.file >= 0;
+      return target;
+    };
+    image = take(order.rooms[0]);
+    still = take(order.rooms[1]);
+  }
+  SaveFiles(const SaveFiles&) = delete;
+  ~SaveFiles() { close(); }
+
+  [[nodiscard]] bool are_open() const { return are_open_; }
+  [[nodiscard]] std::array<int, count> beside_image() const {
+    return {image.keeper_socket, still.file, still.keeper_socket};
+  }
+  void close() {
+    for (int* each : {&image.file, &image.keeper_socket, &still.file, &still.keeper_socket})
+      const image::raw::File closed(std::exchange(*each, -1));
+  }
+
+  image::Target image;
+  image::Target still;
+
+ private:
+  bool are_open_ = true;
+};
+
 // One checkpoint of this process. All that needs memory is prepared before the threads are parked.
 class Checkpoint {
  public:
@@ -107,7 +143,7 @@ class Checkpoint {
         descriptors_(safe_point_.descriptors()),
         omitted_{range_of(engine.agent_client().board().memory())} {
     descriptors_.push_back(orders.descriptor());
-    descriptors_.push_back(-1);  // For a keeper's socket.
+    descriptors_.insert(descriptors_.end(), SaveFiles::count, -1);
     for (const auto mapping : safe_point_.device_mappings()) omitted_.push_back(range_of(mapping));
     auto place = places_.begin();
     for (const SharedRegion& region : SharedRegion::all()) {
@@ -133,36 +169,35 @@ class Checkpoint {
  private:
   // In a restored process, returns the channel to the new agent.
   Descriptor park_and_save(Duration patience) {
-    auto [order, files] = ask(park_all(patience));
+    auto [order, sent] = ask(park_all(patience));
     if (order.kind != Kind::save) return {};
-    std::optional<image::raw::File> file(image::open_shard(files[0].release(), O_WRONLY));
-    std::optional<image::raw::File> keeper_socket(files[1].release());
-    if (file->get() < 0) {
+    SaveFiles files(order, sent);
+    if (!files.are_open()) {
       ask(report_of(image::cannot("open the file for its image")));
       return {};
     }
 
-    const family::SavedRelatives relatives = family::save_relatives(file->get());
+    const family::SavedRelatives relatives = family::save_relatives(files.image.file);
     if (relatives.obstacle) {
       ask(report_of(*relatives.obstacle));
       return {};
     }
-    const auto report_saved = [&](std::uint64_t size) {
-      file.reset();
-      keeper_socket.reset();
-      ask({Kind::saved, size});
+    files.image.offset = relatives.offset;
+    std::ranges::copy(files.beside_image(), descriptors_.end() - SaveFiles::count);
+    const auto report_saved = [&](const ImageTally& tally) {
+      files.close();
+      ask({.kind = Kind::saved, .tally = tally});
     };
-    const image::Loan loan{descriptors_.back() = keeper_socket->get(), std::cref(report_saved)};
     const std::int64_t saved_ns = wall_clock_ns();
     const image::Saved saved =
-        image::save(file->get(), {descriptors_, omitted_, as_private_, relatives.shared},
-                    relatives.offset, loan.socket >= 0 ? &loan : nullptr);
+        image::save({files.image, order.still_id, files.still, std::cref(report_saved)},
+                    {descriptors_, omitted_, as_private_, relatives.shared});
     switch (saved.kind) {
       case image::Saved::Kind::written:
-        if (loan.socket < 0) report_saved(saved.size);
         return {};
       case image::Saved::Kind::refused:
-        ask(report_of(saved.obstacle));
+        files.close();
+        ask(report_of(saved.obstacle, saved.tally));
         return {};
       case image::Saved::Kind::restored:
         break;
@@ -193,10 +228,12 @@ class Checkpoint {
                           family::moved_regions_max);
   }
 
-  [[nodiscard]] CheckpointMessage report_of(const image::Obstacle& obstacle) const {
+  [[nodiscard]] CheckpointMessage report_of(const image::Obstacle& obstacle,
+                                            const ImageTally& tally = {}) const {
     CheckpointMessage report = CheckpointMessage::with_text(
         obstacle.may_pass ? Kind::postponed : Kind::refused, obstacle.text);
     report.subject = obstacle.subject;
+    report.tally = tally;
     if (!obstacle.never_lasts)
       report.number = safe_point_.last_activity().time_since_epoch().count();
     return report;

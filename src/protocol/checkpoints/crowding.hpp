@@ -13,7 +13,7 @@ struct Load {
   std::uint64_t bytes = 0;
   std::uint64_t shards = 0;
   std::uint64_t others_bytes_max = 0;  // The most that any other node would.
-  std::uint64_t bytes_before = 0;      // What this node saves now.
+  std::uint64_t more_memory = 0;       // How much more its ranks would take, if it has some now.
 };
 
 // The room that a node needs for its checkpoints, in a job of `node_count` nodes on `machines`.

@@ -62,15 +62,14 @@ void save() {
   const bool has_channel =
       ::fstat(channel, &status) == 0 &&
       image::start.inherited_as({status.st_dev, status.st_ino}, -1) == briefing.endowment.channel;
-  const image::Saved saved = image::save(shard,
+  const image::Saved saved = image::save({.image = {shard, briefing.end}},
                                          {.descriptors = {&channel, has_channel ? 1U : 0U},
                                           .omitted = forked_library.mappings(),
-                                          .shared = shared},
-                                         briefing.end);
+                                          .shared = shared});
   ::close(shard);
   switch (saved.kind) {
     case image::Saved::Kind::written:
-      briefing.end = saved.size;
+      briefing.end = saved.tally.end;
       exchange.ask(Kind::saved);
       return;
     case image::Saved::Kind::refused:

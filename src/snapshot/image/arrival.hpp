@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "snapshot/image/format.hpp"
 #include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/process_state.hpp"
 #include "snapshot/image/start.hpp"
@@ -17,6 +18,8 @@ struct Arrival {
   Range script_area;  // To be unmapped. It holds this struct, and the stack that arrive() runs on.
   bool keeps_vdso = false;
   ClockValues clock_shifts{};
+  std::span<const Block> blocks;  // Of the image. They are in the script's area.
+  BlockKeys block_keys;
   Start start;
   PassedDescriptors passed;
   boost::container::static_vector<NewPid, relatives_max> pids;

@@ -8,7 +8,6 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "snapshot/image/page_layout.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -39,7 +38,8 @@ class Cursor {
   template <typename T>
   std::vector<T> read(std::uint64_t count) {
     const std::uint64_t start = offset_;
-    const std::uint64_t size = count * sizeof(T);  // Only a count of bytes can exceed 32 bits.
+    require(count <= end_ / sizeof(T), "cut short");
+    const std::uint64_t size = count * sizeof(T);
     skip(size);
     std::vector<T> items(count);
     const ssize_t result = ::pread(file_, items.data(), size, static_cast<off_t>(start));
@@ -82,6 +82,7 @@ void check_memory(const Description& image) {
     require((region.flags & (Region::unwritten | Region::covers_file)) == 0 ||
                 region.kind == Region::Kind::file,
             "a region");
+    require(!region.is_packed() || region.can_be_packed(), "a region");
     // Pages are never written through to a file that has a name.
     const bool fills_file =
         region.covered_size() > 0 ||
@@ -105,6 +106,19 @@ void check_memory(const Description& image) {
     check_range(home.range, lowest, address_space_end);
   require(has_entry, "the entry point");
   for (const MappedFile& file : image.mapped_files) check_slice(image, file.path);
+}
+
+// Whether their bytes are in the files shows only when they are read.
+void check_blocks(const Description& image) {
+  constexpr std::uint64_t offset_max = INT64_MAX / 2;
+  auto block = image.blocks.begin();
+  for_each_block(image.regions, image.runs, [&](const Region&, Range range) {
+    require(block != image.blocks.end() && block->range == range &&
+                block->packed_size <= range.size() && block->offset <= offset_max,
+            "a block");
+    ++block;
+  });
+  require(block == image.blocks.end(), "the blocks");
 }
 
 void check_open_files(const Description& image) {
@@ -155,21 +169,28 @@ Description Description::read(int file, std::uint64_t offset) {
   image.mapped_files = cursor.read<MappedFile>(image.header.mapped_file_count);
   image.open_files = cursor.read<OpenFile>(image.header.open_file_count);
   image.blob = cursor.read<std::byte>(image.header.blob_size);
+  image.blocks = cursor.read<Block>(image.header.block_count);
   check_slice(image, image.header.working_folder);
   check_clocks(image.header.clocks);
   check_memory(image);
+  check_blocks(image);
   check_open_files(image);
 
   image.contents_offset = cursor.offset();
   for (const OpenFile& open_file : image.open_files) cursor.skip(open_file.contents_size);
   image.covered_offset = cursor.offset();
   for (const Region& region : image.regions) cursor.skip(region.covered_size());
-  PageLayout layout(image.runs);
-  cursor.skip(layout.padded(cursor.offset()) - cursor.offset());
+  cursor.skip(round_up_to_page(cursor.offset()) - cursor.offset());
   image.run_offsets.reserve(image.runs.size());
-  for (const Range& run : image.runs)
-    image.run_offsets.push_back(cursor.offset() + layout.take_offset(run));
-  cursor.skip(layout.padded(layout.size()));
+  std::uint64_t unpacked_size = 0;
+  for_each_region(
+      image.regions, image.runs, [&](const Region& region, std::span<const Range> runs) {
+        for (const Range& run : runs) {
+          image.run_offsets.push_back(region.is_packed() ? unpacked_size : cursor.offset());
+          region.is_packed() ? void(unpacked_size += run.size()) : cursor.skip(run.size());
+        }
+      });
+  for (const Block& block : image.blocks) cursor.skip(block.is_still ? 0 : block.packed_size);
   return image;
 }
 

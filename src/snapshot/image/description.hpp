@@ -37,9 +37,12 @@ struct Description {
   std::vector<MappedFile> mapped_files;
   std::vector<OpenFile> open_files;
   Bytes blob;
-  std::uint64_t contents_offset = 0;       // Where in the file the first unlinked file's bytes are.
-  std::uint64_t covered_offset = 0;        // The same for the first covered page.
-  std::vector<std::uint64_t> run_offsets;  // Where in the file each run's bytes are.
+  std::vector<Block> blocks;
+  std::uint64_t contents_offset = 0;  // Where in the file the first unlinked file's bytes are.
+  std::uint64_t covered_offset = 0;   // The same for the first covered page.
+  // Where in the file each plain run's bytes are. The runs of packed regions count from 0, as if
+  // they were unpacked into a file of their own.
+  std::vector<std::uint64_t> run_offsets;
 };
 
 }  // namespace tocsin::image

@@ -1,8 +1,10 @@
 // The layout of an image:
 //
-//   Header | regions | runs | mapped files | open files | blob | unlinked files | covered | pages
+//   Header | regions | runs | mapped files | open files | blob | blocks |
+//   the bytes of: unlinked files | covered pages | plain runs | blocks
 //
-// page_layout.hpp gives the order of the pages, and the padding around them.
+// The runs of a large private region are cut into blocks, and each is packed by itself. Blocks that
+// have long stayed the same are in a second file, the still segment, which later images share.
 //
 // The image describes only what must be in place before the saved code can run: the address space,
 // the descriptors and the working folder. The saved process keeps the rest of its state, such as
@@ -15,10 +17,14 @@
 #include <sys/mman.h>
 #include <sys/time.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <span>
 #include <utility>
 
+#include "base/checksum.hpp"
+#include "base/packing.hpp"
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/file_edition.hpp"
 #include "snapshot/image/host.hpp"
@@ -43,8 +49,30 @@ struct NumaHome {
   std::uint64_t nodes = 0;  // A mask with one bit, or with none if any node will do.
 };
 
+struct BlockKeys {
+  std::uint64_t seed = 0;      // Of the hashes. Each process draws its own.
+  std::uint64_t still_id = 0;  // Names the still segment. 0 if there is none.
+};
+
+// They are in order of address, both in the table and in each file.
+struct Block {
+  static constexpr std::uint64_t size_max = packed_block_size_max;
+
+  Range range;
+  WideHash hash{};
+  std::uint64_t offset = 0;
+  std::uint32_t packed_size = 0;
+  std::uint16_t rests = 0;  // For how many saves in a row it has been the same.
+  std::uint16_t is_still = 0;
+};
+
+// Runs are cut at fixed addresses, so that a run can grow and its other blocks stay the same.
+[[nodiscard]] inline Range first_block_of(Range run) {
+  return {run.start, std::min(run.end, (run.start / Block::size_max + 1) * Block::size_max)};
+}
+
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'K'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'L'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -60,6 +88,8 @@ struct Header {
   std::uint32_t mapped_file_count = 0;
   std::uint32_t open_file_count = 0;
   std::uint64_t blob_size = 0;
+  std::uint64_t block_count = 0;
+  BlockKeys block_keys;
 };
 
 // One mapping. Regions are in order of address, and so are their runs: the ranges of pages whose
@@ -85,6 +115,7 @@ struct Region {
     // bytes beneath it (covered_pages.hpp).
     covers_file = 1 << 13,
     sealed = 1 << 14,  // By mseal(2).
+    packed = 1 << 15,  // Its runs are stored as blocks.
   };
   static constexpr std::pair<Flag, int> advice_by_flag[] = {
       {huge_pages, MADV_HUGEPAGE},
@@ -106,6 +137,10 @@ struct Region {
   std::int32_t descriptor = -1;  // Through which it was mapped, if known (mapping_origins.hpp).
   std::uint32_t protection_key = 0;
 
+  [[nodiscard]] bool can_be_packed() const {
+    return kind == Kind::anonymous && (flags & (shared | guard)) == 0;
+  }
+  [[nodiscard]] bool is_packed() const { return (flags & packed) != 0; }
   // Where its mapping has, or would have, the file's first byte.
   [[nodiscard]] std::uint64_t file_address() const { return range.start - file_offset; }
   [[nodiscard]] bool writes_to_file() const {
@@ -118,6 +153,32 @@ struct Region {
     return (flags & locked_on_fault) != 0 ? MLOCK_ONFAULT : 0;
   }
 };
+
+// Calls `visit(region, runs)` for each of the regions.
+void for_each_region(auto& regions, std::span<const Range> all_runs, const auto& visit) {
+  for (auto& region : regions) {
+    visit(region, all_runs.first(region.run_count));
+    all_runs = all_runs.subspan(region.run_count);
+  }
+}
+
+// Calls `visit(region, range)` for each block.
+void for_each_block(std::span<const Region> regions, std::span<const Range> all_runs,
+                    const auto& visit) {
+  for_each_region(regions, all_runs, [&](const Region& region, std::span<const Range> runs) {
+    if (!region.is_packed()) return;
+    for (Range rest : runs) {
+      for (; rest.size() > 0; rest.start = first_block_of(rest).end)
+        visit(region, first_block_of(rest));
+    }
+  });
+}
+
+[[nodiscard]] inline std::uint64_t total_size(std::span<const Range> runs) {
+  std::uint64_t size = 0;
+  for (const Range& run : runs) size += run.size();
+  return size;
+}
 
 struct MappedFile {
   Slice path;

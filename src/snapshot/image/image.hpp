@@ -13,6 +13,7 @@
 #include <span>
 #include <utility>
 
+#include "base/image_tally.hpp"
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/inode.hpp"
 #include "snapshot/image/obstacle.hpp"
@@ -53,18 +54,37 @@ struct Relatives {
   std::optional<ClockValues> clock_shifts;
 };
 
-// Has `save` lend most pages to the store instead of writing them (base/loan_format.hpp).
-struct Loan {
-  int socket = -1;  // For the keeper. It must be among the excluded descriptors.
-  // Gets where the image ends, and returns once the store needs the memory no longer. It must
-  // write to nothing but its own stack.
-  std::function<void(std::uint64_t size)> wait;
+// Where `save` puts an image, or a still segment (format.hpp).
+struct Target {
+  int file = -1;
+  std::uint64_t offset = 0;  // A multiple of the page size.
+  std::uint64_t end_max = UINT64_MAX;
+  // If set, most pages are lent to the store instead (base/loan_format.hpp). The socket must be
+  // among the excluded descriptors.
+  int keeper_socket = -1;
+};
+
+struct Targets {
+  Target image;
+  // If `still` has a file, a new segment is made under this name. Otherwise it names the one that
+  // the caller will keep with the image, if any.
+  std::uint64_t still_id = 0;
+  Target still;
+  // Called once all is written. It must not return while the store needs any memory that is lent,
+  // and must write to nothing but its own stack.
+  std::function<void(const ImageTally&)> on_written;
+};
+
+// The files of an image.
+struct Source {
+  int image = -1;
+  int still = -1;
 };
 
 struct Saved {
   enum class Kind : std::uint8_t { written, restored, refused };
   Kind kind = Kind::written;
-  std::uint64_t size = 0;       // If written: where the image ends. The file may be longer.
+  ImageTally tally;             // If written, or refused for want of room in a target.
   std::span<const int> passed;  // If restored: the new numbers of what was passed to restore().
   Obstacle obstacle;            // If refused.
 };
@@ -79,21 +99,19 @@ enum class NewChildren : std::uint8_t { are_obstacles, are_relatives };
 // Stops every other thread. Call resume() afterwards, even if there is an obstacle.
 [[nodiscard]] std::optional<Obstacle> park(NewChildren children = NewChildren::are_obstacles);
 
-// Writes the image at `offset` in `file`, which is a multiple of the page size. Like setjmp, it
-// returns again in a restored process, whose other threads are then still parked.
-[[nodiscard]] Saved save(int file, const Exclusions& exclusions, std::uint64_t offset = 0,
-                         const Loan* loan = nullptr);
+// Like setjmp, it returns again in a restored process, whose other threads are then still parked.
+[[nodiscard]] Saved save(const Targets& targets, const Exclusions& exclusions);
 
 void resume();
 
 class LoadedRegions;
 
 // Makes the calling process, whatever it was running, into the one that was saved at `offset` in
-// `file`. Only its main thread may call this. Descriptors other than `passed` are closed.
+// `source`. Only its main thread may call this. Descriptors other than `passed` are closed.
 // It throws HostMismatch if another host might do, and Error if none would. After some point it
 // can only print an error and exit, with status 126. `staged` is what has been loaded of the image
 // already.
-[[noreturn]] void restore(int file, std::uint64_t offset, std::span<const int> passed,
+[[noreturn]] void restore(Source source, std::uint64_t offset, std::span<const int> passed,
                           const Relatives& relatives = {}, const LoadedRegions* staged = nullptr);
 
 // The process's id as the kernel knows it. After a restore, getpid() still gives the first one.

@@ -135,24 +135,30 @@ bool Lender::is_shared(const Region& region) const {
          std::ranges::any_of(windows_, [&](Range window) { return window.overlaps(region.range); });
 }
 
-Lender::Piece Lender::take(const Region& region, Range& run, std::uint64_t offset) {
+Lender::Piece Lender::first_piece_of(const Region& region, Range run) const {
   Piece piece{run, tables_ != nullptr && tables_->runs.size() < tables_->runs.capacity() &&
                        can_lend(region, run)};
   const auto keep_out = [&](Range changing) {
-    piece.is_lent = changing.start > run.start;
-    piece.range.end = std::min(piece.range.end, piece.is_lent ? changing.start : changing.end);
+    piece.can_be_lent = changing.start > run.start;
+    piece.range.end = std::min(piece.range.end, piece.can_be_lent ? changing.start : changing.end);
   };
-  if (piece.is_lent) {
+  if (piece.can_be_lent) {
     const auto excluded = std::ranges::find_if(
         tables_->excluded, [&](const Range& range) { return range.overlaps(run); });
     if (excluded != tables_->excluded.end()) keep_out(*excluded);
   }
-  if (piece.is_lent && is_shared(region)) {
+  if (piece.can_be_lent && is_shared(region)) {
     if (const std::optional<Range> pages = find_held_robust_mutex(run)) keep_out(*pages);
   }
-  if (piece.is_lent) tables_->runs.push_back({offset, run.start, piece.range.size()});
-  run.start = piece.range.end;
   return piece;
+}
+
+void Lender::lend(const LentRun& run) {
+  LentRun* const last = tables_->runs.empty() ? nullptr : &tables_->runs.back();
+  if (last == nullptr || last->is_packed() || run.is_packed() || last->end() != run.offset ||
+      last->address + last->size != run.address)
+    return tables_->runs.push_back(run);
+  last->memory_size = last->size += run.size;
 }
 
 void Lender::offer(int socket) {

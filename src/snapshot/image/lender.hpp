@@ -24,13 +24,14 @@ class Lender {
   // Ends the keeper.
   ~Lender();
 
-  // Takes pages off the front of `run`, which is to begin at `offset` in the image. Either all of
-  // them are lent, or else the caller must write them all.
+  // The first pages of `run`, of which either all can be lent or none.
   struct Piece {
     Range range;
-    bool is_lent = false;
+    bool can_be_lent = false;
   };
-  [[nodiscard]] Piece take(const Region& region, Range& run, std::uint64_t offset);
+  [[nodiscard]] Piece first_piece_of(const Region& region, Range run) const;
+  // Lends a piece that can be. Call it in order of offset.
+  void lend(const LentRun& run);
 
   // Starts the keeper, and sends the LoanOffer. If that fails, the store finds out.
   void offer(int socket);

@@ -11,6 +11,7 @@
 #include "base/mapping.hpp"
 #include "snapshot/image/mapped_files.hpp"
 #include "snapshot/image/numa_homes.hpp"
+#include "snapshot/image/page_reader.hpp"
 #include "snapshot/image/restore_memory.hpp"
 
 namespace tocsin::image {
@@ -18,17 +19,16 @@ namespace {
 
 constexpr std::uint64_t process_size_min = 1 << 20;
 constexpr std::uint64_t region_size_min = 64 << 10;
-constexpr std::uint64_t piece_size = 128 << 10;
 // Under `ulimit -v`, the restorer itself needs some of the address space.
 constexpr std::uint64_t headroom_size = 32 << 20;
 
-using Source = PoolMemory::Source;
+using Origin = PoolMemory::Origin;
 using Page = std::array<std::byte, page_size>;
 
 // The union of regions of several images that overlap.
 struct Span {
   Range range;
-  Source source;
+  Origin source;
   std::uint32_t flags = 0;  // Those that all of its regions have.
   FileEdition code;
 };
@@ -40,7 +40,7 @@ bool can_be_kept(const Description& image, const Region& region) {
          (region.flags & (Region::shared | Region::guard)) == 0;
 }
 
-Source source_of(const Description& image, const Region& region) {
+Origin source_of(const Description& image, const Region& region) {
   if (region.kind != Region::Kind::file) return {(region.flags & Region::grows_down) != 0};
   return {false, image.text(image.mapped_files[region.file].path),
           region.file_offset - region.range.start};
@@ -48,12 +48,11 @@ Source source_of(const Description& image, const Region& region) {
 
 // Calls `visit(region, runs)` for each that is worth sharing.
 void for_each_large_region(const Description& image, const auto& visit) {
-  std::span<const Range> rest = image.runs;
-  for (const Region& region : image.regions) {
-    const std::span<const Range> runs = rest.first(region.run_count);
-    rest = rest.subspan(runs.size());
-    if (can_be_kept(image, region) && total_size(runs) >= region_size_min) visit(region, runs);
-  }
+  for_each_region(image.regions, image.runs,
+                  [&](const Region& region, std::span<const Range> runs) {
+                    if (can_be_kept(image, region) && total_size(runs) >= region_size_min)
+                      visit(region, runs);
+                  });
 }
 
 std::vector<Span> find_spans(std::span<const Description> images) {
@@ -103,13 +102,6 @@ bool map_span(const Span& span, Range place) {
   return true;
 }
 
-// In the image's file. Empty if the image does not have that page.
-std::optional<std::uint64_t> offset_of(const Description& image, std::uint64_t address) {
-  const auto run = std::ranges::upper_bound(image.runs, address, {}, &Range::end);
-  if (run == image.runs.end() || !run->contains(address)) return std::nullopt;
-  return image.run_offsets[run - image.runs.begin()] + (address - run->start);
-}
-
 bool have_same_bytes(const void* page, const void* other) {
   return std::memcmp(page, other, page_size) == 0;
 }
@@ -128,7 +120,7 @@ bool may_share_pages(const Description& parent, const Description& child) {
   return top_of_stack(parent) == top_of_stack(child) && total_size(child.runs) >= process_size_min;
 }
 
-PoolMemory::PoolMemory(int file, std::span<const Description> images) : file_(file) {
+PoolMemory::PoolMemory(Source files, std::span<const Description> images) : files_(files) {
   const std::vector<Span> spans = find_spans(images);
   std::uint64_t size = page_size;
   for (const Span& span : spans) size += span.range.size() + huge_page_size;
@@ -164,24 +156,14 @@ void PoolMemory::for_each_kept(const Description& image, const auto& visit) cons
   });
 }
 
-void PoolMemory::read(void* target, std::uint64_t size, std::uint64_t offset) const {
-  if (std::cmp_not_equal(checked(::pread(file_, target, size, static_cast<off_t>(offset)),
-                                 "read the process image"),
-                         size))
-    throw Error("the process image is malformed (cut short)");
-}
-
 void PoolMemory::take_differences(const Description& image, const auto& is_wanted) const {
-  std::vector<Page> saved(piece_size / page_size);
+  PageReader reader(image, files_);
   for_each_kept(image, [&](const Region&, std::span<const Range> runs, std::uint64_t distance) {
     for (const Range& run : runs) {
       for (std::uint64_t address = run.start; address < run.end; address += page_size) {
-        const std::size_t index = (address - run.start) / page_size % saved.size();
-        if (index == 0)
-          read(saved.data(), std::min(piece_size, run.end - address), *offset_of(image, address));
+        const Page& saved = *reinterpret_cast<const Page*>(reader.read(address).data());
         Page& kept = *reinterpret_cast<Page*>(address + distance);
-        if (!have_same_bytes(&saved[index], &kept) && is_wanted(address, saved[index], kept))
-          kept = saved[index];
+        if (!have_same_bytes(&saved, &kept) && is_wanted(address, saved, kept)) kept = saved;
       }
     }
   });
@@ -190,13 +172,14 @@ void PoolMemory::take_differences(const Description& image, const auto& is_wante
 // There is nothing to compare with yet, and the pages can go to their NUMA nodes.
 void PoolMemory::load_first(const Description& image) const {
   const NumaHomes homes(image);
+  PageReader reader(image, files_);
   for_each_kept(image, [&](const Region&, std::span<const Range> runs, std::uint64_t distance) {
     for (const Range& run : runs) {
       for (const auto& [pages, nodes] : homes.split(run)) {
         if (nodes != 0) system_call(SYS_set_mempolicy, MPOL_PREFERRED, &nodes, numa_mask_bits);
-        for (std::uint64_t address = pages.start; address < pages.end; address += piece_size)
-          read(reinterpret_cast<void*>(address + distance),
-               std::min(piece_size, pages.end - address), *offset_of(image, address));
+        for (std::uint64_t address = pages.start; address < pages.end; address += page_size)
+          std::memcpy(reinterpret_cast<void*>(address + distance), reader.read(address).data(),
+                      page_size);
         if (nodes != 0) system_call(SYS_set_mempolicy, MPOL_DEFAULT, 0, 0);
       }
     }
@@ -228,13 +211,11 @@ void PoolMemory::load(const Description& image) {
 
 void PoolMemory::prepare_fork(const Description& child, const Description& next) const {
   static constexpr Page zeros{};
+  PageReader reader(next, files_);
   take_differences(child, [&](std::uint64_t address, const Page& saved, const Page& kept) {
     if (have_same_bytes(&kept, &zeros)) return true;
-    const std::optional<std::uint64_t> offset = offset_of(next, address);
-    if (!offset) return false;
-    Page other;
-    read(other.data(), page_size, *offset);
-    return have_same_bytes(&saved, &other);
+    const ByteView other = reader.read(address);
+    return !other.empty() && have_same_bytes(&saved, other.data());
   });
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/image.hpp"
 #include "snapshot/image/loaded_regions.hpp"
 
 namespace tocsin::image {
@@ -16,20 +17,20 @@ namespace tocsin::image {
 // Whether the two processes seem to come from one fork, and have enough memory for that to matter.
 [[nodiscard]] bool may_share_pages(const Description& parent, const Description& child);
 
-// Its functions throw Error if `file` cannot be read.
+// Its functions throw Error if an image cannot be read.
 class PoolMemory : public LoadedRegions {
  public:
   // All that a mapping cannot change once it is made.
-  struct Source {
+  struct Origin {
     bool grows_down = false;
     std::string path;                  // Empty for anonymous memory.
     std::uint64_t offset_of_zero = 0;  // The offset in the file, less the address.
-    auto operator<=>(const Source&) const = default;
+    auto operator<=>(const Origin&) const = default;
   };
 
-  // Maps room for the large private regions of all `images`, which are in `file`. What does not fit
-  // is left for each restore to read.
-  PoolMemory(int file, std::span<const Description> images);
+  // Maps room for the large private regions of all `images`, which are in `files`. What does not
+  // fit is left for each restore to read.
+  PoolMemory(Source files, std::span<const Description> images);
 
   // Makes those regions exactly as `image` has them.
   void load(const Description& image);
@@ -46,10 +47,9 @@ class PoolMemory : public LoadedRegions {
   // Copies each page that is kept with other bytes, if `is_wanted(address, saved, kept)`.
   void take_differences(const Description& image, const auto& is_wanted) const;
   void load_first(const Description& image) const;
-  void read(void* target, std::uint64_t size, std::uint64_t offset) const;
 
-  int file_;
-  std::map<Source, std::map<std::uint64_t, Range>> spans_;  // Where each is kept, by its address.
+  Source files_;
+  std::map<Origin, std::map<std::uint64_t, Range>> spans_;  // Where each is kept, by its address.
   bool is_empty_ = true;
 };
 

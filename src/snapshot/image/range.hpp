@@ -31,6 +31,7 @@ struct Range {
     return start <= other.start && other.end <= end;
   }
   [[nodiscard]] bool overlaps(Range other) const { return start < other.end && other.start < end; }
+  friend bool operator==(const Range&, const Range&) = default;
 };
 
 }  // namespace tocsin::image

@@ -19,6 +19,7 @@
 #include "snapshot/image/restore_descriptors.hpp"
 #include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/restore_memory.hpp"
+#include "snapshot/image/staged_memory.hpp"
 #include "snapshot/image/vdso.hpp"
 
 namespace tocsin::image {
@@ -50,21 +51,28 @@ void add_clearing_steps(Script& script, std::array<Range, 2> areas, Vdso& vdso,
 
 }  // namespace
 
-void restore(int file, std::uint64_t offset, std::span<const int> passed,
+void restore(Source source, std::uint64_t offset, std::span<const int> passed,
              const Relatives& relatives, const LoadedRegions* staged) {
   TOCSIN_ASSERT(system_call(SYS_gettid) == real_pid());
   if (start.pid == 0) note_start();
   raise_soft_limits();
+  const int file = source.image;
   Description image = Description::read(file, offset);
   check_processor(image, start.processor);
   allocate_keys(image.header.protection_keys);
+
+  std::optional<StagedMemory> staged_here;
+  if (staged == nullptr || staged->area().size() == 0) {
+    staged = &staged_here.emplace(image);
+    if (!staged_here->load(source)) throw Error("the process image is malformed (its pages)");
+  }
 
   DescriptorTable descriptors(image, file, relatives.pids);
   const auto on_heap = std::make_unique<Arrival>();  // The program's stack may be small.
   Arrival& arrival = *on_heap;
   for (const int descriptor : passed) arrival.passed.push_back(descriptors.keep(descriptor));
   // Each mapped file, the open files that regions have in common with relatives, and then the
-  // image's.
+  // two that have the pages.
   std::vector<int> sources = open_mapped_files(image, descriptors, relatives.memories);
   std::map<int, int> kept_origins;
   for (const auto& [region, descriptor] : relatives.origins) {
@@ -72,7 +80,9 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
     if (is_new) kept->second = sources.emplace_back(descriptors.keep(descriptor));
     image.regions.at(region).descriptor = kept->second;
   }
-  sources.push_back(descriptors.keep(file));
+  const int plain_pages = sources.emplace_back(descriptors.keep(file));
+  const int unpacked_pages =
+      sources.emplace_back(descriptors.keep(unpack_unstaged(image, source, *staged).get()));
   for (const auto& [number, descriptor] : relatives.opened) descriptors.adopt(number, descriptor);
   descriptors.open_all();
   arrival.start = start;
@@ -90,7 +100,8 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
       arrival.clock_shifts == ClockValues{} ? vdso.place_in(image, file) : std::nullopt;
   const std::uint64_t script_size = round_up_to_page(
       Script::fixed_size + 4 * page_size + sizeof arrival + size_of_memory_steps(image) +
-      size_of_lock_steps(image) + sources.size() * sizeof(Script::Step));
+      size_of_lock_steps(image) + std::span(image.blocks).size_bytes() +
+      sources.size() * sizeof(Script::Step));
   const Range area = reserve_common_gap({&image, 1}, script_size + vdso.size());
   checked(raw::call<SYS_mmap, long>(area.start, area.size(), PROT_READ | PROT_WRITE,
                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0),
@@ -99,16 +110,18 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
   arrival.keeps_vdso = vdso_place.has_value();
 
   Script script(arrival.script_area);
-  add_clearing_steps(script, {area, staged != nullptr ? staged->area() : Range{}}, vdso,
-                     arrival.script_area.end, vdso_place);
-  add_memory_steps(
-      script, image,
-      {sources.back(), sources, descriptors.lowest_unused(), arrival.keeps_vdso, staged});
-  for (const int source : sources) script.call_and_ignore_result(SYS_close, {as_argument(source)});
+  const std::uint64_t blocks = script.keep(std::as_bytes(std::span(image.blocks)));
+  arrival.blocks = {reinterpret_cast<const Block*>(blocks), image.blocks.size()};
+  add_clearing_steps(script, {area, staged->area()}, vdso, arrival.script_area.end, vdso_place);
+  add_memory_steps(script, image,
+                   {plain_pages, sources, descriptors.lowest_unused(), arrival.keeps_vdso, staged,
+                    unpacked_pages});
+  for (const int each : sources) script.call_and_ignore_result(SYS_close, {as_argument(each)});
   add_lock_steps(script, image);
   script.begin("set the thread pointer");
   script.call(SYS_arch_prctl, {ARCH_SET_FS, image.header.thread_pointer});
   arrival.start.vdso = vdso.code();
+  arrival.block_keys = image.header.block_keys;
   const std::uint64_t argument = script.keep(std::as_bytes(std::span(&arrival, 1)));
 
   // Libraries' constructors may have started threads. One may die holding the allocator's lock, so

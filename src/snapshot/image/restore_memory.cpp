@@ -11,6 +11,7 @@
 #include "base/shard_memory.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/numa_homes.hpp"
+#include "snapshot/image/page_reader.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/shared_memory.hpp"
 
@@ -19,7 +20,8 @@ namespace {
 
 constexpr int guard_install = 102;  // MADV_GUARD_INSTALL, which Linux 6.13 added.
 constexpr long mseal_number = 462;  // Linux 6.10 added it. An older one leaves the memory unsealed.
-constexpr std::uint64_t read_size_max = 1 << 30;  // A read returns less than 2 GiB.
+// So much of what has been unpacked into a file is in memory twice.
+constexpr std::uint64_t read_size_max = 4 << 20;
 // The kernel refuses one request for more than the host's memory, but merges many into one mapping.
 constexpr std::uint64_t request_size_max = 256 << 20;
 
@@ -65,7 +67,7 @@ class MemorySteps {
       set_policies(region);
     } else {
       map_for_reading(region, runs);
-      read_runs(runs, offsets, borrows || (region.flags & Region::huge_pages) != 0);
+      read_runs(region, runs, offsets, borrows || (region.flags & Region::huge_pages) != 0);
     }
     if (needs_own_file(region)) script_.call(SYS_close, {as_argument(sources_.free_number)});
     if (borrows) advise(range, MADV_NOHUGEPAGE);
@@ -116,7 +118,7 @@ class MemorySteps {
     region.flags |= Region::shared;
     region.descriptor = -1;
     map(region, PROT_READ | PROT_WRITE);
-    read_runs(runs, offsets, /*has_huge_pages=*/false);
+    read_runs(region, runs, offsets, /*has_huge_pages=*/false);
   }
 
   // Call it in order of address.
@@ -200,7 +202,8 @@ class MemorySteps {
     }
   }
 
-  void read_runs(std::span<const Range> runs, const std::uint64_t* offsets, bool has_huge_pages) {
+  void read_runs(const Region& region, std::span<const Range> runs, const std::uint64_t* offsets,
+                 bool has_huge_pages) {
     if (!homes_) homes_.emplace(image_);
     for (const Range& run : runs) {
       for (const auto& [piece, nodes] : homes_->split(run)) {
@@ -208,7 +211,7 @@ class MemorySteps {
           const std::uint64_t mask = script_.keep(std::as_bytes(std::span(&nodes, 1)));
           script_.call_and_ignore_result(SYS_set_mempolicy, {MPOL_PREFERRED, mask, numa_mask_bits});
         }
-        read_pages(piece, *offsets + (piece.start - run.start), has_huge_pages);
+        read_pages(region, piece, *offsets + (piece.start - run.start), has_huge_pages);
         if (nodes != 0) script_.call_and_ignore_result(SYS_set_mempolicy, {MPOL_DEFAULT});
       }
       ++offsets;
@@ -217,12 +220,16 @@ class MemorySteps {
 
   // Small pages are best faulted in by one call. A huge one is best filled as soon as the kernel
   // has cleared it, while it is in the cache.
-  void read_pages(Range pages, std::uint64_t offset, bool has_huge_pages) {
+  void read_pages(const Region& region, Range pages, std::uint64_t offset, bool has_huge_pages) {
     for (std::uint64_t start = pages.start; start < pages.end; start += read_size_max) {
       const std::uint64_t size = std::min(read_size_max, pages.end - start);
       if (size > page_size && !has_huge_pages) advise({start, start + size}, populate_write);
-      script_.call(SYS_pread64,
-                   {static_cast<std::uint64_t>(sources_.image_file), start, size, offset}, size);
+      const std::uint64_t file = region.is_packed() ? sources_.unpacked_file : sources_.image_file;
+      script_.call(SYS_pread64, {file, start, size, offset}, size);
+      if (region.is_packed()) {
+        script_.call_and_ignore_result(
+            SYS_fallocate, {file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size});
+      }
       offset += size;
     }
   }
@@ -236,10 +243,24 @@ class MemorySteps {
 
 }  // namespace
 
-std::uint64_t total_size(std::span<const Range> runs) {
-  std::uint64_t size = 0;
-  for (const Range& run : runs) size += run.size();
-  return size;
+Descriptor unpack_unstaged(const Description& image, Source source, const LoadedRegions& staged) {
+  constexpr std::string_view action = "unpack the process image";
+  Descriptor file(checked(::memfd_create("tocsin-unpacked", MFD_CLOEXEC), action));
+  PageReader reader(image, source);
+  for_each_region(
+      image.regions, image.runs, [&](const Region& region, std::span<const Range> runs) {
+        if (!region.is_packed() || staged.place_of(region)) return;
+        for (const Range& run : runs) {
+          const std::uint64_t offset = image.run_offsets[&run - image.runs.data()];
+          for (std::uint64_t done = 0; done < run.size();) {
+            const ByteView bytes = reader.read(run.start + done);
+            done += checked(
+                ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset + done)),
+                action);
+          }
+        }
+      });
+  return file;
 }
 
 Range reserve_common_gap(std::span<const Description> images, std::uint64_t size) {
@@ -299,7 +320,7 @@ void add_memory_steps(Script& script, const Description& image, const MemorySour
 std::uint64_t size_of_memory_steps(const Description& image) {
   const std::uint64_t read_count = image.runs.size() + total_size(image.runs) / read_size_max +
                                    4 * (image.header.numa_homes.size / sizeof(NumaHome));
-  const std::uint64_t steps_per_read = image.header.numa_homes.size > 0 ? 5 : 2;
+  const std::uint64_t steps_per_read = image.header.numa_homes.size > 0 ? 6 : 3;
   std::uint64_t size = page_size + steps_per_read * read_count * sizeof(Script::Step);
   for (const Region& region : image.regions) {
     size += (20 + region.range.size() / request_size(region)) * sizeof(Script::Step);

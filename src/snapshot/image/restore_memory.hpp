@@ -3,7 +3,9 @@
 
 #include <span>
 
+#include "base/descriptor.hpp"
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/image.hpp"
 #include "snapshot/image/loaded_regions.hpp"
 #include "snapshot/image/script.hpp"
 
@@ -17,11 +19,15 @@ struct MemorySources {
   int free_number = -1;
   bool keeps_vdso = false;  // The kernel's own pages go where the saved ones were.
   const LoadedRegions* staged = nullptr;
+  int unpacked_file = -1;  // From `unpack_unstaged`. The steps empty it as they go.
 };
 
 inline constexpr int populate_write = 23;  // MADV_POPULATE_WRITE, which Linux 5.14 added.
 
-[[nodiscard]] std::uint64_t total_size(std::span<const Range> runs);
+// Unpacks the packed regions that are not `staged` into a file in memory, for the steps to read.
+// Throws Error.
+[[nodiscard]] Descriptor unpack_unstaged(const Description& image, Source source,
+                                         const LoadedRegions& staged);
 
 // Maps, with no access, a range that is free both in this process and in the images. Throws Error.
 [[nodiscard]] Range reserve_common_gap(std::span<const Description> images, std::uint64_t size);

@@ -5,6 +5,7 @@
 
 #include "base/unwatched.hpp"
 #include "snapshot/image/arrival.hpp"
+#include "snapshot/image/block_history.hpp"
 #include "snapshot/image/children.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/mapping_origins.hpp"
@@ -65,8 +66,8 @@ MaybeObstacle fill_tables(Draft& draft, int file, const Exclusions& exclusions) 
 }
 
 // Not inlined, so that the frame of save() holds nothing that a restored process must destroy.
-[[gnu::noinline]] MaybeObstacle write_all(int file, const Exclusions& exclusions, const Loan* loan,
-                                          std::uint64_t& end) {
+[[gnu::noinline]] MaybeObstacle write_all(const Targets& targets, const Exclusions& exclusions,
+                                          ImageTally& tally) {
   Header header{.processor = start.processor,
                 .clocks = ClockReadings::now(),
                 .entry = as_argument(arrive),
@@ -84,24 +85,26 @@ MaybeObstacle fill_tables(Draft& draft, int file, const Exclusions& exclusions) 
     draft = Draft::create();
     if (!draft) return cannot("map memory for saving itself");
     draft->header = header;
-    const MaybeObstacle obstacle = fill_tables(*draft, file, exclusions);
+    const MaybeObstacle obstacle = fill_tables(*draft, targets.image.file, exclusions);
     // A full table may itself look like an obstacle.
     if (obstacle && !draft->has_overflowed()) return obstacle;
     if (!draft->has_overflowed()) break;
     if (!draft->enlarge_successors())
       return passing("has over 4 GiB of unread bytes in its pipes and sockets; have it read some");
   }
-  if (loan == nullptr) return write_image(*draft, file, end);
-  Lender lender(*draft, *departure.saver, exclusions.as_private);
-  if (auto obstacle = write_image(*draft, file, end, &lender)) return obstacle;
-  lender.offer(loan->socket);
-  loan->wait(end);
-  return std::nullopt;
+  return write_image(*draft, targets, *departure.saver, exclusions.as_private, tally);
+}
+
+void restore_block_history(const Arrival& arrival) {
+  const BlockHistory history = BlockHistory::allocate(arrival.blocks.size(), arrival.block_keys);
+  std::ranges::copy(arrival.blocks.first(history.blocks.size()), history.blocks.begin());
+  history.adopt();
 }
 
 Saved return_restored() {
   await_restored_threads();
   passed = departure.arrival->passed;
+  restore_block_history(*departure.arrival);
   const Range area = departure.arrival->script_area;
   raw::munmap(area.pointer(), area.size());
   departure.arrival = nullptr;
@@ -129,7 +132,7 @@ MaybeObstacle park(NewChildren children) {
   return check_for_children();
 }
 
-Saved save(int file, const Exclusions& exclusions, std::uint64_t offset, const Loan* loan) {
+Saved save(const Targets& targets, const Exclusions& exclusions) {
   const SignalSet blocked = set_blocked(all_signals);
   const std::uint32_t key_rights = set_key_rights(all_key_rights);
   Thread self;
@@ -142,11 +145,9 @@ Saved save(int file, const Exclusions& exclusions, std::uint64_t offset, const L
   Saved saved;
   if (departure.arrival != nullptr) {
     saved = return_restored();
-  } else if (std::uint64_t end = offset;
-             const auto obstacle = write_all(file, exclusions, loan, end)) {
-    saved = {.kind = Saved::Kind::refused, .obstacle = *obstacle};
-  } else {
-    saved.size = end;
+  } else if (const auto obstacle = write_all(targets, exclusions, saved.tally)) {
+    saved.kind = Saved::Kind::refused;
+    saved.obstacle = *obstacle;
   }
   resume_old_inodes();
   departure.saver = nullptr;

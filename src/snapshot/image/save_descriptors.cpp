@@ -200,7 +200,7 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
 // A restore has its own descriptors open beside the image's, one more of each that is shared, and
 // two for each piece of memory that relatives may share.
 MaybeObstacle check_room_for_restore(const Draft& draft) {
-  constexpr std::size_t restore_needs = 22;
+  constexpr std::size_t restore_needs = 24;
   const auto is_shared = [&](Inode inode) {
     return std::ranges::count(draft.shared_inodes, inode) > 0;
   };

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <utility>
 
+#include "snapshot/image/block_history.hpp"
 #include "snapshot/image/covered_pages.hpp"
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/host_services.hpp"
@@ -117,7 +118,7 @@ class MemoryLister {
           "it readable");
     }
     for (Range piece = whole; piece.start < whole.end; piece = {piece.end, whole.end}) {
-      if (starts_in({&draft_.area, 1}, piece)) continue;
+      if (starts_in(std::array{draft_.area, block_history().area()}, piece)) continue;
       MaybeObstacle obstacle;
       if (starts_in(exclusions_.omitted, piece)) {
         obstacle = add_region({.range = piece, .flags = Region::no_reserve}, Pages::none);

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/copy_bytes.hpp"
 #include "base/error.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -82,7 +83,7 @@ std::uint64_t Script::keep(ByteView bytes) {
   const std::uint64_t address = free_;
   free_ += (bytes.size() + 15) & ~std::uint64_t{15};
   TOCSIN_ASSERT(free_ <= area_.end);
-  std::ranges::copy(bytes, reinterpret_cast<std::byte*>(address));
+  copy_bytes(bytes, reinterpret_cast<std::byte*>(address));
   return address;
 }
 

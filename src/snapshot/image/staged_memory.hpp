@@ -1,29 +1,33 @@
-// Loads an image's large anonymous regions before the restore begins, and computes the checksum of
-// the image's file in the same pass. Each piece is hashed while it is still in the core's cache, so
-// the check adds no traffic to memory. See journal/rollback-speed.md.
+// Unpacks an image's blocks before the restore begins, and checks the image's files in the same
+// pass. Each block is hashed while it is in the core's cache, so the check adds no traffic to
+// memory. See journal/rollback-speed.md.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/image.hpp"
 #include "snapshot/image/loaded_regions.hpp"
 
 namespace tocsin::image {
 
 class StagedMemory : public LoadedRegions {
  public:
-  StagedMemory() = default;  // With no regions, so that `load` only computes the checksum.
-  // Maps the regions. If there is no room, it leaves them for the restore to read.
-  explicit StagedMemory(const Description& image);
+  StagedMemory() = default;  // With no regions, so that `load` only checks.
+  // Maps the packed regions. If there is no room, it leaves them for the restore to read.
+  explicit StagedMemory(Description image);
 
-  // Reads the first `size` bytes of the image's file, and returns their checksum. Empty if the file
-  // cannot be read that far.
-  [[nodiscard]] std::optional<std::uint64_t> load(int file, std::uint64_t size) const;
+  // Returns false if a file is damaged. Files that have no digest are read only as far as needed.
+  [[nodiscard]] bool load(Source source, const Digest& of_image = {},
+                          const Digest& of_still = {}) const;
 
  private:
-  std::map<std::uint64_t, NumaHome> targets_;  // Of their runs, by offset in the file.
+  [[nodiscard]] bool load(int file, bool is_still, const Digest& digest) const;
+  // From its address to its place. Empty if its region is not staged.
+  [[nodiscard]] std::optional<std::uint64_t> distance_of(const Block& block) const;
+
+  Description image_;
 };
 
 }  // namespace tocsin::image

@@ -239,8 +239,7 @@ bool BufferPool::try_room(std::uint64_t total) const {
 }
 
 bool BufferPool::has_memory_for_ranks(const checkpoints::Load& load) const {
-  return load.bytes_before == 0 || load.bytes <= load.bytes_before ||
-         std::cmp_less_equal(load.bytes - load.bytes_before, state_->spare());
+  return load.more_memory == 0 || std::cmp_less_equal(load.more_memory, state_->spare());
 }
 
 void BufferPool::set_aside_for_ranks(std::uint64_t bytes) const {

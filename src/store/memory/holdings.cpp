@@ -296,18 +296,14 @@ std::uint64_t Holdings::bytes_of(const Version& version) const {
 }
 
 std::uint64_t Holdings::estimate_memory_of(const Version& version, std::size_t rank_count) const {
-  double bytes = 0;
-  double squares = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t count = 0;
   for (const auto& [key, shard] : shards_) {
-    if (key.version != version) continue;
-    const auto size =
-        static_cast<double>(shard.info.original ? shard.info.original->size : shard.info.size);
-    bytes += size;
-    squares += size * size;
+    const std::uint64_t memory = key.version == version ? shard.info.image().memory : 0;
+    bytes += memory;
+    count += memory > 0 ? 1 : 0;
   }
-  // The mean is weighted by size, so that small shards which are no images do not lower it.
-  const double typical = bytes > 0 ? squares / bytes : 0;
-  return static_cast<std::uint64_t>(std::max(bytes, typical * static_cast<double>(rank_count)));
+  return count == 0 ? 0 : std::max(bytes, bytes / count * rank_count);
 }
 
 std::vector<BufferPointer> Holdings::buffers() const {

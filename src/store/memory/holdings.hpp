@@ -112,8 +112,8 @@ class Holdings {
   // What the manifests of that layout say of these shards.
   [[nodiscard]] std::vector<ShardInfo> list_in_manifests(const DecisionId& layout,
                                                          const ShardRanges& numbers) const;
-  // What the images of `rank_count` ranks of that version take when they are not compressed, if
-  // the shards that this node holds of it are among them, and the rest are like those.
+  // The memory that `rank_count` ranks of that version take, if the images that this node holds of
+  // it are among theirs, and the rest are like those.
   [[nodiscard]] std::uint64_t estimate_memory_of(const Version& version,
                                                  std::size_t rank_count) const;
   [[nodiscard]] std::vector<BufferPointer> buffers() const;

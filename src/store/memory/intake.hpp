@@ -13,7 +13,7 @@ class Intake {
  public:
   explicit Intake(const ServerContext& context) : context_(context) {}
 
-  // `shard` has no checksum yet.
+  // `shard` has no checksums yet, unless it is kept from an older version.
   void add(Shard shard);
   // Calls `action` once the holdings have all shards that were added so far, in the order of these
   // calls. A request that follows a Publish must see its shard.

@@ -11,12 +11,14 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "base/packing.hpp"
 #include "base/socket_option.hpp"
 #include "store/files.hpp"
 
 namespace tocsin::store {
 namespace {
 
+constexpr std::uint64_t page_size = 4096;
 constexpr std::uint64_t run_count_max = 1 << 22;
 
 Descriptor duplicate(const Descriptor& original) {
@@ -27,6 +29,22 @@ bool read_memory(pid_t process, std::uint64_t address, std::span<std::byte> byte
   const iovec local{bytes.data(), bytes.size()};
   const iovec remote{reinterpret_cast<void*>(address), bytes.size()};
   return ::process_vm_readv(process, &local, 1, &remote, 1, 0) == std::ssize(bytes);
+}
+
+bool read_run(pid_t keeper, const LentRun& run, std::uint64_t offset, std::span<std::byte> bytes) {
+  if (!run.is_packed()) return read_memory(keeper, run.address + offset, bytes);
+  struct Room {
+    std::array<std::byte, packed_block_size_max> block;
+    Packer packer;
+  };
+  thread_local const auto room = std::make_unique<Room>();
+  if (run.memory_size > room->block.size() || run.memory_size % page_size != 0) return false;
+  const std::span block = std::span(room->block).first(run.memory_size);
+  if (block.empty() || !read_memory(keeper, run.address, block)) return false;
+  const ByteView packed = room->packer.pack(block);
+  if (packed.size() != run.size) return false;
+  std::memcpy(bytes.data(), &packed[offset], bytes.size());
+  return true;
 }
 
 }  // namespace
@@ -66,7 +84,7 @@ bool Loan::read(std::uint64_t offset, std::span<std::byte> bytes) const {
     const bool is_lent = run != runs_.end() && run->offset <= offset;
     const std::uint64_t end = is_lent ? run->end() : run != runs_.end() ? run->offset : UINT64_MAX;
     const std::span piece = bytes.first(std::min(bytes.size(), end - offset));
-    is_read = is_lent ? read_memory(keeper_, run->address + (offset - run->offset), piece)
+    is_read = is_lent ? read_run(keeper_, *run, offset - run->offset, piece)
                       : read_at(file_.get(), offset, piece, "read a checkpoint");
     if (is_lent) ++run;
     offset += piece.size();

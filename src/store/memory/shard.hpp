@@ -11,6 +11,7 @@
 #include "protocol/checkpoints/watermarks.hpp"
 #include "store/memory/block_checksums.hpp"
 #include "store/memory/buffer.hpp"
+#include "store/memory/image_summary.hpp"
 
 namespace tocsin::store {
 
@@ -19,18 +20,13 @@ using namespace checkpoints;
 [[nodiscard]] inline Stamp time_of_day() { return wall_clock_ns(); }
 
 struct ShardInfo {
-  struct Original {
-    std::uint64_t size = 0;
-    std::uint64_t checksum = 0;
-    static auto fields(auto& self) { return std::tie(self.size, self.checksum); }
-  };
-
   ShardKey key;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
   Bytes summary;  // From the saver, for readers that must choose which shards to fetch.
-  std::optional<Original> original;  // Set if the store has compressed the shard.
+  std::optional<Digest> original;  // Set if the store has compressed the shard.
 
+  [[nodiscard]] ImageSummary image() const { return ImageSummary::from(summary); }
   // Then `original` describes a file in the checkpoint folder instead (folder_tier.hpp).
   [[nodiscard]] bool is_in_folder() const { return original && size == 0; }
 

@@ -37,7 +37,8 @@ bool is_unchanged(const Holdings& holdings, const Survey& survey, std::uint64_t 
   bool is_equal = true;
   const auto compare = [&](std::size_t at, ByteView fresh) {
     const auto compare_piece = [&](std::size_t within, ByteView old) {
-      is_equal = is_equal && std::memcmp(fresh.data() + within, old.data(), old.size()) == 0;
+      is_equal = is_equal && (fresh.data() + within == old.data() ||
+                              std::memcmp(fresh.data() + within, old.data(), old.size()) == 0);
     };
     if (!holdings.read(survey.changes.base, old_bytes(at), fresh.size(), compare_piece))
       is_equal = false;

@@ -68,6 +68,9 @@ bool Encoder::begin(const Layout& layout) {
     if (shard == nullptr) return false;
     manifest.shards.push_back(shard->info);
   }
+  // At the front, still segments keep their offsets, and so need not be sent again.
+  std::ranges::stable_partition(manifest.shards,
+                                [](const ShardInfo& info) { return info.image().still_id != 0; });
   if (!is_surveyed(layout, manifest)) return false;
 
   const ParitySets sets(layout);

@@ -146,7 +146,7 @@ void FolderTier::publish(const Publish& request, const Responder& respond) {
     tickets_.erase(request.ticket);
     if (context_.watermarks().is_abandoned(request.key.version)) return respond({});
     try {
-      const ShardInfo::Original file{request.size, reply.response.checksum};
+      const Digest file{request.size, reply.response.checksum};
       context_.holdings.add(
           {{request.key, 0, checksum({}), request.summary, file}, context_.buffers.take(0)});
     } catch (const NoRoom& problem) {
@@ -195,11 +195,11 @@ void FolderTier::fetch(const ShardInfo& info, const Responder& respond) {
       });
 }
 
-// Returns the size of all the images that this rollback has asked for here.
+// Returns the memory of all the images that this rollback has asked for here.
 std::uint64_t FolderTier::count_restored(const ShardInfo& info) {
   const Stamp rollback = context_.watermarks().rollback.next;
   if (std::exchange(rollback_, rollback) != rollback) restored_sizes_.clear();
-  restored_sizes_[info.key.number] = info.original->size;
+  restored_sizes_[info.key.number] = info.image().memory;
   std::uint64_t total = 0;
   for (const auto& [shard, size] : restored_sizes_) total += size;
   return total;

@@ -15,8 +15,8 @@ constexpr std::size_t lost_versions_max = 8;
 }  // namespace
 
 // The room is checked now, since by the time of the copy the old version is gone.
-Reply OneCopyTier::reserve(std::uint64_t ticket, const Reserve& request) {
-  std::uint64_t total = request.size;
+Reply OneCopyTier::reserve(std::uint64_t ticket, const Reserve& request, std::uint64_t kept_bytes) {
+  std::uint64_t total = request.size + kept_bytes;
   for (const auto& [other, reservation] : reservations_) total += reservation.size;
   const Layout& committed = context_.watermarks().committed;
   const auto room_on = [&](std::size_t node_count) {

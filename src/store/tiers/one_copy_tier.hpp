@@ -28,8 +28,10 @@ class OneCopyTier {
   OneCopyTier(const ServerContext& context, Keepers& keepers, Duration patience)
       : context_(context), keepers_(keepers), patience_(patience) {}
 
-  // These carry out the requests of the same names. `reserve` throws NoRoom.
-  [[nodiscard]] Reply reserve(std::uint64_t ticket, const Reserve& request);
+  // These carry out the requests of the same names. `reserve` throws NoRoom. It counts the
+  // `kept_bytes` of still segments as part of the copy.
+  [[nodiscard]] Reply reserve(std::uint64_t ticket, const Reserve& request,
+                              std::uint64_t kept_bytes);
   [[nodiscard]] Reply borrow(const Borrow& request);
   void publish(Publish request);
   void release(std::uint64_t ticket) { reservations_.erase(ticket); }

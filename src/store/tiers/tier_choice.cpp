@@ -29,6 +29,8 @@ TierChoice::Choice TierChoice::choose(std::uint64_t node_image_bytes, bool prefe
   const BufferPool& buffers = context_.buffers;
   const std::size_t node_count = context_.view.live().size();
   room_needed_ = room_needed(load(), node_count, known.committed.machines);
+  const std::uint64_t unused = buffers.unused_memory();
+  room_to_grow_ = (unused - std::min(unused, room_needed_)) / 4;
   if (!prefers_folder && buffers.suits_memory(room_needed_))
     return answer_ = {Tier::memory, Tier::memory};
   if (!prefers_folder && buffers.suits_disk(room_needed_))
@@ -39,8 +41,7 @@ TierChoice::Choice TierChoice::choose(std::uint64_t node_image_bytes, bool prefe
   const Tier last_resort = two_copies <= memory          ? Tier::memory
                            : two_copies <= memory + disk ? Tier::own_disk
                                                          : Tier::one_copy;
-  return answer_ = {node_image_bytes <= buffers.unused_memory() ? Tier::staged : Tier::folder,
-                    last_resort};
+  return answer_ = {node_image_bytes <= unused ? Tier::staged : Tier::folder, last_resort};
 }
 
 void TierChoice::announce(const std::string& folder) {

@@ -28,6 +28,8 @@ class TierChoice {
   explicit TierChoice(const ServerContext& context) : context_(context) {}
 
   [[nodiscard]] Choice choose(std::uint64_t node_image_bytes, bool prefers_folder);
+  // By how much the node's images may exceed their predictions, as of the last choice.
+  [[nodiscard]] std::uint64_t room_to_grow() const { return room_to_grow_; }
   // Call it with the tier that was used in the end.
   void on_reserved(Tier used) { used_ = used; }
   // Call it when an image is published, since a reservation may yet be moved to the folder.
@@ -43,6 +45,7 @@ class TierChoice {
   std::tuple<std::uint64_t, Version, bool> question_;
   Choice answer_;
   std::uint64_t room_needed_ = 0;
+  std::uint64_t room_to_grow_ = 0;
   std::optional<Tier> used_;
   std::optional<Tier> announced_;
 };

@@ -131,14 +131,14 @@ std::string save_from_thread(const Exclusions& exclusions,
       obstacle = park();
     }
     if (!obstacle) {
-      const Saved saved = save(image_number, exclusions);
+      const Saved saved = save({.image = {image_number}}, exclusions);
       if (saved.kind == Saved::Kind::restored) {
         ::dup2(saved.passed[0], image_number);
         ::close(saved.passed[0]);
       }
       if (saved.kind == Saved::Kind::refused) obstacle = saved.obstacle;
       if (saved.kind == Saved::Kind::written) {
-        newest_size = saved.size;
+        newest_size = saved.tally.end;
         if_written();
       }
     }
@@ -216,10 +216,9 @@ int main(int count, char** arguments) {
     std::optional<StagedMemory> staged;
     if (::fcntl(image_number, F_GETSIG) != 0) {
       staged.emplace(Description::read(image_number, 0));
-      TOCSIN_ASSERT(staged->area().size() > 0 &&
-                    staged->load(image_number, ::lseek(image_number, 0, SEEK_END)));
+      TOCSIN_ASSERT(staged->area().size() > 0 && staged->load({image_number}));
     }
-    restore(image_number, 0, std::array{image_number}, {}, staged ? &*staged : nullptr);
+    restore({image_number}, 0, std::array{image_number}, {}, staged ? &*staged : nullptr);
   }
   testing::InitGoogleMock(&count, arguments);
   return RUN_ALL_TESTS();

@@ -258,7 +258,7 @@ TEST_F(InterruptedCall, RealTimeSignalsStayInOrder) {
     const bool is_parked = !park();
     send('a');
     send('b');
-    if (is_parked) std::ignore = save(image_file(), {});
+    if (is_parked) std::ignore = save({.image = {image_file()}}, {});
     send('c');
     resume();
   }).join();

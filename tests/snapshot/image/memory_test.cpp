@@ -128,7 +128,7 @@ TEST_F(Memory, ALargeMappedFileIsKnownByItsContents) {
 
   ASSERT_EQ(checkpoint(), "");
   ASSERT_EQ(::pwrite(Descriptor(::open(path.c_str(), O_WRONLY)).get(), "g", 1, 1 << 20), 1);
-  EXPECT_THROW(restore(image_file(), 0, {}), HostMismatch);
+  EXPECT_THROW(restore({image_file()}, 0, {}), HostMismatch);
   ::munmap(file, 2 << 20);
 }
 
@@ -145,7 +145,7 @@ TEST_F(Memory, AHugeMappedFileIsKnownByItsContents) {
   EXPECT_EQ(file[4], 'f');
 
   ASSERT_EQ(::pwrite(Descriptor(::open(path.c_str(), O_WRONLY)).get(), "g", 1, size - 1), 1);
-  EXPECT_THROW(restore(image_file(), 0, {}), HostMismatch);
+  EXPECT_THROW(restore({image_file()}, 0, {}), HostMismatch);
   ::munmap(file, page_size);
 }
 

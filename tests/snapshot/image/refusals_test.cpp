@@ -88,7 +88,7 @@ TEST(Host, AProcessorMayHaveMoreFeaturesButNotFewerOrOtherRegisters) {
   EXPECT_THAT(mismatch(other, host).value_or(""), HasSubstr("registers"));
 }
 
-void restore_here() { restore(image_file(), 0, {}); }
+void restore_here() { restore({image_file()}, 0, {}); }
 
 TEST_F(Refusals, AnImageFromAnotherProcessorIsRefused) {
   ASSERT_EQ(checkpoint(), "");

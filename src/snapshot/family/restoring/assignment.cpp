@@ -118,7 +118,7 @@ void await_relatives(const Assignment& assignment) {
     for (const auto& [index, descriptor] : list) pairs.emplace_back(index, descriptor);
     return pairs;
   };
-  image::restore(assignment.shard, members[assignment.member].offset, assignment.passed,
+  image::restore(assignment.source(), members[assignment.member].offset, assignment.passed,
                  {pids, opened, as_pairs(assignment.memories), as_pairs(assignment.origins),
                   assignment.clock_shifts},
                  staged);
@@ -138,7 +138,7 @@ std::vector<int> Estate::descriptors() const {
 
 std::vector<int> Assignment::descriptors() const {
   std::vector<int> all = estate ? estate->descriptors() : passed;
-  all.insert(all.end(), {shard, orders, reports});
+  all.insert(all.end(), {shard, still, orders, reports});
   if (estate)
     all.insert(all.end(), {estate->tree.pid_table, estate->tree.barrier_reading,
                            estate->tree.barrier_writing});

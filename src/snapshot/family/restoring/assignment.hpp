@@ -10,6 +10,7 @@
 #include "snapshot/family/restoring/process_tree.hpp"
 #include "snapshot/family/restoring/shared_files.hpp"
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/image.hpp"
 #include "snapshot/image/loaded_regions.hpp"
 
 namespace tocsin::snapshot::family {
@@ -40,9 +41,9 @@ struct Assignment {
   };
 
   struct Unverified {
-    std::uint64_t size = 0;
-    std::uint64_t checksum = 0;
-    static auto fields(auto& self) { return std::tie(self.size, self.checksum); }
+    Digest shard;
+    Digest still;
+    static auto fields(auto& self) { return std::tie(self.shard, self.still); }
   };
 
   Manifest manifest;
@@ -50,23 +51,25 @@ struct Assignment {
   std::vector<int> pids;     // The new pid of each member.
   image::ClockValues clock_shifts{};
   int shard = -1;
+  int still = -1;    // The rank's still segment.
   int orders = -1;   // The checkpoint channel, for reporting a failure.
   int reports = -1;  // For the rank: gives a byte for each relative that has been restored.
   std::vector<int> passed;
   std::vector<Opened> opened;
   std::vector<Opened> memories;  // Here `number` is an index among the image's mapped files.
   std::vector<Opened> origins;   // And here among its regions.
-  // Set for a restorer that executes early (restorer.hpp): the shard's size and checksum, which it
-  // has yet to verify. `passed` then holds only the channel to the agent.
+  // Set for a restorer that executes early (restorer.hpp): what it has yet to verify.
+  // `passed` then holds only the channel to the agent.
   std::optional<Unverified> unverified;
   std::optional<Estate>
       estate;  // While it is set, the member has nothing of its own. See growth.hpp.
 
+  [[nodiscard]] image::Source source() const { return {shard, still}; }
   [[nodiscard]] std::vector<int> descriptors() const;
 
   static auto fields(auto& self) {
     return std::tie(self.manifest, self.member, self.pids, self.clock_shifts, self.shard,
-                    self.orders, self.reports, self.passed, self.opened, self.memories,
+                    self.still, self.orders, self.reports, self.passed, self.opened, self.memories,
                     self.origins, self.unverified, self.estate);
   }
 };

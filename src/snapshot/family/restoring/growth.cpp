@@ -31,7 +31,7 @@ class Pool {
       add(member);
       rest.insert(rest.end(), workers_[member].begin(), workers_[member].end());
     }
-    memory_.emplace(assignment.shard, images_);
+    memory_.emplace(assignment.source(), images_);
   }
 
   [[nodiscard]] bool contains(std::uint32_t member) const { return indices_.contains(member); }

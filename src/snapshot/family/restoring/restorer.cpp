@@ -26,15 +26,22 @@ namespace {
 
 using board::CheckpointMessage;
 
-bool is_intact(const board::CheckpointChannel::Received& order) {
-  return image::StagedMemory().load(order.descriptors[0].get(), order.message.number) ==
-         order.message.checksum;
+using Order = board::CheckpointChannel::Received;
+
+// The places of an order's descriptors.
+enum : std::size_t { image_index, regions_index, still_index };
+
+image::Source source_of(const Order& order) {
+  return {order.descriptors[image_index].get(), order.descriptors[still_index].get()};
+}
+
+bool is_intact(const Order& order) {
+  return image::StagedMemory().load(source_of(order), order.message.image, order.message.still);
 }
 
 // Returns if it finds nothing wrong, or the image is damaged, which the restore will see to.
-void inspect_family(const board::CheckpointChannel& orders,
-                    const board::CheckpointChannel::Received& order) {
-  const int shard = order.descriptors[0].get();
+void inspect_family(const board::CheckpointChannel& orders, const Order& order) {
+  const int shard = source_of(order).image;
   std::string preface;
   try {
     const Manifest manifest = Manifest::read(shard);
@@ -50,11 +57,14 @@ void inspect_family(const board::CheckpointChannel& orders,
   }
 }
 
-[[noreturn]] void restore_family(int channel, const board::CheckpointChannel& orders, int shard,
-                                 int regions, const CheckpointMessage& order,
-                                 const image::StagedMemory* staged) {
-  Assignment assignment{
-      .manifest = Manifest::read(shard), .shard = shard, .orders = orders.descriptor()};
+[[noreturn]] void restore_family(int channel, const board::CheckpointChannel& orders,
+                                 const Order& order, const image::StagedMemory* staged) {
+  const auto [shard, still] = source_of(order);
+  const int regions = order.descriptors[regions_index].get();
+  Assignment assignment{.manifest = Manifest::read(shard),
+                        .shard = shard,
+                        .still = still,
+                        .orders = orders.descriptor()};
   const Manifest& manifest = assignment.manifest;
   std::vector<image::Description> images;
   images.reserve(manifest.members.size());
@@ -65,7 +75,7 @@ void inspect_family(const board::CheckpointChannel& orders,
   // The rank was saved last, so no member's clock goes back.
   assignment.clock_shifts = image::shifts_from(images[manifest.rank].header.clocks);
   image::note_start();
-  const InheritedFiles inherited(images, order);
+  const InheritedFiles inherited(images, order.message);
   FamilyFiles files = open_shared_files(manifest, images, shard);
   inherited.share(shard, orders, files.descriptors);
   inherited.trap_copies();
@@ -89,19 +99,21 @@ class Restorer {
   void load(const Assignment& assignment) {
     orders_.send({CheckpointMessage::Kind::verifying});
     const Descriptor shard(assignment.shard);
+    const Descriptor still(assignment.still);
     try {
       staged_.emplace(image::Description::read(shard.get(), assignment.manifest.members[0].offset));
     } catch (const Error&) {
       staged_.emplace();
     }
-    const auto [size, checksum] = assignment.unverified.value();
-    is_verified_ = staged_->load(shard.get(), size) == checksum;
+    const auto [of_shard, of_still] = assignment.unverified.value();
+    is_verified_ = staged_->load(assignment.source(), of_shard, of_still);
     if (!is_verified_) staged_.emplace();
   }
 
   int obey() {
     while (auto order = orders_.receive()) {
-      order->descriptors[0].reset(image::open_shard(order->descriptors[0].release(), O_RDONLY));
+      for (Descriptor* file : {&order->descriptors[image_index], &order->descriptors[still_index]})
+        file->reset(image::open_shard(file->release(), O_RDONLY));
       try {
         obey(*order);
       } catch (const Error&) {
@@ -112,7 +124,7 @@ class Restorer {
   }
 
  private:
-  void obey(const board::CheckpointChannel::Received& order) {
+  void obey(const Order& order) {
     if (order.message.kind == CheckpointMessage::Kind::verify) {
       execute_early(order);
       orders_.send({CheckpointMessage::Kind::verifying});
@@ -124,8 +136,7 @@ class Restorer {
       inspect_family(orders_, order);
       orders_.send({CheckpointMessage::Kind::inspected});
     } else if (is_verified_ || is_intact(order)) {
-      restore_family(channel_, orders_, order.descriptors[0].get(), order.descriptors[1].get(),
-                     order.message, staged_ ? &*staged_ : nullptr);
+      restore_family(channel_, orders_, order, staged_ ? &*staged_ : nullptr);
     } else {
       orders_.send(CheckpointMessage::with_text(CheckpointMessage::Kind::damaged,
                                                 "its image arrives here damaged"));
@@ -134,12 +145,13 @@ class Restorer {
 
   // Returns if the rank has relatives, or on any error: the image may be damaged, or the undo may
   // have yet to bring the program back.
-  void execute_early(const board::CheckpointChannel::Received& order) const {
-    const int shard = order.descriptors[0].get();
+  void execute_early(const Order& order) const {
+    const auto [shard, still] = source_of(order);
     Assignment assignment{.shard = shard,
+                          .still = still,
                           .orders = orders_.descriptor(),
                           .passed = {channel_},
-                          .unverified = {{order.message.number, order.message.checksum}}};
+                          .unverified = {{order.message.image, order.message.still}}};
     Descriptor executable;
     try {
       assignment.manifest = Manifest::read(shard);

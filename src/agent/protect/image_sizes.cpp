@@ -1,0 +1,45 @@
+#include "agent/protect/image_sizes.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "agent/children/process_table.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+constexpr std::uint64_t slack = 1 << 20;
+
+}  // namespace
+
+ImageSizes::Memory ImageSizes::Memory::of(pid_t rank) {
+  return {private_memory(rank), private_memory_below(rank)};
+}
+
+// New memory may not pack at all, and memory that has gone may have taken next to no room.
+HostLoad ImageSizes::predict(ProcessId process, Memory memory, bool counts_new_workers) const {
+  if (!records_.contains(process)) {
+    const std::uint64_t size = (counts_new_workers ? memory.total() : memory.own) + slack;
+    return {size, size};
+  }
+  const Record& record = records_.at(process);
+  const HostLoad last{std::max(record.tally.memory, record.memory),
+                      record.tally.end + record.tally.still};
+  const std::uint64_t before = record.memory;
+  if (memory.total() >= before) {
+    const std::uint64_t growth = memory.total() - before + slack;
+    return {last.memory + growth, last.stored + growth};
+  }
+  const std::uint64_t left = last.memory - (before - memory.total());
+  const double share = static_cast<double>(left) / static_cast<double>(last.memory);
+  return {left + slack,
+          static_cast<std::uint64_t>(static_cast<double>(last.stored) * share) + slack};
+}
+
+void ImageSizes::record_hosts(const std::map<NodeId, HostLoad>& loads) {
+  of_fullest_host_ = 0;
+  for (const HostLoad& load : loads | std::views::values)
+    of_fullest_host_ = std::max(of_fullest_host_, load.stored);
+}
+
+}  // namespace tocsin::agent
