@@ -878,3 +878,5 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | The fuzzer `leave_notices` | It allows the nodes that a view has admitted, **after it failed once** on such a view | Yes, and it was wrong: it allowed only the founders |
 | `test_random_operations_are_undone[0]` of `test_cached_folders.py`, with `--full` | Seed 78 fails each time, and is a known issue | **No**: the even seeds after it do not run |
 | `test_the_newest_checkpoint_is_always_resumed` | It finds its two numbers in `tocsin rewind`'s answer by their words, since that now also names a file | Yes |
+| `page_layout_test.cpp` | Removed with the layout. `test_protect_packed.py` asserts that memory which rests is not saved again | Yes |
+| `test_a_rollback_reads_an_image_once` | Its memory is random, since ones pack to nothing, and its image is on a disk, since one in memory is now mapped | Yes, the same bounds |

@@ -178,6 +178,7 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
       cut.families.push_back({process->pid(), placement().logical(id).node});
     }
     const std::vector<int> files = part.buffers->prepare_order(cut.version, order);
+    if (!counts_new_workers_) order.rooms[0].size_max = UINT64_MAX;
     const bool is_sent = services_.channels.send(id, order, files);
     part.buffers->close_keeper_sockets();
     if (!is_sent) {

@@ -17,7 +17,7 @@ class DescriptorReserve {
   void release();
 
  private:
-  std::array<int, 32> numbers_{};
+  std::array<int, 36> numbers_{};
   image::Inode inode_;
 };
 

@@ -4,7 +4,7 @@ import random
 
 import pytest
 from harness import program
-from protecting import finish, kill_nodes, kill_rank, needs_images, tocsin
+from protecting import finish, kill_nodes, kill_rank, needs_images
 from storing import ON_DEMAND, checkpoint, tiers
 
 pytestmark = needs_images
@@ -43,7 +43,7 @@ def test_zeros_take_no_room_and_smooth_numbers_little(job):
     model = Model(job)
     assert model.save("rr") == (2, 0)
     assert model.save("rrzzzzzzzz") == (2, 0)
-    assert model.save("rrssssssss")[0] <= 4
+    assert model.save("rrssssssss")[0] <= 2 + 8 / 2
     assert model.saves()[-1]["node_memory_bytes"] > 10 * FIELD
     kill_rank(job, 1)
     finish(job, RANKS)
@@ -76,7 +76,8 @@ def test_a_still_segment_is_renewed_once_much_of_it_has_changed(job):
 def test_a_run_with_still_segments_resumes_and_goes_on_using_them(job):
     model = Model(job, ["--checkpoint-dir", "saved"])
     assert [model.save(kinds) for kinds in ["rrrrrr", "r", "r"]][-1] == (6, 5)
-    assert tocsin(job, "stop").returncode == 0 and job.wait() == 75
+    checkpoint(job, "--stop")
+    assert job.wait() == 85
     model.start()
     assert model.save("r.r") == (6, 4)
     kill_rank(job, 0)

@@ -33,7 +33,8 @@ int main(int count, char** words) {
   for (int files = atoi(words[1]); files > 0; --files) tmpfile();
   while (clock() < CLOCKS_PER_SEC / 10) continue;
   const pid_t pid = getpid();
-  char* volatile state = count > 2 ? memset(malloc(64 << 20), 1, 64 << 20) : 0;
+  long* volatile state = count > 2 ? malloc(64 << 20) : 0;
+  for (int i = 0; state && i < 8 << 20; ++i) state[i] = mrand48() << 32 ^ mrand48();
   puts("ready"), fflush(stdout);
   while (state) pause();
   while (access("stop", F_OK)) usleep(20000);
@@ -141,7 +142,9 @@ def test_a_rank_seldom_wakes_its_tracer_for_a_checkpoint_or_a_rollback(job, mode
 
 
 def test_a_rollback_reads_an_image_once(job, model):
-    job.start(model, 0, "rests", ranks=1, flags=ON_DEMAND).wait_for_output("^ready")
+    """From a disk, since an image in memory is mapped, which nothing counts."""
+    flags = [*ON_DEMAND, "--checkpoint-memory", "16M", "--checkpoint-spill", job.folder]
+    job.start(model, 0, "rests", ranks=1, flags=flags).wait_for_output("^ready")
     checkpoint(job)
     roll_back(job)
     bytes_read = int(re.search(r"rchar: (\d+)", processes.read(pid_of(job, 0), "io"))[1])
