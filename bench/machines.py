@@ -3,6 +3,7 @@
 
 Start it on every machine, with the same arguments but for --index. Each machine starts by its own clock and injects its own faults.
 Machine 0, which must be spared, prints the result. It also checks each step's sum against earlier runs of that size in --folder.
+Every machine leaves its logs there, for phases.py.
 
   machines.py --hosts 'h[0-9]' --index $I --key-file job.key --start-at 1800000000 --ranks 64 --mib 32 --seconds 200 \\
       --fault 60:rank:3 --fault 120:node:4 --fault 150:pause:1-5 -- --protect --spare-nodes 2
@@ -25,6 +26,8 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
+
+from usage import sample_until_exit
 
 STOP_SECONDS = {"pause": 2.9, "freeze": 60}
 Event = dict[str, Any]
@@ -153,6 +156,7 @@ def main() -> None:
     options = parse_options()
     folder = options.folder / str(options.start_at)
     folder.mkdir(parents=True, exist_ok=True)
+    sample_until_exit(folder)
     status, steps = run(options, folder)
     if len(steps) > 1:
         report(options, folder, steps)

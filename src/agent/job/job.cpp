@@ -7,6 +7,7 @@
 #include "agent/protect/stamps.hpp"
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
+#include "base/phase_event.hpp"
 
 namespace tocsin::agent {
 
@@ -252,6 +253,9 @@ void Job::begin_rollback_phase(Phase phase) {
     if (generation != attempt_->number() || phase != recovery_.phase()) return;
     switch (result.kind) {
       case PhaseResult::Kind::ok:
+        context_.log.record(phase_event(phase == Phase::prepare ? "fetched"
+                                        : phase == Phase::undo  ? "undone"
+                                                                : "restored"));
         return recovery_.on_phase_done(generation, phase);
       case PhaseResult::Kind::unfit:
         return attempt_->on_unfit(result.reason);
@@ -273,6 +277,7 @@ void Job::freeze() {
   }
   rollback_->freeze(generation, [this, generation, &health](std::uint64_t newest_version) {
     const auto finish = [=, this, &health](bool moves_ranks) {
+      context_.log.record(phase_event("frozen"));
       if (moves_ranks) health.exclude_for_deaths();
       protocol::Recovery::Frozen frozen{newest_version, health.statement()};
       if (rollback_->hands_over_ranks()) frozen.crowded = context_.settings.self;

@@ -7,6 +7,7 @@
 
 #include "agent/protect/host_vote.hpp"
 #include "agent/protect/stamps.hpp"
+#include "base/phase_event.hpp"
 #include "base/processor_time.hpp"
 
 namespace tocsin::agent {
@@ -341,6 +342,7 @@ bool Checkpointer::is_deadlocked() const {
 }
 
 void Checkpointer::on_parked(const std::optional<Obstacle>& obstacle) {
+  if (!obstacle) context_.log.record(phase_event("parked"));
   if (obstacle && !is_past_finalize()) {
     note(*obstacle);
     // Only the 1st, 2nd, 4th and so on, since an obstacle may last for hours.
@@ -373,6 +375,7 @@ void Checkpointer::on_parking_decided(const Decision& decision) {
 }
 
 void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
+  if (!obstacle) context_.log.record(phase_event("saved"));
   if (obstacle && !is_past_finalize()) {
     note(*obstacle);
   } else if (!snapshot_->is_complete() && !is_past_finalize()) {

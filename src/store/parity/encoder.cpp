@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/phase_event.hpp"
 #include "store/parity/column_survey.hpp"
 
 namespace tocsin::store {
@@ -47,7 +48,8 @@ void Encoder::advance() {
     const auto pending = next++;
     if (pending->task == 0 && !retry_.running()) compute(pending);
   }
-  is_complete_ = pending_.empty();
+  if (!std::exchange(is_complete_, pending_.empty()) && is_complete_)
+    context_.agent.log(phase_event("encoded"));
 }
 
 void Encoder::stop() {
