@@ -11,8 +11,9 @@ Heartbeat PeerMonitor::next_heartbeat() { return {.number = ++sent_count_, .echo
 
 bool PeerMonitor::on_heartbeat(Instant now, const Heartbeat& heartbeat) {
   // Ordered by timestamp, because the numbers restart if the peer stops being a neighbor and later
-  // becomes one again.
-  if (heartbeat.sent < heard_time_) return false;
+  // becomes one again. A probe and an answer may be sent in the same millisecond.
+  if (std::pair(heartbeat.sent, heartbeat.number) < std::pair(heard_time_, heard_number_))
+    return false;
   heard_number_ = heartbeat.number;
   heard_time_ = heartbeat.sent;
   if (std::exchange(heard_echo_, heartbeat.echo) != heartbeat.echo) asking_since_.reset();
