@@ -136,6 +136,7 @@ class ServerCluster {
     WaitRegistry& waits() override { return registry; }
     [[nodiscard]] Instant traffic_held_until() const override { return {}; }
     void log(LogEvent event) override {
+      if (event.kind != "checkpoint") return;
       const auto& state = std::get<std::string>(event.details.at(1).value);
       std::unique_lock lock(all.mutex_);
       if (const auto handler = all.before_logging_) {

@@ -78,6 +78,7 @@ def test_a_run_with_still_segments_resumes_and_goes_on_using_them(job):
     assert [model.save(kinds) for kinds in ["rrrrrr", "r", "r"]][-1] == (6, 5)
     checkpoint(job, "--stop")
     assert job.wait() == 85
+    job.launchers.clear()
     model.start()
     assert model.save("r.r") == (6, 4)
     kill_rank(job, 0)
