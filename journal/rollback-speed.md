@@ -79,7 +79,21 @@ With two ranks on the busy machine, these took as long after a rollback as befor
 None of them woke the tracer. Three things do differ.
 
 - `stat` and `access` by path stop for the tracer, in case the path holds an old pid: 50 µs, up from 0.5. With `--checkpoint-dir` they always stop.
-- Where huge pages are given only on request, a restored rank has them and a fresh one does not.
+- Where huge pages are given only on request, a restored rank had them and a fresh one did not. See the next section.
 - One thread loaded all pages, so they all lay on its NUMA node. An OpenMP rank across two nodes got half of its pages back on the wrong one, in an emulated machine.
   A save now asks `move_pages` for one page in every 2 MiB, and the restore loads each piece under `MPOL_PREFERRED` (`image/numa_homes.hpp`). `mbind` would split the mappings, which `mremap` must move whole.
   We have no real NUMA machine, so the placement is tested and its gain is not timed.
+
+## Page sizes
+Loading into huge pages took 1.4 copies and into small ones 2.4, so a restore used to borrow huge pages for every dense region. They stayed.
+A sweep over 20 fields of 4 MiB then took 45 to 50 ms in place of 21, for the rest of the run: on huge pages the fields are as aligned in the physically indexed caches as they are in their addresses.
+Nothing showed that in the goodput. A restored process now gets huge pages only where it had asked for them, or where the kernel gives them unasked.
+
+On a kernel that gives them on request, each rollback now costs about two copies more: one to load small pages, and one to free them at the next kill.
+By the floors above, that is 130 to 170 ns for each page of the whole machine, which points at the kernel's locks and not at the cores. So overlapping the two would gain little.
+
+| Not built | Why |
+|---|---|
+| Splitting the borrowed pages | Their memory stays contiguous, and so aligned |
+| Rotating each by `mremap` | Two mappings for each 2 MiB, which the program could no longer `mremap` itself |
+| Rotating each by `UFFDIO_MOVE` | It needs Linux 6.8, and would not save the freeing |

@@ -183,13 +183,12 @@ Description Description::read(int file, std::uint64_t offset) {
   cursor.skip(round_up_to_page(cursor.offset()) - cursor.offset());
   image.run_offsets.reserve(image.runs.size());
   std::uint64_t unpacked_size = 0;
-  for_each_region(
-      image.regions, image.runs, [&](const Region& region, std::span<const Range> runs) {
-        for (const Range& run : runs) {
-          image.run_offsets.push_back(region.is_packed() ? unpacked_size : cursor.offset());
-          region.is_packed() ? void(unpacked_size += run.size()) : cursor.skip(run.size());
-        }
-      });
+  for_each_region(image.regions, image.runs, [&](const Region& region, std::span<const Range> own) {
+    for (const Range& run : own) {
+      image.run_offsets.push_back(region.is_packed() ? unpacked_size : cursor.offset());
+      region.is_packed() ? void(unpacked_size += run.size()) : cursor.skip(run.size());
+    }
+  });
   for (const Block& block : image.blocks) cursor.skip(block.is_still ? 0 : block.packed_size);
   return image;
 }

@@ -8,11 +8,9 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "base/shard_memory.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/numa_homes.hpp"
 #include "snapshot/image/page_reader.hpp"
-#include "snapshot/image/proc.hpp"
 #include "snapshot/image/shared_memory.hpp"
 
 namespace tocsin::image {
@@ -24,19 +22,6 @@ constexpr long mseal_number = 462;  // Linux 6.10 added it. An older one leaves 
 constexpr std::uint64_t read_size_max = 4 << 20;
 // The kernel refuses one request for more than the host's memory, but merges many into one mapping.
 constexpr std::uint64_t request_size_max = 256 << 20;
-
-bool are_huge_pages_on_request() {
-  LineReader lines("/sys/kernel/mm/transparent_hugepage/enabled");
-  return lines.next().value_or("").find("[madvise]") != std::string_view::npos;
-}
-
-// Most of a restore's time goes to faulting in fresh pages, and huge ones take far less.
-bool borrows_huge_pages(const Region& region, std::span<const Range> runs) {
-  static const bool may_borrow = are_huge_pages_on_request();
-  const std::uint64_t size = region.range.size();
-  return may_borrow && size >= 2 * huge_page_size && total_size(runs) >= size / 16 * 15 &&
-         (region.flags & Region::huge_pages) == 0;
-}
 
 std::uint64_t request_size(const Region& region) {
   const bool is_charged = (region.flags & (Region::shared | Region::no_reserve)) == 0 &&
@@ -59,7 +44,6 @@ class MemorySteps {
       fill_file(region, std::exchange(runs, {}), offsets);
     if (region.covered_size() > 0) fill_covered_pages(region);
     const std::optional<std::uint64_t> place = loaded_place_of(region);
-    const bool borrows = borrows_huge_pages(region, runs);
     if (place) {
       script_.call(SYS_mremap,
                    {*place, range.size(), range.size(), MREMAP_MAYMOVE | MREMAP_FIXED, range.start},
@@ -67,10 +51,9 @@ class MemorySteps {
       set_policies(region);
     } else {
       map_for_reading(region, runs);
-      read_runs(region, runs, offsets, borrows || (region.flags & Region::huge_pages) != 0);
+      read_runs(region, runs, offsets, (region.flags & Region::huge_pages) != 0);
     }
     if (needs_own_file(region)) script_.call(SYS_close, {as_argument(sources_.free_number)});
-    if (borrows) advise(range, MADV_NOHUGEPAGE);
     if (!runs.empty() && region.protection != (PROT_READ | PROT_WRITE)) {
       script_.call(SYS_mprotect, {range.start, range.size(), region.protection});
     }
@@ -96,7 +79,6 @@ class MemorySteps {
   void map_for_reading(const Region& region, std::span<const Range> runs) {
     map(region, runs.empty() ? region.protection : PROT_READ | PROT_WRITE);
     set_policies(region);
-    if (borrows_huge_pages(region, runs)) advise(region.range, MADV_HUGEPAGE);
   }
 
  private:

@@ -252,6 +252,25 @@ TEST_F(Memory, StagedRegionsKeepTheirHolesAndProtectionAndCanGrow) {
   ::munmap(dense, 2 * size);
 }
 
+// Arrays whose sizes are powers of two would collide in the caches on huge pages.
+TEST_F(Memory, SmallPagesComeBackSmall) {
+  const auto line_of = [](const char* path, std::string_view start) {
+    std::ifstream file(path);
+    std::string line;
+    while (std::getline(file, line) && !line.starts_with(start)) continue;
+    return line;
+  };
+  if (line_of("/sys/kernel/mm/transparent_hugepage/enabled", "").starts_with("[always]"))
+    GTEST_SKIP() << "this kernel gives huge pages unasked";
+  constexpr std::size_t size = 16 << 20;
+  char* field = map(size, MAP_PRIVATE);
+  std::fill_n(field, size, 'f');
+  const std::string before = line_of("/proc/self/smaps_rollup", "AnonHugePages:");
+  crash_and_restore();
+  EXPECT_EQ(line_of("/proc/self/smaps_rollup", "AnonHugePages:"), before);
+  ::munmap(field, size);
+}
+
 TEST_F(Memory, ExcludedRangesComeBackReservedOrPrivate) {
   char* merged = map(3 * page_size, MAP_PRIVATE);
   std::fill_n(merged, 3 * page_size, 'm');
