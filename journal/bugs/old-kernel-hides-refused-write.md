@@ -4,18 +4,22 @@
 
 **Found by** reading. It was shown with the tests' FUSE file system, made to tell only the writer. No such kernel was at hand.
 
-**Cause.** Such a kernel keeps a failed write-back with the descriptor that wrote.
+**Cause.** Such a kernel keeps a failed write-back with the open file that wrote, and the first `close` or sync through that uses it up.
 
-**Fix, in part.** On such a kernel the tracer probes for room after each round of flushes. A server that has none is taken to have refused them.
+**Rule.** On such a kernel the writer syncs before anything can use the error up, and before a checkpoint, and the tracer reads the result (`tracer/writer_syncs.hpp`).
+That is at `close`, `dup2`, `close_range`, `execve`, `exit_group` and `munmap`, in a forked child too.
 
-**Test.** `test_so_it_is_if_the_kernel_tells_only_the_program`, in `test_full_disks.py`.
-
-**Cost.** On those kernels only: one small synced file in the journal for each round, about once a second while the job writes.
-
-**Still open.** A server that has room again by then, and files under `--protect-ignore`.
-
-| Way | Against it |
+| Other way | Against it |
 |---|---|
+| Probe for room after each round of flushes | It misses a server that has room again, and ignored files. It was the first fix, and stays as a second guard |
 | Compare the server's size with the job's | Another host may have truncated the file, and each rollback would meet that again. It misses holes too |
-| Trap `close` | It misses the close at `exit` |
-| Open with `O_DSYNC`, or read all output back | Either is complete. But RHEL 8 calls itself 4.18, so most clusters would pay for it on every write |
+| Read only the result of `close` | `dup2` and `exit` drop that result, and a checkpoint may come first |
+| Open with `O_DSYNC`, or read all output back | RHEL 8 calls itself 4.18, so most clusters would pay on every write |
+| Tell RHEL 8's newer client by its `mountstats` | That is a guess about a backport |
+
+**Test.** `test_and_if_the_server_has_room_again_at_once`, in `test_full_disks.py`, and `test_no_checkpoint_stands_on_data_whose_loss_an_old_kernel_has_told_only_the_writer`.
+
+**Cost.** Only on those kernels, and only with an NFS client loaded: a stop for each `close`, and two more if the file is writable and on NFS or FUSE. NFS flushes and commits at `close` anyway.
+A process that has mapped such a file also stops at each `munmap`. The probe is one small synced file about once a second while the job writes.
+
+**Left.** A process that a signal kills cannot be made to sync, and neither can a mapping that `MAP_FIXED` replaces. Only the probe covers those.

@@ -34,6 +34,7 @@ class AddedFilters {
   // A process's filters are told apart by these, or by the descriptor that they are for.
   static constexpr int link_counts_key = -1;
   static constexpr int known_ids_key = -2;
+  static constexpr int unmapping_key = -3;
 
   struct Need {
     int key = 0;

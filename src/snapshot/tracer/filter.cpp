@@ -26,6 +26,7 @@
 #include "snapshot/tracer/families/sent_signals.hpp"
 #include "snapshot/tracer/families/signal_descriptors.hpp"
 #include "snapshot/tracer/families/unsaved_state.hpp"
+#include "snapshot/tracer/writer_syncs.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -190,6 +191,9 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   code.insert(code.end(),
               {if_equal(SYS_prctl, 0, 4), load_argument(0), if_equal(PR_SET_PDEATHSIG, 0, 1), trap,
                load(offsetof(seccomp_data, nr))});
+  for (const long number : WriterSyncs::trapped_calls) {
+    if (WriterSyncs::are_needed()) code.insert(code.end(), {if_equal(number, 0, 1), trap});
+  }
   // See Tracer::may_have_seen_sigterm, which has to know of a restored signalfd too.
   if (!family::can_hide_sigterm()) {
     for (const long number : {SYS_signalfd4, SYS_exit_group})
@@ -203,6 +207,10 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   std::ranges::copy(family::unsaved_state_traps(), std::back_inserter(code));
   code.push_back(allow);
   return code;
+}
+
+Code unmapping_filter() {
+  return {load(offsetof(seccomp_data, nr)), if_equal(SYS_munmap, 0, 1), trap, allow};
 }
 
 // The `statx` of a covered write passes.

@@ -23,5 +23,7 @@ inline constexpr std::uint16_t open_status = 4;
 
 // One more filter, which stops `fstat` in all its forms. See link_counts.hpp.
 [[nodiscard]] std::vector<sock_filter> open_status_filter();
+// One that stops `munmap`. See writer_syncs.hpp.
+[[nodiscard]] std::vector<sock_filter> unmapping_filter();
 
 }  // namespace tocsin::snapshot::files

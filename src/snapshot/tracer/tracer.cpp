@@ -179,7 +179,10 @@ void Tracer::on_trap(pid_t thread) {
   if (counts_links && !family::is_raw(thread, *registers) &&
       image::on_seccomp_stop(thread, image::divert_flag))
     return resume(thread);
-  if (!data || !registers || families_.on_call(thread, *registers)) return;
+  if (!data || !registers) return;
+  bool syncs_first = true;
+  attempt(thread, [&] { syncs_first = writer_syncs_.on_call(thread, *registers); });
+  if (syncs_first || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
   if (r.orig_rax == SYS_sendfile || r.orig_rax == SYS_copy_file_range) copying_.insert(thread);
   if (*data != foreign_call && !passes_swaps(thread, r, *data == plain_swap)) return;
@@ -380,6 +383,8 @@ bool Tracer::ends_reserved_write(pid_t thread) {
 
 void Tracer::on_call_returned(pid_t thread) {
   if (!attempt(thread, [this] { link_counts_.watch_holders(processes_); })) return;
+  if (writer_syncs_.is_syncing(thread))
+    return void(attempt(thread, [&] { writer_syncs_.on_returned(thread); }));
   if (reserved_.leads(thread) && !ends_reserved_write(thread)) return;
   if (in_plain_swap_.erase(thread) > 0) return resume(thread);
   if (turns_.on_reopened(thread)) return;
@@ -562,6 +567,7 @@ void Tracer::on_gone(pid_t thread) {
   added_filters_.on_gone(thread);
   endless_reads_.on_gone(thread);
   link_counts_.on_gone(thread);
+  writer_syncs_.on_gone(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   turns_.on_gone(thread);
   attempt(thread, [&] { recorder_.contents().grants().on_process_gone(thread); });

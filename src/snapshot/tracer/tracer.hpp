@@ -22,6 +22,7 @@
 #include "snapshot/tracer/signal_reads.hpp"
 #include "snapshot/tracer/turns.hpp"
 #include "snapshot/tracer/woken_calls.hpp"
+#include "snapshot/tracer/writer_syncs.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -153,6 +154,7 @@ class Tracer {
   AddedFilters added_filters_;
   EndlessReads endless_reads_{added_filters_};
   LinkCounts link_counts_{recorder_.journals(), added_filters_};
+  WriterSyncs writer_syncs_{added_filters_};
   RoomWaits room_waits_;
   InheritedOffsets offsets_;
   family::Families families_;

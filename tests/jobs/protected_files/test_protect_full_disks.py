@@ -1,9 +1,11 @@
 """A full disk makes a job wait, and then fail. It never costs a write that the program fails to check."""
 
 import signal
+import subprocess
 
 import pytest
 from harness import HAS_ROOT, program
+from harness.old_nfs_client import FINDS_ROOM, HAS_NFS, OLD_KERNEL
 from harness.shared_folder import Mount
 from harness.small_disk import SmallDisk
 from protecting import generation, needs_images, tocsin
@@ -102,6 +104,32 @@ def test_data_that_a_full_server_drops_at_the_jobs_end_is_written_again(job, dis
         job.wait_for_output("write error: No space left on device")
         disk.free()
         assert job.wait() == 0 and is_whole(disk) and generation(job) == 1
+
+
+def test_no_checkpoint_stands_on_data_whose_loss_an_old_kernel_has_told_only_the_writer(job, disk, tmp_path):
+    (folder := tmp_path / "mounted").mkdir()
+    library = job.folder / "old.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=OLD_KERNEL + HAS_NFS + FINDS_ROOM, text=True, check=True)
+    lines = ["head", "tail" * 2000]
+    with Mount(disk.folder, folder, enter=disk.enter("/")) as mount:
+        steps = [f"0:echo 0 > {folder}/map", f"0*{folder}/map", f"0>{folder}/old-nfs", f"0={lines[0]}", "@a", f"0={lines[1]}", "0!", "@b"]
+        job.start(program("file_steps"), *steps, flags=["--protect", "--checkpoint-every", "1h", "--protect-ignore", folder],
+                  under=[*mount.enter(job.folder), f"LD_PRELOAD={library}"])
+        job.wait_for_output("^at a")
+        assert tocsin(job, "checkpoint").returncode == 0
+        disk.fill()
+        (job.folder / "a").touch()
+        job.wait_for_output("^at b")
+        (job.folder / "a").unlink()
+        # Another descriptor's sync has the data refused, and is told nothing.
+        subprocess.run([*map(str, mount.enter(folder)), "sync", "old-nfs"], check=True)
+        disk.free()
+        tocsin(job, "checkpoint")
+        job.wait_until(lambda: generation(job) == 1, "a rollback")
+        (job.folder / "a").touch()
+        (job.folder / "b").touch()
+        assert job.wait() == 0
+    assert (disk.view / "old-nfs").read_text().split() == lines
 
 
 def test_a_job_that_waits_for_room_for_its_records_can_be_interrupted(job, disk):

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from harness import processes
+from harness.old_nfs_client import FINDS_ROOM, HAS_NFS, OLD_KERNEL
 from harness.shared_folder import Mount
 from harness.small_disk import SmallDisk
 from nodes import Cluster, Node, preloading, tree, wait_until
@@ -114,21 +115,8 @@ def test_data_that_a_full_server_drops_is_noticed_before_the_next_cut_ends(disk,
         assert "lost_writes" in node.room_events
 
 
-OLD_KERNEL = """
-#include <string.h>
-#include <sys/syscall.h>
-#include <sys/utsname.h>
-#include <unistd.h>
-int uname(struct utsname* names) { return syscall(SYS_uname, names), strcpy(names->release, "4.18.0"), 0; }
-"""
-# To the tracer, it is as if room had come back just before each of its probes.
-FINDS_ROOM = "int mkostemp(char* name, int flags) { return -1; }"
-
-
-@pytest.mark.parametrize("source", [OLD_KERNEL, pytest.param(OLD_KERNEL + FINDS_ROOM, marks=pytest.mark.xfail(reason="a known issue", strict=True))],
-                         ids=["stays full", "briefly full"])
-def test_so_it_is_if_the_kernel_tells_only_the_program(disk, folder, tmp_path, source):
-    old_kernel = [*preloading(source, tmp_path / "old.so"), "ROOM_PATIENCE_MS=600000"]
+def test_so_it_is_if_the_kernel_tells_only_the_program(disk, folder, tmp_path):
+    old_kernel = [*preloading(OLD_KERNEL, tmp_path / "old.so"), "ROOM_PATIENCE_MS=600000"]
     with (Mount(disk.folder, folder, enter=disk.enter("/")) as mount,
           contextlib.closing(Node(folder, 0, enter=[*mount.enter(folder), *old_kernel])) as node):
         worker = node.worker()
@@ -141,6 +129,23 @@ def test_so_it_is_if_the_kernel_tells_only_the_program(disk, folder, tmp_path, s
         disk.free()
         node.receive()
         assert "lost_writes" in node.room_events
+
+
+@pytest.mark.parametrize("ignored", [[], ["old-nfs"]], ids=["watched", "ignored"])
+@pytest.mark.parametrize("ending", [
+    "libc.close(file)", "os.dup2(1, file)", "os.closerange(file, file + 9)", "os._exit(0)", "os.execv('/bin/true', ['true'])",
+    "os.fork() or os._exit(0)", "libc.munmap(ctypes.c_void_p(address), 4)"])
+def test_and_if_the_server_has_room_again_at_once(disk, folder, tmp_path, ending, ignored):
+    old_kernel = preloading(OLD_KERNEL + HAS_NFS + FINDS_ROOM, tmp_path / "old.so")
+    with (Mount(disk.folder, folder, enter=disk.enter("/")) as mount,
+          contextlib.closing(Node(folder, 0, ignored=[folder / name for name in ignored], enter=[*mount.enter(folder), *old_kernel])) as node):
+        worker = node.worker()
+        worker(f"{WITH_DATA}import ctypes; file = os.open('old-nfs', os.O_RDWR | os.O_CREAT); os.write(file, b'head')\n"
+               "view = mmap.mmap(file, 4); address = ctypes.addressof(ctypes.c_char.from_buffer(view))")
+        disk.fill()
+        worker.send(f"os.write(file, data); {ending}")
+        wait_until(lambda: "lost_writes" in node.room_events)
+        disk.free()
 
 
 def test_an_undo_waits_for_room_to_put_bytes_back(new_node, disk):

@@ -30,7 +30,7 @@ void fail_call_if_stale(const std::string& file);
                                               const std::function<void()>& sync);
 
 // Before Linux 5.2, NFS reports a refused write-back only to the descriptor that has written, so
-// that sync finds nothing.
+// that sync finds nothing. See tracer/writer_syncs.hpp.
 [[nodiscard]] bool hides_refused_writes();
 
 // Syncs the files that have no bursts (contents.hpp), since they are ignored or have no name.
