@@ -852,6 +852,8 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 
 | Test | Change | As strict? |
 |---|---|---|
+| `test_so_it_is_if_the_kernel_tells_only_the_program[briefly full]` | Replaced by `test_and_if_the_server_has_room_again_at_once`, since the `close` no longer returns before the rollback | Yes: it has six more endings, and ignored files |
+| `test_a_rollback_does_not_go_on_without_a_file_that_the_records_show_to_be_lost` | Its stand-in client now stays stale even after a refused link, or the file would not be lost | Yes |
 | `rank-that-will-die-is-saved`, `spinning-hang-replaces-good-checkpoint` | Replaced by `tests/jobs/protected_jobs/test_protect_fallbacks.py` | No: without a folder they asked for [the impossible](limits.md#a-checkpoint-of-a-hang-or-of-a-doomed-rank). With one, the job has to end with 0 |
 | `test_a_crash_loop_gives_up_no_result_and_no_checkpoint[folder]`, `test_a_checkpoint_from_before_a_noted_signal_is_kept` | Their signal now leads to a fallback. `test_a_fault_outside_the_job_costs_no_result_and_no_checkpoint` and `test_the_user_can_go_back_where_the_job_would_not` take their places | Yes: the first also resumes from the newest checkpoint |
 | `three-killed-keepers-lose-the-one-copy` | Replaced by `tests/jobs/protected_jobs/test_protect_lost_copy.py`, with the same fault | No: it asked for [the impossible](limits.md#one-copy-and-the-oom-killer). The job now has to begin again, and end with the right files |

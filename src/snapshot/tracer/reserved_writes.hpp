@@ -14,6 +14,8 @@
 //                    read, and pwrite from `offset` on      Through a buffer that is mapped for it.
 //                    lseek(file, offset + count, SEEK_SET)
 //
+// A sendfile whose two ranges overlap runs as it is, once all of its file has been saved.
+//
 // All signals are blocked meanwhile, since a handler or a checkpoint would find the thread in a
 // call that is not the program's. Only a splice or a copy_file_range itself may be interrupted.
 //

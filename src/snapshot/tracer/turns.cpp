@@ -34,6 +34,20 @@ void repeat_call(pid_t thread) {
     skip_call(thread, rewound(*call), static_cast<long>(call->orig_rax));
 }
 
+bool is_overlapping_sendfile(const Tracee& call, std::uint64_t target_offset) {
+  const auto id_of = [&](std::size_t argument) {
+    return cached_status_of(call.descriptor(call.integer(argument))).value_or(Status()).id;
+  };
+  if (registers_of(call.thread()).value_or(user_regs_struct()).orig_rax != SYS_sendfile ||
+      id_of(0) != id_of(1))
+    return false;
+  const std::uint64_t source_offset = call.argument(2) == 0
+                                          ? call.position_of(call.integer(1)).offset
+                                          : call.read<std::uint64_t>(call.argument(2)).value_or(0);
+  const auto [low, high] = std::minmax(source_offset, target_offset);
+  return high - low < call.argument(3);
+}
+
 }  // namespace
 
 void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder decode) {
@@ -78,6 +92,11 @@ bool Turns::reserves(const Tracee& tracee, const change::Write& write) const {
   if ((position.flags & O_APPEND) != 0 || (position.flags & O_ACCMODE) == O_RDONLY ||
       host_.offsets.is_inherited(thread, file))
     return false;
+  // The kernel passes on a file's own pages, so no copy through a buffer leaves the same bytes.
+  if (is_overlapping_sendfile(tracee, position.offset)) {
+    recorder_.contents().save_whole(write.file);
+    return false;
+  }
   using enum ReservedWrites::Start;
   const ReservedWrites::Start start = host_.reserved.begin(thread, write.size, position.offset);
   if (start == substituted) resume_until_return(thread);
@@ -236,6 +255,7 @@ std::optional<Turns::Recorded> Turns::record_gathered(const Gathered& call) {
     change ? reopen(call.thread, std::get<change::Open>(*change)) : resume(call.thread);
     return std::nullopt;
   }
+  recorder_.vacancies().before(*change);
   const std::optional<LeftFolderCall> left = find_left_folder_call(*change);
   const bool is_locked = claim_of(*change) == call.claim;
   const bool needs_way = left && left->kind == LeftFolderCall::Kind::needs_way;

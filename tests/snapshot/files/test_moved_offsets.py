@@ -113,12 +113,12 @@ EDGES = {
     "empty device": "result = send(os.open('/dev/null', os.O_RDONLY), 99)",
     "size limit": "resource.setrlimit(resource.RLIMIT_FSIZE, (8199, -1)); result = send(source, 99)",
     "overlap": "result = send(os.open(name, os.O_RDONLY), 1 << 19)",
+    "overlap within a page": "os.lseek(own := os.open(name, os.O_RDONLY), 8190, 0); result = send(own, 70000)",
     "unaligned direct end": "result = send(os.open('source', os.O_RDONLY | os.O_DIRECT), 81930)",
 }
-BUFFERED = pytest.mark.xfail(strict=True, reason="the kernel passes on the file's own pages, and the tracer a copy of them")
 
 
-@pytest.mark.parametrize("edge", [pytest.param(edge, marks=[BUFFERED] * (edge == "overlap")) for edge in EDGES])
+@pytest.mark.parametrize("edge", EDGES)
 def test_an_odd_sendfile_over_old_bytes_does_what_it_does_to_a_new_file(new_cluster, folder, edge):
     (folder / "source").write_bytes(os.urandom(1 << 20))
     (folder / "out").write_bytes(os.urandom(1 << 20))
@@ -127,7 +127,8 @@ def test_an_odd_sendfile_over_old_bytes_does_what_it_does_to_a_new_file(new_clus
             os.close(os.open(folder / "source", os.O_RDONLY | os.O_DIRECT))
         except OSError:
             pytest.skip("the file system lacks O_DIRECT")
-    worker = new_cluster()[0].worker()
+    before, cluster = (folder / "out").read_bytes(), new_cluster()
+    worker = cluster[0].worker()
     worker("""import ctypes, hashlib, resource, shutil, signal
 shutil.copy('out', 'new'), signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGXFSZ])
 def send(source, size):
@@ -139,6 +140,8 @@ def send(source, size):
 """)
     new, old = (worker(f"name = {name!r}; source = os.open('source', os.O_RDONLY); {EDGES[edge]}") for name in ("new", "out"))
     assert old == new
+    cluster.roll_back(0)
+    assert (folder / "out").read_bytes() == before
 
 
 def test_a_signal_reaches_a_splice_that_waits_to_overwrite(new_cluster, folder):

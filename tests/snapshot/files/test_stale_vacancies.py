@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 from harness.shared_folder import Mount
-from nodes import Cluster, Node, Refused, preloading
+from nodes import Cluster, Node, Refused, preloading, tree
 
 # While ../stale exists, the tracer does not find `name`. A link that the server refuses clears that, as it does on NFS.
 STALE_CLIENT = """
@@ -44,19 +44,19 @@ def cluster(folder, tmp_path):
         yield made
 
 
-def run_stale(cluster, statements):
+def run_stale(cluster, statements, stays_stale=False):
     worker = cluster[1].worker()
     stale = cluster.disk.parent / "stale"
-    stale.touch()
+    stale.mkdir() if stays_stale else stale.touch()
     assert worker(statements) is None
-    stale.unlink(missing_ok=True)
+    stale.rmdir() if stays_stale else stale.unlink(missing_ok=True)
 
 
 OPENS = [f"with open('name', '{mode}') as file: file.write('new')" for mode in "wa"]
 RENAME = "os.rename('draft', 'name')"
 
 
-@pytest.mark.parametrize("statements", [*OPENS, pytest.param(RENAME, marks=pytest.mark.xfail(raises=FileNotFoundError, strict=True, reason="a known issue"))])
+@pytest.mark.parametrize("statements", [*OPENS, RENAME])
 def test_what_it_does_to_that_name_is_undone(cluster, statements):
     cluster.cut(1)
     run_stale(cluster, statements)
@@ -64,7 +64,19 @@ def test_what_it_does_to_that_name_is_undone(cluster, statements):
     assert (cluster.disk / "name").read_text() == "precious\n"
 
 
-def test_a_rollback_does_not_go_on_without_a_file_that_the_records_show_to_be_lost(cluster):
+@pytest.mark.parametrize("arrival", ["mv name aside; mv other name", "rm name; ln other name; rm other", "mv other name"])
+def test_so_it_is_if_the_file_has_come_after_this_node_has_listed_the_folder(cluster, arrival):
+    cluster[0].shell("echo other > other; mv name gone")
+    cluster.cut(1)
+    before = tree(cluster.disk)
+    cluster[1].shell("mv gone name; mv name kept")
+    cluster[0].shell(f"touch name; {arrival}")
     run_stale(cluster, RENAME)
+    cluster.roll_back(1)
+    assert tree(cluster.disk) == before
+
+
+def test_a_rollback_does_not_go_on_without_a_file_that_the_records_show_to_be_lost(cluster):
+    run_stale(cluster, RENAME, stays_stale=True)
     with pytest.raises(Refused, match="/name"):
         cluster.roll_back(0)

@@ -200,6 +200,11 @@ std::optional<std::string> Journal::keep(int handle, std::uint64_t inode, bool m
   return name_of(path);
 }
 
+std::string Journal::path_in_version(std::string_view entry) {
+  open_log();
+  return join(parent_of(log_path()), entry);
+}
+
 std::string Journal::path_for_copy() {
   check_fence();
   return join(make_version_folder(version_), fmt::format("kept.{}.{}", writer_, copy_count_++));

@@ -31,8 +31,9 @@ namespace tocsin::snapshot::files {
 //   VERSION/size.WRITER.N    How much of its log has been synced.
 //   VERSION/kept.INODE       A hard link to a file that was removed.
 //   VERSION/kept.WRITER.N    A copy of one that still had another name.
-//   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
-//   VERSION/renewed-*, sampled-*, touched-*, remade-*, reordered-*
+//   VERSION/arrival.*        The node that has last moved a file to a name
+//   (recording/vacancies.hpp). VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for
+//   nodes that cache them. VERSION/renewed-*, sampled-*, touched-*, remade-*, reordered-*
 //                            The files with a new inode or ctime (undo/renewals.hpp).
 //   kept/                    What undos could not prove to be the job's (undo/kept_folder.hpp).
 //   ctimes                   What files had before any undo touched them (undo/renewals.hpp).
@@ -98,6 +99,8 @@ class Journal {
                                                 bool may_be_open = true);
   // The files that it has so named since the last call, and that may be open.
   [[nodiscard]] std::set<FileId> take_linked() { return std::exchange(linked_, {}); }
+  // For an entry that goes with the current version.
+  [[nodiscard]] std::string path_in_version(std::string_view entry);
   // For a new file in the journal, which goes with the current version.
   [[nodiscard]] std::string path_for_copy();
 

@@ -250,6 +250,11 @@ void Contents::before_unprotecting(const change::Unprotect& unprotect) {
   mapped_read_only_.clear();
 }
 
+void Contents::save_whole(const std::string& file) {
+  FileId id;
+  if (continue_burst(file, id) != nullptr) save(id, {0, UINT64_MAX});
+}
+
 void Contents::before_removal(const std::string& file) {
   FileId id;
   File* state = continue_burst(file, id, Cause::naming);

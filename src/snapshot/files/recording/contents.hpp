@@ -62,6 +62,8 @@ class Contents {
   // is readable.
   void save_edits_of_mapped();
   [[nodiscard]] int edits_descriptor() const { return edit_watch_.descriptor(); }
+  // For a write that may land anywhere, since its offset cannot be fixed.
+  void save_whole(const std::string& file);
   // Saves the whole file, which is about to be removed and cannot be kept.
   void before_removal(const std::string& file);
   // Records what the file is like now, so that it can be told from somebody else's by any name.

@@ -215,6 +215,7 @@ std::set<FileId> Recorder::end_version() {
   spares_.clear();
   ordered_.clear();
   hashed_.clear();
+  vacancies_.end_version();
   locked_exclusively_.clear();
   return std::exchange(locked_, {});
 }

@@ -6,6 +6,7 @@
 #include "snapshot/files/recording/copies.hpp"
 #include "snapshot/files/recording/held_file.hpp"
 #include "snapshot/files/recording/own_ignored_files.hpp"
+#include "snapshot/files/recording/vacancies.hpp"
 #include "snapshot/files/undo/folder_orders.hpp"
 
 namespace tocsin::snapshot::files {
@@ -61,6 +62,7 @@ class Recorder {
   void record_lock(const change::Lock& lock);
   [[nodiscard]] Journals& journals() { return journals_; }
   [[nodiscard]] FolderOrders& orders() { return orders_; }
+  [[nodiscard]] Vacancies& vacancies() { return vacancies_; }
   [[nodiscard]] Contents& contents() { return contents_; }
 
  private:
@@ -114,6 +116,7 @@ class Recorder {
   std::function<void(Journal&, const std::string&)> on_change_;
   Contents contents_;
   FolderOrders orders_;
+  Vacancies vacancies_{journals_};
   std::set<FileId> locked_;
   std::set<FileId> locked_exclusively_;
   std::set<FileId> ordered_;  // Folders that need no further OldOrder in this version.
