@@ -1,6 +1,6 @@
-// The program that goodput.py runs: a stand-in for an ocean model that knows nothing of faults.
+// What goodput.py and pool.py run: a stand-in for an ocean model that knows nothing of faults.
 //
-//   ocean STEPS MIB_PER_RANK [--no-files]
+//   ocean STEPS MIB_PER_RANK [--no-files] [--numbers]
 //
 // Each step swaps halos of uneven sizes with four neighbours, mixes them into the fields, and ends
 // in an allreduce. The fields are random bits. 70% of them are rewritten every few steps, and the
@@ -11,6 +11,8 @@
 //   out/restart.RANK   each rank writes a new one, and renames it over the last
 //
 // For machines that share no file system, --no-files writes only the log, to standard output.
+// With --numbers the fields are smooth doubles with noisy low bits. Those pack to 0.55, as the
+// memory of a real model does.
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -100,28 +102,44 @@ static void write_restart(const uint64_t* words, size_t count) {
           "write its restart file");
 }
 
+static int has_flag(char** words, const char* flag) {
+  while (*words != NULL && strcmp(*words, flag) != 0) ++words;
+  return *words != NULL;
+}
+
+// The bits of a double that rises slowly from 16.
+static uint64_t smooth(size_t index) { return 0x4030000000000000u + (index / 8 % 65536 << 32); }
+
+static uint64_t blend(uint64_t word, uint64_t random, uint64_t noise) {
+  return (word & ~noise) | (random & noise);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
-  const int has_files = argc != 4 || strcmp(argv[3], "--no-files") != 0;
-  require(argc == 4 - has_files && atol(argv[1]) > 0 && atol(argv[2]) > 0,
+  const int has_files = !has_flag(argv, "--no-files"), has_numbers = has_flag(argv, "--numbers");
+  require(argc == 4 - has_files + has_numbers && atol(argv[1]) > 0 && atol(argv[2]) > 0,
           "read STEPS and MIB_PER_RANK");
+  const uint64_t noise = has_numbers ? (1 << 30) - 1 : UINT64_MAX;
   const long steps = atol(argv[1]);
   const size_t words = (size_t)atol(argv[2]) << 17;
   const size_t slice_words = words * 7 / 10 / steps_per_sweep;
   uint64_t* fields = malloc(words * sizeof *fields);
   FILE* log = rank == 0 && has_files ? fopen("out/log", "a") : stdout;
   require(fields && log, "get its memory and its log");
-  for (size_t index = 0; index < words; ++index) fields[index] = mix(rank, index);
+  for (size_t index = 0; index < words; ++index)
+    fields[index] = blend(smooth(index), mix(rank, index), noise);
   const uint64_t* grid = fields + words - slice_words;
 
   uint64_t total = 0;
   for (long step = 1; step <= steps; ++step) {
     uint64_t* slice = fields + step % steps_per_sweep * slice_words;
     uint64_t carry = mix(total, swap_halos(slice));
-    for (size_t index = 0; index < slice_words; ++index)
-      slice[index] = carry = mix(carry, slice[index] + grid[index]);
+    for (size_t index = 0; index < slice_words; ++index) {
+      carry = mix(carry, slice[index] + grid[index]);
+      slice[index] = blend(slice[index], carry, noise);
+    }
     MPI_Allreduce(&carry, &total, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
 
     if (has_files && step % steps_per_history == 0)

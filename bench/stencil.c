@@ -1,29 +1,12 @@
 /* An ordinary program for bench/protect.py: stencil MIB STEPS
  *
  * Each step rewrites all of its memory, exchanges a halo, sums over all ranks and appends a line to
- * a file. It first prints how long a copy of that memory takes while all ranks make one. */
+ * a file. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <string.h>
 
 enum { halo = 4096 };
-
-static double copy_seconds(const double* field, size_t size) {
-  double* copy = malloc(size);
-  double best = 1e9;
-  for (int round = 0; round < 4; ++round) {
-    MPI_Barrier(MPI_COMM_WORLD);
-    const double began = MPI_Wtime();
-    memcpy(copy, field, size);
-    MPI_Bcast(copy, 1, MPI_DOUBLE, 0,
-              MPI_COMM_SELF); /* Keeps the copy from being optimised away. */
-    MPI_Barrier(MPI_COMM_WORLD);
-    if (MPI_Wtime() - began < best) best = MPI_Wtime() - began;
-  }
-  free(copy);
-  return best;
-}
 
 int main(int argc, char** argv) {
   int rank = 0, ranks = 0;
@@ -33,8 +16,6 @@ int main(int argc, char** argv) {
   const size_t count = ((size_t)atoi(argv[1]) << 20) / sizeof(double);
   double* field = malloc(count * sizeof(double));
   for (size_t i = 0; i < count; ++i) field[i] = (double)(i + rank);
-  const double copy = copy_seconds(field, count * sizeof(double));
-  if (rank == 0) printf("copy seconds=%f\n", copy);
 
   FILE* log = rank == 0 ? fopen("stencil.log", "w") : NULL;
   const double began = MPI_Wtime();
