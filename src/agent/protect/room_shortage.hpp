@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -25,11 +26,11 @@ class RoomShortage {
       wait_ = context_.waits.add(WaitKind::disk, awaited_ + ": " + refusal_);
   }
 
-  [[nodiscard]] bool has_lasted(Duration time) const {
-    return !refusal_.empty() && Clock::now() - since_ >= time;
+  [[nodiscard]] bool has_lasted(Duration time) const { return length() >= time; }
+  // Empty while there is no refusal.
+  [[nodiscard]] std::optional<Duration> length() const {
+    return refusal_.empty() ? std::nullopt : std::optional(Clock::now() - since_);
   }
-  // Only while there is a refusal.
-  [[nodiscard]] Duration length() const { return Clock::now() - since_; }
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
 
  private:
