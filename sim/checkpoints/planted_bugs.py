@@ -1,4 +1,4 @@
-"""Shows that `tocsin-sim sweep checkpoints` and `sweep notices` can fail: plants one bug at a time in a scratch copy of the protocol.
+"""Shows that `tocsin-sim sweep checkpoints`, `notices` and `rounds` can fail: plants one bug at a time in a scratch copy of the protocol.
 
     planted_bugs.py [SEEDS [WORD]]     With WORD, only the bugs whose description has it.
 """
@@ -57,15 +57,34 @@ BUGS = {
         "hand_over.cpp", "(!std::ranges::binary_search(layout.without_parity, leaver.node) ||", "(false ||"),
     "A leaver is released before the flush": ("hand_over.cpp", "!disk_depends_on_leaver(step) ||", "true ||"),
     "A leaver's disk counts in the majority": ("flush_coordinator.cpp", "count_parts(job, leavers)", "count_parts(job, {})"),
+    "A round goes on without the vote of a dead host's ranks": ("round.cpp", "if (agreed.lacks_ranks)", "if (false)"),
+    "A round parks though a host has no room": ("round.cpp", "!holds(agreed, has_room) ||", ""),
+    "A round saves though a host has not parked": ("round.cpp", "!holds(agreed, has_parked)", "false"),
+    "A round leaves some images out of the folder": ("round.cpp", "holds(agreed, avoids_folder) ?", "true ?"),
+    "A round publishes though a host has not saved": ("round.cpp", "!agreed.have_all_saved()", "false"),
+    "A round that fails leaves the ranks parked": ("round.cpp", "postpone(stay_ != Stay::none)", "postpone(stay_ == Stay::halt)"),
+    "A round ignores another host's loan": ("round.cpp", "holds(agreed, has_copied) ?", "true ?"),
+    "A round ends a loan once this host has copied": ("round.cpp", "return vote(Step::agreeing_copied, 0);", "return confirm(true);"),
+    "A round retries when a lent version loses a shard": ("round.cpp", "return fail(Task::roll_back);", "return postpone(true);"),
+    "A round's hold outlasts the confirmation": ("round.cpp", "confirm(stay_ == Stay::hold)", "confirm(false)"),
+    "A round halts and lets the ranks run": ("round.cpp", "is_parked && step_ == Step::resting", "is_parked"),
+    "A round halts for a departure that came after the cut": ("round.cpp", "(halt_.precedes_departure || demanded.is_stopping)", "true"),
+    "A round lets the job stop at a halt for a departure": ("round.cpp", "halt_.cause != Cause::departure ||", "true ||"),
+    "A round's halt for a departure outlasts a stop": ("round.cpp", "step_ == Step::halted && demanded.is_stopping", "false"),
+    "A round's halt outlasts the refusal of its stop": ("round.cpp", "demanded.stop_refusals != halt_.stop_refusals", "false"),
+    "A round's halt outlasts that of another host": ("round.cpp", "demanded.ended_halt == stamp_", "false"),
+    "A round does not hurry for a demand": ("round.cpp", "|| demanded.stamp > confirmed_", ""),
 }
 
 MAIN = """
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
+#include "sim/checkpoints/rounds.hpp"
 #include "sim/checkpoints/scenario.hpp"
 int main(int, char** argv) {
   try {
+    for (int more = 0; more < 100; ++more) tocsin::sim::run_rounds(100 * std::atoi(argv[1]) + more);
     tocsin::sim::run_checkpoints(std::atoi(argv[1]));
     tocsin::sim::run_notices(std::atoi(argv[1]));
   } catch (const std::exception& e) { std::puts(e.what()); return 1; }

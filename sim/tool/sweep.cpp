@@ -11,6 +11,7 @@
 #include <string>
 #include <thread>
 
+#include "sim/checkpoints/rounds.hpp"
 #include "sim/checkpoints/scenario.hpp"
 #include "sim/cluster.hpp"
 #include "sim/scenarios/chaos.hpp"
@@ -32,7 +33,8 @@ std::map<std::string, SweepScenario> scenarios() {
           {"joins", run_joins},
           {"notices", run_notices},
           {"racks", run_racks},
-          {"recoveries", run_recoveries}};
+          {"recoveries", run_recoveries},
+          {"rounds", run_rounds}};
 }
 
 struct Sweep {

@@ -101,6 +101,7 @@ checkpoints::Round::Demanded Checkpointer::demanded() const {
           .is_terminating = demands.termination().has_value(),
           .refusals = demands.refusal_count(),
           .stop_refusals = demands.stop().refusal_count(),
+          .ended_halt = demands.ended_halt(),
           .has_lost_ranks = std::ranges::any_of(placement.blocks(), is_lost)};
 }
 
@@ -112,6 +113,7 @@ void Checkpointer::carry_out(const Round::Effects& effects, Vote vote) {
     snapshot_->resume();
     set_parked(false);
   }
+  if (effects.ends_halt) services_.demands.tell_of_ended_halt(round_.stamp());
   switch (effects.task) {
     case Task::rest:
       return timer_.start(interval_.next_due(Clock::now()));

@@ -15,6 +15,7 @@ using State = Demand::State;
 constexpr std::uint64_t checkpoint_subject = 1 << 16;
 constexpr std::uint64_t stop_subject = checkpoint_subject + 1;
 constexpr std::uint64_t termination_subject = checkpoint_subject + 2;
+constexpr std::uint64_t ended_halt_subject = checkpoint_subject + 3;
 
 // Signals that were sent together arrive within this time, and so their hosts share a turn.
 constexpr Duration gathering_time = 200ms;
@@ -52,6 +53,10 @@ bool shares_turn(State state) { return state == State::signalled || state == Sta
 
 void Demands::ask_for_checkpoint(std::uint64_t stamp) {
   announce(checkpoint_subject, wire::encode(inverted(stamp)));
+}
+
+void Demands::tell_of_ended_halt(std::uint64_t stamp) {
+  announce(ended_halt_subject, wire::encode(inverted(stamp)));
 }
 
 std::uint64_t Demands::ask_to_leave(NodeId host, State state, const std::string& cause) {
@@ -105,9 +110,10 @@ void Demands::announce(std::uint64_t subject, Bytes payload) {
 
 void Demands::on_announced(const protocol::Announcement& announcement) {
   const std::uint64_t subject = announcement.key.subject;
-  if (subject == checkpoint_subject) {
+  if (subject == checkpoint_subject || subject == ended_halt_subject) {
     const auto stamp = wire::decode<BigEndian>(announcement.payload);
-    if (stamp) wanted_stamp_ = from_inverted(*stamp);
+    if (stamp)
+      (subject == checkpoint_subject ? wanted_stamp_ : ended_halt_) = from_inverted(*stamp);
   } else if (subject == termination_subject) {
     termination_ = wire::decode<std::string>(announcement.payload).value_or("");
   } else if (subject == stop_subject) {

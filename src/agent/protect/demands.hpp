@@ -65,6 +65,8 @@ class Demands {
 
   // For a checkpoint with this stamp or a later one.
   void ask_for_checkpoint(std::uint64_t stamp);
+  // This host's ranks no longer stay parked at that checkpoint, so no other host's need to.
+  void tell_of_ended_halt(std::uint64_t stamp);
   // These return the attempt.
   std::uint64_t ask_to_leave(NodeId host, Demand::State state, const std::string& cause);
   std::uint64_t ask_to_stop(const std::string& cause, Demand::State state = Demand::State::asked);
@@ -88,6 +90,7 @@ class Demands {
   void begin_voting();
 
   [[nodiscard]] std::uint64_t wanted_stamp() const { return wanted_stamp_; }
+  [[nodiscard]] std::uint64_t ended_halt() const { return ended_halt_; }
   [[nodiscard]] const std::optional<std::string>& termination() const { return termination_; }
   [[nodiscard]] const Demand& stop() const { return stop_; }
   [[nodiscard]] bool is_stopping() const { return termination_ || stop_.stands(); }
@@ -139,6 +142,7 @@ class Demands {
   const AgentContext& context_;
   std::function<void()> on_change_;
   std::uint64_t wanted_stamp_ = 0;
+  std::uint64_t ended_halt_ = 0;
   std::map<NodeId, Demand> departures_;
   std::map<NodeId, Instant> notices_;  // When each host was last heard to be signalled.
   Instant first_notice_;               // Of the hosts that are now waiting to leave.

@@ -15,7 +15,7 @@ struct ProtectServices {
   const AgentContext& context;
   Attempt& attempt;
   const CheckpointChannels& channels;
-  const Demands& demands;
+  Demands& demands;
   ImageStore& store;
   FileRollback& files;
   ImageSizes& sizes;

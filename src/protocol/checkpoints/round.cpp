@@ -107,10 +107,10 @@ Effects Round::on_saving_decided(const Agreed& agreed) {
   if (holds(agreed, knows_why_to_halt)) stay_ = Stay::halt;
   if (stay_ == Stay::halt || step_ == Step::copying) return {.task = Task::publish};
   if (agreed.hold > Duration::zero()) stay_ = Stay::hold;
-  return {.resumes = resume_if(stay_ == Stay::none), .task = Task::publish, .delay = agreed.hold};
+  return resume_if(stay_ == Stay::none, {.task = Task::publish, .delay = agreed.hold});
 }
 
-Effects Round::on_hold_over() { return {.resumes = resume_if(stay_ == Stay::hold)}; }
+Effects Round::on_hold_over() { return resume_if(stay_ == Stay::hold, {}); }
 
 Effects Round::on_stored() {
   if (step_ == Step::copying) return vote(Step::agreeing_copied, 0);
@@ -121,7 +121,7 @@ Effects Round::confirm(bool is_parked) {
   confirmed_ = stamp_;
   lacks_room_for_parity_ = false;
   step_ = stay_ == Stay::halt ? Step::halted : Step::resting;
-  return {.resumes = resume_if(is_parked && step_ == Step::resting), .task = Task::confirm};
+  return resume_if(is_parked && step_ == Step::resting, {.task = Task::confirm});
 }
 
 Effects Round::on_lost_shard(std::optional<Duration> shortage) {
@@ -143,15 +143,15 @@ Effects Round::on_refused(std::optional<Duration> shortage, const Demanded& dema
   // Each try pauses the ranks, so the waits grow with the shortage, unless a checkpoint is wanted.
   step_ = is_wanted(demanded) ? Step::retrying : Step::resting;
   const Duration wait = step_ == Step::resting ? shortage.value_or(0s) : 0s;
-  return {.resumes = resume_if(stay_ != Stay::none),
-          .task = Task::retry,
-          .delay = std::clamp(wait, retry_delay_max, parity_wait_max)};
+  return resume_if(
+      stay_ != Stay::none,
+      {.task = Task::retry, .delay = std::clamp(wait, retry_delay_max, parity_wait_max)});
 }
 
 Effects Round::postpone(bool is_parked) {
   step_ = Step::retrying;
   retry_delay_ = std::clamp(2 * retry_delay_, retry_delay_min, retry_delay_max);
-  return {.resumes = resume_if(is_parked), .task = Task::retry, .delay = retry_delay_};
+  return resume_if(is_parked, {.task = Task::retry, .delay = retry_delay_});
 }
 
 Effects Round::fail(Task task) {
@@ -159,11 +159,12 @@ Effects Round::fail(Task task) {
   return {.task = task};
 }
 
-bool Round::resume_if(bool is_parked) {
-  if (!is_parked) return false;
-  stay_ = Stay::none;
+Effects Round::resume_if(bool is_parked, Effects effects) {
+  if (!is_parked) return effects;
+  effects.resumes = true;
+  effects.ends_halt = std::exchange(stay_, Stay::none) == Stay::halt;
   parked_since_.reset();
-  return true;
+  return effects;
 }
 
 // After the loss of ranks a rollback is about to follow, which would repeat whatever the others did
@@ -177,6 +178,7 @@ Effects Round::on_demand(const Demanded& demanded) {
 }
 
 bool Round::is_halt_called_off(const Demanded& demanded) const {
+  if (demanded.ended_halt == stamp_) return true;
   if (halt_.cause == Cause::departure)
     return demanded.refusals != halt_.refusals || (step_ == Step::halted && demanded.is_stopping);
   return halt_.cause == Cause::stop && demanded.stop_refusals != halt_.stop_refusals;
@@ -184,7 +186,7 @@ bool Round::is_halt_called_off(const Demanded& demanded) const {
 
 Effects Round::end_halt(const Demanded& demanded) {
   step_ = Step::resting;
-  return {.resumes = resume_if(true), .task = is_wanted(demanded) ? Task::retry : Task::rest};
+  return resume_if(/*is_parked=*/true, {.task = is_wanted(demanded) ? Task::retry : Task::rest});
 }
 
 bool Round::is_wanted(const Demanded& demanded) const {

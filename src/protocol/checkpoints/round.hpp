@@ -17,7 +17,8 @@
 //   a hold   for a time that the host of rank 0 has chosen, or until the confirmation
 //   a loan   Some host's images are still in its processes' memory. `copying` and `agreeing_copied`
 //            then replace `storing`: a rank that ran could write to that memory by RDMA
-//   a halt   for a stop or a departure that every host knew of. `halted` then replaces `resting`
+//   a halt   for a stop or a departure that every host knew of. `halted` then replaces `resting`.
+//            A host that ends a halt tells the others, which may not share its reason
 //
 // There is no coordinator: the host with the longest interval votes last, and so sets the pace.
 // A fault destroys this object, whatever it is doing. See journal/checkpoint-round.md.
@@ -67,7 +68,8 @@ class Round {
   };
 
   struct Effects {
-    bool resumes = false;  // First let the processes run, and stop the timer of a hold.
+    bool resumes = false;    // First let the processes run, and stop the timer of a hold.
+    bool ends_halt = false;  // Tell all hosts, as `Demanded::ended_halt`.
     Task task = Task::none;
     Duration delay{};
     std::uint64_t flags = 0;  // Of a vote. The caller may add its own, from `first_free_flag` up.
@@ -83,6 +85,7 @@ class Round {
     bool is_terminating = false;  // A stop that cannot be refused.
     std::uint64_t refusals = 0;   // Of stops and departures together.
     std::uint64_t stop_refusals = 0;
+    Stamp ended_halt = 0;         // The newest halt that some host has ended.
     bool has_lost_ranks = false;  // A host with ranks has been evicted.
   };
 
@@ -167,7 +170,8 @@ class Round {
   [[nodiscard]] Effects confirm(bool is_parked);
   [[nodiscard]] Effects postpone(bool is_parked);
   [[nodiscard]] Effects fail(Task task);
-  [[nodiscard]] bool resume_if(bool is_parked);
+  // Adds to `effects` that the processes resume.
+  [[nodiscard]] Effects resume_if(bool is_parked, Effects effects);
   [[nodiscard]] bool is_halt_called_off(const Demanded& demanded) const;
 
   Settings settings_;

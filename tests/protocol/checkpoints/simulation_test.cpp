@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "sim/checkpoints/rounds.hpp"
 #include "sim/checkpoints/scenario.hpp"
 #include "sim/options.hpp"
 
@@ -39,6 +40,11 @@ TEST(SimulatedCheckpoints, TheLoneCommitRecordOfAReturningDiskDoesNotBlockAResum
 
 TEST(SimulatedCheckpoints, AShardThatComesAfterANewerVersionIsConfirmedIsNotKept) {
   EXPECT_NO_THROW(run_checkpoints(3723));
+}
+
+TEST(SimulatedRounds, HostsTakeTheSameTurnsAndNoneRunsTooSoonOrStaysParkedForGood) {
+  for (std::uint64_t seed = test_seed(); seed < test_seed() + 5000; ++seed)
+    ASSERT_NO_THROW(run_rounds(seed)) << "tocsin-sim sweep rounds --trace --first " << seed;
 }
 
 }  // namespace
