@@ -87,6 +87,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [stacks](stacks.md) | How `tocsin stacks` finds where each rank is |
 | [hung-and-slow-jobs](hung-and-slow-jobs.md) | What counts as a hang, and which host is slow |
 | [checkpoint-interval](checkpoint-interval.md) | What a checkpoint costs, and how often `auto` takes one |
+| [checkpoint-round](checkpoint-round.md) | The steps of a protected job's checkpoint as a state machine, and its simulation |
 | [fallback-checkpoints](fallback-checkpoints.md) | Keeping a checkpoint from before a hang |
 | [disk-majorities](disk-majorities.md) | Keeping a disk that was left behind from passing its version off as the newest |
 | [racks](racks.md) | Keeping parity out of a rack, and what that costs |
