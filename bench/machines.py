@@ -89,7 +89,7 @@ def call_at(moment: float, action: Callable[[], None]) -> None:
 def run(options: argparse.Namespace, folder: Path) -> tuple[int, list[Step]]:
     """Returns the exit status, and the steps that rank 0 has printed here."""
     command = [options.bin / "mpiexec", "-n", str(options.ranks), "--hosts", options.hosts, "--node-index", str(options.index), "--key-file", options.key_file,
-               "--events", "events.jsonl", *["--join"] * options.join, *options.flags, options.program, str(10**9), str(options.mib), "--no-files"]
+               "--events", "events.jsonl", *["--join"] * options.join, *options.flags, options.program, str(10**9), str(options.mib), "--no-files", "--numbers"]
     time.sleep(max(options.start_at - time.time(), 0))
     for fault in options.fault:
         if options.index in fault.machines:
