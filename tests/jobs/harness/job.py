@@ -219,6 +219,10 @@ class Job:
         agents = [pid for supervisor in supervisors for pid in processes.children(supervisor)]
         agents += [self.agent_pid(node) for node in nodes if node not in self._supervisors]
         processes.send(supervisors, signal.SIGSTOP)
+        if not self.proves_losses:
+            # Nobody waits for these, as a supervisor would. On a busy machine they could outlast the eviction.
+            processes.send(agents, signal.SIGSTOP)
+            processes.send(set(pids) - {*agents, *supervisors}, signal.SIGKILL)
         processes.send(agents + pids, signal.SIGKILL)
 
     def _stop_launcher_until_evicted(self, nodes):
