@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <cstdlib>
@@ -76,6 +77,19 @@ Descriptor find_channel() {
   return claim_channel(locator);
 }
 
+// A wrapper may have put the program in another process group, and then nothing kills it with its
+// agent until the agent has read `Attached`.
+void await_guard_if_wrapped(int channel, const ProcessSlot& slot) {
+  ucred agent{};
+  socklen_t size = sizeof agent;
+  ::getsockopt(channel, SOL_SOCKET, SO_PEERCRED, &agent, &size);
+  if (agent.pid == ::getppid() || agent.pid == ::getpid()) return;
+  for (pollfd end{.fd = channel}; slot.supervisor == 0;) {
+    if (::poll(&end, 1, 1) > 0)
+      throw Error("mpiexec has ended before this rank could join the job");
+  }
+}
+
 }  // namespace
 
 AgentClient& AgentClient::attach() {
@@ -92,6 +106,7 @@ AgentClient& AgentClient::attach() {
     LivenessLock& lock = client->slot_->liveness_lock;
     std::getenv(protect_variable) != nullptr ? lock.hold_in_new_thread() : lock.hold_until_exit();
     client->send(Attached{getpid()});
+    await_guard_if_wrapped(client->channel_.descriptor(), *client->slot_);
     announce_fatal_signals(client->channel_.descriptor());
     client->report_loaded_code();
     // A lone node cannot be evicted, and what a protected rank writes after its eviction is undone.

@@ -35,7 +35,7 @@ class ProcessSlot {
   // See lease_watchdog.hpp. The agent allows that only to a process that it could continue.
   std::atomic<bool> may_stop_itself;
   std::atomic<bool> has_stopped_itself;
-  std::atomic<pid_t> supervisor;  // It is set before `may_stop_itself`.
+  std::atomic<pid_t> supervisor;  // Set once the agent's death would kill the process.
   // Set as MPI_Init returns. Only then can the program choose how it handles errors.
   std::atomic<bool> is_initialized;
   // The process has ended all its sessions, and any MPI_Init. It may yet begin another.

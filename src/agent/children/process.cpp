@@ -325,10 +325,10 @@ void Process::on_attached(pid_t pid) {
   exit_watcher_.emplace(context_.loop,
                         std::shared_ptr<board::LivenessLock>(board_, &slot_.liveness_lock),
                         [this] { on_liveness_lock_released(); });
-  slot_.supervisor = ::getppid();
   slot_.may_stop_itself = pid == child_;
   if (!is_restoring() && !is_doomed_) failure_behind_wrapper_.reset();
   on_program_found(pid);
+  slot_.supervisor = ::getppid();
 }
 
 void Process::on_finalizing(const board::Finalizing& finalizing) {

@@ -64,6 +64,22 @@ def test_with_nobody_left_to_clear_up_only_such_a_daemon_is_spared(job, nodes, w
         time.sleep(0.02)
 
 
+def test_a_rank_in_its_own_session_ends_with_an_agent_that_has_not_heard_from_it(job):
+    job.start("sh", "-c", 'echo waiting; until [ -e go ]; do sleep 0.02; done; setsid -w "$@"; true', "wrapper",
+              RANK_FAILURE, "compute", 0, "after_init", "never", ranks=1)
+    job.wait_for_output("^waiting")
+    runtime_pids = [job.launchers[0].pid, job.agent_pid(0)]
+    processes.send(runtime_pids, signal.SIGSTOP)
+    (job.folder / "go").touch()
+    job.wait_until(lambda: any("tocsin-board" in processes.read(pid, "maps") for pid in set(job.pids()) - set(runtime_pids)),
+                   "the rank to reach MPI_Init")
+    processes.send(reversed(runtime_pids), signal.SIGKILL)
+    deadline = time.monotonic() + HANG_LIMIT
+    while left := job.pids():
+        assert time.monotonic() < deadline, f"processes were left behind: {left}"
+        time.sleep(0.02)
+
+
 def test_a_job_makes_no_file_that_could_be_left(job, tmp_path):
     job.start(program("restartable"), 0, ranks=4, nodes=2, env={"TMPDIR": str(tmp_path / "absent")})
     job.wait_for_output("^running", count=4)
