@@ -1,11 +1,12 @@
 """Images are packed, and their blocks that stay the same are kept once, in still segments."""
 
 import random
+from pathlib import Path
 
 import pytest
-from harness import program
+from harness import HAS_ROOT, program
 from protecting import finish, kill_nodes, kill_rank, needs_images
-from storing import ON_DEMAND, checkpoint, tiers
+from storing import ON_DEMAND, checkpoint, damage, tiers
 
 pytestmark = needs_images
 
@@ -106,3 +107,19 @@ def test_fields_that_rest_and_wake_at_random_come_back_right(job, flags, seed):
             kill_rank(job, draw.randrange(RANKS))
     assert any(event["node_still_bytes"] for event in model.saves())
     finish(job, RANKS)
+
+
+@pytest.mark.skipif(not HAS_ROOT, reason="only root can write to a buffer")
+def test_a_damaged_still_segment_is_made_again_and_does_not_pass_to_the_next_version(job):
+    model = Model(job)
+    assert [model.save(kinds) for kinds in ["rrrrrr", "r", "r", "r"]][-1] == (6, 5)
+    for node in range(RANKS):  # Too many for the parity to mend.
+        segments = [file for file in Path(f"/proc/{job.agent_pid(node)}/fd").iterdir()
+                    if file.exists() and "memfd:" in str(file.readlink()) and round(file.stat().st_size / FIELD) == 5]
+        assert segments
+        for file in segments:
+            damage(file, FIELD)
+    assert model.save("r") == (6, 5)
+    assert kill_rank(job, 0)["version"] == model.saves()[-1]["version"]
+    finish(job, RANKS)
+    assert not [event for event in job.events("checkpoint") if event["state"] == "bad_copy"]
