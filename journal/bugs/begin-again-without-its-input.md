@@ -8,7 +8,8 @@
 
 **Fix.** A job that chooses to go back past a confirmed checkpoint, to its start or to [an older one](../fallback-checkpoints.md#trying-an-older-one), first needs every input that it would read again.
 A node remembers its inputs across rollbacks for that, since the loss may show only once a rollback to the newest checkpoint has begun.
+Each rollback also removed all of a node's notes of what it had read, so if that node was lost later, its heir had nothing to check. It now removes only those from after its checkpoint.
 
-**Left.** An input that only a lost node had read, before its last checkpoint, is not checked.
+**Left.** The notes are beside the undo records. If the hosts share no such folder, a lost node reads its input as it is then, as after any rollback.
 
-**Test.** `test_it_keeps_its_results_if_an_input_that_it_would_read_again_has_gone`.
+**Test.** `test_it_keeps_its_results_if_an_input_that_it_would_read_again_has_gone` and `test_an_input_that_only_a_lost_node_had_read_is_checked_after_an_earlier_rollback`.

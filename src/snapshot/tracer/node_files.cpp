@@ -305,7 +305,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   for (const Quiesce::Block& block : blocks) {
     if (!may_have_run_) residents_.on_first_placed(block.node);
     inputs_.adopt(read_log_.read_foreign(block.node, quiesce.version), block.node);
-    read_log_.remove_before(block.node, UINT64_MAX);
+    read_log_.remove_after(block.node, quiesce.version);
     for (const Reread& reread : quiesce.rereads) {
       const auto* input = std::get_if<Input>(&reread.subject);
       if (input != nullptr && reread.node == block.node && reread.host != host_ &&

@@ -12,11 +12,15 @@ from storing import ON_DEMAND, WITH_SHOWN_MEMORY, checkpoint, go_to_stage, keepe
 pytestmark = [needs_images, needs_root]
 
 
-def kill_ranks_and_keepers(job, keeper_count, preparation=":", meanwhile=lambda: None):
+def start_after(job, preparation):
     (job.folder / "model").write_text(f'#!/bin/sh\n{preparation}\nexec {FILLS} "$@"\n')
     (job.folder / "model").chmod(0o755)
     show_spare(job, 500)
     start(job, WITH_SHOWN_MEMORY, "./model")
+
+
+def kill_ranks_and_keepers(job, keeper_count, preparation=":", meanwhile=lambda: None):
+    start_after(job, preparation)
     with before_the_copy(job):
         meanwhile()
         processes.send([*keepers(job)[:keeper_count], *(pid_of(job, rank) for rank in range(RANKS))], signal.SIGKILL)
@@ -62,3 +66,21 @@ def test_it_keeps_its_results_if_an_input_that_it_would_read_again_has_gone(job)
     kill_ranks_and_keepers(job, 3, "cat input >>log", meanwhile=(job.folder / "input").unlink)
     assert job.wait() == 1 and "input since the job read it" in job.stderr
     assert (job.folder / "log").read_text() == "tide\n" * RANKS
+
+
+@pytest.mark.parametrize("has_gone", [True, False], ids=["gone", "still there"])
+def test_an_input_that_only_a_lost_node_had_read_is_checked_after_an_earlier_rollback(job, has_gone):
+    (job.folder / "input").write_text("tide\n")
+    start_after(job, '[ "$TOCSIN_RANK" != 3 ] || cat input >>log')
+    kill_rank(job, 0)
+    job.wait_for_output("^holding stage=1", count=2)
+    with before_the_copy(job):
+        if has_gone:
+            (job.folder / "input").unlink()
+        job.kill_nodes(1, 2, 3)
+    if has_gone:
+        job.wait_until(lambda: "input since the job read it" in job.stderr or job.stdout.count("holding stage=0") > 1, "the verdict")
+        assert "input since the job read it" in job.stderr and job.wait_for_exit(job.launchers[0]) == 1
+    else:
+        job.wait_for_output("^holding stage=0", count=2)
+    job.wait_until(lambda: (job.folder / "log").exists() and (job.folder / "log").read_text() == "tide\n", "the result")

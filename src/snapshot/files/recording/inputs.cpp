@@ -470,7 +470,9 @@ void Inputs::adopt(std::span<const ReadLog::Note> notes, NodeId node) {
     const auto* input = std::get_if<Input>(&subject);
     if (input == nullptr) continue;
     if (!disks_of_host[host].differ_at(input->path, residents_.disks())) {
-      entries_[{input->path, node}] = {.input = *input, .opened_in = after_any_checkpoint};
+      // This host may have run the node since, and have seen the file change.
+      Entry& entry = entries_[{input->path, node}];
+      if (!entry.input.is_live) entry = {.input = *input, .opened_in = after_any_checkpoint};
     } else if (!is_own) {
       read_elsewhere_[{input->path, node}] = *input;
     }

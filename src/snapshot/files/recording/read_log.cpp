@@ -78,4 +78,10 @@ void ReadLog::remove_before(NodeId node, std::uint64_t version) const {
   }
 }
 
+void ReadLog::remove_after(NodeId node, std::uint64_t version) const {
+  for (const auto& [number, path] : files_of(node)) {
+    if (number >= version) ::unlink(path.c_str());
+  }
+}
+
 }  // namespace tocsin::snapshot::files

@@ -34,6 +34,8 @@ class ReadLog {
   [[nodiscard]] std::vector<Note> read_foreign(NodeId node, std::uint64_t version) const;
   // It may run on another thread.
   void remove_before(NodeId node, std::uint64_t version) const;
+  // At a rollback to `version`. The older notes stay, since the job may yet go back further.
+  void remove_after(NodeId node, std::uint64_t version) const;
 
  private:
   [[nodiscard]] std::string folder_of(NodeId node) const;
