@@ -30,7 +30,7 @@ Three attempts to close one had each broken an ordinary job, because they told t
 | `rm -rf work; cp -r template work`, where the new host has an old `work` | Its entries are hidden like another node's. A file whose name is needed gets a link in the hidden folder, and a recorded removal | To remove it outright: it may be an earlier job's result |
 | A file that came after the start | Each checkpoint surveys again, so only what is older than that is hidden. Of newer ones from before this run, two other hosts' surveys decide | To hide all: a late input went missing. To refuse all: any other job of the user on the new host would end a resumed `ls /tmp` |
 | A call that makes a name below a folder which only the first host had | Every path of every call is walked first | Only look-ups were, so `echo > in/log` failed unnoticed |
-| HDF5's open for update, just before it replaces a file | The file is made with a hole. The thread's next change must replace it, with its count of reads unmoved | `ENOENT`: a program that then starts afresh makes the same calls. The time of access: scratch disks are mounted with `noatime` |
+| HDF5's open for update, just before it replaces a file | The file is made with a hole. The thread's next change must replace it, and [nobody may have read or mapped it](bugs/moved-rank-maps-a-hole.md) | `ENOENT`: a program that then starts afresh makes the same calls. The time of access: scratch disks are mounted with `noatime` |
 | A crowded folder | 16,384 entries, then a 42-bit hash of each name | 16 samples. One hash of all names: it proves no name absent, so each `cp` into a crowded `/tmp` would end the job |
 | What the guest has removed | The entry stays in the list, marked as removed | A second list that followed the calls. It lost a file that was rewritten first, and all folders |
 | Hosts that share no hidden folder | Each floods a summary of a few KiB. A host that has told nothing has other disks | To flood the survey: a node's memory would grow with the job. To take unknown disks for one's own: a rank read another's part |

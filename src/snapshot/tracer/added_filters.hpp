@@ -35,6 +35,8 @@ class AddedFilters {
   static constexpr int link_counts_key = -1;
   static constexpr int known_ids_key = -2;
   static constexpr int unmapping_key = -3;
+  static constexpr int translated_status_key = -4;
+  static constexpr int private_mapping_key = -5;
 
   struct Need {
     int key = 0;

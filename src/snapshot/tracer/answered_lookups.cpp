@@ -10,8 +10,13 @@
 #include <chrono>
 
 #include "snapshot/family/remote.hpp"
+#include "snapshot/family/stopped_call.hpp"
 #include "snapshot/files/recording/staged_view.hpp"
 #include "snapshot/files/tracee.hpp"
+#include "snapshot/image/hidden_links.hpp"
+#include "snapshot/image/tracer_hooks.hpp"
+#include "snapshot/tracer/change_times.hpp"
+#include "snapshot/tracer/filter.hpp"
 #include "snapshot/tracer/ordered_listings.hpp"
 #include "snapshot/tracer/stops.hpp"
 
@@ -71,6 +76,7 @@ long answer_with_status(pid_t thread, const user_regs_struct& call, const Status
       return put(call.rdx, plain_from(extended_from(status)));
     case SYS_stat:
     case SYS_lstat:
+    case SYS_fstat:
       return put(call.rsi, plain_from(extended_from(status)));
     default:
       const auto wanted = static_cast<int>(call.orig_rax == SYS_access ? call.rsi : call.rdx);
@@ -88,10 +94,31 @@ long answer_with_text(pid_t thread, const user_regs_struct& call, const std::str
              : -EFAULT;
 }
 
+// A restored process makes such a call again, and puts its old inode numbers in the result. So it
+// is that second call which gets the answer.
+bool is_yet_to_be_translated(pid_t thread, const user_regs_struct& call) {
+  return is_status_call(call) && !family::is_raw(thread, call) &&
+         image::translates_its_calls(thread);
+}
+
 }  // namespace
+
+bool needs_true_answer(const Lookup& lookup, const user_regs_struct& call) {
+  return lookup.kind == Lookup::Kind::examines && call.r9 != image::translated_status_mark &&
+         family::is_raw(lookup.thread, call);
+}
+
+std::optional<AddedFilters::Need> filter_for_answer(pid_t thread, const user_regs_struct& call,
+                                                    const LookupAnswer& answer) {
+  if (answer.watches_mappings)
+    return AddedFilters::Need{AddedFilters::private_mapping_key, private_mapping_filter()};
+  if (!answer.status || !is_yet_to_be_translated(thread, call)) return std::nullopt;
+  return AddedFilters::Need{AddedFilters::translated_status_key, translated_status_filter()};
+}
 
 std::optional<long> give_answer(pid_t thread, const user_regs_struct& call,
                                 const LookupAnswer& answer) {
+  if (answer.status && is_yet_to_be_translated(thread, call)) return std::nullopt;
   if (answer.status) return answer_with_status(thread, call, *answer.status);
   return answer.link_text ? answer_with_text(thread, call, *answer.link_text) : answer.result;
 }

@@ -6,9 +6,16 @@
 #include <map>
 
 #include "snapshot/files/recording/lookup.hpp"
+#include "snapshot/tracer/added_filters.hpp"
 
 namespace tocsin::snapshot::files {
 
+// A checkpoint needs the true status of the files that a process has open.
+[[nodiscard]] bool needs_true_answer(const Lookup& lookup, const user_regs_struct& call);
+// The filter that the caller's process must have before it gets that answer, if any.
+[[nodiscard]] std::optional<AddedFilters::Need> filter_for_answer(pid_t thread,
+                                                                  const user_regs_struct& call,
+                                                                  const LookupAnswer& answer);
 // Does for `call` what the kernel would, had it found that. Returns the call's result, unless the
 // call is to run.
 [[nodiscard]] std::optional<long> give_answer(pid_t thread, const user_regs_struct& call,

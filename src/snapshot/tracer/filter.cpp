@@ -16,6 +16,7 @@
 #include "base/unwatched.hpp"
 #include "snapshot/files/listed_folders.hpp"
 #include "snapshot/image/call_timeout.hpp"
+#include "snapshot/image/hidden_links.hpp"
 #include "snapshot/image/long_reads.hpp"
 #include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/image/mapping_origins.hpp"
@@ -129,7 +130,7 @@ Code seccomp_filter(const Settings& settings, ExtraTraps extra) {
   for (const image::LookupCall& call : image::lookup_calls) {
     if (extra.lookups && !call.opens) code.insert(code.end(), {if_equal(call.number, 0, 1), trap});
   }
-  if (extra.status) {
+  if (extra.status || extra.lookups) {
     for (const long number : status_calls) code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
   const Code unless_marked = verdict(WatchedCall::When::unless_marked);
@@ -225,6 +226,27 @@ Code open_status_filter() {
               {if_equal(SYS_statx, 0, 5), load_argument(5), if_equal(unwatched_mark, 3, 0),
                load_argument(2), if_of_descriptor, stop, allow});
   return code;
+}
+
+Code translated_status_filter() {
+  Code code{load_argument(5),
+            if_equal(static_cast<std::uint32_t>(image::translated_status_mark), 1, 0), allow,
+            load(offsetof(seccomp_data, nr))};
+  for (const long number : status_calls) {
+    code.insert(code.end(), {if_equal(number, 0, 1),
+                             BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE | open_status)});
+  }
+  code.push_back(allow);
+  return code;
+}
+
+Code private_mapping_filter() {
+  return {load(offsetof(seccomp_data, nr)),
+          if_equal(SYS_mmap, 0, 3),
+          load_argument(3),
+          BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, MAP_SHARED | MAP_ANONYMOUS, 1, 0),
+          trap,
+          allow};
 }
 
 }  // namespace tocsin::snapshot::files

@@ -25,5 +25,9 @@ inline constexpr std::uint16_t open_status = 4;
 [[nodiscard]] std::vector<sock_filter> open_status_filter();
 // One that stops `munmap`. See writer_syncs.hpp.
 [[nodiscard]] std::vector<sock_filter> unmapping_filter();
+// Two more, for answered_lookups.hpp. The first stops the calls that a restored process makes in
+// place of its program's `stat`, and the second each private mapping of a file.
+[[nodiscard]] std::vector<sock_filter> translated_status_filter();
+[[nodiscard]] std::vector<sock_filter> private_mapping_filter();
 
 }  // namespace tocsin::snapshot::files

@@ -1,6 +1,7 @@
 #include "snapshot/tracer/lookups.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -68,6 +69,20 @@ std::optional<Lookup> decode_listing(const Tracee& call) {
   return Lookup{.path = std::move(*folder), .kind = Lookup::Kind::lists, .thread = call.thread()};
 }
 
+std::optional<Lookup> decode_use_of_open_file(long number, const Tracee& call) {
+  const bool maps = number == SYS_mmap && (call.integer(3) & (MAP_SHARED | MAP_ANONYMOUS)) == 0;
+  const bool has_no_path = (number == SYS_newfstatat || number == SYS_statx) &&
+                           (call.integer(number == SYS_statx ? 2 : 3) & AT_EMPTY_PATH) != 0 &&
+                           call.read<char>(call.argument(1)).value_or('\0') == '\0';
+  if (!maps && !has_no_path && number != SYS_fstat) return std::nullopt;
+  std::optional<std::string> path = read_link(call.descriptor(call.integer(maps ? 4 : 0)));
+  if (!path || !path->starts_with('/')) return std::nullopt;
+  return Lookup{.path = std::move(*path),
+                .call = number,
+                .kind = maps ? Lookup::Kind::maps : Lookup::Kind::examines,
+                .thread = call.thread()};
+}
+
 }  // namespace
 
 int folder_of(const image::LookupCall& kind, const Tracee& call) {
@@ -113,6 +128,7 @@ std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
 }
 
 std::vector<Lookup> decode_passes(long number, const Tracee& call) {
+  if (std::optional<Lookup> use = decode_use_of_open_file(number, call)) return {*use};
   std::vector<Lookup> lookups;
   for (const PathOfChange& each : paths_of_changes) {
     if (each.number != number) continue;

@@ -9,7 +9,8 @@ namespace tocsin::snapshot::files {
 
 // Empty if system call `number` is no look-up, or names no path, or may create its file.
 [[nodiscard]] std::optional<Lookup> decode_lookup(long number, const Tracee& call);
-// For any other call: one for each path at which it makes or changes something.
+// For any other call: one for each path at which it makes or changes something, or for the open
+// file that it examines or maps.
 [[nodiscard]] std::vector<Lookup> decode_passes(long number, const Tracee& call);
 
 // Two arguments of a call of that kind: where a relative path starts, and its flags.

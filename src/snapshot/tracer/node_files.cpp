@@ -1,7 +1,6 @@
 #include "snapshot/tracer/node_files.hpp"
 
 #include <fmt/format.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -61,7 +60,8 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                  return !forecast_ || forecast_->may_change(path);
                },
            .place_of = [this](const std::string& path) { return held_inodes_.place_of(path); },
-           .on_lookup = std::bind_front(&NodeFiles::on_lookup, this)}) {
+           .on_lookup = std::bind_front(&NodeFiles::on_lookup, this),
+           .on_executed = [this](const std::string& program) { staged_.add_code(program); }}) {
   start_afresh({});
 }
 
@@ -137,7 +137,9 @@ Tracer::Views NodeFiles::views_for(std::span<const NodeRecord> records) {
 }
 
 void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
-  if ((lookup.call == SYS_execve || lookup.call == SYS_execveat) && cached_status_of(lookup.path))
+  if (lookup.opens_file && lookup.path.find(".so") != std::string::npos)
+    staged_.add_code(lookup.path);
+  if (lookup.executes() && cached_status_of(lookup.path))
     drop_outdated_name(resolve_path(lookup.path));
   const std::optional<NodeId> node = node_of(thread);
   if (!node) return;

@@ -148,6 +148,8 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     on_gone(thread);
     processes_.insert(thread);
     families_.on_executed(thread);
+    if (const auto program = read_link("/proc/" + std::to_string(thread) + "/exe"))
+      handlers_.on_executed(*program);
   } else if (event == PTRACE_EVENT_EXIT) {
     families_.on_exiting(thread);
   } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
@@ -296,6 +298,7 @@ bool Tracer::answers_lookup(pid_t thread) {
   if (!r) return true;
   const Tracee call(thread, {r->rdi, r->rsi, r->rdx, r->r10, r->r8, r->r9}, &missing_names_);
   std::optional<long> result;
+  bool comes_again = false;
   const auto look = [&] {
     if (looks_up_hidden_path(r->orig_rax, call)) result = -ENOENT;
     if (result || !views_.answer) return;
@@ -305,10 +308,14 @@ bool Tracer::answers_lookup(pid_t thread) {
       LookupAnswer answer = views_.answer(each, thread);
       if (each.kind == Lookup::Kind::lists)
         additions_.begin(thread, each.path, std::move(answer.added));
+      if (answer.status && needs_true_answer(each, *r)) return;
+      const std::optional<AddedFilters::Need> need = filter_for_answer(thread, *r, answer);
+      comes_again = need && !added_filters_.has(process_of(thread), need->key);
+      if (comes_again) return added_filters_.add_at_trap(process_of(thread), thread, *need);
       if (!result) result = give_answer(thread, *r, answer);
     }
   };
-  if (!attempt(thread, look)) return true;
+  if (!attempt(thread, look) || comes_again) return true;
   if (result) skip_call(thread, *r, *result);
   return result.has_value();
 }

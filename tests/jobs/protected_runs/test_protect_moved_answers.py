@@ -1,5 +1,6 @@
 """A moved rank's commands give what they give on a copy of its first host's disk, whatever its new host has."""
 
+import re
 import subprocess
 
 import pytest
@@ -229,26 +230,76 @@ def test_the_new_hosts_other_file_of_the_same_size_is_kept(next_run, disks, step
     assert shell(disks[3], f"head -n1 {kept['place']}") == "precious\n"
 
 
-def left(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 TWINS = ("echo 1 > f; chmod 755 f; touch -d @1000 f", "echo 1 > f; touch -d @2000 f")
 FILLED = "yes | head -c 99999 > f"
-MAPS = "import os, mmap; print(mmap.mmap(os.open('f', os.O_RDWR), 0, access=mmap.ACCESS_COPY)[0], flush=True); os.open('f', os.O_RDWR | os.O_TRUNC)"
+SHOW = "stat -c %a,%Y"
+
+
+def python(code):
+    return f'/usr/bin/python3 -Bc "import ctypes, mmap, os, sys, threading; {code}"'
+
+
+def probe(reading):
+    """Opens `f` for update, prints the byte that `reading` gets from `file`, and replaces `f`."""
+    return python(f"file = os.open('f', os.O_RDWR); {reading}; sys.stdout.flush(); os.open('f', os.O_RDWR | os.O_TRUNC)")
+
+
+def program(word, build_id="01"):
+    """Makes a program `t` that prints a word of four letters, as a copy of `uname` with that build ID."""
+    return python("import re; code = open('/bin/uname', 'rb').read().replace(b'GNU/Linux', b'" + word + "' + bytes(5)); "
+                  "at = code.index(bytes([3, 0, 0, 0]) + b'GNU') + 8; "
+                  f"open('t', 'wb').write(code[:at] + bytes.fromhex('{build_id}') + code[at + 1:]); os.chmod('t', 0o755)")
+
+
+def packages(version, crowd=0):
+    """A package whose module lies beyond what a survey reads, if there is a crowd."""
+    return (f"mkdir -p lib/python3/a lib/python3/p lib/python3/p-{version}.dist-info; seq -f lib/python3/a/%g {crowd} | xargs -r touch; "
+            f"echo 'v = {version}' > lib/python3/p/m.py")
+
+
+IMPORT = "PYTHONPATH=lib/python3 " + python("import p.m; print(p.m.v)")
+HUGE = "truncate -s 65M t"  # Too large for the first survey's checksums.
 
 
 @pytest.mark.parametrize("first, spare, step, answer, may_end", [
     pytest.param("echo 1 > f; ln f g", "true", "echo 2 >> f; cat g", ["1", "2"], True, id="hard links"),
     pytest.param("touch f; ln f g", "true", "echo 2 >> f; cat g", ["2"], True, id="empty hard links"),
-    pytest.param(*TWINS, "test -x f && stat -c %a,%Y f; cp f g; cat g", ["755,1000", "1"], False, id="mode and time"),
-    pytest.param(*TWINS, "stat -c %a,%Y - < f", ["755,1000"], True, id="mode and time of an open file", marks=left("fstat is not answered")),
+    pytest.param(*TWINS, f"test -x f && {SHOW} f; cp f g; cat g", ["755,1000", "1"], False, id="mode and time"),
+    pytest.param(*TWINS, f"{SHOW} - < f; cp -p f g; {SHOW} g", ["755,1000"] * 2, False, id="mode and time of an open file"),
+    pytest.param(*TWINS, python("status = (ctypes.c_long * 18)(); ctypes.CDLL(None).syscall(5, os.open('f', 0), status); print(status[11])"),
+                 ["1000"], False, id="time by the old fstat"),
+    pytest.param(*TWINS, "echo 2 >> f; stat -c %a f", ["755"], False, id="mode after a write"),
+    pytest.param(*TWINS, "echo 2 > f; stat -c %a f", ["755"], False, id="mode after a rewrite"),
+    pytest.param(*TWINS, f"mv f g; {SHOW} g", ["755,1000"], False, id="mode and time after a rename"),
+    pytest.param(*TWINS, f"chmod 700 f; {SHOW} f", ["700,1000"], False, id="time after chmod"),
+    pytest.param(*TWINS, f"(rm f; {SHOW} -) < f", ["755,1000"], False, id="mode and time after a removal"),
+    pytest.param("echo 1 > f; chmod 444 f", "echo 1 > f", "echo 2 >> f; cat f", ["1"], False, id="read-only there"),
+    pytest.param("echo 1 > f", "echo 1 > f; chmod 444 f", "echo 2 >> f; cat f", ["1", "2"], False, id="read-only here"),
+    pytest.param("cp /bin/echo t; chmod -x t", "cp /bin/echo t", "./t a; echo $?", ["126"], False, id="not executable there"),
     pytest.param(FILLED, "true", "exec 3>>f; head -c1 /dev/fd/3", ["y"], True, id="hole by descriptor"),
-    pytest.param(FILLED, "true", f'/usr/bin/python3 -c "{MAPS}"', ["121"], True, id="hole by mapping", marks=left("the hole is read")),
-    pytest.param("mkdir d; echo 1 > d/a", "true", "tar cf - d > t; echo $?", ["0"], True, id="tar", marks=left("the folder's times move")),
-    pytest.param("cp /bin/echo t", "cp /bin/basename t", "./t a/b", ["a/b"], True, id="another program", marks=left("programs are trusted")),
-    pytest.param("mkdir -p lib/python3; echo 1 > lib/python3/m.py", "true", "test -e lib/python3/m.py; echo $?", ["0"], True, id="python's folder",
-                 marks=left("that folder is trusted")),
+    pytest.param(FILLED, "true", probe("print(mmap.mmap(file, 0, access=mmap.ACCESS_COPY)[0])"), ["121"], True, id="hole by mapping"),
+    pytest.param(FILLED, "true", probe("reader = threading.Thread(target=lambda: print(os.read(file, 1)[0])); reader.start(); reader.join()"),
+                 ["121"], True, id="hole by another thread"),
+    pytest.param(FILLED, "true", probe("os.fork() or (print(os.read(file, 1)[0], flush=True), os._exit(0)); os.wait()"),
+                 ["121"], True, id="hole by a child"),
+    pytest.param(FILLED, "true", probe("print(os.fstat(file).st_size)") + "; wc -c < f", ["99999", "0"], False, id="hole that is not read"),
+    pytest.param("mkdir -p d/e; echo 1 | tee d/a d/e/b", "true", "tar cf - d > t; echo $?", ["0"], False, id="tar"),
+    pytest.param("mkdir d; echo 1 | tee d/a d/b; touch -d @1000 d/a", "mkdir d; echo 1 > d/a", "tar cf - d > t; echo $?", ["0"], False,
+                 id="tar of a part"),
+    pytest.param("cp /bin/echo t", "cp /bin/basename t", "./t a/b", ["a/b"], True, id="another program"),
+    pytest.param(program("left"), program("west"), "./t -o", ["left"], True, id="another program of that size"),
+    pytest.param(f"{program('left')}; {HUGE}", f"{program('west', '02')}; {HUGE}", "./t -o", ["left"], True, id="another huge program"),
+    pytest.param(f"{program('left')}; {HUGE}", f"{program('left')}; {HUGE}", "./t -o", ["left"], False, id="the same huge program"),
+    pytest.param(program("left"), program("west"), "/lib64/ld-linux-x86-64.so.2 ./t -o", ["left"], True, id="other code that is loaded"),
+    pytest.param(f"{program('left')}; mv t u; {program('west')}; ln -s u l", f"{program('left')}; mv t u; {program('west')}; ln -s t l",
+                 "/lib64/ld-linux-x86-64.so.2 ./l -o", ["left"], True, id="link to other code"),
+    pytest.param('cp /bin/echo t; echo "#!$PWD/t" > s; chmod +x s', 'cp /bin/basename t; echo "#!$PWD/t" > s; chmod +x s', "./s", ["./s"], True,
+                 id="another interpreter"),
+    pytest.param("mkdir -p lib/python3; echo 1 > lib/python3/m.py", "true", "test -e lib/python3/m.py; echo $?", ["0"], False, id="python's folder"),
+    pytest.param("mkdir -p lib/python3", packages(1), "ls lib/python3; echo $?", ["0"], False, id="python's folder here"),
+    pytest.param(packages(1), packages(2), IMPORT, ["1"], True, id="another module"),
+    pytest.param(packages(1, 2045), packages(2, 2045), IMPORT, ["1"], True, id="another module in a large installation"),
+    pytest.param(packages(1, 2045), f"{packages(1, 2045)}; mkdir lib/python3/__pycache__", IMPORT, ["1"], False, id="the same large installation"),
 ])
 def test_a_moved_rank_is_not_misled_by_what_stands_in_for_a_file(next_run, disks, first, spare, step, answer, may_end):
     shell(disks[2], f"cd own; {first}")
@@ -259,7 +310,45 @@ def test_a_moved_rank_is_not_misled_by_what_stands_in_for_a_file(next_run, disks
     if job.wait() == 0:
         assert (job.folder / "result").read_text().split() == answer
     else:
-        assert may_end and "here is not as it was" in job.stderr
+        assert may_end and re.search("here (is not|may not be) as it was", job.stderr)
+
+
+def test_a_restored_process_keeps_the_inode_and_time_of_a_copy_that_it_has_open(next_run, disks):
+    for disk, staging in zip(disks[2:], TWINS):
+        shell(disk, f"cd own; {staging}")
+    shell(disks[3], "cd own; cp -p f g; mv g f")
+    look = "(os.fstat(file).st_ino, os.stat('own/f').st_ino, os.fstat(file).st_mtime)"
+    watcher = python(f"import time; file = os.open('own/f', 0); old = {look}; open('open', 'w'); "
+                     "[time.sleep(0.05) for _ in iter(lambda: os.path.exists('moved'), True)]; "
+                     f"print(old == {look}, old[2], file=open('seen', 'w'), flush=True); os.rename('seen', 'result')")
+    job = start(next_run(), disks, f"2:{watcher} & until test -e open; do sleep 0.05; done", "@a",
+                "2:touch moved; until test -e result; do sleep 0.05; done", spares=1)
+    lose_node_2(job)
+    assert result_after(job, "a") == ["True", "1000.0"]
+
+
+@pytest.mark.parametrize("build_id", ["01", "02"], ids=["the same", "another"])
+@pytest.mark.parametrize("command", ["own/t", "/lib64/ld-linux-x86-64.so.2 own/t.so"], ids=["program", "library"])
+def test_code_that_a_rank_has_run_is_compared_outside_the_surveyed_places(next_run, disks, command, build_id):
+    """A survey leaves out $HOME."""
+    for disk in disks:
+        shell(disk, "mkdir own/tmp")
+    shell(disks[2], f"cd own; {program('left')}; cp t t.so")
+    shell(disks[3], f"cd own; {program('left' if build_id == '01' else 'west', build_id)}; cp t t.so")
+    job = next_run()
+    hosts = [[*disk, "env", f"HOME={job.folder}/own", f"TMPDIR={job.folder}/own/tmp"] for disk in disks]
+    start(job, hosts, f"2:{command} -o > result", "@a", f"2:{command} -o >> result", spares=1)
+    lose_node_2(job)
+    assert result_after(job, "a") == ["left"] * 2 if build_id == "01" else "here is not as it was" in refusal_after(job, "a")
+
+
+def test_same_files_lets_a_moved_rank_run_its_new_hosts_program(next_run, disks):
+    shell(disks[2], f"cd own; {program('left')}")
+    shell(disks[3], f"cd own; {program('west')}")
+    job = next_run()
+    start(job, disks, "@a", "2:own/t -o > result", flags=[*ON_DEMAND, "--same-files", job.folder / "own/t"], spares=1)
+    lose_node_2(job)
+    assert result_after(job, "a") == ["west"]
 
 
 @pytest.mark.parametrize("on_spare", ["dt=1", "dt=2"], ids=["a copy", "other bytes"])

@@ -100,9 +100,11 @@ bool is_in_python(const std::string& path) {
   return path.find("/lib/python") != path.npos || path.find("/lib64/python") != path.npos;
 }
 
-bool is_installed(const std::string& path) {
+bool is_roots(const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
-  return (status && status->attributes.owner == 0 && ::geteuid() != 0) || is_in_python(path);
+  return status && status->attributes.owner == 0 && ::geteuid() != 0;
 }
+
+bool is_installed(const std::string& path) { return is_roots(path) || is_in_python(path); }
 
 }  // namespace tocsin::snapshot::files

@@ -45,6 +45,8 @@ class Exemptions {
 // Whether the file at `path` is installed software, which all hosts are taken to have alike: it is
 // root's and the user is not root, or it is part of a Python installation.
 [[nodiscard]] bool is_installed(const std::string& path);
+// False if the job itself is root's.
+[[nodiscard]] bool is_roots(const std::string& path);
 [[nodiscard]] bool is_in_python(const std::string& path);
 
 }  // namespace tocsin::snapshot::files

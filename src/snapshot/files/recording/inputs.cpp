@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -29,10 +28,6 @@ constexpr std::uint64_t bytes_per_version = 64 << 20;
 
 bool may_read(const change::Open& open) {
   return (open.flags & O_ACCMODE) != O_WRONLY && (open.flags & (O_TRUNC | O_EXCL)) == 0;
-}
-
-bool is_execution(const Lookup& lookup) {
-  return lookup.call == SYS_execve || lookup.call == SYS_execveat;
 }
 
 bool is_code(const std::string& path) { return is_elf_file(open_to_read(path).get()); }
@@ -114,7 +109,7 @@ void Inputs::before(const change::Change& change, NodeId node) {
 }
 
 void Inputs::note_outcome(const Lookup& lookup, NodeId node, pid_t rank) {
-  if (is_execution(lookup)) return;  // A miss is only a step of a search of PATH.
+  if (lookup.executes()) return;  // A miss is only a step of a search of PATH.
   if (lookup.kind == Lookup::Kind::lists) {
     if (!exemptions_.covers_folder(lookup.path)) listings_.on_listing(lookup, node, rank);
     return;
@@ -144,7 +139,7 @@ void Inputs::note_links(const Lookup& lookup, NodeId node) {
       }
     }
   }
-  const bool executes = is_execution(lookup);
+  const bool executes = lookup.executes();
   if (!executes && lookup.kind != Lookup::Kind::enters && lookup.kind != Lookup::Kind::resolves)
     return;
   const std::string real = resolve_path(lookup.path);

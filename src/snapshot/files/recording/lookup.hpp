@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/syscall.h>
 #include <sys/types.h>
 
 #include <string>
@@ -16,7 +17,10 @@ struct Lookup {
     enters,    // The same, by `chdir`.
     discards,  // It removes the file if there is one, so the program has no use for it: `rm -f`.
     lists,     // It reads the first entries of an open folder.
-    passes,    // It makes or changes what is there. Only own_views.hpp gets these.
+    // Only own_views.hpp gets the rest.
+    passes,    // It makes or changes what is there.
+    examines,  // An `fstat`. The path is that of the open file.
+    maps,      // Likewise, for a private mapping.
   };
 
   std::string path;  // Absolute, with its symbolic links.
@@ -27,6 +31,8 @@ struct Lookup {
   bool follows = true;  // A symbolic link at the path's end.
   bool needs_folder = false;
   bool opens_file = false;  // It is an open of the kind that `tests`.
+
+  [[nodiscard]] bool executes() const { return call == SYS_execve || call == SYS_execveat; }
 };
 
 // A name that a listing is to show, though the folder lacks it.
@@ -42,6 +48,7 @@ struct LookupAnswer {
   std::optional<Status> status;
   std::optional<std::string> link_text;
   std::vector<AddedEntry> added;  // For a listing.
+  bool watches_mappings = false;  // The process must show each file that it maps from now on.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -1,7 +1,6 @@
 #include "snapshot/files/recording/own_views.hpp"
 
 #include <fcntl.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <ranges>
@@ -32,6 +31,17 @@ bool needs_real_entry(const Lookup& lookup, const StagedEntry& missing) {
                        lookup.kind == Lookup::Kind::passes || missing.is_link();
   return is_used || missing.attributes.owner == ::geteuid() ||
          (status_of(parent_of(missing.path)).value_or(Status{}).attributes.mode & S_ISVTX) == 0;
+}
+
+// The absolute path after a script's #!, which the kernel opens with no call. Otherwise empty.
+std::string interpreter_of(const std::string& path) {
+  constexpr std::size_t line_size_max = 256;
+  const Descriptor file = open_to_read(path);
+  const Bytes head = file ? read_at(file.get(), 0, line_size_max, path) : Bytes();
+  const std::string_view line(reinterpret_cast<const char*>(head.data()), head.size());
+  const std::size_t start = line.find_first_not_of(" \t", 2);
+  if (!line.starts_with("#!") || start == line.npos || line[start] != '/') return "";
+  return std::string(line.substr(start, line.find_first_of(" \t\n", start) - start));
 }
 
 }  // namespace
@@ -93,7 +103,26 @@ bool OwnViews::is_shared_folder(const std::string& path, NodeId node) const {
 LookupAnswer OwnViews::answer(const Lookup& lookup, NodeId node) {
   if (lookup.kind == Lookup::Kind::lists)
     return {.added = staged_view_.missing_in(lookup.path, node)};
-  return answer(lookup, node, links_max);
+  if (lookup.kind == Lookup::Kind::examines) return {.status = shown_status(lookup.path, node)};
+  if (lookup.kind != Lookup::Kind::maps) return answer(lookup, node, links_max);
+  staged_view_.require_whole(lookup.path, node);
+  return {};
+}
+
+std::optional<Status> OwnViews::shown_status(const std::string& path, NodeId node) const {
+  const std::optional<Status> twin = staged_view_.status_of_twin(path, node);
+  return twin ? twin : staged_view_.status_of_refilled(path);
+}
+
+LookupAnswer OwnViews::answer_execution(Lookup lookup, const std::string& program, NodeId node,
+                                        int links_left) {
+  if (const std::optional<Status> twin = staged_view_.status_of_twin(program, node)) {
+    if (!is_allowed(twin->attributes, X_OK)) return {.result = -EACCES};
+    if (!is_allowed(status_of(program).value_or(*twin).attributes, X_OK)) refuse_missing({program});
+  }
+  lookup.path = interpreter_of(program);
+  lookup.follows = true;
+  return lookup.path.empty() ? LookupAnswer{} : answer(lookup, node, links_left - 1);
 }
 
 // The last entry of a call that may change it is left to `stands_in_for`, and so is the open of a
@@ -113,7 +142,7 @@ LookupAnswer OwnViews::answer(const Lookup& lookup, NodeId node, int links_left)
     }
     const StagedEntry* missing = staged_view_.find_missing(path, node);
     if (missing == nullptr && is_last && needs_only_status(lookup)) {
-      if (const auto twin = staged_view_.status_of_twin(path, node)) return {.status = twin};
+      if (const auto status = shown_status(path, node)) return {.status = status};
     }
     if (missing == nullptr) continue;
     if ((!is_last || needs_real_entry(lookup, *missing)) &&
@@ -122,6 +151,7 @@ LookupAnswer OwnViews::answer(const Lookup& lookup, NodeId node, int links_left)
     } else if (missing->is_link() && (!is_last || lookup.follows)) {
       return answer_behind(*missing, lookup, node, links_left - 1);
     } else if (is_last) {
+      if (lookup.opens_file) staged_view_.require_same_software(path, node);
       return StagedView::answer(lookup, *missing);
     } else if (!missing->is_folder() || !is_allowed(missing->attributes, X_OK)) {
       return {.result = missing->is_folder() ? -EACCES : -ENOTDIR};
@@ -129,18 +159,23 @@ LookupAnswer OwnViews::answer(const Lookup& lookup, NodeId node, int links_left)
       refuse_missing(*missing);
     }
   }
-  if (!residents_.disks().is_local(passed.back())) return {};
-  // Inputs has to prove a file that is opened. A program that is not found is sought elsewhere.
-  const bool executes = lookup.call == SYS_execve || lookup.call == SYS_execveat;
-  if (!(changes || lookup.opens_file || executes) || !status_of(parent_of(passed.back())))
-    staged_view_.require_known(executes ? parent_of(passed.back()) : passed.back(), node);
-  return {};
+  const std::string& end = passed.back();
+  const bool executes = lookup.executes();
+  if (residents_.disks().is_local(end)) {
+    // Inputs has to prove a file that is opened. A program that is not found is sought elsewhere.
+    if (!(changes || lookup.opens_file || executes) || !status_of(parent_of(end)) ||
+        (lookup.opens_file && is_in_python(end)))
+      staged_view_.require_known(executes ? parent_of(end) : end, node);
+    if (executes || lookup.opens_file) staged_view_.require_same_software(end, node);
+  }
+  return executes ? answer_execution(lookup, end, node, links_left) : LookupAnswer{};
 }
 
 // For a staged link whose name something else has here. `ln -sf` looks at its target.
 LookupAnswer OwnViews::answer_behind(const StagedEntry& link, Lookup lookup, NodeId node,
                                      int links_left) {
-  if (lookup.opens_file && read_link(link.path)) return {};  // LocalLinks refuses that.
+  if (lookup.opens_file && read_link(link.path) && !is_code_or_module(resolve_path(lookup.path)))
+    return {};  // LocalLinks refuses that.
   if (entry_at(lookup.path) != link.path || !(needs_only_status(lookup) || lookup.needs_folder))
     refuse_missing(link);
   const std::string text = link.contents.value_or("");

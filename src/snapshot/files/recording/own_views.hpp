@@ -56,6 +56,11 @@ class OwnViews {
   [[nodiscard]] LookupAnswer answer(const Lookup& lookup, NodeId node, int links_left);
   [[nodiscard]] LookupAnswer answer_behind(const StagedEntry& link, Lookup lookup, NodeId node,
                                            int links_left);
+  // `program` is the real path that the call leads to.
+  [[nodiscard]] LookupAnswer answer_execution(Lookup lookup, const std::string& program,
+                                              NodeId node, int links_left);
+  // For an entry that is here. Empty if its own status will do.
+  [[nodiscard]] std::optional<Status> shown_status(const std::string& path, NodeId node) const;
   // Whether `other` is a stranger to `node`, and has that folder too.
   [[nodiscard]] bool counts_on_folder(const std::string& path, NodeId node, NodeId other) const;
   [[nodiscard]] bool is_denied(const std::string& path, NodeId node) const;

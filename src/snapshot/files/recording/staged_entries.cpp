@@ -107,7 +107,7 @@ Survey StagedEntries::look_at_disks() const {
            },
        .is_shut =
            [this](const std::string& folder) {
-             return exemptions_.covers_folder(folder) || is_in_python(folder) ||
+             return exemptions_.covers_folder(folder) ||
                     (!tops_.contains(folder) &&
                      exemptions_.holds_working_folders(parent_of(folder)));
            }});
@@ -240,8 +240,23 @@ Survey StagedEntries::renewed(NodeId node) const {
   return survey;
 }
 
+void StagedEntries::add_code(const std::string& path) {
+  if (!tops_.empty() && residents_.disks().is_local(path)) code_.insert(path);
+}
+
 void StagedEntries::save(std::span<NodeRecord> records) {
   Survey survey = look_at_disks();
+  std::erase_if(code_, [&](const std::string& given) {
+    const std::string path = resolve_path(given);
+    if (survey.contains(path)) return false;
+    const bool is_wanted = residents_.disks().is_local(path) && !exemptions_.covers(path) &&
+                           !owned_.has_owner(path) &&
+                           look_up_in(survey, path).kind == Finding::outside;
+    std::optional<StagedEntry> entry = is_wanted ? describe_staged(path) : std::nullopt;
+    if (!entry || !entry->is_regular()) return true;
+    entry->as_of_ns = time_of_day_ns();
+    return !survey.emplace(path, *entry).second;
+  });
   read_newest_files(survey, latest_, 0);
   latest_ = std::move(survey);
   for (NodeRecord& record : records)

@@ -26,6 +26,8 @@ class StagedEntries {
   // Surveys the tops that are `wanted`, unless it has already. A new survey is left in `home`, for
   // a rollback to the job's start.
   void survey(const std::function<bool(const std::string& top)>& is_wanted);
+  // Later surveys note that program or library too, wherever it is.
+  void add_code(const std::string& path);
   [[nodiscard]] bool has_no_survey() const { return tops_.empty(); }
   // For hosts that cannot see this one's home.
   [[nodiscard]] SurveySummary summary() const;
@@ -77,6 +79,7 @@ class StagedEntries {
   JobId job_;
   std::optional<std::set<std::string>> unsurveyed_tops_;
   std::set<std::string> tops_;
+  std::set<std::string> code_;
   Survey at_start_;
   Survey latest_;
   std::int64_t started_ns_ = time_of_day_ns();

@@ -37,9 +37,10 @@ struct StagedEntry {
   std::int64_t came_ns = 0;             // A folder's birth if that is known, or else the ctime.
   std::optional<std::string> contents;  // A link's text, or the bytes of a small file.
   std::uint64_t checksum = 0;           // Zero unless the file was read.
+  std::string build_id;                 // Of a program or a library that was not read, if known.
   Names names = Names::unread;
   std::vector<std::uint64_t> name_hashes;  // Sorted.
-  std::int64_t as_of_ns = 0;               // When the folder was read, or the entry was removed.
+  std::int64_t as_of_ns = 0;               // When the folder or the code was noted, or removed.
   State state = State::as_found;
   // The node has not had the first host's disk to itself since then. So if the entry is not there,
   // that is no sign that the user has removed it.
@@ -62,8 +63,8 @@ struct StagedEntry {
 
   static auto fields(auto& self) {
     return std::tie(self.path, self.attributes, self.size, self.modified_ns, self.came_ns,
-                    self.contents, self.checksum, self.names, self.name_hashes, self.as_of_ns,
-                    self.state, self.is_away);
+                    self.contents, self.checksum, self.build_id, self.names, self.name_hashes,
+                    self.as_of_ns, self.state, self.is_away);
   }
 };
 

@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <ranges>
 
 #include "base/build_id.hpp"
@@ -34,9 +34,9 @@ bool can_write_in(const std::string& folder) { return ::access(folder.c_str(), W
 
 // All hosts are taken to have root's programs alike, and the ways to them.
 bool is_part_of_installation(const StagedEntry& here) {
-  return is_in_python(here.path) ||
-         (is_installed(here.path) && (here.is_regular() ? is_elf_file(open_to_read(here.path).get())
-                                                        : !can_write_in(parent_of(here.path))));
+  if (is_in_python(here.path)) return here.path.ends_with("/__pycache__");
+  return is_roots(here.path) && (here.is_regular() ? is_elf_file(open_to_read(here.path).get())
+                                                   : !can_write_in(parent_of(here.path)));
 }
 
 bool is_any_of(long call, std::initializer_list<long> calls) {
@@ -91,13 +91,48 @@ void make_hollow(const StagedEntry& missing, const StagedView::Perform& perform)
           [&] { return ::truncate(path, static_cast<off_t>(missing.size)); });
 }
 
-// Empty if the kernel does not count them.
-std::string count_reads_of(pid_t thread) {
-  std::ifstream counters(fmt::format("/proc/{0}/task/{0}/io", thread));
-  for (std::string name, count; counters >> name >> count;) {
-    if (name == "syscr:") return count;
-  }
-  return "";
+// The name of a `file` as changes.hpp has it. A link in /proc, such as /dev/fd/3 leads to, opens
+// the file again.
+std::string name_of(const std::string& file) {
+  return file.starts_with("/proc/") ? read_link(file).value_or("") : file;
+}
+
+// The file that the call changes and keeps, or takes a name from. Otherwise empty.
+std::string file_changed_by(const change::Change& change) {
+  const Overloaded find{
+      [](const change::Open& open) {
+        return (open.flags & O_ACCMODE) != O_RDONLY && (open.flags & O_EXCL) == 0 ? open.file : "";
+      },
+      [](const change::Create& link) { return link.source; },
+      [](const change::Remove& removal) { return removal.needs_folder ? "" : removal.path; },
+      [](const change::Rename& rename) { return rename.path; },
+      [](const change::Truncate& cut) { return cut.file; },
+      [](const change::Map& map) { return map.is_writable ? map.file : ""; },
+      [](const change::SetAttributes& set) { return set.file; },
+      [](const change::SetTimes& set) { return set.file; },
+      [](const change::SetExtendedAttribute& set) { return set.file; },
+      [](const auto&) { return std::string(); }};
+  return name_of(std::visit(find, change));
+}
+
+// Such as /local/env/lib/python3.11, for a path in there.
+std::string python_top_of(std::string path) {
+  while (is_in_python(parent_of(path))) path = parent_of(path);
+  return path;
+}
+
+int rights_needed_by(const change::Open& open) {
+  const int access = open.flags & O_ACCMODE;
+  return (access != O_WRONLY ? R_OK : 0) | (access != O_RDONLY ? W_OK : 0);
+}
+
+// False too if the survey has too little to tell by.
+bool is_known_to_differ(const StagedEntry& there, const StagedEntry& here) {
+  if (!here.is_like(there)) return true;
+  const Descriptor file = open_to_read(here.path);
+  if (!file) return false;
+  if (there.checksum != 0) return image::FileChecksum::of(file.get(), there.size) != there.checksum;
+  return !there.build_id.empty() && build_id_of_file(file.get()) != there.build_id;
 }
 
 }  // namespace
@@ -128,8 +163,15 @@ bool needs_only_status(const Lookup& lookup) {
                                  SYS_faccessat, image::faccessat2_number});
 }
 
+bool is_code_or_module(const std::string& path) {
+  return is_in_python(path) || is_elf_file(open_to_read(path).get());
+}
+
 void StagedView::begin(std::span<const NodeRecord> records) {
   probes_.clear();
+  reads_ = {};
+  same_software_.clear();
+  is_same_python_.clear();
   just_restored_.clear();
   for (const NodeRecord& record : records) just_restored_.insert(record.node);
 }
@@ -173,8 +215,7 @@ const StagedEntry* StagedView::find_missing(const std::string& path, NodeId node
   const bool is_guest = residents_.is_guest(node, path);
   if (here->is_like(*there) && !here->is_regular()) return nullptr;
   if (is_strangers || (there->state == State::moved && !is_guest)) return there;
-  if (here->is_like(*there) || !is_guest || is_installed(path) ||
-      is_elf_file(open_to_read(path).get()))
+  if (here->is_like(*there) || !is_guest || (is_roots(path) && !is_code_or_module(path)))
     return nullptr;
   return staged_.is_leftover(*here, look_up_in(staged_.of(node), path).as_of_ns) ? there : nullptr;
 }
@@ -212,12 +253,63 @@ std::optional<Status> StagedView::status_of_twin(const std::string& path, NodeId
   return status;
 }
 
+std::optional<Status> StagedView::status_of_refilled(const std::string& path) const {
+  const auto found = refilled_.find(path);
+  const std::optional<Status> now = found != refilled_.end() ? status_of(path) : std::nullopt;
+  if (!now) return std::nullopt;
+  const auto& [before, after] = found->second;
+  if (now->changed_ns != after.changed_ns || now->stamp != after.stamp ||
+      now->attributes != after.attributes)
+    return std::nullopt;
+  Status status = before;
+  status.links = now->links;
+  return status;
+}
+
+// A file that is newer than the survey may have come to the first host too.
+void StagedView::require_same_software(const std::string& path, NodeId node) {
+  const StagedEntry* there = staged_.find(node, path);
+  if (there == nullptr || !there->is_shown() || !there->is_regular() ||
+      !residents_.is_guest(node, path) || exemptions_.covers(path) || owned_.belongs_to(path, node))
+    return;
+  const std::optional<StagedEntry> here = describe_staged(path);
+  std::int64_t& compared_ns = same_software_[{path, node}];
+  if (!here || compared_ns == here->came_ns) return;
+  if (is_code_or_module(path) &&
+      staged_.is_leftover(*here, look_up_in(staged_.of(node), path).as_of_ns) &&
+      is_known_to_differ(*there, *here))
+    refuse_missing(*there);
+  compared_ns = here->came_ns;
+}
+
+void StagedView::require_whole(const std::string& path, NodeId node) const {
+  const StagedEntry* there = staged_.find(node, path);
+  if (there != nullptr && there->state == State::partial && !exemptions_.covers(path))
+    refuse_missing(*there);
+}
+
+// What the survey has noted of an installation, such as the versions of its packages, has to vouch
+// for the rest. `path` lies in that.
+bool StagedView::has_same_python(const std::string& path, NodeId node) const {
+  const std::string top = python_top_of(path);
+  const auto [known, is_new] = is_same_python_.try_emplace({top, node});
+  if (is_new) {
+    known->second = std::ranges::none_of(
+        entries_under(staged_.of(node), top) | std::views::keys,
+        [&](const std::string& each) { return find_missing(each, node) != nullptr; });
+  }
+  return known->second;
+}
+
 // The loader and PATH try many names in folders that no survey has room for.
 bool StagedView::is_taken_on_trust(const std::string& path, NodeId node) const {
   const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
   if (!residents_.is_guest(node, path) || exemptions_.covers_folder(path) ||
-      exemptions_.covers(path) || is_in_python(path) || name.ends_with(".so") ||
-      name.find(".so.") != name.npos || is_elf_file(open_to_read(path).get()))
+      exemptions_.covers(path))
+    return true;
+  if (is_in_python(path)) return has_same_python(path, node);
+  if (name.ends_with(".so") || name.find(".so.") != name.npos ||
+      is_elf_file(open_to_read(path).get()))
     return true;
   std::string place = path;
   while (!status_of(place) && place != "/") place = parent_of(place);
@@ -282,7 +374,15 @@ bool StagedView::make_again(const StagedEntry& missing, NodeId node) try {
   }
   ledger_.before_unrecorded_creation(missing.path, node);
   owned_.on_change(missing.path, node);
+  // Afterwards, nothing would show that this installation differs.
+  if (is_in_python(missing.path)) is_same_python_[{python_top_of(missing.path), node}] = false;
+  const std::string folder = parent_of(missing.path);
+  std::optional<Status> before = status_of_refilled(folder);
+  if (!before) before = status_of(folder);
   if (!make_entry(made, bytes.get())) return false;
+  const std::optional<Status> after = status_of(folder);
+  if (before && after && before->stamp.modified_ns == after->stamp.modified_ns)
+    refilled_[folder] = {*before, *after};
   if (missing.is_folder()) restore_traits(made);
   return true;
 } catch (const Error&) {
@@ -304,7 +404,7 @@ LookupAnswer StagedView::answer(const Lookup& lookup, const StagedEntry& missing
   } else if (lookup.needs_folder) {
     return {.result = -ENOTDIR};
   } else if (lookup.opens_file) {
-    return {};
+    return {.watches_mappings = true};  // It may begin a probe.
   }
   refuse_missing(missing);
 }
@@ -377,15 +477,53 @@ void StagedView::make_way(const std::string& path, NodeId node, const Perform& p
   keep_and_remove(path, perform);
 }
 
-// The hole has done no harm if the thread has read nothing, and now replaces the file.
+// A file that the node changes becomes its own, and so needs the real mode and time. But Fortran
+// opens every input for update, and other nodes here may read that too.
+void StagedView::take_over_twin(const change::Change& change, NodeId node, const Perform& perform) {
+  const auto* open = std::get_if<change::Open>(&change);
+  const std::string path = open != nullptr ? name_of(open->file) : file_changed_by(change);
+  const std::optional<Status> wanted = status_of_twin(path, node);
+  if (!wanted) return;
+  const Attributes now = status_of(path).value_or(*wanted).attributes;
+  const bool has_mode = now.mode == wanted->attributes.mode;
+  if (open != nullptr) {
+    if (!has_mode && !is_allowed(wanted->attributes, rights_needed_by(*open)))
+      throw LookupError(path, EACCES);
+    const bool may_only_read = (open->flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
+    if (file_changed_by(change).empty() || (has_mode && may_only_read)) return;
+  }
+  if (now.owner != ::geteuid() && ::geteuid() != 0) {
+    if (has_mode && (open != nullptr || std::holds_alternative<change::Remove>(change))) return;
+    refuse_missing({path});
+  }
+  const std::chrono::nanoseconds time(wanted->stamp.modified_ns);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  const std::array<timespec, 2> times{
+      {{0, UTIME_OMIT}, {seconds.count(), (time - seconds).count()}}};
+  perform(change::SetTimes{path},
+          [&] { return ::utimensat(AT_FDCWD, path.c_str(), times.data(), 0); });
+  const mode_t mode = wanted->attributes.mode & ALLPERMS;
+  if (!has_mode)
+    perform(change::SetAttributes{path, mode}, [&] { return ::chmod(path.c_str(), mode); });
+}
+
+void StagedView::begin_probe(const StagedEntry& missing, pid_t thread) {
+  if (!reads_) reads_ = Descriptor(::inotify_init1(IN_CLOEXEC));
+  const int watch = ::inotify_add_watch(reads_.get(), missing.path.c_str(), IN_ACCESS | IN_ONESHOT);
+  if (watch < 0) refuse_missing(missing);
+  probes_[thread] = {missing, watch};
+}
+
+// The hole has done no harm if nobody has read or mapped it, and the thread now replaces the file.
 void StagedView::end_probe(const change::Change& change, pid_t thread) {
   const auto probe = probes_.find(thread);
   if (probe == probes_.end() || std::holds_alternative<change::Lock>(change)) return;
   const auto* open = std::get_if<change::Open>(&change);
-  if (open == nullptr || open->file != probe->second.missing.path ||
-      count_reads_of(thread) != probe->second.read_count)
-    refuse_missing(probe->second.missing);
-  if ((open->flags & O_TRUNC) != 0) probes_.erase(probe);
+  const auto& [missing, watch] = probe->second;
+  if (open == nullptr || open->file != missing.path) refuse_missing(missing);
+  if ((open->flags & O_TRUNC) == 0) return;
+  if (::inotify_rm_watch(reads_.get(), watch) != 0) refuse_missing(missing);
+  probes_.erase(probe);
 }
 
 void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread,
@@ -396,12 +534,8 @@ void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread
   const bool replaces = (open.flags & (O_TRUNC | O_EXCL)) != 0;
   const StagedEntry* found = replaces ? find_unproved(path, node) : find_missing(path, node);
   if (found == nullptr) {
-    // A link in /proc, such as /dev/fd/3 leads to, opens the file again.
-    const std::string name = path.starts_with("/proc/") ? read_link(path).value_or("") : path;
-    const StagedEntry* there = staged_.find(node, name);
-    if (there != nullptr && there->state == State::partial && !replaces && access != O_WRONLY &&
-        !exemptions_.covers(name) && !probes_.contains(thread))
-      refuse_missing(*there);
+    if (!replaces && access != O_WRONLY && !probes_.contains(thread))
+      require_whole(name_of(path), node);
     if (!creates && is_hidden(path, node) && !owned_.belongs_to_stranger(path, node))
       throw LookupError(path, ENOENT);
     if (!replaces && lacks_locally(path)) require_known(path, node);
@@ -410,8 +544,7 @@ void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread
   }
   StagedEntry missing = *found;
   if ((open.flags & O_EXCL) != 0) throw LookupError(path, EEXIST);
-  if (!is_allowed(missing.attributes, (access != O_WRONLY ? R_OK : 0) | (access != 0 ? W_OK : 0)))
-    throw LookupError(path, EACCES);
+  if (!is_allowed(missing.attributes, rights_needed_by(open))) throw LookupError(path, EACCES);
   if (!missing.is_regular()) refuse_missing(missing);
   if (replaces) {
     make_way(path, node, perform);
@@ -421,12 +554,12 @@ void StagedView::before_open(const change::Open& open, NodeId node, pid_t thread
   }
   // Inputs and OwnedPaths tell best what is wrong with the file that is here.
   if (status_of(path) && missing.state != State::moved) return;
-  const std::string read_count = access == O_RDWR && !creates ? count_reads_of(thread) : "";
+  const bool may_be_probe = access == O_RDWR && !creates;
   const bool only_writes = access == O_WRONLY && missing.state != State::cleaned;
-  if (status_of(path) || !can_write_in(parent_of(path)) || (!only_writes && read_count.empty()))
+  if (status_of(path) || !can_write_in(parent_of(path)) || (!only_writes && !may_be_probe))
     refuse_missing(missing);
   make_hollow(missing, perform);
-  if (!only_writes) probes_[thread] = {missing, read_count};
+  if (!only_writes) begin_probe(missing, thread);
   missing.state = State::partial;
   staged_.note(node, missing);
 }
@@ -511,7 +644,9 @@ bool StagedView::stands_in_for(const change::Change& change, NodeId node, pid_t 
         if constexpr (!std::is_same_v<Other, change::Unprotect>) require_present(other.file, node);
         return false;
       }};
-  return std::visit(visitor, change);
+  if (std::visit(visitor, change)) return true;
+  take_over_twin(change, node, perform);
+  return false;
 }
 
 // A call that is bound to fail changes nothing. If another fails, the node owns what is still here.

@@ -16,7 +16,10 @@ namespace tocsin::snapshot::files {
 //
 // A missing folder, link, pipe or small file is made again when the node first names it. Any other
 // can be listed, measured, replaced, removed and given a mode. It can be written to, and then has a
-// hole for its old bytes. To need those ends the job. See journal/own-views.md.
+// hole for its old bytes. To need those ends the job.
+//
+// Software is too large to be proved, so it passes unless the survey shows a difference. See
+// journal/own-views.md.
 class StagedView {
  public:
   // Records `change` as the node's, and then makes it by `call`, which returns as a system call.
@@ -45,6 +48,12 @@ class StagedView {
   [[nodiscard]] const StagedEntry* find_missing(const std::string& path, NodeId node) const;
   // For a file like the first host's: its status, with that one's mode and time if they differ.
   [[nodiscard]] std::optional<Status> status_of_twin(const std::string& path, NodeId node) const;
+  // For a folder in which missing entries have been made: its status, without the traces of that.
+  [[nodiscard]] std::optional<Status> status_of_refilled(const std::string& path) const;
+  // Throws Error if `path` is a program, a library or a module, and the first host had another.
+  void require_same_software(const std::string& path, NodeId node);
+  // Throws Error if the node's file has a hole in place of its old bytes.
+  void require_whole(const std::string& path, NodeId node) const;
   // Throws Error unless all of the names in `folder` are known.
   [[nodiscard]] std::vector<AddedEntry> missing_in(const std::string& folder, NodeId node) const;
   // Throws Error if nothing tells whether the first host had `path`.
@@ -71,18 +80,25 @@ class StagedView {
   // HDF5 opens a file for reading and writing before it replaces that.
   struct Probe {
     StagedEntry missing;
-    std::string read_count;  // Of the thread's calls, before that open.
+    int watch = -1;  // In `reads_`. It goes when anybody reads the file.
+  };
+  struct Refilled {
+    Status before;
+    Status after;
   };
 
   [[nodiscard]] bool is_compared(const StagedEntry& entry, NodeId node) const;
   [[nodiscard]] const StagedEntry* find_twinned(const std::string& path, NodeId node) const;
   [[nodiscard]] const StagedEntry* find_unproved(const std::string& path, NodeId node) const;
   [[nodiscard]] bool is_taken_on_trust(const std::string& path, NodeId node) const;
+  [[nodiscard]] bool has_same_python(const std::string& path, NodeId node) const;
   [[nodiscard]] bool lacks_locally(const std::string& path) const;
   [[nodiscard]] bool is_back(const StagedEntry& entry, NodeId node) const;
   void remove_again(NodeId node, const Perform& perform);
   void make_way(const std::string& path, NodeId node, const Perform& perform);
   void keep_and_remove(const std::string& path, const Perform& perform);
+  void take_over_twin(const change::Change& change, NodeId node, const Perform& perform);
+  void begin_probe(const StagedEntry& missing, pid_t thread);
   void end_probe(const change::Change& change, pid_t thread);
   void before_open(const change::Open& open, NodeId node, pid_t thread, const Perform& perform);
   [[nodiscard]] bool removes_missing(const change::Remove& removal, NodeId node);
@@ -100,11 +116,18 @@ class StagedView {
   Handlers handlers_;
   std::set<NodeId> just_restored_;  // They have yet to open or change anything.
   std::map<pid_t, Probe> probes_;   // By thread.
+  Descriptor reads_;                // An inotify instance, from the first probe on.
+  std::map<std::string, Refilled> refilled_;
+  // These two spare repeated comparisons. The first has each file's ctime.
+  std::map<std::pair<std::string, NodeId>, std::int64_t> same_software_;
+  mutable std::map<std::pair<std::string, NodeId>, bool> is_same_python_;
 };
 
 // Throws the Error that says that the node needs an entry which it cannot be given.
 [[noreturn]] void refuse_missing(const StagedEntry& entry);
 [[nodiscard]] bool needs_only_status(const Lookup& lookup);
+// Whether `path` leads to a program or a library, or into Python's folders.
+[[nodiscard]] bool is_code_or_module(const std::string& path);
 // Whether the user has the `wanted` rights to an entry, which are as for access(2).
 [[nodiscard]] bool is_allowed(const Attributes& entry, int wanted);
 

@@ -7,8 +7,10 @@
 #include <deque>
 #include <ranges>
 
+#include "base/build_id.hpp"
 #include "base/checksum.hpp"
 #include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
 
 namespace tocsin::snapshot::files {
@@ -22,6 +24,9 @@ constexpr std::size_t hashes_max = 1 << 17;
 constexpr int hash_bits = 42;
 // Other users' folders are mostly installed software. None is read after so many of their entries.
 constexpr std::size_t others_entries_max = 512;
+// Python's folders are vast, so they have this limit instead. It reaches the names of the packages,
+// which include their versions.
+constexpr std::size_t python_entries_max = 2048;
 // In `hashes_max`, a subfolder of a crowded folder counts as this many.
 constexpr std::size_t weight_of_subfolder = 16;
 
@@ -31,6 +36,7 @@ constexpr std::uint64_t kept_bytes_max = 256 << 10;
 constexpr std::uint64_t kept_size_min = 256;
 // For its checksum, a small file counts as larger, because of the disk's seek.
 constexpr std::uint64_t read_size_min = 256 << 10;
+constexpr std::uint64_t build_ids_max = 256;
 
 constexpr std::size_t summarized_names_max = 256;  // In each top.
 constexpr std::size_t summarized_files_max = 64;
@@ -64,7 +70,7 @@ class Walk {
     for (folders_ = {top}; !folders_.empty(); folders_.pop_front()) {
       const auto folder = survey_.find(folders_.front());
       if (folder != survey_.end() && may_read(folder->second, folder->first == top))
-        read(folder->second);
+        is_in_python(folder->first) ? read_python(folder->second) : read(folder->second);
     }
   }
 
@@ -104,10 +110,28 @@ class Walk {
     std::ranges::sort(folder.name_hashes);
   }
 
+  // Hosts with equal installations must come to equal notes, whichever modules they have compiled.
+  void read_python(StagedEntry& folder) {
+    if (python_entries_left_ == 0) return;
+    folder.as_of_ns = time_of_day_ns();
+    auto children = children_of(folder.path, python_entries_max);
+    if (!children) return;
+    std::erase_if(*children, [this](const Child& child) {
+      return child.path.ends_with("/__pycache__") ||
+             filter_.is_left_out(child.path, child.is_folder);
+    });
+    const bool fits = children->size() <= python_entries_left_;
+    python_entries_left_ = fits ? python_entries_left_ - children->size() : 0;
+    if (!fits) return;
+    folder.names = Names::listed;
+    std::ranges::sort(*children, {}, &Child::path);
+    for (const Child& child : *children) note(child.path);
+  }
+
   void note(const std::string& path) {
     std::optional<StagedEntry> entry = describe_staged(path);
     if (!entry) return;
-    if (entry->attributes.owner != ::geteuid()) ++others_count_;
+    if (entry->attributes.owner != ::geteuid() && !is_in_python(path)) ++others_count_;
     if (entry->is_folder()) folders_.push_back(path);
     survey_.try_emplace(path, std::move(*entry));
   }
@@ -117,6 +141,7 @@ class Walk {
   std::deque<std::string> folders_;
   std::size_t entries_left_ = entries_max;
   std::size_t hashes_left_ = hashes_max;
+  std::size_t python_entries_left_ = python_entries_max;
   std::size_t others_count_ = 0;
 };
 
@@ -151,6 +176,10 @@ void read_contents(StagedEntry& entry) try {
   entry.checksum = image::FileChecksum::of(file.get(), entry.size);
 } catch (const Error&) {
   return;  // Only a rank that needs the file has to fail.
+}
+
+bool may_be_code(const StagedEntry& entry) {
+  return (entry.attributes.mode & S_IXUSR) != 0 || entry.path.find(".so") != std::string::npos;
 }
 
 // Leaves out all in which two copies may differ.
@@ -225,9 +254,10 @@ Survey take_survey(const std::set<std::string>& tops, const SurveyFilter& filter
 void read_newest_files(Survey& survey, const Survey& earlier, std::uint64_t budget) {
   std::multimap<std::int64_t, StagedEntry*, std::greater<>> files;
   for (StagedEntry& entry : survey | std::views::values) {
-    if (entry.is_regular() && entry.size > 0 && entry.attributes.owner == ::geteuid())
-      files.emplace(entry.came_ns, &entry);
+    if (entry.is_regular() && entry.size > 0)
+      files.emplace(is_in_python(entry.path) ? 0 : entry.came_ns, &entry);
   }
+  std::uint64_t build_ids_left = build_ids_max;
   std::uint64_t room = kept_bytes_max;
   const auto take = [](std::uint64_t& left, std::uint64_t cost) {
     if (cost > left) return false;
@@ -239,12 +269,17 @@ void read_newest_files(Survey& survey, const Survey& earlier, std::uint64_t budg
     const bool is_unchanged = old != earlier.end() && old->second.has_stamp_of(*entry) &&
                               old->second.came_ns == entry->came_ns;
     if (is_unchanged) entry->checksum = old->second.checksum;
-    if (may_be_kept(*entry) && take(room, std::max(entry->size, kept_size_min))) {
+    const bool is_users = entry->attributes.owner == ::geteuid();
+    if (is_users && may_be_kept(*entry) && take(room, std::max(entry->size, kept_size_min))) {
       if (is_unchanged) entry->contents = old->second.contents;
       if (!entry->contents) read_contents(*entry);
-    } else if (entry->checksum == 0 && take(budget, std::max(entry->size, read_size_min))) {
+    } else if (is_users && entry->checksum == 0 &&
+               take(budget, std::max(entry->size, read_size_min))) {
       if (const Descriptor file = open_to_read(entry->path))
         entry->checksum = image::FileChecksum::of(file.get(), entry->size);
+    } else if (entry->checksum == 0 && may_be_code(*entry) && take(build_ids_left, 1)) {
+      entry->build_id =
+          is_unchanged ? old->second.build_id : build_id_of_file(open_to_read(entry->path).get());
     }
   }
 }
@@ -253,7 +288,8 @@ SurveySummary summarize(const Survey& survey, const std::set<std::string>& tops)
   SurveySummary summary;
   std::multimap<std::int64_t, std::uint64_t, std::greater<>> files;
   for (const auto& [path, entry] : survey) {
-    if (entry.checksum != 0) files.emplace(entry.came_ns, fingerprint_of(entry));
+    if (entry.checksum != 0 && !is_in_python(path))
+      files.emplace(entry.came_ns, fingerprint_of(entry));
     if (!tops.contains(path)) continue;
     StagedEntry& top = summary.tops.emplace_back(entry);
     top.checksum = fingerprint_of(survey, entry);
@@ -296,6 +332,7 @@ Finding look_up_in(const Survey& survey, const std::string& path) {
   const auto own = survey.find(path);
   if (own != survey.end() && own->second.is_removed())
     return {Finding::absent, own->second.as_of_ns};
+  if (own != survey.end() && own->second.is_regular()) finding.as_of_ns = own->second.as_of_ns;
   for (std::string child = path; child.starts_with('/') && child != "/"; child = parent_of(child)) {
     const auto found = survey.find(parent_of(child));
     if (found == survey.end()) continue;

@@ -44,7 +44,8 @@ struct SurveyFilter {
 };
 [[nodiscard]] Survey take_survey(const std::set<std::string>& tops, const SurveyFilter& filter);
 // Adds the bytes of the user's newest small files, and checksums of `budget` bytes of larger ones.
-// It reads no file that is still as `earlier` has it.
+// Of further programs and libraries it adds the build IDs. It reads no file that is still as
+// `earlier` has it.
 void read_newest_files(Survey& survey, const Survey& earlier, std::uint64_t budget);
 
 [[nodiscard]] SurveySummary summarize(const Survey& survey, const std::set<std::string>& tops);
