@@ -148,19 +148,30 @@ struct Resources {
 };
 
 struct NodeExit {
+  enum class Cause : std::uint8_t {
+    other,
+    notice,       // The node has left on SIGTERM.
+    no_majority,  // It has given up on the majority, or has asked to join and found no job.
+    outage,       // The job has given up on the network.
+    no_restore,   // The job could not go back to a checkpoint on the hosts that it had.
+  };
+
   int status = 0;            // To exit with.
   bool job_is_over = false;  // If not, this node left or was fenced off, and others may go on.
   bool is_final = false;     // If not, this node may have ended it alone, while cut off.
   std::vector<NodeId> evicted;
   std::vector<NodeId> unconfirmed;     // The nodes whose last flush the launcher did not answer.
   std::vector<std::string> newcomers;  // The names of the nodes that have joined, by seat.
+  Cause cause = Cause::other;
 
   [[nodiscard]] bool knows_more_than(const NodeExit& other) const {
-    return std::pair(job_is_over, is_final) > std::pair(other.job_is_over, other.is_final);
+    return std::tuple(job_is_over, is_final, evicted.size() + newcomers.size()) >
+           std::tuple(other.job_is_over, other.is_final,
+                      other.evicted.size() + other.newcomers.size());
   }
   static auto fields(auto& self) {
     return std::tie(self.status, self.job_is_over, self.is_final, self.evicted, self.unconfirmed,
-                    self.newcomers);
+                    self.newcomers, self.cause);
   }
 };
 

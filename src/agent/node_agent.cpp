@@ -152,8 +152,25 @@ NodeExit NodeAgent::run() {
   std::vector<std::string> newcomers(settings.newcomer_count);
   std::ranges::transform(std::span(settings.nodes).last(newcomers.size()), newcomers.begin(),
                          &NodeAddress::name);
-  return {result.status, shutdown_.has_value(),         shutdown_ && shutdown_->is_final(),
-          evicted_,      output_flusher_.unconfirmed(), newcomers};
+  return {result.status,
+          shutdown_.has_value(),
+          shutdown_ && shutdown_->is_final(),
+          evicted_,
+          output_flusher_.unconfirmed(),
+          newcomers,
+          cause_of_exit(result)};
+}
+
+// The status alone cannot tell, since the program may exit with any.
+NodeExit::Cause NodeAgent::cause_of_exit(const JobResult& result) {
+  using enum NodeExit::Cause;
+  if (!shutdown_) return has_notice_ ? notice : has_lost_majority_ ? no_majority : other;
+  if (!protection_ || protection_->demands().is_stopping() ||
+      !job_.attempt().attribution().status_flags().has(protocol::StatusFlag::stopped))
+    return other;
+  if (result.status == fenced_status) return outage;
+  const bool has_given_up = result.status == EXIT_FAILURE || result.status == saved_status;
+  return has_given_up && job_.needs_restore() ? no_restore : other;
 }
 
 std::unique_ptr<Protection> NodeAgent::make_protection() {
@@ -306,12 +323,14 @@ void NodeAgent::refresh() {
                             checkpoint_server_.take_bytes_moved());
   const PortMeter::Traffic rates = port_meter_.rates(now);
   node_.set_port_rate(now, rates.own_port);
-  node_.set_workload(now, {.awaited = job_.attempt().awaited_hosts(now),
-                           .is_port_busy = rates.machine >= protocol::thresholds::busy_port_rate &&
-                                           rates.job >= protocol::thresholds::busy_job_rate,
-                           .survives_evictions = job_.survives_evictions(),
-                           .checkpoint_need = job_.checkpoint_need(),
-                           .on_same_machine = on_same_machine_});
+  node_.set_workload(now,
+                     {.awaited = job_.attempt().awaited_hosts(now),
+                      .is_port_busy = rates.machine >= protocol::thresholds::busy_port_rate &&
+                                      rates.job >= protocol::thresholds::busy_job_rate,
+                      .survives_evictions = job_.survives_evictions(),
+                      .checkpoint_need = job_.checkpoint_need(),
+                      .is_resumed_if_it_ends = protection_ && settings_.protect->launcher_resumes,
+                      .on_same_machine = on_same_machine_});
   if (!is_over()) network_wait_.update(now);
   log_wait_.update(log_.busy_since());
   if (resources_.output_busy_since) output_wait_.update(resources_.output_busy_since());
@@ -523,7 +542,8 @@ void NodeAgent::conclude(const JobResult& result) {
 
 void NodeAgent::on_must_exit(const protocol::MustExit& exit) {
   protocols_stopped_ = true;
-  if (!is_over() && exit.reason == protocol::ExitReason::no_majority) checkpoint_server_.salvage();
+  has_lost_majority_ = !is_over() && exit.reason == protocol::ExitReason::no_majority;
+  if (has_lost_majority_) checkpoint_server_.salvage();
   leave({fenced_status, describe_self() + " " + in_words(exit)});
 }
 

@@ -43,6 +43,7 @@ class NodeAgent {
   [[nodiscard]] Duration cleanup_limit() const;
   // Whether a signal to any node has ended the job.
   [[nodiscard]] bool is_interrupted() const;
+  [[nodiscard]] NodeExit::Cause cause_of_exit(const JobResult& result);
   void close_log();
   void run_once();
   void flush();
@@ -131,6 +132,7 @@ class NodeAgent {
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};
   bool was_signalled_ = false;
+  bool has_lost_majority_ = false;
   bool has_notice_ = false;  // It has got SIGTERM, or `save_signal`.
   PortMeter port_meter_{context_.settings.nodes[index_of(context_.settings.self)].address};
   NetworkWaitTracker network_wait_{context_};

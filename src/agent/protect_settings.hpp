@@ -60,7 +60,8 @@ struct ProtectSettings {
   // files from another time give a wrong answer: set it if they are known to be the checkpoint's.
   // journal/undo-records-beside-files.md.
   bool adopts_files = false;
-  bool was_stopped = false;  // The folder had `stopped_mark` at the launch.
+  bool launcher_resumes = false;  // If the hosts end the job, --readmit starts it from `folder`.
+  bool was_stopped = false;       // The folder had `stopped_mark` at the launch.
   std::shared_ptr<const AllocationEnd> allocation_end;  // Null unless it runs under Slurm.
 };
 

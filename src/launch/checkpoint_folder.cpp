@@ -433,8 +433,9 @@ std::string describe_finish(const RunOptions& options) {
   return fmt::format(
       "the job in {} has already finished, so nothing was run\n  To run it again, {}.{}",
       options.job.protect->folder, how_to_start_afresh,
-      options.skips_if_finished ? ""
-                                : "\n  To have this count as a success, add `--if-finished skip`.");
+      options.skips_if_finished.value_or(false)
+          ? ""
+          : "\n  To have this count as a success, add `--if-finished skip`.");
 }
 
 std::vector<std::string> runs_in_checkpoint_folder(const RunOptions& options) {

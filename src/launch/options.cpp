@@ -139,7 +139,12 @@ std::vector<Flag> flags_for(Given& given) {
     {{"--join"}, {}, "Ask the running job to let this machine in, as a new node", [&](auto) { options.joins = true; }},
     {{"--rack"}, {"NAME"}, "With --join or --node-index, this machine's rack, as by rack= in a host file",
      [&](Words values) { options.rack = checked_rack_name(values[0]); }},
-    {{"--readmit"}, {}, "Under ssh or Slurm, bring each lost host back in once it answers again", [&](auto) { options.readmits = true; }},
+    {{"--readmit"}, {}, "Under ssh or Slurm, bring each lost host back in once it answers again, and resume a run that lost too many", [&](auto) { options.readmits = true; }},
+    {{"--requeue"}, {}, "With --checkpoint-dir: have Slurm run the batch job again after a time limit, or a fault of the machines",
+     [&](Words) {
+       given.needs_folder = "--requeue";
+       options.requeues = true;
+     }},
     {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",
      text_into(options.key_path)},
     {{"--port"}, {"PORT"}, "The first UDP and TCP port; a machine uses one for each node (7470)",
@@ -496,6 +501,7 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
   take_layout(context.layout ? *context.layout : layout_for(given, context.allocation),
               given.options);
   check_hosts(given.options);
+  given.protection.launcher_resumes = given.options.readmits && !given.protection.folder.empty();
   given.options.job.protect = protection_of(given);
   // A stop that is no longer than a pause is harmless too.
   if (std::optional<Duration>& stall_timeout = given.options.job.stall_timeout)

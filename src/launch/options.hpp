@@ -41,7 +41,7 @@ struct RunOptions {
   ComparedVariables compared_variables = ComparedVariables::all;
   // Lets a requeued job succeed if its run has finished. It is off because another case would then
   // pass for done: set it only for the same submission. journal/run-identity.md.
-  bool skips_if_finished = false;
+  std::optional<bool> skips_if_finished;  // Empty unless the user has said.
   InputComparison input_comparison;
   std::string output_folder;
   agent::OutputStyle output_style;  // Its labels are patterns: see line_labels.hpp.
@@ -63,6 +63,9 @@ struct RunOptions {
   // host that is still broken costs another rollback: set it where a reboot usually cures one.
   // journal/joining.md.
   bool readmits = false;
+  // Takes a run through as many allocations as it needs. It is off because the whole batch script
+  // then runs again, which its other steps may not bear. journal/requeueing.md.
+  bool requeues = false;
   std::vector<std::string> ssh{"ssh"};
   std::string interface;
   std::map<std::string, std::uint32_t> het_groups;  // By host, in a heterogeneous job of Slurm's.

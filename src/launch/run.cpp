@@ -89,7 +89,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   std::optional<agent::Bootstrap> bootstrap;
   if (options.joins) {
     unblock_signals();
-    std::string journal;
+    std::optional<std::string> journal;
     try {
       journal = agent::join_running_job(settings, options.job.nodes[index], options.job.nodes,
                                         resources, options.start_timeout, report);
@@ -97,7 +97,11 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
       withdraw_claim(options);
       throw;
     }
-    if (has_checkpoint_folder(settings)) adopt_journal_of_job(options, journal, *settings.protect);
+    if (!journal) {
+      withdraw_claim(options);
+      return {.status = agent::fenced_status, .cause = agent::NodeExit::Cause::no_majority};
+    }
+    if (has_checkpoint_folder(settings)) adopt_journal_of_job(options, *journal, *settings.protect);
     index = index_of(settings.self);
     bootstrap.emplace(settings, parameters_of(settings)).on_joined();
   } else if (options.host_index) {

@@ -151,6 +151,7 @@ enum class ExitReason : std::uint8_t { evicted, no_majority };
 struct MustExit {
   ExitReason reason = ExitReason::evicted;
   EvictionCause cause = EvictionCause::silent;  // Why it was evicted, if it was.
+  bool have_others_restarted = false;           // So it has not waited for the outage timeout.
 };
 
 using Event = std::variant<Revoked, Died, Announced, Received, ViewChanged, SuspicionChanged,

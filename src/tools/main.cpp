@@ -11,6 +11,7 @@
 #include "launch/messages.hpp"
 #include "launch/remote/launch.hpp"
 #include "launch/remote/launch_proxy.hpp"
+#include "launch/requeue.hpp"
 #include "launch/run.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/tracer/tracer_process.hpp"
@@ -56,10 +57,7 @@ int show(std::string_view text) {
   return EXIT_SUCCESS;
 }
 
-int run(std::string_view command, launch::Words given) {
-  launch::RunOptions options =
-      launch::parse_run_options(command, given, {.allocation = launch::find_allocation()});
-  if (!options.answer.empty()) return show(options.answer);
+launch::Ending start_or_resume(launch::RunOptions options, launch::Words given) {
   const std::vector<std::string> words = options.words;
   launch::prepare_launcher(options);
   if (has_checkpoint_folder(options.job)) {
@@ -72,7 +70,7 @@ int run(std::string_view command, launch::Words given) {
   if (launch::has_finished(options)) {
     if (launch::needs_other_hosts(options)) launch::confirm_finish_with_hosts(options, words);
     fmt::print(stderr, "{}", launch::as_message(launch::describe_finish(options)));
-    return options.skips_if_finished ? EXIT_SUCCESS : EXIT_FAILURE;
+    return {options.skips_if_finished.value_or(false) ? EXIT_SUCCESS : EXIT_FAILURE};
   }
   if (has_checkpoint_folder(options.job) && options.is_first_host()) {
     if (const std::string text = launch::describe_allowed_variables(options); !text.empty())
@@ -82,10 +80,10 @@ int run(std::string_view command, launch::Words given) {
     agent::keep_unprinted_lines_in(options.job.protect->folder);
   const launch::InputComparison input = options.input_comparison;
   const Duration patience = options.job.outage_timeout;
-  const int status = launch::needs_other_hosts(options)
-                         ? launch::launch_job(std::move(options), words)
-                         : launch::run_job(std::move(options));
-  if (status != EXIT_SUCCESS) return status;
+  const launch::Ending ending = launch::needs_other_hosts(options)
+                                    ? launch::launch_job(std::move(options), words)
+                                    : launch::Ending{launch::run_job(std::move(options))};
+  if (ending.status != EXIT_SUCCESS) return ending;
   agent::check_no_unprinted_lines();
   if (input.differs_after_all(patience)) {
     throw Error(
@@ -93,7 +91,14 @@ int run(std::string_view command, launch::Words given) {
         "another standard input\n"
         "  To run that case, name another --checkpoint-dir.");
   }
-  return status;
+  return ending;
+}
+
+int run(std::string_view command, launch::Words given) {
+  launch::RunOptions options =
+      launch::parse_run_options(command, given, {.allocation = launch::find_allocation()});
+  if (!options.answer.empty()) return show(options.answer);
+  return launch::run_and_requeue(options, [&] { return start_or_resume(options, given); });
 }
 
 int dispatch(launch::Words words) {

@@ -112,6 +112,7 @@ class JoinClient {
     }
   }
 
+  [[nodiscard]] Instant last_answer() const { return last_answer_; }
   [[nodiscard]] bool is_being_refused() const { return !member_ && refused_at_; }
   [[nodiscard]] std::string describe_wait() const {
     if (member_) {
@@ -146,6 +147,7 @@ class JoinClient {
   bool on_datagram(const SocketAddress& sender, ByteView datagram) {
     const std::optional<Answer> answer = open<Answer>(authenticator_, datagram);
     if (!answer || answer->reply.nonce != applicant_.request().claim.nonce) return true;
+    last_answer_ = Clock::now();
     if (!answer->refusal.empty()) {
       waive_if_members_differ(answer->differing);
       refusal_ = answer->refusal;
@@ -174,20 +176,26 @@ class JoinClient {
   std::string journal_name_;
   std::string refusal_;
   std::optional<Instant> refused_at_;
+  Instant last_answer_ = Clock::now();
 };
 
 }  // namespace
 
-std::string join_running_job(AgentSettings& settings, const NodeAddress& own,
-                             std::span<const NodeAddress> contacts, const Resources& resources,
-                             Duration timeout, const Bootstrap::Report& report) {
+std::optional<std::string> join_running_job(AgentSettings& settings, const NodeAddress& own,
+                                            std::span<const NodeAddress> contacts,
+                                            const Resources& resources, Duration timeout,
+                                            const Bootstrap::Report& report) {
   JoinClient client(settings, own, resources);
   const protocol::Applicant& applicant = client.applicant();
   const Instant begin = Clock::now();
-  Instant next_report = begin + first_report_delay;
+  const bool may_give_up = settings.protect && settings.protect->launcher_resumes;
+  const Duration silence_max =
+      settings.pause_tolerance + 1s + protocol::Applicant::request_interval * std::ssize(contacts);
+  Instant next_report = begin + first_report_delay + (may_give_up ? silence_max : 0s);
   for (std::size_t turn = randombytes_random(); !applicant.seat(); ++turn) {
     const Instant now = Clock::now();
     if (now - begin >= timeout) throw Error("gave up waiting for " + client.describe_wait());
+    if (may_give_up && now - client.last_answer() > silence_max) return std::nullopt;
     if (now >= next_report && !client.is_being_refused()) {
       report("still waiting for " + client.describe_wait());
       next_report = now + std::min(2 * (now - begin), report_interval_max);

@@ -2,6 +2,7 @@
 // to join does not know the job's id, so these datagrams are authenticated by the key file alone.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,10 +15,11 @@ namespace tocsin::agent {
 // Asks the nodes at `contacts` to admit the machine `own`, and returns once they have. `settings`
 // then has the job's id, its views so far, the nodes that have joined, and this one's seat. Throws
 // Error if the job refuses, or after `timeout`. Returns the name of the job's undo records, if it
-// has a checkpoint folder.
-std::string join_running_job(AgentSettings& settings, const NodeAddress& own,
-                             std::span<const NodeAddress> contacts, const Resources& resources,
-                             Duration timeout, const Bootstrap::Report& report);
+// has a checkpoint folder. Returns nothing if no node answers, and a launcher could resume the run.
+std::optional<std::string> join_running_job(AgentSettings& settings, const NodeAddress& own,
+                                            std::span<const NodeAddress> contacts,
+                                            const Resources& resources, Duration timeout,
+                                            const Bootstrap::Report& report);
 
 // A member's side of `join_running_job`.
 class JoinServer {

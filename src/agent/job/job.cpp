@@ -152,6 +152,10 @@ void Job::agree(ProcessId voter, const AgreementKey& key, const std::vector<Proc
   context_.node.agree(voter, key, voters, vote);
 }
 
+bool Job::needs_restore() const {
+  return !has_run_ || attempt_->attribution().status_flags().has(protocol::StatusFlag::struck);
+}
+
 void Job::enter(Phase phase) {
   if (phase == Phase::prepare) replace_attempt();
   LocalProcesses& processes = attempt_->local_processes();
@@ -164,6 +168,7 @@ void Job::enter(Phase phase) {
     case Phase::restore:
       return rollback_ != nullptr ? begin_rollback_phase(phase) : processes.start_ranks();
     case Phase::run:
+      has_run_ = true;
       if (rollback_ != nullptr) rollback_->resume(recovery_.plan(), *attempt_);
       return serve_early_spawns();
     case Phase::finalize:
@@ -183,6 +188,7 @@ void Job::enter(Phase phase) {
 // reported revokes, deaths and announcements of the new generation.
 void Job::make_attempt() {
   attempt_ = std::make_unique<Attempt>(context_, services_, recovery_, attempt_.get());
+  has_run_ = false;
   post_newcomer_count();
   attempt_->on_lease(lease_);
   hold_traffic(traffic_held_until_);

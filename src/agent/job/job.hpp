@@ -39,6 +39,8 @@ class Job final : protocol::Recovery::Host {
   // Whether the job would go on if it lost nodes now.
   [[nodiscard]] bool survives_evictions() const;
   [[nodiscard]] protocol::CheckpointNeed checkpoint_need() const;
+  // The newest attempt has yet to run its ranks, or has lost a host since.
+  [[nodiscard]] bool needs_restore() const;
   [[nodiscard]] Attempt& attempt() { return *attempt_; }
 
  private:
@@ -68,6 +70,7 @@ class Job final : protocol::Recovery::Host {
   std::unique_ptr<Attempt> attempt_;
   std::optional<RollbackMark> first_mark_;
   bool is_closed_ = false;
+  bool has_run_ = false;  // The newest attempt.
 
   // What a new Attempt must be told, besides the facts that the protocols keep.
   std::vector<protocol::Eviction> evictions_;

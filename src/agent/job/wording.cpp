@@ -58,6 +58,11 @@ std::string changed_code_in_words(std::string_view change) {
 }
 
 std::string in_words(const protocol::MustExit& exit) {
+  if (exit.have_others_restarted) {
+    return "has left: the job has no majority, and waits no longer, since the missing hosts have "
+           "restarted\nThe run goes on from its --checkpoint-dir, if it has one: by itself under "
+           "--readmit, or else by the same command, without --join.";
+  }
   if (exit.reason == protocol::ExitReason::no_majority) {
     return "is fenced off: it could not reach a majority of the job's nodes within "
            "--outage-timeout\n"

@@ -270,7 +270,9 @@ void PlannedExits::stop_if_most_have_had_notice() {
   if (std::exchange(notice_seen_, demands_.last_notice()) == demands_.last_notice()) return;
   const bool are_most = have_most_had_notice();
   if (std::exchange(has_tried_stop_, are_most) || !are_most || demands_.is_stopping()) return;
-  if (!has_checkpoint_folder(context_.settings) ||
+  // Under --readmit the job is to go on, and gets those hosts back if they restart.
+  const ProtectSettings& settings = *context_.settings.protect;
+  if (settings.folder.empty() || (settings.launcher_resumes && !settings.allocation_end) ||
       context_.first_live_node() != context_.settings.self)
     return;
   store_.get_status(lifetime_, [this](const store::Watermarks& status) {

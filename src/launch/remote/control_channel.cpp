@@ -24,7 +24,8 @@ void ControlChannel::on_message(ByteView message) {
   LauncherMessage next = wire::decode<LauncherMessage>(message).value_or(Stop{});
   if (const auto* left = std::get_if<TimeLeft>(&next)) return allocation_end_->set(left->end());
   if (const auto* go = std::get_if<Go>(&next)) allocation_end_->set(go->time_left.end());
-  if (!std::holds_alternative<LauncherHeartbeat>(next)) queue_.push_back(std::move(next));
+  if (!std::holds_alternative<LauncherHeartbeat>(next)) return queue_.push_back(std::move(next));
+  if (answers_heartbeats_ && is_drained()) send(Present{});
 }
 
 std::optional<LauncherMessage> ControlChannel::next_message() {
@@ -34,8 +35,7 @@ std::optional<LauncherMessage> ControlChannel::next_message() {
   return next;
 }
 
-bool ControlChannel::send_final(const Ended& ended, Duration patience) {
-  send(ended);
+bool ControlChannel::await_release(Duration patience) {
   Timer waiting(loop_, [] {});
   for (waiting.start(patience); !has_ended() && (silence_.running() || waiting.running());
        run_once()) {

@@ -21,12 +21,13 @@ class ControlChannel {
 
   [[nodiscard]] HostIndex host() const { return host_; }
   void set_host(HostIndex host) { host_ = host; }
+  void answer_heartbeats() { answers_heartbeats_ = true; }
   void send(const ProxyMessage& report) { reports_.write(frame(host_, wire::encode(report))); }
   // Waits until everything has been written, or the launcher is gone.
   void flush();
-  // Sends `ended`, and waits until the launcher acknowledges it or is gone. One that is only
-  // silent may have been stopped, and is given `patience` more. True if it was acknowledged.
-  [[nodiscard]] bool send_final(const Ended& ended, Duration patience);
+  // After Ended, waits until the launcher acknowledges it or is gone. One that is only silent may
+  // have been stopped, and is given `patience` more. True if it was acknowledged.
+  [[nodiscard]] bool await_release(Duration patience);
 
   [[nodiscard]] bool is_drained() const { return reports_.is_drained(); }
   [[nodiscard]] std::size_t backlog_size() const { return reports_.backlog_size(); }
@@ -45,6 +46,7 @@ class ControlChannel {
 
   EventLoop& loop_;
   HostIndex host_ = 0;
+  bool answers_heartbeats_ = false;
   Timer silence_;
   std::shared_ptr<agent::AllocationEnd> allocation_end_ = std::make_shared<agent::AllocationEnd>();
   std::deque<LauncherMessage> queue_;

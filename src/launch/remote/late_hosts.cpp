@@ -14,6 +14,7 @@ namespace tocsin::launch {
 namespace {
 
 constexpr Duration check_interval = 100ms;
+constexpr Duration probe_interval = 4s;  // No host reboots between two.
 constexpr Duration retry_delay_min = 1s;
 // A host that does not answer costs the job nothing, so it is tried often.
 constexpr Duration login_delay_max = 8s;
@@ -24,7 +25,8 @@ constexpr Duration readmission_delay_max = 1h;
 }  // namespace
 
 LateHosts::LateHosts(ProxySet& proxies, const RunOptions& options, Words words,
-                     const JobSpec& job_spec, std::function<Go()> make_go)
+                     const JobSpec& job_spec, const std::vector<std::string>& absent,
+                     std::function<Go()> make_go)
     : proxies_(proxies),
       options_(options),
       words_(words),
@@ -36,6 +38,40 @@ LateHosts::LateHosts(ProxySet& proxies, const RunOptions& options, Words words,
         IoWatcher(proxies.loop(), std::move(socket), EPOLLIN, [this](std::uint32_t) { accept(); });
   if (!options.readmits) return;
   for (const ProxySet::Host& host : proxies.hosts()) logins_.try_emplace(host.name);
+  for (const std::string& name : absent)
+    logins_[name] = {.stage = Login::Stage::due, .is_listed = true, .may_be_in_job = false};
+}
+
+std::vector<std::string> LateHosts::wanted_hosts() const {
+  if (!options_.readmits) return options_.hosts;
+  std::vector<std::string> names;
+  for (const auto& [name, login] : logins_) {
+    if (login.stage != Login::Stage::over && !login.watched_until) names.push_back(name);
+  }
+  return names;
+}
+
+bool LateHosts::may_be_in_job(const std::string& name) const {
+  return logins_.contains(name) && logins_.at(name).may_be_in_job &&
+         !proxies_.hosts()[index_of_host(name)].exit;
+}
+
+bool LateHosts::has_job_gone() const {
+  // A host that has joined stays for longer than this, and one that is up is heard sooner.
+  const Duration patience = 2 * options_.job.pause_tolerance + 2s + 100ms * std::ssize(logins_);
+  std::size_t outside = 0;
+  bool is_any_silent = false;
+  for (const auto& [name, login] : logins_) {
+    const HostIndex index = index_of_host(name);
+    const bool is_running = login.stage == Login::Stage::running;
+    if (login.has_found_no_job && (!is_running || Clock::now() - login.since < patience)) {
+      ++outside;
+    } else if (is_running) {
+      if (Clock::now() - proxies_.hosts()[index].last_heard < patience) return false;
+      is_any_silent = true;
+    }
+  }
+  return !is_any_silent || 2 * outside > wanted_hosts().size();
 }
 
 void LateHosts::accept() {
@@ -52,7 +88,7 @@ void LateHosts::on_request(Client& client) {
   if (client.host.empty()) return client.socket.reset();
   Login& login = logins_[client.host];
   if (login.stage == Login::Stage::starting) return;
-  login = {.stage = Login::Stage::due};
+  login = {.stage = Login::Stage::due, .may_be_in_job = false};
   if (const HostIndex index = index_of_host(client.host); index < proxies_.hosts().size())
     proxies_.disconnect(index);
 }
@@ -72,16 +108,20 @@ void LateHosts::advance() {
     } else if (login.stage == starting && proxies_.hosts()[index].ready) {
       proxies_.let_join(index, make_go_());
       login.stage = running;
+      login.may_be_in_job = true;
     }
   }
+  is_job_gone_ = options_.job.protect && options_.job.protect->launcher_resumes && has_job_gone();
 }
 
 void LateHosts::start(const std::string& name, Login& login) {
   login.stage = Login::Stage::starting;
   login.since = Clock::now();
+  JobSpec job_spec = job_spec_;
+  job_spec.is_probe = login.watched_until.has_value();
   try {
     proxies_.start_late(name, plan_launch_command(options_, index_of_host(name), name, words_),
-                        job_spec_);
+                        std::move(job_spec));
   } catch (const Error& error) {
     const HostIndex index = index_of_host(name);
     ProxySet::Host host{.name = name, .problem = error.what(), .is_unreachable = true};
@@ -95,17 +135,28 @@ void LateHosts::on_exit(const ProxySet::Host& host, Login& login) {
       "on {}, {}", host.name,
       host.ready ? "Tocsin has ended; the job's output says why" : host.problem.value_or(""));
   fail_clients_of(host.name, problem);
-  const bool was_sent_away = host.exit && host.exit->status == 128 + SIGTERM;
-  if (!options_.readmits || was_sent_away || host.nodes.empty()) {
+  using Cause = agent::NodeExit::Cause;
+  const Cause cause = host.exit.value_or(agent::NodeExit{}).cause;
+  login.may_be_in_job &= !host.exit;
+  login.has_found_no_job = cause == Cause::no_majority;
+  // A host that has gone down since its notice has been preempted, and is as good as lost.
+  if (!host.present) login.watched_until.reset();
+  if (cause == Cause::notice && !options_.through_slurm)
+    login.watched_until = Clock::now() + options_.start_timeout;
+  const bool was_sent_away = login.watched_until ? Clock::now() > *login.watched_until
+                                                 : host.exit && host.exit->status == 128 + SIGTERM;
+  if (!options_.readmits || was_sent_away || (host.nodes.empty() && !login.is_listed)) {
     login.stage = Login::Stage::over;
     return;
   }
   if (host.has_refused() && std::exchange(login.last_refusal, problem) != problem)
     proxies_.print_message("--readmit will try again, since " + problem);
+  const bool has_joined = host.ready && !login.has_found_no_job;
   if (host.ready && Clock::now() - login.since > short_stay) login.delay = {};
   const Duration delay_max =
-      host.ready ? readmission_delay_max : std::max(login.delay, login_delay_max);
-  login.delay = std::clamp(2 * login.delay, retry_delay_min, delay_max);
+      has_joined ? readmission_delay_max : std::max(login.delay, login_delay_max);
+  login.delay = login.watched_until ? probe_interval
+                                    : std::clamp(2 * login.delay, retry_delay_min, delay_max);
   login.stage = Login::Stage::due;
   login.since = Clock::now() + login.delay;
 }

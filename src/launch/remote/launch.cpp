@@ -1,11 +1,13 @@
 #include "launch/remote/launch.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
 
+#include "agent/signals.hpp"
 #include "agent/status/discovery.hpp"
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
@@ -14,6 +16,7 @@
 #include "launch/addresses.hpp"
 #include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
+#include "launch/remote/comeback.hpp"
 #include "launch/remote/late_hosts.hpp"
 #include "launch/remote/launcher_input.hpp"
 #include "launch/remote/preflight.hpp"
@@ -27,6 +30,27 @@ constexpr std::size_t problems_shown_max = 3;
 constexpr std::size_t contact_hosts_max = 16;
 // A job of recovery.h that has been told to stop prints little while it writes its last version.
 constexpr Duration last_flush_silence_max = 30s;
+
+struct InputSource {
+  agent::InputEnd end;
+  LauncherInput copied = copy_input_to_pipe();
+  InputLog log;
+  bool has_ended = false;
+};
+
+// What outlasts one job, if --readmit resumes the run.
+struct Launcher {
+  std::optional<Instant> time_limit;
+  sigset_t first_mask{};
+  std::optional<InputSource> input;  // Set when the first job starts.
+  std::vector<std::string> absent;   // The hosts that the run has been resumed without.
+};
+
+struct JobEnd {
+  Ending ending;
+  std::optional<Comeback> comeback;  // Set if --readmit is to resume the run.
+  bool has_failed_to_start = false;
+};
 
 // The settings that `tocsin status` needs to find the job from the launcher's machine, which may
 // not be one of its nodes.
@@ -125,17 +149,14 @@ bool has_ended(const ProxySet& proxies, const RunOptions& options) {
 // longer than a pause. A host whose last output may only be held up is given the outage timeout,
 // since after a cut TCP takes as long again to resend.
 void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& options,
-                  const std::function<void()>& on_host_gone) {
+                  InputSource& source, const std::function<void()>& on_host_gone) {
   const agent::AgentSettings& job = options.job;
   const Duration silence_max = job.pause_tolerance + 2s;
   bool has_named_wait = false;
   const bool is_all_kept = keeps_all_input(job);
-  agent::InputEnd end_of_input =
-      has_checkpoint_folder(job) ? agent::InputEnd(STDIN_FILENO) : agent::InputEnd();
-  LauncherInput copied = copy_input_to_pipe();
-  PipeReader input(proxies.loop(), std::move(copied.pipe),
+  PipeReader input(proxies.loop(),
+                   Descriptor(::fcntl(source.copied.pipe.get(), F_DUPFD_CLOEXEC, 0)),
                    [&](std::string_view text) { proxies.send_input(text, is_all_kept); });
-  bool input_ended = false;
   bool is_ending = false;
   std::optional<Instant> stopped;
   bool is_saving = false;
@@ -145,12 +166,14 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
     if (proxies.outcome() && proxies.outcome()->job_is_over && !std::exchange(is_ending, true))
       dismiss_hosts_without_seats(proxies, options);
     if (!is_ending && !stopped) late_hosts.advance();
+    if (!is_ending && !stopped && late_hosts.is_job_gone() && !proxies.is_printing()) return;
     if (!is_ending && std::exchange(exit_count, proxies.exit_count()) != proxies.exit_count())
       on_host_gone();
-    if (proxies.signal()) end_of_input.on_stop_signal();
-    if (input.has_ended() && end_of_input.is_certain(Clock::now()) &&
-        !std::exchange(input_ended, true)) {
-      if (options.input_comparison.is_cut() || !copied.is_whole.get()) {
+    if (proxies.signal()) source.end.on_stop_signal();
+    if (input.has_ended() && source.end.is_certain(Clock::now()) &&
+        !std::exchange(source.has_ended, true)) {
+      if (options.input_comparison.is_cut() || !source.copied.is_whole.get()) {
+        source.log.append({.is_cut = true});
         proxies.send(StdinData{.is_cut = true});
       } else {
         proxies.send_input("", is_all_kept);
@@ -264,25 +287,56 @@ Preflight make_hosts_ready(ProxySet& proxies, RunOptions& options, JobSpec& job_
   return run_preflight(proxies, options, PreflightMode::launch);
 }
 
+// Empty unless the machines have ended the job.
+std::optional<Comeback> plan_comeback(const ProxySet& proxies, const RunOptions& options,
+                                      const LateHosts& late_hosts) {
+  using Cause = agent::NodeExit::Cause;
+  const agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{});
+  if (proxies.signal() || agent::has_had_sigterm() ||
+      (outcome.job_is_over && outcome.cause == Cause::other))
+    return std::nullopt;
+  Comeback comeback{late_hosts.wanted_hosts()};
+  const std::vector<std::uint32_t> nodes_left = count_nodes_left(proxies, options);
+  const std::size_t had = nodes_left.size() - std::ranges::count(nodes_left, 0U);
+  comeback.count_min = outcome.cause == Cause::no_restore ? had + 1 : comeback.hosts.size() / 2 + 1;
+  if (comeback.count_min > comeback.hosts.size()) return std::nullopt;
+  for (HostIndex host = 0; host < nodes_left.size() && !outcome.is_final; ++host) {
+    const std::string& name = proxies.hosts()[host].name;
+    if (nodes_left[host] > 0 && late_hosts.may_be_in_job(name)) comeback.unaccounted.insert(name);
+  }
+  return comeback;
+}
+
 // Every host is ready.
-int run_to_end(ProxySet& proxies, const RunOptions& options, Words words, const JobSpec& job_spec,
-               std::optional<Instant> time_limit) {
+JobEnd run_to_end(ProxySet& proxies, const RunOptions& options, Words words,
+                  const JobSpec& job_spec, Launcher& launcher) {
   if (const auto warning = compare_processors(proxies, options)) proxies.print_message(*warning);
 
   agent::status::DiscoveryServer discovery(proxies.loop(), contact_nodes_of(proxies, job_spec));
-  TimeLimitWatch watch(proxies, time_limit);
+  TimeLimitWatch watch(proxies, launcher.time_limit);
   if (stops_before_time_limit(options)) watch.plan_question();
   const auto renew_contacts = [&] { discovery.set_nodes(contact_nodes_of(proxies, job_spec)); };
   const auto on_joining = [&] {
     renew_contacts();
     return Go{watch.time_left()};
   };
-  LateHosts late_hosts(proxies, options, words, job_spec, on_joining);
-  proxies.send(Go{watch.time_left()});
-  wait_for_job(proxies, late_hosts, options, renew_contacts);
+  LateHosts late_hosts(proxies, options, words, job_spec, launcher.absent, on_joining);
+  if (!launcher.input) {
+    launcher.input.emplace(InputSource{
+        has_checkpoint_folder(options.job) ? agent::InputEnd(STDIN_FILENO) : agent::InputEnd()});
+  }
+  proxies.start_job(Go{watch.time_left()}, launcher.input->log, job_spec.is_restart);
+  wait_for_job(proxies, late_hosts, options, *launcher.input, renew_contacts);
+  if (const TimeLeft left = watch.time_left(); left.seconds) launcher.time_limit = left.end();
+  std::optional<Comeback> comeback = plan_comeback(proxies, options, late_hosts);
+  const bool is_machines_fault = comeback.has_value();
+  if (!options.readmits || !has_checkpoint_folder(options.job)) comeback.reset();
   agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
   bool is_output_lost = false;
-  if (!outcome.job_is_over) {
+  if (comeback) {
+    proxies.print_message(
+        "the run is to go on from its --checkpoint-dir, once enough hosts answer");
+  } else if (!outcome.job_is_over) {
     proxies.print_message(
         "no host that can be reached saw the job end\n  If others are running it still, SIGINT to "
         "`tocsin` on any of them ends it.");
@@ -303,35 +357,29 @@ int run_to_end(ProxySet& proxies, const RunOptions& options, Words words, const 
     outcome.status = error == EPIPE ? 128 + SIGPIPE : EXIT_FAILURE;
   const std::optional<int> signal = proxies.signal();
   const bool stopped_by_us = signal && (outcome.status == 128 + SIGINT || !outcome.job_is_over);
-  return stopped_by_us ? 128 + *signal : outcome.status;
+  return {{stopped_by_us ? 128 + *signal : outcome.status, is_machines_fault}, comeback};
 }
 
-}  // namespace
-
-int launch_job(RunOptions options, Words words) {
-  prepare_process();
-  leave_out(hosts_lost_from_allocation(options), options);
-  const std::optional<Instant> time_limit = end_of_allocation(options);
-  sigset_t first_mask;
-  ::sigprocmask(SIG_BLOCK, nullptr, &first_mask);
+JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
   agent::InputDigest hosts_input;
   // A host's index is on its command line, so all log in again if one is left out. So they do if
   // only they have a record of the input, since the comparison may take longer than they wait.
   while (true) {
     if (options.input_comparison.is_due(hosts_input)) {
-      ::sigprocmask(SIG_SETMASK, &first_mask, nullptr);
+      ::sigprocmask(SIG_SETMASK, &launcher.first_mask, nullptr);
       compare_with_recorded_input(options, hosts_input);
     }
     JobSpec job_spec = make_job_spec(options);
+    job_spec.is_restart = launcher.input.has_value();
     job_spec.asks_for_recorded_run = has_checkpoint_folder(options.job) &&
                                      options.may_resume_elsewhere &&
                                      describe_recorded_run(options).empty();
     ProxySet proxies(plan_launch_commands(options, words), job_spec);
     auto [problems, unreachable] = make_hosts_ready(proxies, options, job_spec);
     if (!proxies.signal() && problems.empty()) {
-      hosts_input = longest_recorded_input(proxies);
+      if (!job_spec.is_restart) hosts_input = longest_recorded_input(proxies);
       if (!options.input_comparison.is_due(hosts_input))
-        return run_to_end(proxies, options, words, job_spec, time_limit);
+        return run_to_end(proxies, options, words, job_spec, launcher);
       proxies.terminate();
       if (!proxies.signal()) continue;
     }
@@ -340,9 +388,33 @@ int launch_job(RunOptions options, Words words) {
     for (const std::string& problem : problems) proxies.print_message(problem);
     const bool was_refused = std::ranges::any_of(proxies.hosts(), &ProxySet::Host::has_refused);
     proxies.terminate();
-    if (problems.empty()) return 128 + proxies.signal().value();
-    if (proxies.signal() || was_refused || !leave_out(unreachable, options)) return EXIT_FAILURE;
+    if (problems.empty()) return {{128 + proxies.signal().value()}};
+    if (proxies.signal()) return {{EXIT_FAILURE}};
+    if (was_refused || job_spec.is_restart || !leave_out(unreachable, options))
+      return {.ending = {EXIT_FAILURE, !was_refused}, .has_failed_to_start = true};
   }
+}
+
+}  // namespace
+
+Ending launch_job(RunOptions options, Words words) {
+  prepare_process();
+  leave_out(hosts_lost_from_allocation(options), options);
+  Launcher launcher{.time_limit = end_of_allocation(options)};
+  ::sigprocmask(SIG_BLOCK, nullptr, &launcher.first_mask);
+  JobEnd end = launch_once(options, words, launcher);
+  // The folder may be held, or a port taken, by nodes of the last job that have yet to give up.
+  Instant give_up;
+  for (Comeback comeback; end.comeback || (end.has_failed_to_start && Clock::now() < give_up);) {
+    if (end.comeback) comeback = std::move(*end.comeback);
+    HostSearch search = await_enough_hosts(options, words, comeback, end.has_failed_to_start);
+    if (search.signal) return {128 + *search.signal};
+    if (!search.options) break;
+    if (!end.has_failed_to_start) give_up = Clock::now() + 2 * options.job.outage_timeout;
+    launcher.absent = std::move(search.absent);
+    end = launch_once(std::move(*search.options), words, launcher);
+  }
+  return end.ending;
 }
 
 void confirm_finish_with_hosts(const RunOptions& options, Words words) {

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "launch/options.hpp"
+#include "launch/requeue.hpp"
 
 namespace tocsin::launch {
 
-// Starts the job on all its hosts, through ssh or srun, and returns its exit status. `words` is the
+// Starts the job on all its hosts, through ssh or srun, and returns how it ended. `words` is the
 // command line from which `options` came. Throws Error.
-[[nodiscard]] int launch_job(RunOptions options, Words given);
+[[nodiscard]] Ending launch_job(RunOptions options, Words given);
 
 // For a job that has finished, by the launcher's folder. That may be an old one on a disk of its
 // own, so this throws Error if a host that can be reached has another run that is unfinished.

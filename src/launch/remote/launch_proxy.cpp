@@ -16,7 +16,10 @@
 #include "launch/remote/launch_commands.hpp"
 #include "launch/remote/port_check.hpp"
 #include "launch/remote/stdio_relay.hpp"
+#include "launch/requeue.hpp"
 #include "launch/run.hpp"
+#include "store/disk/folder.hpp"
+#include "store/disk/lock_files.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -39,6 +42,13 @@ RunOptions adopt_options(const JobSpec& job_spec, Words words) {
                            {.layout = job_spec.layout, .needs_program = !job_spec.is_check_only});
 }
 
+std::string first_lock_in(const std::string& path) {
+  const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle;
+  if (!folder) return {};
+  const std::vector<std::string> locks = store::foreign_locks(folder.get(), std::nullopt);
+  return locks.empty() ? "" : locks.front();
+}
+
 class LaunchProxy {
  public:
   LaunchProxy(EventLoop& loop, ControlChannel& control, const JobSpec& job_spec, Words words)
@@ -56,6 +66,7 @@ class LaunchProxy {
     if (!options_.job.protect) return;
     options_.job.protect->folder = job_spec.checkpoint_folder;
     options_.inherited = job_spec.inherited;
+    if (options_.job.protect->launcher_resumes) control.answer_heartbeats();
     if (job_spec.layout.through_slurm)
       options_.job.protect->allocation_end = control.allocation_end();
   }
@@ -73,7 +84,8 @@ class LaunchProxy {
     return run.has_value();
   }
 
-  bool make_ready(bool is_check_only) {
+  bool make_ready(const JobSpec& job_spec) {
+    const bool is_check_only = job_spec.is_check_only;
     Ready ready{.nodes = open_ports(), .processor = image::this_processor()};
     if (is_check_only) {
       ready.check_results = run_host_checks(options_);
@@ -83,7 +95,7 @@ class LaunchProxy {
       // Until the job forms no node writes to the log, so each may truncate it even if it is
       // shared.
       if (!options_.job.events_path.empty())
-        prepare_event_log(options_.job.events_path, options_.joins);
+        prepare_event_log(options_.job.events_path, options_.joins || job_spec.is_restart);
     }
     control_.send(ready);
 
@@ -97,10 +109,12 @@ class LaunchProxy {
   }
 
   int run() {
-    const RelaySettings settings{.host_name = host_name(),
-                                 .output_patience = options_.output_folder.empty()
-                                                        ? options_.job.outage_timeout
-                                                        : Duration()};
+    RelaySettings settings{.host_name = host_name(),
+                           .output_patience = options_.output_folder.empty()
+                                                  ? options_.job.outage_timeout
+                                                  : Duration()};
+    if (options_.requeues && options_.through_slurm)
+      settings.on_unheard_end = std::bind_front(&LaunchProxy::stand_in_for_launcher, this);
     return relay_stdio(
         loop_, control_, settings,
         [this](RelayEnds relay) {
@@ -110,6 +124,17 @@ class LaunchProxy {
   }
 
  private:
+  bool stand_in_for_launcher(const agent::NodeExit& outcome) {
+    // The hosts take turns, for the sake of Slurm's controller.
+    const Duration interval = 5s + 200ms * control_.host();
+    bool is_heard = false;
+    stand_in_for_batch_host(options_, outcome, [&] {
+      is_heard = control_.await_release(interval);
+      return !is_heard && !control_.has_ended();
+    });
+    return is_heard;
+  }
+
   [[nodiscard]] const std::string& host_name() const { return start_.hosts[control_.host()]; }
 
   // An absolute --wdir does not need the launcher's folder, which may not exist on this host.
@@ -196,11 +221,16 @@ int run_launch_proxy(std::string_view index, Words words) {
 
   int status = EXIT_SUCCESS;
   try {
+    if (job_spec->is_probe) {
+      control.send(Present{first_lock_in(job_spec->checkpoint_folder)});
+      control.flush();
+      return status;
+    }
     LaunchProxy proxy(loop, control, *job_spec, unescape_words(words));
     if (job_spec->finished_runs) {
       proxy.confirm_finish(*job_spec->finished_runs);
     } else if ((!job_spec->asks_for_recorded_run || proxy.agree_on_blocks()) &&
-               proxy.make_ready(job_spec->is_check_only)) {
+               proxy.make_ready(*job_spec)) {
       status = proxy.run();
     }
   } catch (const std::exception& error) {

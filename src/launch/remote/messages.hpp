@@ -62,11 +62,14 @@ struct JobSpec {
   std::uint32_t umask = 0;
   std::uint64_t stack_limit = 0;
   bool asks_for_recorded_run = false;
+  bool is_probe = false;    // The host only answers Present.
+  bool is_restart = false;  // This launcher has run an earlier job, whose event log is to be kept.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.layout, self.folder, self.environment,
                     self.checkpoint_folder, self.inherited, self.is_check_only, self.finished_runs,
-                    self.late_start, self.umask, self.stack_limit, self.asks_for_recorded_run);
+                    self.late_start, self.umask, self.stack_limit, self.asks_for_recorded_run,
+                    self.is_probe, self.is_restart);
   }
 };
 
@@ -188,7 +191,14 @@ struct Ended {
   static auto fields(auto& self) { return std::tie(self.outcome, self.has_dropped_output); }
 };
 
+// Answers a probe. If the launcher may resume the run, it answers each heartbeat too.
+struct Present {
+  std::string first_lock;  // For a probe: in the host's checkpoint folder, if it has any.
+
+  static auto fields(auto& self) { return std::tie(self.first_lock); }
+};
+
 using ProxyMessage =
-    std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended, Flush, RecordedRun>;
+    std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended, Flush, RecordedRun, Present>;
 
 }  // namespace tocsin::launch

@@ -76,8 +76,10 @@ void ProxySet::run_once() {
 
 void ProxySet::start_logins() {
   if (commands_.empty()) return;
-  const auto answered = static_cast<std::size_t>(std::ranges::count_if(
-      hosts_, [](const Host& host) { return host.recorded_run || host.ready || host.problem; }));
+  const auto answered =
+      static_cast<std::size_t>(std::ranges::count_if(hosts_, [](const Host& host) {
+        return host.present || host.recorded_run || host.ready || host.problem;
+      }));
   for (; !commands_.empty() && processes_.size() < answered + logins_at_once;
        commands_.pop_front()) {
     other_output_.emplace_back();
@@ -101,7 +103,7 @@ std::unique_ptr<ProxyProcess> ProxySet::log_in(LaunchCommand command, const std:
 void ProxySet::start_late(const std::string& name, LaunchCommand command, JobSpec job_spec) {
   const HostIndex index = command.host;
   const std::size_t count = std::max<std::size_t>(hosts_.size(), index + 1);
-  Host host{.name = name, .is_late = true};
+  Host host{.name = name, .is_late = true, .reads_input_log = true};
   if (index < hosts_.size()) {
     const Host& old = hosts_[index];
     host.nodes = old.nodes;
@@ -133,17 +135,27 @@ void ProxySet::let_join(HostIndex host, const Go& go) {
   }
   process_of(host).to_proxy().write(framed(table) + framed(go));
   hosts_[host].wants_input = true;
-  feed_late_host(host);
+  feed_from_log(host);
+}
+
+void ProxySet::start_job(const Go& go, InputLog& log, bool is_restart) {
+  started_ = true;
+  input_log_ = &log;
+  send(go);
+  for (HostIndex host = 0; is_restart && host < hosts_.size(); ++host) {
+    hosts_[host].reads_input_log = hosts_[host].wants_input = true;
+    feed_from_log(host);
+  }
 }
 
 void ProxySet::dismiss(HostIndex host) {
   hosts_[host].ready ? process_of(host).to_proxy().write(framed(Stop{})) : disconnect(host);
 }
 
-void ProxySet::feed_late_host(HostIndex index) {
+void ProxySet::feed_from_log(HostIndex index) {
   Host& host = hosts_[index];
   if (!host.wants_input) return;
-  const std::optional<StdinData> next = input_log_.read(host.input_sent);
+  const std::optional<StdinData> next = input_log_->read(host.input_sent);
   awaits_input_ |= !next;
   if (!next) return;
   host.wants_input = false;
@@ -153,7 +165,6 @@ void ProxySet::feed_late_host(HostIndex index) {
 
 void ProxySet::send(const LauncherMessage& message) {
   const std::string lines = framed(message);
-  started_ |= std::holds_alternative<Go>(message);
   const bool is_heartbeat = std::holds_alternative<LauncherHeartbeat>(message);
   for (const auto& process : processes_) {
     if (!is_heartbeat || process->to_proxy().is_drained()) process->to_proxy().write(lines);
@@ -166,11 +177,11 @@ void ProxySet::send_input(std::string_view text, bool is_all_kept) {
   const std::uint64_t sent_before = std::exchange(input_size_, input_size_ + text.size());
   const bool is_for_all = is_all_kept || input_size_ <= agent::InputSpool::short_size_max;
   const StdinData cut{.is_cut = true};
-  input_log_.append(is_for_all ? message : cut);
+  input_log_->append(is_for_all ? message : cut);
   const std::string lines = framed(message);
   for (HostIndex host = 0; host < processes_.size(); ++host) {
-    if (hosts_[host].is_late) {
-      feed_late_host(host);
+    if (hosts_[host].reads_input_log) {
+      feed_from_log(host);
     } else if (is_for_all || host == 0) {
       process_of(host).to_proxy().write(lines);
     } else if (sent_before <= agent::InputSpool::short_size_max) {
@@ -199,9 +210,11 @@ void ProxySet::terminate() {
 }
 
 void ProxySet::on_report(HostIndex index, ProxyMessage report) {
-  last_heard_ = Clock::now();
   Host& host = hosts_[index];
+  host.last_heard = Clock::now();
+  if (!std::holds_alternative<Present>(report)) last_heard_ = host.last_heard;
   std::visit(Overloaded{
+                 [&](Present& present) { host.present = std::move(present); },
                  [&](Ready& ready) {
                    host.nodes = ready.nodes;
                    host.ready = std::move(ready);
@@ -216,8 +229,8 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
                  [&](const OutputData& output) { on_output(index, output); },
                  [&](Flush flush) { waiting_flushes_[index] = flush; },
                  [&](StdinAck) {
-                   (host.is_late ? host.wants_input : awaits_input_) = true;
-                   feed_late_host(index);
+                   (host.reads_input_log ? host.wants_input : awaits_input_) = true;
+                   feed_from_log(index);
                  },
                  [&](const Ended& ended) {
                    host.exit = ended.outcome;

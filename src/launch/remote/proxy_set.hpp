@@ -28,6 +28,8 @@ class ProxySet {
     std::optional<RecordedRun> recorded_run;
     std::optional<Ready> ready;
     std::optional<Checked> checked;
+    std::optional<Present> present;
+    Instant last_heard = Clock::now();
     std::optional<std::string> problem;   // Why it cannot take part.
     std::optional<agent::NodeExit> exit;  // Once it has come, so has all the host's output.
     bool has_dropped_output = false;
@@ -37,6 +39,7 @@ class ProxySet {
     // For a host that was started while the job ran.
     bool is_late = false;
     bool was_lost_unheard = false;  // An earlier proxy of it never reported its end.
+    bool reads_input_log = false;   // It is late, or the launcher has run an earlier job.
     std::uint64_t input_sent = 0;
     bool wants_input = false;
 
@@ -53,6 +56,8 @@ class ProxySet {
   // Once that is ready, call `let_join`. Throws Error.
   void start_late(const std::string& name, LaunchCommand command, JobSpec job_spec);
   void let_join(HostIndex host, const Go& go);
+  // Starts the job, whose input begins with what `log` holds. The rest is added there.
+  void start_job(const Go& go, InputLog& log, bool is_restart);
   // Ends a proxy whose nodes are not in the job.
   void dismiss(HostIndex host);
   void disconnect(HostIndex host) { process_of(host).kill(); }
@@ -90,7 +95,7 @@ class ProxySet {
   void start_logins();
   [[nodiscard]] std::unique_ptr<ProxyProcess> log_in(LaunchCommand command,
                                                      const std::string& job_spec);
-  void feed_late_host(HostIndex index);
+  void feed_from_log(HostIndex index);
   void on_report(HostIndex host, ProxyMessage report);
   void on_output(HostIndex host, const OutputData& output);
   void on_other_line(HostIndex host, std::string_view line);
@@ -126,7 +131,7 @@ class ProxySet {
   bool started_ = false;
   bool awaits_input_ = true;
   std::uint64_t input_size_ = 0;
-  InputLog input_log_;
+  InputLog* input_log_ = nullptr;
   std::optional<agent::NodeExit> outcome_;
   std::size_t exit_count_ = 0;
   std::optional<int> signal_;

@@ -96,10 +96,13 @@ class StdioRelay {
                        .value_or(agent::NodeExit{});
     outcome.status = exit_->as_number();
     flush_watch_.reset();
-    const bool is_heard =
-        control_.send_final({outcome, has_dropped_},
-                            arrived_count_ < sent_count_ ? settings_.output_patience : Duration());
-    if (is_heard) return outcome.status;
+    control_.send(Ended{outcome, has_dropped_});
+    if (settings_.on_unheard_end &&
+        (control_.await_release(Duration()) || settings_.on_unheard_end(outcome)))
+      return outcome.status;
+    const bool has_output_left = arrived_count_ < sent_count_;
+    if (control_.await_release(has_output_left ? settings_.output_patience : Duration()))
+      return outcome.status;
     if (outcome.status == EXIT_SUCCESS && outcome.is_final) return unheard_success_status;
     return outcome.status == unheard_success_status ? EXIT_FAILURE : outcome.status;
   }

@@ -12,6 +12,9 @@ struct RelaySettings {
   std::string host_name;
   // How long output that has not arrived waits, at the end, for a launcher that is silent.
   Duration output_patience{};
+  // May be unset. It is called if the launcher has not acknowledged the end, and returns whether it
+  // has done so since.
+  std::function<bool(const agent::NodeExit&)> on_unheard_end;
 };
 
 using RelayedBody = std::function<agent::NodeExit(RelayEnds)>;

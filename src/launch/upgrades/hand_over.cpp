@@ -97,6 +97,10 @@ void hand_over(const fs::path& folder, RuntimeLabel label, const RunOptions& opt
     label.installation = installation_named_by_images(folder);
     command = without_newer_flags(words, options.job.command.size());
   }
+  // This process's parent sees to that, and an older build would refuse the flag.
+  const auto requeue = std::ranges::find_if(
+      command, [](const std::string& word) { return word == "--requeue" || word == "-requeue"; });
+  if (options.requeues && requeue != command.end()) command.erase(requeue);
 
   std::string obstacle;
   if (has_copy) {

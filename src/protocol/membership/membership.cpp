@@ -78,6 +78,8 @@ void Membership::advance(Instant now) {
   }
 
   if (consensus_.quorum_loss().must_give_up(now)) return host_.stop({ExitReason::no_majority});
+  if (consensus_.is_past_waiting(now))
+    return host_.stop({.reason = ExitReason::no_majority, .have_others_restarted = true});
   extend_lease(now);
 }
 

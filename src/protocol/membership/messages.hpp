@@ -97,10 +97,11 @@ struct Prepare {
   std::uint32_t no_quorum_milliseconds = 0;
   HoldOrder hold = HoldOrder::none;
   std::optional<AwaitedHolders> awaited;  // Empty while the proposer cannot tell.
+  std::uint32_t promise_count = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.ballot, self.state, self.has_your_promise, self.no_quorum_milliseconds,
-                    self.hold, self.awaited);
+                    self.hold, self.awaited, self.promise_count);
   }
 };
 

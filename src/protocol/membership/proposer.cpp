@@ -325,7 +325,8 @@ Prepare Proposer::prepare_for(Instant now, NodeId node) const {
           .has_your_promise = suspicion_reports_.contains(node),
           .no_quorum_milliseconds = static_cast<std::uint32_t>(quorum_loss_.duration(now) / 1ms),
           .hold = hold_order_,
-          .awaited = std::move(awaited)};
+          .awaited = std::move(awaited),
+          .promise_count = static_cast<std::uint32_t>(suspicion_reports_.size())};
 }
 
 }  // namespace tocsin::protocol::paxos

@@ -28,10 +28,11 @@ ViewConsensus::ViewConsensus(const Settings& settings, WitnessesOf witnesses_of,
                              std::span<const ViewChange> history)
     : job_(settings.job),
       self_(settings.self),
+      silence_limit_(timing::silence_limit(settings)),
       witnesses_of_(std::move(witnesses_of)),
       log_(settings.node_count, history),
       quorum_(log_),
-      quorum_loss_(settings.outage_timeout, timing::silence_limit(settings)) {
+      quorum_loss_(settings.outage_timeout, silence_limit_) {
   reset_view_state();
 }
 
@@ -60,8 +61,11 @@ void ViewConsensus::on_proxy_leave(Instant now, const ProxyLeave& proxy_leave) {
 
 void ViewConsensus::on_claim(Instant now, const Application& application) {
   const auto& [claim, predecessor] = application;
-  // A host that has come back quickly waits for the eviction of its old self.
-  if (predecessor && log_.is_member(*predecessor) && !holder_wait_.awaits(*predecessor)) return;
+  if (predecessor && log_.is_member(*predecessor)) {
+    if (*predecessor != self_) state_->restarted.insert(*predecessor);
+    // A host that has come back quickly waits for the eviction of its old self.
+    if (!holder_wait_.awaits(*predecessor)) return;
+  }
   // A new machine cannot be let in during that wait, and must not crowd out those that can.
   if (!predecessor && holder_wait_.is_on()) return;
   const bool has_room = claims_.size() < admissions_per_change_max || claims_.contains(claim.nonce);
@@ -137,6 +141,20 @@ bool ViewConsensus::is_majority_alone() const {
   return log_.members().size() <= 2 && quorum_.is_majority(std::set{self_});
 }
 
+bool ViewConsensus::is_past_waiting(Instant now) const {
+  const std::set<NodeId>& restarted = state_->restarted;
+  // A ballot may fail for a pause, which ends well before this.
+  if (restarted.empty() || !quorum_loss_.lacks_quorum(now) ||
+      quorum_loss_.duration(now) < silence_limit_)
+    return false;
+  const std::size_t in_reach = isolated_ ? 1 : state_->members_in_reach;
+  if (is_resumed_if_it_ends_ && 2 * (in_reach + restarted.size()) > log_.members().size())
+    return true;
+  std::set<NodeId> others(log_.members().begin(), log_.members().end());
+  for (const NodeId node : restarted) others.erase(node);
+  return !quorum_.is_majority(others);
+}
+
 bool ViewConsensus::wants_commits_frozen(std::uint32_t view_of_store) const {
   if (view_of_store < log_.view()) return frozen_commits_.has_value();
   return state_->has_blamed || (state_->proposer && state_->proposer->would_blame());
@@ -193,6 +211,7 @@ void ViewConsensus::on_prepare(Instant now, const Prepare& prepare) {
   if (prepare.state == ProposerState::has_quorum) quorum_loss_.on_majority();
   if (prepare.state == ProposerState::no_quorum) {
     quorum_loss_.on_no_majority(now, std::chrono::milliseconds(prepare.no_quorum_milliseconds));
+    state_->members_in_reach = prepare.promise_count;
   }
 }
 

@@ -56,6 +56,7 @@ class ViewConsensus {
   void set_workload(const Workload& workload) {
     health_.survives_evictions = workload.survives_evictions;
     health_.checkpoint_need = workload.checkpoint_need;
+    is_resumed_if_it_ends_ = workload.is_resumed_if_it_ends;
   }
   void set_inventory(checkpoints::Inventory inventory) { health_.inventory = std::move(inventory); }
   void set_frozen_commits(FrozenCommits commits) { frozen_commits_ = std::move(commits); }
@@ -79,6 +80,10 @@ class ViewConsensus {
   [[nodiscard]] const QuorumLossTimer& quorum_loss() const { return quorum_loss_; }
   [[nodiscard]] const HolderWait& holder_wait() const { return holder_wait_; }
   [[nodiscard]] bool is_majority_alone() const;
+  // This node has no majority, and so many members' hosts have asked to join that the rest cannot
+  // form one. In a job that is resumed if it ends, it is enough that those hosts are a majority
+  // together with the members in reach. To give up is always safe, so each node decides alone.
+  [[nodiscard]] bool is_past_waiting(Instant now) const;
   // From when this node would blame another, until its store has been told of the next view.
   [[nodiscard]] bool wants_commits_frozen(std::uint32_t view_of_store) const;
 
@@ -113,7 +118,9 @@ class ViewConsensus {
     Instant backoff_until{};  // Our ballots were preempted more than once.
     bool was_interrupted = false;
     bool promise_pending = false;
-    bool has_blamed = false;  // In a proposal of ours, which any later ballot may still choose.
+    bool has_blamed = false;     // In a proposal of ours, which any later ballot may still choose.
+    std::set<NodeId> restarted;  // Members from whose addresses a claim has come.
+    std::size_t members_in_reach = 1;  // By the latest ballot that found no quorum.
     Instant requested_until{};
     Instant next_resend{};
     std::optional<Instant> propose_at;  // When we start a ballot, if nobody else has.
@@ -122,6 +129,7 @@ class ViewConsensus {
 
   JobId job_;
   NodeId self_;
+  Duration silence_limit_;
   WitnessesOf witnesses_of_;
   ViewLog log_;
   Quorum quorum_;
@@ -140,6 +148,7 @@ class ViewConsensus {
   HoldOrder hold_order_ = HoldOrder::none;
   bool is_holding_ = false;
   bool isolated_ = false;
+  bool is_resumed_if_it_ends_ = false;
   std::optional<LeaveNotice> own_leave_notice_;
   bool is_being_evicted_ = false;  // The next view evicts this node.
   using SavedStateVersion = std::tuple<std::uint32_t, Ballot, Ballot>;  // View, promised, accepted.

@@ -33,6 +33,7 @@ struct Workload {
   // The job can lose nodes and go on: it is protected, has restarts left, or handles errors.
   bool survives_evictions = false;
   CheckpointNeed checkpoint_need = CheckpointNeed::unknown;
+  bool is_resumed_if_it_ends = false;   // From its folder, on the hosts that answer.
   std::vector<NodeId> on_same_machine;  // Empty if the job has only one machine.
 };
 

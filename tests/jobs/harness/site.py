@@ -13,6 +13,7 @@ from pathlib import Path
 from . import processes
 from .job import HANG_LIMIT, ROOT, tool
 from .network import Network, execute
+from .users import ORDINARY
 
 DAEMONS = ROOT / "build" / "daemons"
 DAEMON_NAMES = ("sshd", "munged", "slurmctld", "slurmscriptd", "slurmd")
@@ -65,13 +66,15 @@ class Site:
         self.names = [f"h{host}" for host in self.hosts] + ["login"]
         self.home = self.folder / "home"
         self._daemons = []
+        self._own_folder = None
 
     def __enter__(self):
         entries = "".join(f"{a} {name}\n" for a, name in zip(self.network.addresses, self.names))
         self._write("etc/hosts", "127.0.0.1 localhost\n" + entries)
         self._write("etc/nsswitch.conf", "hosts: files\n")
-        self._write("etc/passwd", f"root:x:0:0::{self.home}:/bin/bash\nsshd:x:99:99::/run/sshd:/bin/false\n")
-        self._write("etc/shadow", "root:*:1::::::\n")
+        self._write("etc/passwd", f"root:x:0:0::{self.home}:/bin/bash\nsshd:x:99:99::/run/sshd:/bin/false\n"
+                                  f"daemon:x:{ORDINARY}:{ORDINARY}::{self.home}:/bin/bash\n")
+        self._write("etc/shadow", "root:*:1::::::\ndaemon:*:1::::::\n")
         self._write("etc/ssh/sshd_config", SSHD_CONFIG)
         self._write("etc/ssh/ssh_config", "")
         self._write("etc/slurm/slurm.conf", SLURM_CONFIG.format(last=self.hosts[-1]))
@@ -98,17 +101,35 @@ class Site:
     def on_login(self, *command):
         return execute(*self.enter(self.login), *command)
 
-    def start_sshd(self):
+    def start_sshd(self, own_folder=None):
+        """Each host gets a disk of its own at the path `own_folder`, which lasts through `power_off`."""
+        self._own_folder = own_folder
         (self.home / ".ssh").mkdir()
         host_key, user_key = self.folder / "host_key", self.home / ".ssh/id_ed25519"
         for key in (host_key, user_key):
             self.on_login("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", str(key))
         self._write("home/.ssh/authorized_keys", user_key.with_suffix(".pub").read_text())
         self._write("home/.ssh/known_hosts", "* " + host_key.with_suffix(".pub").read_text())
-        for host in self.hosts:
-            self._start(host, "/usr/sbin/sshd", "-D", "-e", "-h", host_key)
-        self.wait_until(lambda: self.logs().count("listening on 0.0.0.0") == len(self.hosts), "sshd")
+        for host in self.hosts if own_folder else []:
+            (self.folder / f"disk{host}").mkdir(0o700)
+            own_folder.mkdir(0o700, exist_ok=True)
+        self._start_sshd_on(self.hosts)
         return self
+
+    def _start_sshd_on(self, hosts):
+        before = self.logs().count("listening on 0.0.0.0")
+        for host in hosts:
+            mount = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"',
+                     self.folder / f"disk{host}", self._own_folder] if self._own_folder else []
+            self._start(host, *mount, "/usr/sbin/sshd", "-D", "-e", "-h", self.folder / "host_key")
+        self.wait_until(lambda: self.logs().count("listening on 0.0.0.0") == before + len(hosts), "sshd")
+
+    def give_to_ordinary_user(self, job):
+        """Call it after `start_sshd`. Returns what to put before a command to run it as that user."""
+        for path in [self.folder.parent, self.folder.parent.parent]:
+            path.chmod(0o755)
+        execute("chown", "-R", f"{ORDINARY}:{ORDINARY}", *map(str, [self.home, job.folder, *self.folder.glob("disk*")]))
+        return ["setpriv", f"--reuid={ORDINARY}", f"--regid={ORDINARY}", "--clear-groups"]
 
     def start_slurm(self, topology=None):
         """`topology` is the text of a topology.conf."""
@@ -153,6 +174,11 @@ class Site:
     def power_off(self, *nodes):
         self.network.isolate(*nodes)
         self.kill(*nodes)
+
+    def reboot_with_sshd(self, *nodes):
+        """After `power_off`. The network is left cut, for the caller to heal."""
+        self.network.discard_connections(*nodes)
+        self._start_sshd_on(nodes)
 
     def logs(self):
         return "".join(processes.text_of(path) for path in sorted(self.folder.glob("*.log")))

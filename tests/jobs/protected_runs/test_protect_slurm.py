@@ -31,9 +31,9 @@ def check_one_unbroken_run(job, output, ranks):
 class Batch:
     """The batch script that we give to users."""
 
-    def __init__(self, site, job, *flags):
+    def __init__(self, site, job, *flags, script=(ROOT / "examples/protect.sbatch", ORDINARY, "files")):
         self._site, self._job = site, job
-        site.launch(job, "sbatch", "--nodes=3", *flags, ROOT / "examples/protect.sbatch", ORDINARY, "files")
+        site.launch(job, "sbatch", "--nodes=3", *flags, *script)
         assert job.wait_for_exit(job.launchers[0]) == 0
 
     @property
@@ -44,12 +44,13 @@ class Batch:
         self._site.wait_until(
             lambda: f"JobState={state} " in self._site.on_login("scontrol", "show", "job", "1"), f"state {state}")
 
-    def start_again(self):
+    def start_again(self, is_brief=False):
         """Slurm would wait two minutes, for the old allocation's credentials to expire."""
         self.await_state("PENDING")
         time.sleep(2)  # It refuses a credential from the very second in which it revoked the last.
         self._site.on_login("scontrol", "update", "JobId=1", "StartTime=now")
-        self.await_state("RUNNING")
+        if not is_brief:
+            self.await_state("RUNNING")
 
     def finish(self):
         (self._job.folder / "stop").touch()

@@ -1,0 +1,124 @@
+"""Under --readmit, a run that has lost its majority goes on from its folder once enough hosts answer (promise 25)."""
+
+import os
+import re
+import signal
+
+import pytest
+from harness import FENCED_STATUS, processes
+from protecting import ORDINARY, await_fresh_checkpoint, check_files, finish, needs_images
+
+pytestmark = needs_images
+
+HOSTS = 5
+FLAGS = ["--events", "events.jsonl", "--protect", "--checkpoint-every", "1s", "--checkpoint-dir", "saved", "--outage-timeout", "1h"]
+
+
+def start(site, job, *command, **options):
+    site.launch(job, "mpiexec", "--hosts", f"h[0-{HOSTS - 1}]", "--readmit", "--output-dir", "logs", *FLAGS,
+                *(command or [ORDINARY, "open_files"]), **options)
+    await_disk(job)
+
+
+def await_disk(job):
+    version = await_fresh_checkpoint(job)
+    job.wait_until(lambda: any(event["state"] == "on_disk" and event["version"] >= version for event in job.events("checkpoint")), "a flush")
+
+
+def jobs(job):
+    """How many nodes each job began with."""
+    return list({event["job"]: event["node_count"] for event in job.events("agent_start") if "formed" in event["cause"]}.values())
+
+
+def bring_back(site, hosts, still_off=()):
+    site.reboot_with_sshd(*hosts)
+    site.network.heal()
+    if still_off:
+        site.network.isolate(*still_off)
+
+
+def finish_after_resume(job, count=1):
+    job.wait_for_output("resuming from checkpoint", count=count)
+    await_fresh_checkpoint(job)
+    (job.folder / "stop").touch()
+    check_files(job, HOSTS, finish(job, HOSTS))
+
+
+@pytest.mark.parametrize("is_shared, lost", [(True, [0, 2, 3]), (False, [0, 2, 3]), (True, range(HOSTS))], ids=["shared", "own", "all"])
+def test_a_run_goes_on_once_its_lost_majority_has_restarted(new_site, job, is_shared, lost):
+    site = new_site(HOSTS).start_sshd(own_folder=None if is_shared else job.folder / "saved")
+    data = os.urandom(1 << 20)
+    (job.folder / "input").write_bytes(data)
+    with (job.folder / "input").open() as file:
+        start(site, job, "sh", "-c", f"{ORDINARY} open_files </dev/null && cat >copy.$TOCSIN_RANK", stdin=file)
+    site.power_off(*lost)
+    bring_back(site, lost)
+    finish_after_resume(job)
+    assert jobs(job) == [HOSTS, HOSTS] and (job.folder / "copy.0").read_bytes() == data
+
+
+def test_with_a_shared_folder_a_majority_is_enough_and_the_rest_join_later(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    start(site, job)
+    site.power_off(0, 2, 3)
+    bring_back(site, [2], still_off=[0, 3])
+    job.wait_for_output("resuming from checkpoint")
+    bring_back(site, [0, 3])
+    job.wait_for_output("has joined the job", count=2)
+    finish_after_resume(job)
+    assert jobs(job) == [HOSTS, 3]
+
+
+def test_with_a_folder_on_each_host_it_waits_for_those_that_may_still_run_the_job(new_site, job):
+    site = new_site(HOSTS).start_sshd(own_folder=job.folder / "saved")
+    start(site, job)
+    site.power_off(0, 2, 3)
+    bring_back(site, [0, 2], still_off=[3])
+    job.wait_for_output("the run waits for h3, where its last job may still be running")
+    bring_back(site, [3])
+    finish_after_resume(job)
+    assert jobs(job) == [HOSTS, HOSTS]
+
+
+def test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    start(site, job)
+    launcher = job.launchers[0]
+    processes.send([pid for pid in processes.children(launcher.pid) if processes.read(pid, "comm").strip() == "ssh"], signal.SIGKILL)
+    job.wait_for_output("is held by a job that is running")
+    await_fresh_checkpoint(job)
+    launcher.send_signal(signal.SIGINT)
+    assert job.wait_for_exit(launcher) != 0
+    (job.folder / "stop").touch()
+    site.wait_until_clean()
+    assert jobs(job) == [HOSTS]
+    check_files(job, HOSTS, int(processes.text_of(job.folder / "count")))
+
+
+def test_hosts_that_had_notice_come_back_only_once_they_have_been_down(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    start(site, job)
+    for host in 1, 2, 3:
+        processes.send([processes.oldest([pid for pid in site.pids(host) if "\0proxy\0" in processes.read(pid, "cmdline")])], signal.SIGTERM)
+    job.wait_for_output("has left the job because it got SIGTERM", count=3)
+    site.wait_until(lambda: (site.folder / "h3.log").read_text().count("Accepted") >= 3, "two probes")
+    site.kill(1)
+    site.wait_until(lambda: (site.folder / "h3.log").read_text().count("Accepted") >= 6, "three more, which outlast the longest pause")
+    site.reboot_with_sshd(1)
+    job.wait_for_output("h1 has joined the job")
+    (job.folder / "stop").touch()
+    check_files(job, HOSTS, finish(job, HOSTS))
+    assert jobs(job) == [HOSTS] and len(re.findall("has joined", job.stderr)) == 1
+
+
+def test_without_a_launcher_the_survivors_give_up_the_folder_once_the_others_ask_to_join(new_network, job):
+    network = new_network(HOSTS)
+    job.start_nodes(ORDINARY, "open_files", ranks=HOSTS, nodes=HOSTS, network=network, flags=FLAGS[2:])
+    await_disk(job)
+    network.isolate(0, 2, 3)
+    job.kill_nodes(0, 2, 3)
+    network.heal()
+    for host in 0, 2, 3:
+        job.start_node(host, flags=["--join"])
+    assert [job.wait_for_exit(job.launchers[host]) for host in (1, 4)] == [FENCED_STATUS] * 2
+    assert "the missing hosts have restarted" in job.stderr

@@ -1,0 +1,91 @@
+"""`mpiexec --requeue` in a user's own batch script, under a real Slurm."""
+
+import pytest
+from harness import processes, tool
+from protected_runs.test_protect_slurm import Batch, await_steps
+from protecting import ORDINARY, check_files, needs_images
+
+pytestmark = needs_images
+
+COMMAND = f"{tool('mpiexec')} --protect --checkpoint-every 1s --checkpoint-dir saved --output-dir logs --outage-timeout 5s --requeue"
+
+
+@pytest.fixture
+def site(new_site):
+    return new_site(3).start_slurm()
+
+
+def submit(site, job, *flags, program=f"{ORDINARY} open_files"):
+    return Batch(site, job, "--no-kill", "--no-requeue", "--open-mode=append", "--ntasks-per-node=2", *flags,
+                 script=["--wrap", f"{COMMAND} {program}; status=$?; echo $status >>after; exit $status"])
+
+
+def await_flush(site, job):
+    site.wait_until(lambda: list(job.folder.glob("saved/version-*/committed")), "a checkpoint on disk")
+
+
+def lose(site, *hosts):
+    site.power_off(*hosts)
+    site.on_login("scontrol", "update", "NodeName=" + ",".join(f"h{host}" for host in hosts), "State=DOWN", "Reason=silent")
+
+
+def test_a_saved_run_is_requeued_and_the_rest_of_the_script_waits_for_its_end(site, job):
+    batch = submit(site, job)
+    await_steps(site, job)
+    job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--stop", "--timeout", "60s", node=0))
+    batch.start_again()
+    await_steps(site, job)
+    batch.finish()
+    assert processes.text_of(job.folder / "after") == "0\n"
+
+
+@pytest.mark.parametrize("lost", [[1, 2], [0, 1]], ids=["the batch host stays", "the batch host too"])
+def test_a_run_that_has_lost_most_of_its_hosts_is_requeued(site, job, lost):
+    batch = submit(site, job)
+    await_flush(site, job)
+    lose(site, *lost)
+    batch.await_state("PENDING")
+
+
+def test_a_run_that_finishes_without_its_batch_host_is_requeued_even_with_no_variables(site, job):
+    batch = submit(site, job, "--export=NONE")
+    await_flush(site, job)
+    lose(site, 0)
+    (job.folder / "stop").touch()
+    batch.await_state("PENDING")
+    check_files(job, 6, int(processes.text_of(job.folder / "count")))
+    assert (job.folder / "saved/.tocsin-finished").exists()
+
+
+@pytest.mark.parametrize("status", [1, 75, 85])
+def test_the_programs_own_failure_is_final(site, job, status):
+    submit(site, job, program=f"sh -c 'exit {status}'").await_state("FAILED")
+    assert "Restarts=0" in site.on_login("scontrol", "show", "job", "1")
+
+
+def test_a_cancelled_job_is_saved_and_not_requeued(site, job):
+    batch = submit(site, job)
+    await_steps(site, job)
+    site.on_login("scancel", "1")
+    site.wait_until_clean()
+    batch.await_state("CANCELLED")
+
+
+def test_nor_is_one_that_slurm_only_signals(site, job):
+    batch = Batch(site, job)
+    await_steps(site, job)
+    site.on_login("scancel", "--signal=TERM", "--full", "1")
+    batch.await_state("FAILED")
+    assert "Run the same command again" in batch.output
+
+
+def test_it_stops_after_three_tries_that_save_nothing(site, job):
+    (job.folder / "bin").mkdir()
+    (job.folder / "bin/srun").write_text("#!/bin/sh\necho 'Node failure' >&2; exit 1\n")
+    (job.folder / "bin/srun").chmod(0o755)
+    batch = Batch(site, job, "--open-mode=append", script=["--wrap", f"PATH=bin:$PATH {COMMAND} {ORDINARY} files"])
+    for count in 1, 2, 3:
+        site.wait_until(lambda: batch.output.count("is being requeued") == count, "a requeue")
+        batch.start_again(is_brief=True)
+    batch.await_state("FAILED")
+    assert "3 tries in a row have saved nothing new" in batch.output
