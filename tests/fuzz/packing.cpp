@@ -1,6 +1,6 @@
 // Any bytes come back from Packer as they were, and none lead `unpack` out of its bounds.
-#include "base/error.hpp"
 #include "base/packing.hpp"
+#include "base/error.hpp"
 
 using namespace tocsin;
 
