@@ -884,3 +884,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_a_rollback_reads_an_image_once` | Its memory is random, since ones pack to nothing, and its image is on a disk, since one in memory is now mapped | Yes, the same bounds |
 | `kill_nodes`, for a loss that nobody proves | The ranks are dead before their agent is. **`test_a_spare_takes_a_dead_nodes_blockâ€¦` failed once**, when killed ranks had no core until after the eviction, and so still held their lock | Yes: the same assertions |
 | `test_a_moved_rank_is_not_misled_by_what_stands_in_for_a_file` | Its five expected failures pass, and three of them may no longer end the job. A refusal may also say "may not be as it was", as for a module that was not surveyed | Stricter |
+| `test_a_shared_folder_serves_only_with_the_newest_version` | It ends the job only once the evicted nodes have exited. **It failed once**, when the job had ended before one of them heard | Yes |

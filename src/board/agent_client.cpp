@@ -23,6 +23,7 @@
 #include "board/singleton_agent.hpp"
 #include "board/wakeups.hpp"
 #include "board/write_gate.hpp"
+#include "board/parent_of.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -79,11 +80,11 @@ Descriptor find_channel() {
 
 // A wrapper may have put the program in another process group, and then nothing kills it with its
 // agent until the agent has read `Attached`.
-void await_guard_if_wrapped(int channel, const ProcessSlot& slot) {
+void await_guard(int channel, const ProcessSlot& slot) {
   ucred agent{};
   socklen_t size = sizeof agent;
   ::getsockopt(channel, SOL_SOCKET, SO_PEERCRED, &agent, &size);
-  if (agent.pid == ::getppid() || agent.pid == ::getpid()) return;
+  if (agent.pid == ::getppid() || agent.pid == ::getpid() || agent.pid == parent_of(::getpgrp())) return;
   for (pollfd end{.fd = channel}; slot.supervisor == 0;) {
     if (::poll(&end, 1, 1) > 0)
       throw Error("mpiexec has ended before this rank could join the job");
@@ -106,7 +107,7 @@ AgentClient& AgentClient::attach() {
     LivenessLock& lock = client->slot_->liveness_lock;
     std::getenv(protect_variable) != nullptr ? lock.hold_in_new_thread() : lock.hold_until_exit();
     client->send(Attached{getpid()});
-    await_guard_if_wrapped(client->channel_.descriptor(), *client->slot_);
+    await_guard(client->channel_.descriptor(), *client->slot_);
     announce_fatal_signals(client->channel_.descriptor());
     client->report_loaded_code();
     // A lone node cannot be evicted, and what a protected rank writes after its eviction is undone.

@@ -6,7 +6,6 @@
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
-#include <fstream>
 #include <string>
 
 #include "base/abstract_socket.hpp"
@@ -15,6 +14,7 @@
 #include "base/lone_program_report.hpp"
 #include "board/channel.hpp"
 #include "board/other_launchers.hpp"
+#include "board/parent_of.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -27,15 +27,6 @@ std::string agent_program() {
   std::string program = folder.parent_path() / "bin" / "tocsin";
   checked(access(program.c_str(), X_OK), "run " + program + ", which a job of one needs");
   return program;
-}
-
-// Zero if there is none, or it cannot be told.
-pid_t parent_of(pid_t process) {
-  std::ifstream status(fmt::format("/proc/{}/status", process));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("PPid:")) return std::atoi(line.c_str() + 5);
-  }
-  return 0;
 }
 
 // See base/lone_program_report.hpp. A command that still has the job's variables is meant to be

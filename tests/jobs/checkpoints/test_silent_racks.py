@@ -36,6 +36,8 @@ def test_a_shared_folder_serves_only_with_the_newest_version(job, new_network, t
         network.partition(RACK, REST)
         assert {record["version"] for record in wait_until_running_without(job, *RACK).values()} == {10}
         network.heal()
+        for node in RACK:  # Once the job has ended, nobody can tell them of their eviction.
+            job.wait_for_exit(job.launchers[node])
     else:
         with thread_held(job.agent_pid(1), "checkpoint-disk"):
             (job.folder / "go").touch()
