@@ -63,3 +63,21 @@ def test_a_symbolic_link_comes_back_as_a_twin_of_its_ignored_name(new_cluster, f
     cluster[0].shell("rm one")
     cluster.roll_back(1)
     assert (folder / "one").lstat().st_ino == (folder / "box/two").lstat().st_ino
+
+
+@pytest.mark.parametrize("changes", [
+    "pass", "os.write(file, b'new')", "os.unlink('one'); os.write(file, b'new')", "os.unlink('one'); os.write(file, b'much longer')",
+    "os.write(file, b'new'); os.unlink('box/two')", "os.unlink('box/two'); os.write(file, b'new')",
+    "os.rename('box/two', 'box/three'); os.write(file, b'new')", "os.unlink('one'); os.write(file, b'new'); os.unlink('box/two')",
+    "os.rename('one', 'box/one'); os.write(file, b'new')"])
+def test_a_file_goes_back_whole_after_one_of_its_names_has_moved_to_an_ignored_folder(new_cluster, folder, changes):
+    cluster = new_cluster(ignored=[folder / "box"])
+    cluster[0].shell("mkdir box; echo old >one; ln one two")
+    cluster.cut(1)
+    for _ in range(2):
+        assert cluster[0].worker()(f"file = os.open('one', os.O_WRONLY); os.rename('two', 'box/two'); {changes}") is None
+        cluster.roll_back(1)
+        assert (folder / "one").samefile(folder / "two") and (folder / "one").read_text() == "old\n"
+        assert not (folder / "box/two").exists()
+        for left in (folder / "box").iterdir():
+            left.unlink()

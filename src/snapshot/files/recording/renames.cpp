@@ -41,7 +41,9 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   }
   if (!start_call(rename.to, call) && !start_call(rename.path, call)) return;
   if (source != destination) call.arrival = source == nullptr ? rename.to : rename.path;
-  if (!moved->is_folder() && !rename.exchanges) {
+  // A copy could not stand for a file that has other names, so that one departs like a folder.
+  const bool departs = destination == nullptr && moved->is_regular() && moved->links > 1;
+  if (!moved->is_folder() && !rename.exchanges && !departs) {
     // Across the edge of --protect-ignore, a file just appears or disappears.
     if (journals_.is_ignored(rename.to)) return record_removal(rename.path, call, Keep::a_copy);
     if (source == nullptr && is_own && moved->is_regular() &&

@@ -53,6 +53,11 @@ void DistantNames::read_records() {
     } else if (const auto* renamed = std::get_if<Renamed>(&step.entry)) {
       recorded_.emplace(renamed->seen.inode, renamed->path);
       recorded_.emplace(renamed->seen.inode, renamed->to);
+      if (renamed->crosses_edge && renamed->seen.has_other_names)
+        wanted_.insert(renamed->seen.inode);
+    } else if (const auto* burst = std::get_if<BurstStart>(&step.entry)) {
+      if (burst->path.ends_with(fmt::format("/kept.{}", burst->inode)))
+        recorded_.emplace(burst->inode, burst->path);
     } else if (const auto* created = std::get_if<Created>(&step.entry);
                created != nullptr && step.made) {
       recorded_.emplace(step.made->inode, created->path);

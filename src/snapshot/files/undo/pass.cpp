@@ -278,7 +278,13 @@ bool Pass::prepare_return(const Step& step, const Renamed& renamed) {
   if (!departure) return true;
   if (Place(renamed.path).status()) return departure->is_in_place();
   if (!departure->is_in_place()) {
-    undo_removal(step, departure->as_removal());
+    Removed removal = departure->as_removal();
+    const FileKey file{removal.seen.inode, removal.seen.born_ns};
+    if (S_ISREG(removal.seen.mode) && removal.seen.has_other_names) {
+      removal.kept = distant_names_.find(step, removal,
+                                         successors_.contains(file) ? successors_.at(file) : file);
+    }
+    undo_removal(step, removal);
     return false;
   }
   // The departure's records give each folder its old mode afterwards.
