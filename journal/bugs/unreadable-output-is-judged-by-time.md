@@ -10,6 +10,11 @@
 So every job that crashed after writing to a write-only log needed `--same-files`, though nobody else had touched it.
 To give the file a readable mode for a moment was rejected: that moves the ctime at each checkpoint, and a crash would leave the mode.
 
-**Fix.** Not fixed. The undo would have to note the ctime that it leaves, and the journal the one that the job's last write left.
+**Rule.** Before its undo, a resume asks what accounts for the file's ctime: the checkpoint, an earlier undo, a call of the job's, or its last write, which leaves the ctime equal to the time.
+The ctime that the job's first write found is judged likewise. If nothing accounts for one, an open file is refused until `--same-files` names it, and a closed one counts as changed.
 
-**Test.** `test_protect_unreadable_outputs.py`. The case with the edit is expected to fail.
+**Test.** `test_protect_unreadable_outputs.py`.
+
+**Cost.** One `access` for each output at a resume. Somebody's `chmod` of an unreadable output cannot be told from an edit.
+
+**Left.** By reading, an edit still passes between two of the job's writes, after an interrupted undo, or if the job has both written the file and renamed it or set its mode since the checkpoint.

@@ -34,6 +34,7 @@ class BlockChecksums {
   // The file has been empty since the last checkpoint, so all hosts' older checksums are void.
   void clear(std::uint64_t version) { runs_ = {{{0, UINT64_MAX}, version}}; }
 
+  [[nodiscard]] bool is_empty() const { return runs_.empty(); }
   [[nodiscard]] static BlockChecksums merge(const std::vector<const BlockChecksums*>& parts);
   // With the first `size` bytes of `file`.
   [[nodiscard]] Verdict compare(const Preview& file, std::uint64_t size) const;

@@ -63,6 +63,22 @@ bool is_as_left(const StatesByPath& by_path, const OutputState& one, const Previ
          (difference == Difference::unknown && exemptions.is_vouched_for(one.path));
 }
 
+// An output that cannot be compared with checksums is known by its ctime, which the undo will move.
+bool may_hide_edit(const StatesByPath& by_path, const OutputState& one, Forecast& forecast) {
+  if (one.use == Use::changed || one.stamp.size == 0 ||
+      (::access(one.path.c_str(), R_OK) == 0 ? !one.all_checksums->is_empty() : errno != EACCES))
+    return false;
+  const auto [first, last] = by_path.equal_range(one.path);
+  const OutputState& latest = *std::ranges::max(
+      std::ranges::subrange(first, last) | std::views::values, {}, &OutputState::changed_ns);
+  image::FileEdition noted;
+  noted.inode = latest.inode;
+  noted.size = latest.stamp.size;
+  noted.modified_ns = latest.stamp.modified_ns;
+  noted.changed_ns = latest.changed_ns;
+  return latest.changed_ns != 0 && forecast.has_others_change_of_output(one.path, noted);
+}
+
 bool may_go_on(const OutputState& state, Difference difference) {
   return (state.use == Use::closed ||
           (state.use == Use::appending && difference == Difference::longer)) &&
@@ -413,9 +429,22 @@ std::set<std::string> OutputStates::journals_of(const Refresh& refresh) {
   return journals;
 }
 
-void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) const {
+void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) {
   const auto [states, own_count] = states_in(refresh);
   const StatesByPath by_path = index_by_path(states);
+  unproved_.clear();
+  for (const OutputState& state : states | std::views::take(own_count)) {
+    if (journals_.is_ignored(state.path) || exemptions_.is_vouched_for(state.path) ||
+        !may_hide_edit(by_path, state, forecast))
+      continue;
+    if (state.is_open()) {
+      throw Error(
+          fmt::format("{} cannot be read, and may have been changed since the checkpoint\n"
+                      "  If it has not, name it with --same-files.",
+                      state.path));
+    }
+    unproved_.insert(state.path);
+  }
   for (const OutputState& state : states | std::views::take(own_count)) {
     if (state.use == Use::changed || journals_.is_ignored(state.path) ||
         may_go_on(state, Difference::gone)) {
@@ -454,14 +483,17 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     // Another host's file matters only if this one shares its disk.
     if (!is_own && (is_open || !needs_look || !Journal::is_signed_by(state.journal, state.writer)))
       continue;
+    const bool is_unproved = refresh.resumes && unproved_.contains(state.path);
     const bool differs =
-        needs_look && !is_as_left(by_path, state, Preview(state.path), exemptions_);
+        is_unproved ||
+        (needs_look && !is_as_left(by_path, state, Preview(state.path), exemptions_));
     if (differs && is_own && state.use != Use::changed) check(state, warnings);
     // An empty file may be only a mark, which the user may well remove.
     if (differs && !is_open && state.stamp.size > 0) {
       Doubt& doubt = doubts_[state.path] = {state, status_of(state.path), is_own};
       doubt.state.checksums = *state.all_checksums;
       doubt.state.use = Use::changed;
+      if (is_unproved) doubt.state.stamp.modified_ns = 0;  // Its time must not vouch for it.
       doubt.state.was_gone = !doubt.found;
       has_doubted_inode_ |= doubt.found.has_value();
     } else if (is_own) {

@@ -122,7 +122,7 @@ class OutputStates {
   // The journals that the outputs were written under. Throws Error.
   [[nodiscard]] static std::set<std::string> journals_of(const Refresh& refresh);
   // Before the undo. Throws Error for an output that `restore` is sure to refuse.
-  void check_ahead(const Refresh& refresh, Forecast& forecast) const;
+  void check_ahead(const Refresh& refresh, Forecast& forecast);
   // Takes over the files of the ranks that now run here. Returns warnings. Throws Error.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
 
@@ -145,6 +145,7 @@ class OutputStates {
   std::set<std::uint64_t> linked_inodes_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;
+  std::set<std::string> unproved_;  // From `check_ahead` to `restore`: see `may_hide_edit`.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -106,6 +106,32 @@ bool Forecast::has_others_change(const std::string& path, const image::FileEditi
   return false;  // The undo will say what is wrong.
 }
 
+// A write leaves the ctime equal to the time, and an edit that sets the time back does not.
+bool Forecast::has_others_change_of_output(const std::string& path,
+                                           const image::FileEdition& noted) try {
+  if (has_others_change(path, noted, true)) return true;
+  const Status now = status_of(path).value_or(Status());
+  const auto is_unexplained = [&](std::int64_t changed_ns, std::int64_t known_ns) {
+    return changed_ns > known_ns && !may_be_of_undo(now.id.inode, changed_ns);
+  };
+  std::optional<std::int64_t> found_ns;
+  std::int64_t left_ns = noted.changed_ns;
+  for (const History& history : histories()) {
+    if (!history.interruptions.empty() || has_call_on(history, now.id.inode)) return false;
+    for (const History::Step& step : history.steps) {
+      const auto* burst = std::get_if<BurstStart>(&step.entry);
+      if (burst == nullptr || burst->inode != now.id.inode) continue;
+      found_ns = std::min(found_ns.value_or(INT64_MAX), burst->seen().changed_ns);
+      left_ns = std::max({left_ns, now.stamp.modified_ns, step.left ? step.left->changed_ns : 0});
+    }
+  }
+  if (may_change(path) && (!found_ns || now.id.inode != noted.inode)) return false;
+  return is_unexplained(found_ns.value_or(0), noted.changed_ns) ||
+         is_unexplained(now.changed_ns, left_ns);
+} catch (const Error&) {
+  return false;  // The undo will say what is wrong.
+}
+
 bool Forecast::may_be_of_undo(std::uint64_t inode, std::int64_t changed_ns) const {
   const auto has_left_it = [&](const image::Renewal& renewal) {
     // An undo that removes a link lists only the folder, whose ctime it moves no earlier.

@@ -26,6 +26,9 @@ class Forecast {
   // file's ctime between `noted` and the checkpoint. False when in doubt.
   [[nodiscard]] bool has_others_change(const std::string& path, const image::FileEdition& noted,
                                        bool is_as_at_checkpoint);
+  // The same for an output, which the job may have written since. `noted` is its last state.
+  [[nodiscard]] bool has_others_change_of_output(const std::string& path,
+                                                 const image::FileEdition& noted);
   // For an output of the checkpoint. Empty when in doubt. The resume may then be refused after its
   // undo, so that is asked to hold what the last run has written (kept_folder.hpp).
   [[nodiscard]] std::optional<Preview> preview(const std::string& path);

@@ -59,6 +59,11 @@ bool has_change_after_links(std::span<const History> histories, const std::strin
 
 }  // namespace
 
+bool has_call_on(const History& history, std::uint64_t inode) {
+  return std::ranges::any_of(history.steps,
+                             [&](const Step& step) { return is_call_on(step, inode); });
+}
+
 bool has_change_before_call(const History& history, const image::FileEdition& noted,
                             const std::function<bool(std::int64_t)>& may_be_of_undo) {
   std::vector<const Step*> calls;

@@ -12,6 +12,8 @@
 
 namespace tocsin::snapshot::files {
 
+// Whether the job has renamed, linked or removed the file, or given it attributes.
+[[nodiscard]] bool has_call_on(const History& history, std::uint64_t inode);
 // `noted` is the file at the checkpoint. `may_be_of_undo` tells whether an earlier undo may have
 // left it with some ctime.
 [[nodiscard]] bool has_change_before_call(const History& history, const image::FileEdition& noted,
