@@ -22,4 +22,4 @@ That is at `close`, `dup2`, `close_range`, `execve`, `exit_group` and `munmap`, 
 **Cost.** Only on those kernels, and only with an NFS client loaded: a stop for each `close`, and two more if the file is writable and on NFS or FUSE. NFS flushes and commits at `close` anyway.
 A process that has mapped such a file also stops at each `munmap`. The probe is one small synced file about once a second while the job writes.
 
-**Left.** A process that a signal kills cannot be made to sync, and neither can a mapping that `MAP_FIXED` replaces. Only the probe covers those.
+**Left.** A process that a signal kills cannot be made to sync, and neither can a mapping that `MAP_FIXED` replaces. Only the probe covers those, and `test_and_if_a_killed_child_has_used_the_error_up` is expected to fail.

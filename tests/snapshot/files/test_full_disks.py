@@ -148,6 +148,20 @@ def test_and_if_the_server_has_room_again_at_once(disk, folder, tmp_path, ending
         disk.free()
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_and_if_a_killed_child_has_used_the_error_up(disk, folder, tmp_path):
+    old_kernel = preloading(OLD_KERNEL + HAS_NFS + FINDS_ROOM, tmp_path / "old.so")
+    with (Mount(disk.folder, folder, enter=disk.enter("/")) as mount,
+          contextlib.closing(Node(folder, 0, ignored=[folder / "old-nfs"], enter=[*mount.enter(folder), *old_kernel])) as node):
+        worker = node.worker()
+        worker(f"{WITH_DATA}file = os.open('old-nfs', os.O_RDWR | os.O_CREAT); os.write(file, b'head')")
+        disk.fill()
+        worker("os.write(file, data); os.fork() or os.kill(os.getpid(), 9); os.wait()")
+        disk.free()
+        node.request("cut", version=1)
+        assert "lost_writes" in node.room_events
+
+
 def test_an_undo_waits_for_room_to_put_bytes_back(new_node, disk):
     (disk.view / "table").write_bytes(DATA)
     (disk.view / "spare").write_bytes(bytes(20_000))

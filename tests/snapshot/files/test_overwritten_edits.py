@@ -159,6 +159,22 @@ def test_an_edit_of_a_large_file_is_kept_though_the_job_has_rewritten_that(clust
     assert {path: kept[:5] for path, kept in cluster.end_run().items()} == ({folder / "state": b"dt=25"} if is_edited else {})
 
 
+@pytest.mark.parametrize("cluster", [
+    "local", pytest.param("served", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))], indirect=True)
+def test_and_so_is_one_of_a_very_large_file(cluster, folder):
+    state = cluster.disk / "state"
+    state.write_bytes(b"0" * 4096)
+    os.truncate(state, 65 << 20)
+    for node in cluster.nodes:
+        node.meet_other_hosts()
+    cluster[0].shell("printf first 1<>state")
+    wait_until(lambda: not processes.has_open(cluster[0].tracer, f"/proc/{cluster[0].tracer}/root{folder}/state"))
+    edit_in_a_later_tick(state, b"dt=25")
+    cluster[0].shell("printf later 1<>state")
+    cluster.roll_back(0)
+    assert [kept[:5] for kept in cluster.end_run().values()] == [b"dt=25"]
+
+
 def test_of_a_store_through_another_mapping_all_that_the_job_has_left_is_kept(new_cluster, folder):
     """No code of the tracer's runs between the two stores, so the job destroys the first half, as it would without a fault."""
     (folder / "orders").write_text("none none")
