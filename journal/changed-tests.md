@@ -852,6 +852,7 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 
 | Test | Change | As strict? |
 |---|---|---|
+| `commands-exit-unlocks-mapped-file` | It is cured, and in `test_protect_kernel_state.py` | Yes: it also asks that a mapping of another open file gets no lock |
 | `rollback-misses-write-to-file-with-only-an-ignored-name` | It is cured, and in `test_removed_open_files.py` | Yes: it has eight more orders, and asks for one inode |
 | `test_so_it_is_if_the_kernel_tells_only_the_program[briefly full]` | Replaced by `test_and_if_the_server_has_room_again_at_once`, since the `close` no longer returns before the rollback | Yes: it has six more endings, and ignored files |
 | `test_a_rollback_does_not_go_on_without_a_file_that_the_records_show_to_be_lost` | Its stand-in client now stays stale even after a refused link, or the file would not be lost | Yes |

@@ -24,6 +24,8 @@ Exchange::Kind Exchange::ask(Kind question) {
 void Exchange::note_briefing() const {
   image::start.cores = briefing.endowment.cores;
   image::start.relatives.assign(briefing.pids.all().begin(), briefing.pids.all().end());
+  const auto holders = briefing.lock_holders.all();
+  image::start.lock_holders.assign(holders.begin(), holders.end());
   image::start.descriptors.clear();
   for (const auto& [number, inode] : briefing.endowment.descriptors.all()) {
     image::start.descriptors.push_back({number, inode});

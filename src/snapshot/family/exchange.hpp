@@ -58,6 +58,7 @@ struct Briefing {
   std::array<char, 64> file{};  // A path to the rank's shard.
   std::uint64_t end = 0;        // Of what the shard holds so far.
   FixedList<pid_t, image::relatives_max> pids;
+  FixedList<image::LockHolder, image::LockHolder::count_max> lock_holders;
   // A path to the tracer's file with the family's holdings (holdings.hpp), and how many it has.
   std::array<char, 64> holdings_file{};
   std::size_t holding_count = 0;

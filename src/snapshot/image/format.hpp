@@ -136,6 +136,9 @@ struct Region {
   std::uint64_t memory_nodes = 0;
   std::int32_t descriptor = -1;  // Through which it was mapped, if known (mapping_origins.hpp).
   std::uint32_t protection_key = 0;
+  // If only a relative has that descriptor left: its pid, and its number for the descriptor.
+  std::int32_t lender = 0;
+  std::int32_t lent_descriptor = -1;
 
   [[nodiscard]] bool can_be_packed() const {
     return kind == Kind::anonymous && (flags & (shared | guard)) == 0;

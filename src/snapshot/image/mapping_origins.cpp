@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
+#include "snapshot/image/start.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
@@ -81,6 +84,30 @@ bool can_be_sampled(const Draft& draft, const Region& region) {
          !region.range.contains(as_argument(__builtin_frame_address(0)));
 }
 
+// Closing the borrowed descriptor would release this process's locks of F_SETLK on that file.
+void find_lender(const Draft& draft, Region& region) {
+  constexpr long pidfd_open_number = 434;  // These two came with Linux 5.6.
+  constexpr long pidfd_getfd_number = 438;
+  const std::string_view path = draft.text(draft.mapped_files[region.file].path);
+  const auto has_own_lock = [&](const OpenFile& file) {
+    return file.locks.size > 0 && draft.text(file.path) == path;
+  };
+  for (const auto& [pid, number] : start.lock_holders) {
+    std::array<char, PATH_MAX> buffer;
+    if (pid == start.pid ||
+        !read_link(ShortText("/proc/{}/fd/{}", pid, number).c_str(), buffer).starts_with(path) ||
+        std::ranges::any_of(draft.open_files, has_own_lock))
+      continue;
+    const raw::File process(static_cast<int>(system_call(pidfd_open_number, pid, 0)));
+    const raw::File lent(
+        static_cast<int>(system_call(pidfd_getfd_number, process.get(), number, 0)));
+    if (lent.get() < 0 || !is_made_through(region, lent.get())) continue;
+    region.lender = pid;
+    region.lent_descriptor = number;
+    return;
+  }
+}
+
 }  // namespace
 
 void find_mapping_origins(Draft& draft) {
@@ -97,6 +124,7 @@ void find_mapping_origins(Draft& draft) {
       return is_of_file && is_made_through(region, file.number);
     });
     if (found != draft.open_files.end()) region.descriptor = found->number;
+    if (region.descriptor < 0) find_lender(draft, region);
   }
 }
 

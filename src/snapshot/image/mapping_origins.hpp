@@ -4,6 +4,7 @@
 //
 // The kernel never says which one that was. But it joins two neighbouring mappings only if they are
 // of one open file. So a sample of the mapping is put beside a new mapping through the descriptor.
+// If only a relative still has a descriptor with a lock, that one is borrowed for the experiment.
 #pragma once
 
 #include <sys/mman.h>

@@ -15,6 +15,14 @@ namespace tocsin::image {
 // The tracer refuses to save a family that has inherited this many descriptors.
 inline constexpr std::size_t inherited_count_limit = 1024;
 
+// A descriptor through which a member of the family has locked a file that some member maps.
+struct LockHolder {
+  static constexpr std::size_t count_max = 256;
+
+  pid_t process = 0;
+  int descriptor = 0;
+};
+
 struct Start {
   struct Inherited {
     int number = 0;
@@ -28,6 +36,7 @@ struct Start {
 
   boost::container::static_vector<Inherited, inherited_count_limit> descriptors;
   boost::container::static_vector<pid_t, relatives_max> relatives;  // As of the newest save.
+  boost::container::static_vector<LockHolder, LockHolder::count_max> lock_holders;  // Likewise.
   cpu_set_t cores{};
   Processor processor;
   Range vdso;  // Its code.

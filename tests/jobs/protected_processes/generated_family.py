@@ -251,7 +251,7 @@ class Member:
         """The lock comes before or after one or two mappings. The descriptor is closed by a later step, if at all."""
         name, number = f"lock{self.random.getrandbits(64)}", next(n for n in itertools.count(LOCKS) if outcome(os.fstat, n) == "EBADF")
         move(os.open(name, os.O_RDWR | os.O_CREAT), number)
-        os.set_inheritable(number, False)  # See known_bugs/processes/commands-exit-unlocks-mapped-file.
+        os.set_inheritable(number, False)  # Before Linux 5.6, a save cannot borrow it from a command.
         views, sharing = [], self.random.choice([mmap.MAP_SHARED, mmap.MAP_PRIVATE])
         locks_first, how = self.random.random() < 0.5, self.random.choice([fcntl.LOCK_SH, fcntl.LOCK_EX])
         if locks_first:

@@ -2,6 +2,8 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
+import errno
 import fcntl
 import os
 
@@ -356,6 +358,31 @@ for name, other in others.items():
         assert fails(lock, other), name
         libc.munmap(view, 8192)
     lock(other)
+""")
+
+
+def lacks_pidfd_getfd():
+    ctypes.CDLL(None, use_errno=True).syscall(438, -1, 0, 0)
+    return ctypes.get_errno() == errno.ENOSYS
+
+
+@pytest.mark.parametrize("kind, sharing", [("flock", "MAP_SHARED"), ("F_OFD_SETLK", "MAP_PRIVATE")])
+def test_so_it_does_if_only_a_command_still_has_that_descriptor(job, kind, sharing):
+    if lacks_pidfd_getfd():
+        pytest.skip("borrowing a descriptor needs Linux 5.6")
+    run_through_checkpoint_and_rollbacks(job, (LOCKING + MAPPING).format(kind=kind, sharing=sharing) + """
+import subprocess
+files = {name: make(name) for name in ["tied", "apart"]}
+others = {name: os.open(name, os.O_RDWR) for name in files}
+view, stranger = map_file(files["tied"]), map_file(others["apart"])
+for file in files.values(): lock(file)
+command = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=files.values())
+for file in *files.values(), others.pop("apart"): os.close(file)
+gate(), gate(), gate()
+command.communicate()
+assert not is_locked("apart") and fails(lock, others["tied"])
+libc.munmap(view, 8192)
+lock(others["tied"])
 """)
 
 

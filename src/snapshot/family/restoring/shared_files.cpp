@@ -203,11 +203,22 @@ class SharedFiles {
     return image::open_mapped_file(first, file, writes ? O_RDWR : O_RDONLY);
   }
 
+  void tie_to_lender(std::uint32_t member, const image::Region& region) {
+    const std::vector<Member>& members = manifest_.members;
+    const std::uint32_t lender =
+        std::ranges::find(members, region.lender, &Member::pid) - members.begin();
+    if (lender >= members.size()) throw Error("the process image is malformed (a mapping)");
+    open_locked({.path = images_[member].text(images_[member].mapped_files[region.file].path),
+                 .views = {{member, region.file_address()}},
+                 .open = {{lender, region.lent_descriptor}}});
+  }
+
   // A member may have inherited a mapping, and closed the locked descriptor that another still has.
   void tie_inherited_mappings() {
     for (std::uint32_t member = 0; member < images_.size(); ++member) {
       const image::Description& image = images_[member];
       for (const image::Region& region : image.regions) {
+        if (region.lender != 0) tie_to_lender(member, region);
         const OpenFile* file = image.find_open_file(region.descriptor);
         if (file == nullptr || file->locks.size == 0) continue;
         LockedMapping mapping{.path = image.text(image.mapped_files[region.file].path),

@@ -290,7 +290,7 @@ void Family::begin_saving(Caller rank, int file) {
     path.copy(saving.briefing.file.data(), saving.briefing.file.size() - 1);
     for (const Member& member : saving.manifest.members) saving.briefing.pids.add(member.pid);
     saving.manifest.locked_mappings =
-        mapping_locks_.survey(saving.manifest.members, saving.briefing.endowment);
+        mapping_locks_.survey(saving.manifest.members, saving.briefing);
     publish(survey_holdings(saving.manifest, saving.briefing.endowment, socket_pairs_));
   } catch (const Error& error) {
     return end_saving(Hindrance{Kind::postponed, error.what()});

@@ -157,7 +157,7 @@ void MappingLocks::on_call(pid_t process, pid_t thread, const user_regs_struct& 
 }
 
 std::vector<LockedMapping> MappingLocks::survey(const std::vector<Member>& members,
-                                                const Endowment& endowment) {
+                                                Briefing& briefing) {
   if (may_be_locked_.none()) return {};
   std::vector<pid_t> pids;
   std::map<Inode, Views> files;
@@ -174,7 +174,7 @@ std::vector<LockedMapping> MappingLocks::survey(const std::vector<Member>& membe
     });
   }
   // Whoever started the job keeps these open, and so locked.
-  for (const Endowment::Given& given : endowment.descriptors.all())
+  for (const Endowment::Given& given : briefing.endowment.descriptors.all())
     std::erase_if(files, [&](const auto& file) { return file.first.number == given.inode.number; });
   const auto index_of = [&](pid_t pid) -> std::uint32_t {
     return std::ranges::find(pids, pid) - pids.begin();
@@ -186,6 +186,8 @@ std::vector<LockedMapping> MappingLocks::survey(const std::vector<Member>& membe
   Holders of_family = files.empty() ? Holders() : find_holders(pids);
   std::optional<Strangers> strangers;
   for (const auto& [file, views] : files) {
+    for (const Holder& holder : of_family[file])
+      briefing.lock_holders.add({holder.process, holder.descriptor});
     notes_.insert(old_notes.extract(file.number));
     std::map<pid_t, Note>& notes = notes_[file.number];
     for (auto& [mapper, note] : notes) note.update_views(mapper, file.number);

@@ -23,9 +23,10 @@ class MappingLocks {
   [[nodiscard]] static bool concerns(const user_regs_struct& call);
   // For a thread of `process` that is stopped at the start of such a call.
   void on_call(pid_t process, pid_t thread, const user_regs_struct& call);
-  // Call it while the members are parked. Throws Error for a lock that may or may not be theirs.
+  // Call it while the members are parked. It sets the briefing's `lock_holders`. Throws Error for a
+  // lock that may or may not be theirs.
   [[nodiscard]] std::vector<LockedMapping> survey(const std::vector<Member>& members,
-                                                  const Endowment& endowment);
+                                                  Briefing& briefing);
 
  private:
   // Of a shared mapping that was made through a descriptor with locks.

@@ -1,1 +1,0 @@
-../../support/one_kill.sh
