@@ -19,11 +19,11 @@
 #include "board/exit_witness.hpp"
 #include "board/fatal_signals.hpp"
 #include "board/lease_watchdog.hpp"
+#include "board/parent_of.hpp"
 #include "board/real_pid.hpp"
 #include "board/singleton_agent.hpp"
 #include "board/wakeups.hpp"
 #include "board/write_gate.hpp"
-#include "board/parent_of.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -84,7 +84,8 @@ void await_guard(int channel, const ProcessSlot& slot) {
   ucred agent{};
   socklen_t size = sizeof agent;
   ::getsockopt(channel, SOL_SOCKET, SO_PEERCRED, &agent, &size);
-  if (agent.pid == ::getppid() || agent.pid == ::getpid() || agent.pid == parent_of(::getpgrp())) return;
+  if (agent.pid == ::getppid() || agent.pid == ::getpid() || agent.pid == parent_of(::getpgrp()))
+    return;
   for (pollfd end{.fd = channel}; slot.supervisor == 0;) {
     if (::poll(&end, 1, 1) > 0)
       throw Error("mpiexec has ended before this rank could join the job");

@@ -11,6 +11,7 @@ import pytest
 from gating import ON_DEMAND, checkpoint_at, model, open_gate, refusal_of, roll_back_at, run_through_checkpoint_and_rollbacks, start
 from protected_processes.test_protect_ids import needs_root
 from protecting import needs_images
+from storing import begin_checkpoint
 
 pytestmark = needs_images
 
@@ -422,7 +423,9 @@ assert not is_locked("table")
 def test_a_mappings_lock_that_may_be_anybodys_is_named(job):
     start(job, (LOCKING + MAPPING).format(kind="F_OFD_SETLK", sharing="MAP_PRIVATE") + """
 map_file(file := make("table")), lock(file), os.close(file), gate()
-""", flags=["--checkpoint-every", "200ms"])
+""")
+    job.wait_for_output("^at gate 1")
+    begin_checkpoint(job)
     job.wait_until(lambda: "keep its descriptor open" in job.stderr, "the lock to be named")
     assert not any(event["state"] == "saved" for event in job.events("checkpoint"))
 
