@@ -24,6 +24,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 HERE = Path(__file__).resolve().parent
@@ -175,6 +176,10 @@ def report(run: Run, plain: Run) -> None:
     states = Counter(event["state"] for event in run.events("checkpoint"))
     print(f"{options.scenario}: {options.ranks} ranks of {options.mib} MiB on {options.nodes} nodes, {options.steps} steps; the files and the checksum are right")
     print(f"{plain.finish():.2f} s unprotected; {total:.2f} s with {run.faults} faults and {states['saved']} checkpoints")
+    if saved := [event for event in run.events("checkpoint") if event["state"] == "saved"]:
+        costs = [event["cost_us"] // 1000 for event in saved]
+        print(f"By its own measure they cost {costs[:6]} ms at first, and typically {median(costs):.0f} ms "
+              f"every {median(event['interval_ms'] for event in saved):.0f} ms; {sum(event['held'] for event in saved)} were held")
     for cause, seconds in account(run, plain).items():
         print(f"  {cause:36}{seconds:8.2f} s {100 * seconds / total:6.1f}%")
     print(f"goodput {100 * plain.finish() / total:.1f}%")

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 Line = dict[str, Any]
 CORE_STATES = ("user", "kernel", "disk_wait", "idle", "stolen")
-CHECKPOINT = ("parked", "saved", "encoded")
+CHECKPOINT = ("parked", "saved", "published", "encoded")
 ROLLBACK = ("frozen", "fetched", "undone", "restored")
 
 

@@ -14,14 +14,13 @@ constexpr double early_cost_share = 0.05;
 constexpr Seconds quiet_interval_min = 10s;
 constexpr Seconds interval_min = 1s;
 constexpr std::size_t costs_kept = 3;
-// Older faults fade, so that a burst after a quiet day soon shortens the interval.
-constexpr std::uint32_t faults_counted_max = 4;
 
 }  // namespace
 
 void CheckpointInterval::on_taken(Instant resumed, Duration cost, Duration confirming) {
   const Duration elapsed = resumed - std::exchange(last_taken_, resumed);
   confirming_ = confirming;
+  ++taken_;
   costs_.push_back(cost);
   if (costs_.size() > costs_kept) costs_.pop_front();
   // The early checkpoints stay within this limit. Those of a time of faults are not made up for.
@@ -30,28 +29,17 @@ void CheckpointInterval::on_taken(Instant resumed, Duration cost, Duration confi
       3 * this->cost());
 }
 
-void CheckpointInterval::on_fault(Instant now) {
-  if (faults_ < faults_counted_max) {
-    ++faults_;
-  } else {
-    faults_counted_since_ += (now - faults_counted_since_) / (faults_ + 1);
-  }
+void CheckpointInterval::on_resumed(Instant now, const FaultHistory::Record& stored,
+                                    bool was_stopped) {
+  FaultHistory earlier(now);
+  earlier.merge(now, stored);
+  if (!was_stopped) earlier.add(now);
+  faults_.merge(now, earlier.record(now));
 }
 
-CheckpointInterval::FaultRate CheckpointInterval::fault_rate(Instant now) const {
-  return {faults_, static_cast<std::uint64_t>((now - faults_counted_since_) / 1ms)};
-}
-
-void CheckpointInterval::on_heard(Instant now, const FaultRate& of_other_host) {
+void CheckpointInterval::on_heard(Instant now, const FaultHistory::Record& of_other_host) {
   has_yet_to_hear_ = false;
-  if (of_other_host.faults <= faults_) return;
-  faults_ = of_other_host.faults;
-  faults_counted_since_ = now - std::chrono::milliseconds(of_other_host.milliseconds);
-}
-
-std::optional<Duration> CheckpointInterval::between_faults(Instant now) const {
-  if (faults_ == 0) return std::nullopt;
-  return (now - faults_counted_since_) / faults_;
+  faults_.merge(now, of_other_host);
 }
 
 Duration CheckpointInterval::cost() const {
@@ -59,6 +47,11 @@ Duration CheckpointInterval::cost() const {
   std::deque<Duration> sorted = costs_;
   std::ranges::sort(sorted);
   return sorted[(sorted.size() - 1) / 2];
+}
+
+Duration CheckpointInterval::next_cost() const {
+  const bool has_cold_cost = !costs_.empty() && taken_ < cold_count + costs_kept;
+  return has_cold_cost ? std::ranges::min(costs_) : cost();
 }
 
 Duration CheckpointInterval::get(Instant now) const {
@@ -69,8 +62,9 @@ Duration CheckpointInterval::get(Instant now) const {
   const Seconds early = std::max<Seconds>(now - began_, each / early_cost_share);
   Seconds interval =
       std::max<Seconds>({std::min(thrifty, early), quiet_interval_min, 2 * confirming_});
-  if (const std::optional<Seconds> mean = between_faults(now)) {
-    const Seconds optimum = Seconds(std::sqrt(2 * each.count() * mean->count())) - each;
+  if (const std::optional<Seconds> mean = faults_.between_faults(now)) {
+    const Seconds next = next_cost();
+    const Seconds optimum = Seconds(std::sqrt(2 * next.count() * mean->count())) - next;
     interval = std::clamp(optimum, interval_min, interval);
   }
   return std::chrono::round<Duration>(interval);

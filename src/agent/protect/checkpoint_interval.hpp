@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
-#include <tuple>
 
+#include "agent/protect/fault_history.hpp"
 #include "agent/protect/hold_policy.hpp"
 #include "base/time.hpp"
 
@@ -17,7 +17,7 @@ namespace tocsin::agent {
 //   C / 1.5%          what a job spends while it has seen no fault
 //   the job's age     since nothing is known yet of its hosts. It spends up to 5% on these early
 //                     checkpoints, and makes up for them with longer intervals afterwards
-//   sqrt(2 C M) - C   Daly's first-order optimum, once it has seen a fault
+//   sqrt(2 C M) - C   Daly's first-order optimum, once the run has seen a fault, in any of its jobs
 //
 // The first two are at least 10 s, and leave the store idle for half of the time. C is measured
 // against the program's rate in that half.
@@ -25,17 +25,9 @@ namespace tocsin::agent {
 // See journal/checkpoint-interval.md.
 class CheckpointInterval {
  public:
-  // So many faults have come in so long.
-  struct FaultRate {
-    std::uint32_t faults = 0;
-    std::uint64_t milliseconds = 0;
-
-    static auto fields(auto& self) { return std::tie(self.faults, self.milliseconds); }
-  };
-
   // An empty `fixed` means `auto`.
   CheckpointInterval(std::optional<Duration> fixed, Instant now)
-      : fixed_(fixed), began_(now), last_taken_(now), faults_counted_since_(now) {}
+      : fixed_(fixed), began_(now), last_taken_(now), faults_(now) {}
 
   // A checkpoint whose pause ended at `resumed` has taken `cost` from the program, and was
   // confirmed `confirming` later.
@@ -43,13 +35,20 @@ class CheckpointInterval {
   // Replaces that cost with a better estimate.
   void revise_cost(Duration cost) { costs_.back() = cost; }
   // A fault has caused a rollback.
-  void on_fault(Instant now);
-  // A host that has joined learns of earlier faults from the others, in the vote on a checkpoint.
-  // It would otherwise hold them to its longer interval, so until then it has the shortest.
+  void on_fault(Instant now) { faults_.add(now); }
+  // The job resumes from a checkpoint that has this record. If the last job was not stopped, then
+  // its end has lost work too, and counts as a fault.
+  void on_resumed(Instant now, const FaultHistory::Record& stored, bool was_stopped);
+  // A host that has joined, or a spare of a job that resumes, learns of earlier faults from the
+  // others, in the vote on a checkpoint. It would otherwise hold them to its longer interval, so
+  // until then it has the shortest.
   void on_joined() { has_yet_to_hear_ = true; }
-  [[nodiscard]] FaultRate fault_rate(Instant now) const;
-  void on_heard(Instant now, const FaultRate& of_other_host);
+  [[nodiscard]] FaultHistory::Record fault_record(Instant now) const { return faults_.record(now); }
+  void on_heard(Instant now, const FaultHistory::Record& of_other_host);
 
+  // Whether the newest checkpoint came after the first three, which cost more: they take fresh
+  // memory, and make the still segments.
+  [[nodiscard]] bool is_warm() const { return taken_ > cold_count; }
   // The median of the last three, so that one stall does not leave the job long unprotected.
   [[nodiscard]] Duration cost() const;
   [[nodiscard]] Duration get(Instant now) const;
@@ -59,23 +58,25 @@ class CheckpointInterval {
 
   // See HoldPolicy::pause_max.
   [[nodiscard]] Duration pause_max(Instant now) const {
-    return fixed_ ? Duration{} : holds_.pause_max(between_faults(now));
+    return fixed_ ? Duration{} : holds_.pause_max(faults_.between_faults(now));
   }
   [[nodiscard]] HoldPolicy& holds() { return holds_; }
 
  private:
-  // The mean, once there has been a fault.
-  [[nodiscard]] std::optional<Duration> between_faults(Instant now) const;
+  static constexpr std::uint64_t cold_count = 3;
+
+  // What the next checkpoint is likely to cost.
+  [[nodiscard]] Duration next_cost() const;
 
   std::optional<Duration> fixed_;
   Instant began_;
   Instant last_taken_;
+  std::uint64_t taken_ = 0;
   std::deque<Duration> costs_;
   Duration confirming_{};
   Duration overspent_{};  // Beyond 1.5% of the job's age.
   bool has_yet_to_hear_ = false;
-  std::uint32_t faults_ = 0;
-  Instant faults_counted_since_;
+  FaultHistory faults_;
   HoldPolicy holds_;
 };
 

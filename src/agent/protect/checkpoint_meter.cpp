@@ -35,7 +35,7 @@ void CheckpointMeter::on_confirmed(bool has_ranks, bool halts, bool is_within_ho
   may_revise_ = !halts;
   if (is_held_) {
     interval_.holds().on_held(is_within_hold);
-  } else if (!halts) {
+  } else if (!halts && interval_.is_warm()) {
     interval_.holds().on_unheld(cost_.total(), cost_.pause + cost_.after.length);
   }
 }

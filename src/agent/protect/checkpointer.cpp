@@ -35,7 +35,7 @@ struct Population {
   std::vector<ProcessId> last_spawned;
   HostLoad load;  // As predicted.
   NodeId host{};
-  CheckpointInterval::FaultRate fault_rate;
+  FaultHistory::Record faults;
   std::optional<std::uint8_t> busy_percent;
   std::string refusal;  // Set if it has no room for its images.
 
@@ -55,7 +55,7 @@ struct Population {
 
   static auto fields(auto& self) {
     return std::tie(self.spawned, self.departed, self.last_spawned, self.load, self.host,
-                    self.fault_rate, self.busy_percent, self.refusal);
+                    self.faults, self.busy_percent, self.refusal);
   }
 };
 
@@ -238,7 +238,7 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
                               attempt.local_processes().last_spawned(),
                               snapshot_->predicted_load(),
                               context_.settings.self,
-                              interval_.fault_rate(Clock::now()),
+                              interval_.fault_record(Clock::now()),
                               attempt.busy_gauge().percent(),
                               obstacle ? obstacle->text : ""};
   const bool is_news = population.is_news(loads_) || context_.settings.protect->replaces_slow_hosts;
@@ -290,13 +290,14 @@ void Checkpointer::on_all_ready(const Decision& decision, bool are_all_blocked) 
     if (!host) continue;
     if (refusal.empty()) refusal = host->refusal;
     if (host->busy_percent) busy_percents_[host->host] = *host->busy_percent;
-    interval_.on_heard(Clock::now(), host->fault_rate);
+    interval_.on_heard(Clock::now(), host->faults);
     loads_[host->host] = host->load;
     roster_.spawned.insert(roster_.spawned.end(), host->spawned.begin(), host->spawned.end());
     std::ranges::copy(host->last_spawned, std::back_inserter(roster_.last_spawned));
     for (const ProcessId process : host->departed) services_.attempt.early_exits().post(process);
   }
   std::ranges::sort(roster_.spawned);
+  roster_.faults = interval_.fault_record(Clock::now());
   services_.sizes.record_hosts(loads_);
   shortage_.on_try(refusal);
   // No host awaits that version any more, and its buffers would be in the way of the next.
@@ -407,6 +408,7 @@ void Checkpointer::publish(Duration hold) {
   uses_folder_ = snapshot_->uses_folder();
   snapshot_->publish(version(), roster_, [this](const std::optional<Obstacle>& obstacle) {
     if (obstacle) return note(*obstacle);
+    context_.log.record(phase_event("published"));
     services_.store.await(version(), store::StorageLevel::memory, lifetime_,
                           std::bind_front(&Checkpointer::on_stored, this),
                           [this](const std::string& reason) {

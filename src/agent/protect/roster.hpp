@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "agent/protect/fault_history.hpp"
 #include "base/wire.hpp"
 #include "protocol/recovery/placement.hpp"
 
@@ -27,6 +28,7 @@ struct Roster {
   // In the job's first run. So many logical nodes in a row share the offset of an inherited file.
   std::uint32_t nodes_per_mpiexec = 1;
   bool has_still_shards = false;  // That of a rank without a segment has one byte.
+  FaultHistory::Record faults;    // Of the whole run, until this checkpoint.
   std::uint32_t format = current_format;
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
@@ -66,7 +68,7 @@ struct Roster {
 
   static auto fields(auto& self) {
     return std::tie(self.format, self.rank_count, self.spawned, self.nodes, self.last_spawned,
-                    self.nodes_per_mpiexec, self.has_still_shards);
+                    self.nodes_per_mpiexec, self.has_still_shards, self.faults);
   }
 };
 

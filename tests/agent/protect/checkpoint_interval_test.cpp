@@ -81,8 +81,8 @@ TEST(CheckpointInterval, AHostThatHasJoinedGoesByTheFaultsThatTheOthersHaveSeen)
   CheckpointInterval newcomer = founder;
   const Instant now = start + 10min;
   founder.on_fault(now);
-  founder.on_heard(now, newcomer.fault_rate(now));
-  newcomer.on_heard(now, founder.fault_rate(now));
+  founder.on_heard(now, newcomer.fault_record(now));
+  newcomer.on_heard(now, founder.fault_record(now));
   EXPECT_EQ(founder.get(now), 57s);
   EXPECT_EQ(newcomer.get(now), 57s);
 }
@@ -100,12 +100,46 @@ TEST(CheckpointInterval, AHostThatHasJoinedDoesNotPutOffTheVoteInWhichItHearsOfT
 
 TEST(CheckpointInterval, ItComesWithinAPointOfTheBestFixedInterval) {
   using Case = std::pair<Duration, Duration>;
-  for (const auto& [cost, between_faults] : {Case{200ms, 30s}, Case{2s, 10min}, Case{2s, 1h}}) {
+  for (const auto& [cost, between_faults] :
+       {Case{200ms, 30s}, Case{2s, 10min}, Case{2s, 1h}, Case{2s, 1min}}) {
     double best = 0;
     for (Duration fixed = 1s; fixed < between_faults; fixed += fixed / 4)
       best = std::max(best, goodput(fixed, cost, between_faults));
     EXPECT_GT(goodput(std::nullopt, cost, between_faults), best - 0.01);
   }
+}
+
+TEST(CheckpointInterval, TheFirstThreeCostsDoNotStretchItAfterAFault) {
+  CheckpointInterval interval = after_checkpoints({9s, 9s, 9s, 3s});
+  interval.on_fault(start + 10min);
+  EXPECT_EQ(interval.get(start + 10min), 57s);
+  interval = after_checkpoints({9s, 9s, 9s, 1s, 3s, 3s});
+  interval.on_fault(start + 10min);
+  EXPECT_EQ(interval.get(start + 10min), 57s) << "one cost that is too low must not count either";
+}
+
+TEST(CheckpointInterval, ARunRemembersItsFaultsButNotItsTimeInTheQueue) {
+  CheckpointInterval first(std::nullopt, start);
+  const auto resumed = [&](bool was_stopped) {
+    const Instant now = start + 100h;
+    CheckpointInterval next = after_checkpoints({3s, 3s, 3s});
+    next.on_resumed(now, first.fault_record(start + 10min), was_stopped);
+    return next.get(now);
+  };
+  EXPECT_EQ(resumed(/*was_stopped=*/true), 200s);
+  EXPECT_EQ(resumed(/*was_stopped=*/false), 57s);
+  first.on_fault(start + 7min);
+  EXPECT_EQ(resumed(/*was_stopped=*/true), 57s);
+}
+
+TEST(FaultHistory, ItFollowsABurstAfterAQuietDayAndThenTheCalm) {
+  FaultHistory faults(start);
+  Instant now = start + 24h;
+  for (int count = 0; count < 2; ++count) faults.add(now += 1min);
+  EXPECT_EQ(faults.between_faults(now), 2min);
+  for (int count = 0; count < 20; ++count) faults.add(now += 1min);
+  EXPECT_EQ(faults.between_faults(now), 1min);
+  EXPECT_EQ(faults.between_faults(now + 2h), 1h);
 }
 
 TEST(HoldPolicy, AHoldNeedsFaultsAndAMeasurementAndEndsWhereItStopsPaying) {
