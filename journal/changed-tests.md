@@ -888,3 +888,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_a_moved_rank_is_not_misled_by_what_stands_in_for_a_file` | Its five expected failures pass, and three of them may no longer end the job. A refusal may also say "may not be as it was", as for a module that was not surveyed | Stricter |
 | `test_a_shared_folder_serves_only_with_the_newest_version` | It ends the job only once the evicted nodes have exited. **It failed once**, when the job had ended before one of them heard | Yes |
 | `test_a_mappings_lock_that_may_be_anybodys_is_named` | It asks for its checkpoint once the lock is held. **It failed once**, probably since a periodic one came sooner | Yes |
+| `AShardThatCompressesWellIsStoredSoAndComesBackWhole` | It expects the checksum of the units, since that is now a shard's | Yes: the exact value |

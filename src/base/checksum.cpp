@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/shard_checksum.hpp"
+#include "base/stream_input.hpp"
 #include "base/xxh3/variant.hpp"
 
 namespace tocsin {
@@ -44,5 +46,21 @@ std::uint64_t RunningChecksum::value() const {
 }
 
 std::uint64_t RunningChecksum::finish() { return std::exchange(*this, {}).value(); }
+
+std::optional<std::uint64_t> UnitHasher::take_from(ByteView& piece) {
+  static_assert(sizeof state_ >= sizeof(XXH3_state_t));
+  const ByteView part = take_front(piece, checksum_unit - size_);
+  if (part.size() == checksum_unit) return unit_checksum(part);
+  auto* const state = reinterpret_cast<XXH3_state_t*>(state_);
+  if (size_ == 0) XXH3_64bits_reset(state);
+  fastest_variant().update(state, part.data(), part.size());
+  size_ += part.size();
+  return size_ == checksum_unit ? finish() : std::nullopt;
+}
+
+std::optional<std::uint64_t> UnitHasher::finish() {
+  if (std::exchange(size_, 0) == 0) return std::nullopt;
+  return XXH3_64bits_digest(reinterpret_cast<XXH3_state_t*>(state_)) | 1;
+}
 
 }  // namespace tocsin

@@ -177,7 +177,7 @@ std::string ShardFetcher::take(store::Fetch fetch, store::Reply reply) {
     if (!reply.file) return reply.response.failure_text;
     Mapping contents = Mapping::populated(reply.file.get(), 0, reply.response.size, false);
     if (!contents) throw_system_error("map a checkpoint");
-    if (checksum(contents.bytes()) != reply.response.checksum) {
+    if (!has_shard_checksum(contents.bytes(), reply.response.checksum)) {
       if (std::exchange(fetch.recheck, true)) return "a shard keeps arriving damaged";
       continue;
     }

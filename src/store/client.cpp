@@ -64,7 +64,7 @@ std::string resolve_folder(const std::string& name) {
 bool is_intact(int file, std::uint64_t size, std::uint64_t checksum) {
   const Mapping contents = Mapping::read_only(file, size);
   if (!contents && size > 0) throw_system_error("map a checkpoint");
-  return tocsin::checksum(contents.bytes()) == checksum;
+  return has_shard_checksum(contents.bytes(), checksum);
 }
 
 }  // namespace tocsin::store

@@ -35,10 +35,28 @@ class DataPathTest : public testing::Test {
     ++version_.label;
     files_.clear();
     for (std::uint32_t node = 0; node < states_.size(); ++node)
-      files_.push_back(servers_->keep(node, {version_, node}, states_[node]));
+      files_.push_back(servers_->keep(node, {version_, node}, states_[node], summary_));
     for (std::size_t node = 0; node < states_.size(); ++node)
       EXPECT_EQ(servers_->await(node, version_, StorageLevel::memory), VersionState::confirmed);
     return servers_->take_blocks_on_wire();
+  }
+  // Makes each state an image, whose writer has hashed all units but the first and the last.
+  void add_unit_tables() {
+    summary_ = wire::encode(ImageSummary{.memory = 1});
+    for (Bytes& state : states_) {
+      std::vector<std::uint64_t> sums;
+      for (std::size_t at = checksum_unit; at + checksum_unit < state.size(); at += checksum_unit)
+        sums.push_back(unit_checksum(ByteView(state).subspan(at, checksum_unit)));
+      UnitTable table{1, sums.size()};
+      table.own_checksum = table.compute_own_checksum(sums);
+      std::byte* const end = &*(state.end() - sizeof table);
+      copy_bytes(bytes_of(table), end);
+      copy_bytes(std::as_bytes(std::span(sums)), end - 8 * sums.size());
+    }
+  }
+  bool gives_intact_shard(std::size_t node, std::uint32_t number) {
+    const auto [response, file] = servers_->ask(node, Fetch{{version_, number}});
+    return file && is_intact(file.get(), response.size, response.checksum);
   }
   // Node 0 must not be among them.
   bool survives_loss_of(const std::vector<std::uint32_t>& nodes) {
@@ -52,6 +70,7 @@ class DataPathTest : public testing::Test {
   std::optional<ServerCluster> servers_;
   Version version_;
   std::vector<Bytes> states_;
+  Bytes summary_;
   std::vector<Descriptor> files_;  // The buffers of the last version.
   std::mt19937 random_{1};
 };
@@ -139,6 +158,37 @@ TEST_F(DataPathTest, AShardThatTheSpillDiskHasDamagedDoesNotReplaceTheVersionBef
     save();
     EXPECT_TRUE(survives_loss_of({1}));
   }
+}
+
+TEST_F(DataPathTest, AUnitTableThatIsDamagedOrMalformedIsNotUsed) {
+  start(6);
+  add_unit_tables();
+  // The bytes of a checksum, of the first unit's number, and of the number of units.
+  const std::array distances{100, 24, 17, 16, 9};
+  for (std::size_t node = 0; node < distances.size(); ++node)
+    *(states_[node].end() - distances[node]) ^= std::byte{2};
+  save();
+  for (std::uint32_t node = 0; node < 6; ++node) EXPECT_TRUE(gives_intact_shard(node, node));
+  EXPECT_TRUE(survives_loss_of({1, 2}));
+}
+
+TEST_F(DataPathTest, TheVersionAfterARebuildSendsOnlyWhatHasChanged) {
+  start(7);
+  save();
+  ASSERT_TRUE(survives_loss_of({6}));
+  const auto await_parity = [&] {
+    for (std::size_t node = 0; node < 6; ++node)
+      servers_->ask(node, Await{.version = version_, .needs_parity = true});
+  };
+  await_parity();
+  const Directory owners = servers_->status(0).committed.owners;
+  servers_->take_blocks_on_wire();
+  ++version_.stamp;
+  change(6, 3);
+  for (std::uint32_t number = 0; number < 7; ++number)
+    servers_->keep(index_of(*owners.node_of(number)), {version_, number}, states_[number]);
+  await_parity();
+  EXPECT_EQ(servers_->take_blocks_on_wire(), 2);
 }
 
 TEST_F(DataPathTest, DamageToTheOlderParityDoesNotReachTheNew) {

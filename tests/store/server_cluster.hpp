@@ -84,12 +84,12 @@ class ServerCluster {
   Descriptor keep(std::size_t index, const ShardKey& key, std::size_t size = 5000) {
     return keep(index, key, contents_of(key, size));
   }
-  Descriptor keep(std::size_t index, const ShardKey& key, ByteView bytes) {
+  Descriptor keep(std::size_t index, const ShardKey& key, ByteView bytes, Bytes summary = {}) {
     const std::size_t size = bytes.size();
     auto [response, file] = ask(index, Reserve{size});
     if (!file) throw Error(response.failure_text);
     append(file.get(), bytes, "write a shard");
-    ask(index, Publish{response.ticket, key, size});
+    ask(index, Publish{response.ticket, key, size, std::move(summary)});
     return std::move(file);
   }
   // Empty if the server has no such shard to give.

@@ -373,7 +373,9 @@ TEST_P(CheckpointServerTest, AShardThatCompressesWellIsStoredSoAndComesBackWhole
   ServerCluster servers(1, folder_);
   ASSERT_EQ(servers.ask(0, LoadFromDisk{1}).response.version, saved);
   const auto [response, file] = servers.ask(0, Fetch{{saved, 3}});
-  EXPECT_EQ(response.checksum, checksum(uniform));
+  RunningShardChecksum expected;
+  expected.add(uniform);
+  EXPECT_EQ(response.checksum, expected.finish());
   EXPECT_TRUE(is_intact(file.get(), response.size, response.checksum)) << "from disk";
 }
 

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "base/checksum.hpp"
 #include "base/mapping.hpp"
+#include "base/shard_checksum.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -17,7 +17,8 @@ void fetch_once(ImageStore& store, const store::ShardKey& key, bool recheck, con
                   const ImageStore::Shard& shard, const std::string& error) {
                 if (!error.empty()) return done({}, error);
                 const Mapping contents = Mapping::read_only(shard.file.get(), shard.size);
-                if (checksum(contents.bytes()) == shard.checksum) return done(contents.bytes(), "");
+                if (has_shard_checksum(contents.bytes(), shard.checksum))
+                  return done(contents.bytes(), "");
                 if (!recheck) return fetch_once(store, key, true, caller, done);
                 done({}, "the checkpoint's list of processes or of files is damaged");
               });

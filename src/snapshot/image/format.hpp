@@ -1,10 +1,11 @@
 // The layout of an image:
 //
 //   Header | regions | runs | mapped files | open files | blob | blocks |
-//   the bytes of: unlinked files | covered pages | plain runs | blocks
+//   the bytes of: unlinked files | covered pages | plain runs | blocks | UnitTable
 //
 // The runs of a large private region are cut into blocks, and each is packed by itself. Blocks that
-// have long stayed the same are in a second file, the still segment, which later images share.
+// have long stayed the same are in a second file, the still segment, which later images share. It
+// has only their bytes, and a UnitTable (base/shard_checksum.hpp) of its own.
 //
 // The image describes only what must be in place before the saved code can run: the address space,
 // the descriptors and the working folder. The saved process keeps the rest of its state, such as

@@ -40,8 +40,9 @@ bool has_name(int file) {
 
 }  // namespace
 
-Output::Output(const Target& target, std::uint64_t memory_size, Lender* lender)
-    : target_(target), lender_(lender) {
+Output::Output(const Target& target, std::uint64_t memory_size, Lender* lender,
+               std::uint64_t* checksums)
+    : target_(target), lender_(lender), checksums_(checksums) {
   if (has_name(target.file)) {
     // A node that writes images to the checkpoint folder is short of memory, and the kernel cannot
     // reclaim a page that the file server has yet to take. So only a 64th may be in that state.
@@ -97,11 +98,32 @@ void Output::add_pages(const Region& region, Range run) {
 
 void Output::add_block(const Region& region, Range block, ByteView packed) {
   if (packed.empty()) return;
+  hash(packed);
   const auto [range, can_be_lent] =
       lender_ != nullptr ? lender_->first_piece_of(region, block) : Lender::Piece{block};
   if (!can_be_lent || range != block) return add_copy(packed);
   lender_->lend({end_, block.start, packed.size(), block.size()});
   skip(packed.size());
+}
+
+// The store hashes the units that hold anything but blocks.
+void Output::hash(ByteView packed) {
+  if (!std::exchange(has_blocks_, true))
+    table_.first_unit = (end_ + checksum_unit - 1) / checksum_unit;
+  const std::uint64_t begin = table_.first_unit * checksum_unit;
+  if (end_ < begin) take_front(packed, begin - end_);
+  while (!packed.empty()) {
+    if (const auto sum = units_.take_from(packed)) checksums_[table_.unit_count++] = *sum;
+  }
+}
+
+void Output::add_unit_table() {
+  const std::span<const std::uint64_t> sums(checksums_, table_.unit_count);
+  if (sums.empty()) return;
+  table_.own_checksum = table_.compute_own_checksum(sums);
+  add_zeros(-(end_ + sums.size_bytes() + sizeof table_) % checksum_unit);
+  add(std::as_bytes(sums));
+  add(bytes_of(table_));
 }
 
 void Output::add_file(const OpenFile& source, std::string_view extents) {
@@ -143,9 +165,12 @@ void Output::fill(std::uint64_t offset, ByteView bytes) {
   if (!bytes.empty() && can_write(0)) write({&piece, 1}, offset);
 }
 
-void Output::pad_to_page() {
+void Output::pad_to_page() { add_zeros(round_up_to_page(end_) - end_); }
+
+void Output::add_zeros(std::uint64_t size) {
   static constexpr std::array<std::byte, page_size> zeros{};
-  add(ByteView(zeros).first(round_up_to_page(end_) - end_));
+  for (; size > 0; size -= std::min(size, page_size))
+    add({zeros.data(), std::min(size, page_size)});
 }
 
 void Output::flush() {

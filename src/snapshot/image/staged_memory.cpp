@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <array>
 
-#include "base/checksum.hpp"
 #include "base/mapping.hpp"
+#include "base/shard_checksum.hpp"
 #include "snapshot/image/numa_homes.hpp"
 #include "snapshot/image/page_reader.hpp"
 #include "snapshot/image/restore_memory.hpp"
@@ -61,13 +61,16 @@ class CheckedInput {
     return skip_to(offset) ? read_next(size) : std::nullopt;
   }
   bool is_intact() {
-    return digest_.size == 0 || (skip_to(digest_.size) && sum_.value() == digest_.checksum);
+    return digest_.size == 0 ||
+           (skip_to(digest_.size) &&
+            (sum_.finish() == digest_.checksum || plain_sum_.finish() == digest_.checksum));
   }
 
  private:
   std::optional<ByteView> read_next(std::size_t size) {
     const std::optional<ByteView> bytes = input_.read(std::exchange(next_, next_ + size), size);
     if (bytes) sum_.add(*bytes);
+    if (bytes) plain_sum_.add(*bytes);
     return bytes;
   }
   bool skip_to(std::uint64_t offset) {
@@ -80,7 +83,8 @@ class CheckedInput {
   Input input_;
   Digest digest_;
   std::uint64_t next_ = 0;
-  RunningChecksum sum_;
+  RunningShardChecksum sum_;
+  RunningChecksum plain_sum_;  // An image that was lent, or written to the folder, has this kind.
 };
 
 }  // namespace

@@ -14,20 +14,24 @@ namespace {
 
 constexpr std::uint64_t packed_region_size_min = 256 << 10;
 
-// In a mapping that is no part of the image.
+// In a mapping that is no part of the image. The room for each output's checksums follows it.
 struct Writers {
   struct Destroy {
+    std::size_t size;
     void operator()(Writers* writers) const {
       writers->~Writers();
-      raw::munmap(writers, sizeof(Writers));
+      raw::munmap(writers, size);
     }
   };
 
   Writers(const Draft& draft, const Targets& targets, const BlockHistory& table,
           Lender* image_lender, Lender* still_lender)
-      : image(targets.image, total_size(draft.runs), image_lender),
-        still(targets.still, total_size(draft.runs), still_lender),
+      : image(targets.image, total_size(draft.runs), image_lender, checksums()),
+        still(targets.still, total_size(draft.runs), still_lender,
+              checksums() + table.blocks.size()),
         blocks(table, image, targets.still.file >= 0 ? &still : nullptr) {}
+
+  [[nodiscard]] std::uint64_t* checksums() { return reinterpret_cast<std::uint64_t*>(this + 1); }
 
   Output image;
   Output still;
@@ -99,11 +103,12 @@ void write_plain_bytes(const Draft& draft, Output& output) {
 
 MaybeObstacle write_files(Draft& draft, const Targets& targets, const BlockHistory& table,
                           Lender* image_lender, Lender* still_lender, ImageTally& tally) {
-  void* const room = raw::mmap(nullptr, sizeof(Writers), PROT_READ | PROT_WRITE,
-                               MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const std::size_t size = sizeof(Writers) + 2 * table.blocks.size() * sizeof(std::uint64_t);
+  void* const room =
+      raw::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (room == MAP_FAILED) return cannot("map memory for saving itself");
   const std::unique_ptr<Writers, Writers::Destroy> writers(
-      new (room) Writers(draft, targets, table, image_lender, still_lender));
+      new (room) Writers(draft, targets, table, image_lender, still_lender), {size});
   auto& [image, still, blocks] = *writers;
 
   write_tables(draft, image);
@@ -111,6 +116,8 @@ MaybeObstacle write_files(Draft& draft, const Targets& targets, const BlockHisto
   image.skip(table.blocks.size_bytes());
   write_plain_bytes(draft, image);
   for_each_block(draft.regions, draft.runs, std::bind_front(&BlockWriter::write, &blocks));
+  image.add_unit_table();
+  still.add_unit_table();
   image.pad_to_page();
   image.fill(table_offset, std::as_bytes(table.blocks));
 
@@ -118,7 +125,8 @@ MaybeObstacle write_files(Draft& draft, const Targets& targets, const BlockHisto
     errno = output->finish();
     if (errno != 0) return cannot("write its image");
   }
-  tally = {image.end(), blocks.still_size(), blocks.resting_size(), image.end() + blocks.savings()};
+  tally = {image.end(), std::max(blocks.still_size(), still.end()), blocks.resting_size(),
+           image.end() + blocks.savings()};
   if (image.end() <= targets.image.end_max && still.end() <= targets.still.end_max)
     return std::nullopt;
   return Obstacle{

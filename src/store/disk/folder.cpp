@@ -282,7 +282,7 @@ void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard
   std::vector<ByteView> pieces{head};
   const auto add_piece = [&](ByteView bytes, std::uint64_t expected) {
     if (stop_requested()) throw Error("the job is over");
-    if (checksum(bytes) != expected) throw Error("a copy in memory is damaged");
+    if (!has_shard_checksum(bytes, expected)) throw Error("a copy in memory is damaged");
     pieces.push_back(bytes);
     on_progress_(0);
   };

@@ -109,13 +109,15 @@ void verify_part(const ReadAt& read_at, const Flush& flush, NodeId node) {
   std::uint64_t offset = head_size;
   Bytes step;
   const auto verify_piece = [&](std::uint64_t size, std::uint64_t expected) {
-    RunningChecksum sum;
+    RunningShardChecksum sum;
+    RunningChecksum plain_sum;  // See has_shard_checksum.
     for (; size > 0; size -= step.size(), offset += step.size()) {
       step.resize(std::min(size, step_size));
       read_at(offset, step);
       sum.add(step);
+      plain_sum.add(step);
     }
-    if (sum.finish() != expected) throw Error("it is damaged");
+    if (sum.finish() != expected && plain_sum.finish() != expected) throw Error("it is damaged");
   };
   for (const ShardInfo& info : seat.manifest_of(node)->shards)
     verify_piece(info.size, info.checksum);
@@ -140,27 +142,30 @@ std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
   on_size(wanted);
 
   // The processes that will read the shards may not have their own memory yet.
-  const auto read_piece = [&](std::uint64_t size, std::uint64_t expected, const std::string& name) {
-    BufferPointer buffer = buffers.take_for_restore(size, own.column_size());
+  const auto read_piece = [&](const ShardInfo& info, const std::string& name) {
+    Shard read{info, buffers.take_for_restore(info.size, own.column_size())};
     try {
-      buffer->fill(0, size, [&](std::uint64_t done, auto piece) { read_at(offset + done, piece); });
-      if (checksum(buffer->bytes().first(size)) == expected) return buffer;
+      read.buffer->fill(0, info.size,
+                        [&](std::uint64_t done, auto piece) { read_at(offset + done, piece); });
+      read.block_checksums = BlockChecksums(info.size);
+      if (read.check_arrival()) return read;
       on_damage(name + " is damaged");
     } catch (const Error& error) {
       on_damage(fmt::format("{}: {}", name, error.what()));
     }
-    return BufferPointer();
+    return Shard();
   };
   for (const ShardInfo& info : own.shards) {
     if (!contains(skipped, info.key.number)) {
-      Shard shard{info,
-                  read_piece(info.size, info.checksum, fmt::format("shard {}", info.key.number))};
+      Shard shard = read_piece(info, fmt::format("shard {}", info.key.number));
       if (shard.buffer) on_shard(std::move(shard));
     }
     offset += info.size;
   }
   for (Parity& parity : seat.parity) {
-    parity.buffer = read_piece(parity.size, parity.checksum, fmt::format("parity {}", parity.set));
+    parity.buffer = read_piece({.size = parity.size, .checksum = parity.checksum},
+                               fmt::format("parity {}", parity.set))
+                        .buffer;
     offset += parity.size;
   }
   std::erase_if(seat.parity, [](const Parity& parity) { return !parity.buffer; });

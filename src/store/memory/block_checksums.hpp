@@ -1,17 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
-#include "base/wire.hpp"
+#include "base/shard_checksum.hpp"
 
 namespace tocsin::store {
 
-// A checksum for each 64 KiB of a shard or a parity, so that a block can be verified without
-// reading the rest. They are kept only in memory.
+// The checksum of each unit of a shard or a parity (base/shard_checksum.hpp), so that a block can
+// be verified without reading the rest. Only the checksum of them all is sent or stored.
 class BlockChecksums {
  public:
-  static constexpr std::size_t unit = 64 << 10;
+  static constexpr std::size_t unit = checksum_unit;
 
   BlockChecksums() = default;
   // For `size` bytes, none of which is recorded yet.
@@ -20,11 +21,25 @@ class BlockChecksums {
   // Records `piece`, which is whole units or else the last. Returns false if they were recorded
   // before. Several threads may call it at once.
   bool record(std::uint64_t offset, ByteView piece);
-  // Records all of `bytes`, and returns their checksum as a whole, in one pass over memory.
-  [[nodiscard]] std::uint64_t record_all(ByteView bytes);
+  // For bytes that may be written again. Records the units that lie within `piece`, and forgets
+  // those that it only overlaps. Several threads may call it at once.
+  void overwrite(std::uint64_t offset, ByteView piece);
+  // Takes the checksums that the writer of an image has left at its end, if they are intact.
+  using ReadAt = std::function<bool(std::uint64_t offset, std::span<std::byte> bytes)>;
+  void adopt_table(std::uint64_t size, const ReadAt& read_at);
+  // Records the units of `bytes` that are not recorded yet, and returns `whole()`.
+  [[nodiscard]] std::uint64_t record_rest(ByteView bytes);
+  [[nodiscard]] std::uint64_t record_all(ByteView bytes) {
+    return (*this = BlockChecksums(bytes.size())).record_rest(bytes);
+  }
 
   [[nodiscard]] bool empty() const { return sums_.empty(); }
   [[nodiscard]] bool is_complete() const;
+  // The checksum of the unit that begins at `offset`, or 0 if that is not recorded.
+  [[nodiscard]] std::uint64_t at(std::uint64_t offset) const {
+    return offset % unit == 0 && offset / unit < sums_.size() ? sums_[offset / unit] : 0;
+  }
+  [[nodiscard]] std::uint64_t whole() const { return checksum(std::as_bytes(std::span(sums_))); }
   // Whether `piece`, which is whole units or else the last, is what was recorded at `offset`.
   [[nodiscard]] bool matches(std::uint64_t offset, ByteView piece) const;
   // Whether `piece`, which lies in `whole`, is recorded and still has those bytes.

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "base/checksum.hpp"
+#include "base/shard_checksum.hpp"
 #include "base/time.hpp"
 #include "base/wire.hpp"
 #include "protocol/checkpoints/watermarks.hpp"
@@ -22,7 +22,7 @@ using namespace checkpoints;
 struct ShardInfo {
   ShardKey key;
   std::uint64_t size = 0;
-  std::uint64_t checksum = 0;
+  std::uint64_t checksum = 0;  // See base/shard_checksum.hpp.
   Bytes summary;  // From the saver, for readers that must choose which shards to fetch.
   std::optional<Digest> original;  // Set if the store has compressed the shard.
 
@@ -39,14 +39,19 @@ class Loan;
 
 struct Shard {
   ShardInfo info;
-  BufferPointer buffer;            // Null while the shard is lent.
-  BufferPointer original;          // Of a compressed shard, where it was saved or has been read.
-  BlockChecksums block_checksums;  // Empty unless it was published on this node.
-  std::shared_ptr<Loan> loan;      // Set while its bytes are in a parked rank (one_copy_tier.hpp).
+  BufferPointer buffer;    // Null while the shard is lent.
+  BufferPointer original;  // Of a compressed shard, where it was saved or has been read.
+  BlockChecksums block_checksums;
+  std::shared_ptr<Loan> loan;  // Set while its bytes are in a parked rank (one_copy_tier.hpp).
 
   [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(info.size); }
   // A lent shard is verified whenever it is read instead.
-  [[nodiscard]] bool is_intact() const { return loan || checksum(bytes()) == info.checksum; }
+  [[nodiscard]] bool is_intact() const {
+    return loan || has_shard_checksum(bytes(), info.checksum);
+  }
+  // For bytes that have just arrived: completes `block_checksums`, and returns whether all is
+  // right.
+  [[nodiscard]] bool check_arrival();
   // Reads whole units of its BlockChecksums. If they are gone or have changed, it ends the loan.
   [[nodiscard]] bool read_lent(std::uint64_t offset, std::span<std::byte> units) const;
 };

@@ -13,6 +13,7 @@ constexpr std::size_t blocks_per_job = 64;
 struct Survey {
   Manifest manifest;
   std::function<void(ColumnChanges)> done;
+  Manifest base;
   ColumnChanges changes;  // Each job writes only its own blocks' flags.
   std::size_t jobs_left = 1;
 
@@ -27,9 +28,42 @@ bool have_same_shape(Layout first, const Layout& second) {
   return first == second;
 }
 
+// The shard that has that byte of a column, and the byte's offset in it. Null if it is gone.
+std::pair<const Shard*, std::uint64_t> locate(const Holdings& holdings, const Manifest& manifest,
+                                              std::uint64_t offset) {
+  for (const ShardInfo& info : manifest.shards) {
+    if (offset < info.size) return {holdings.find(info.key), offset};
+    offset -= info.size;
+  }
+  return {};
+}
+
+// Judges a block without reading it, where that is possible. To read a lent one is to pack it.
+std::optional<bool> is_plainly_unchanged(const Holdings& holdings, const Survey& survey,
+                                         std::uint64_t offset, std::size_t size) {
+  const auto [fresh, fresh_offset] = locate(holdings, survey.manifest, offset);
+  const auto [old, old_offset] = locate(holdings, survey.base, offset);
+  if (fresh == nullptr || old == nullptr) return false;
+  // It is a still segment, which was verified when it was kept for this version.
+  if (fresh->buffer && fresh->buffer == old->buffer && fresh_offset == old_offset &&
+      fresh_offset + size <= fresh->info.size)
+    return true;
+  for (std::size_t at = 0; at + checksum_unit <= size; at += checksum_unit) {
+    if (fresh_offset + at + checksum_unit > fresh->info.size ||
+        old_offset + at + checksum_unit > old->info.size)
+      break;
+    const std::uint64_t fresh_sum = fresh->block_checksums.at(fresh_offset + at);
+    const std::uint64_t old_sum = old->block_checksums.at(old_offset + at);
+    if (fresh_sum != 0 && old_sum != 0 && fresh_sum != old_sum) return false;
+  }
+  return std::nullopt;
+}
+
 // A block that has changed mostly does so in its first bytes, and then costs next to nothing.
 bool is_unchanged(const Holdings& holdings, const Survey& survey, std::uint64_t offset,
                   std::size_t size) {
+  const auto inside = holdings.gate().enter();
+  if (const auto verdict = is_plainly_unchanged(holdings, survey, offset, size)) return *verdict;
   const NodeId self = survey.manifest.owner;
   const auto old_bytes = [&](std::size_t at) {
     return Term{self, self, Term::Kind::column, 0, offset + at};
@@ -43,7 +77,6 @@ bool is_unchanged(const Holdings& holdings, const Survey& survey, std::uint64_t 
     if (!holdings.read(survey.changes.base, old_bytes(at), fresh.size(), compare_piece))
       is_equal = false;
   };
-  const auto inside = holdings.gate().enter();
   // The old parity is of the old bytes as they were published, which memory may no longer hold.
   return holdings.read_column(survey.manifest, offset, size, compare) && is_equal &&
          holdings.read(
@@ -53,12 +86,9 @@ bool is_unchanged(const Holdings& holdings, const Survey& survey, std::uint64_t 
 
 void compare_with_base(const ServerContext& context, const std::shared_ptr<Survey>& survey,
                        const Manifest& base) {
-  // A shard that was rebuilt, or read from disk, has no checksums for its blocks.
-  const bool can_verify = std::ranges::all_of(base.shards, [&](const ShardInfo& info) {
-    const Shard* shard = context.holdings.find(info.key);
-    return shard != nullptr && (info.size == 0 || !shard->block_checksums.empty());
-  });
-  if (!can_verify) return;
+  const auto is_gone = [&](const ShardInfo& info) { return !context.holdings.find(info.key); };
+  if (std::ranges::any_of(base.shards, is_gone)) return;
+  survey->base = base;
   const auto [shorter, longer] = std::minmax({base.column_size(), survey->manifest.column_size()});
   survey->changes = {base.layout, std::vector<std::uint8_t>(block_count(longer), 1)};
   if (longer <= block_size) return;  // It is not worth a thread.

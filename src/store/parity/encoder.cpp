@@ -70,9 +70,11 @@ bool Encoder::begin(const Layout& layout) {
     if (shard == nullptr) return false;
     manifest.shards.push_back(shard->info);
   }
-  // At the front, still segments keep their offsets, and so need not be sent again.
-  std::ranges::stable_partition(manifest.shards,
-                                [](const ShardInfo& info) { return info.image().still_id != 0; });
+  // At the front, still segments keep their offsets, and so need not be sent again. Images come
+  // next. Both are whole units, so each block's checksums are known without reading it.
+  std::ranges::stable_sort(manifest.shards, {}, [](const ShardInfo& info) {
+    return std::pair(info.image().still_id == 0, info.image().memory == 0);
+  });
   if (!is_surveyed(layout, manifest)) return false;
 
   const ParitySets sets(layout);

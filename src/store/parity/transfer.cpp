@@ -9,9 +9,10 @@
 namespace tocsin::store {
 namespace {
 
-auto writer_to(Buffer& buffer) {
-  return [&buffer](std::uint64_t offset, const Chains::Block& /*block*/, ByteView sum) {
-    buffer.write(offset, sum);
+auto writer_to(Shard& shard) {
+  return [&shard](std::uint64_t offset, const Chains::Block& /*block*/, ByteView sum) {
+    shard.block_checksums.overwrite(offset, sum);
+    shard.buffer->write(offset, sum);
     return true;
   };
 }
@@ -94,6 +95,7 @@ void Transfer::on_description(NodeId from, const Description& answer) {
     // The processes that will read the column's shards may not have their own memory yet.
     shard_ = {*answer.info,
               context_.buffers.take_for_restore(answer.info->size, answer.column_size)};
+    shard_.block_checksums = BlockChecksums(shard_.info.size);
   } catch (const NoRoom& problem) {
     return end(Outcome::no_room, problem.what());
   }
@@ -115,12 +117,12 @@ void Transfer::copy_from(NodeId holder) {
     ask_next();
   };
   const auto on_end = [this, on_checked](std::optional<Chains::Break> broken) {
-    broken ? ask_next() : context_.verify(shard_, lifetime_.guard(on_checked));
+    broken ? ask_next() : check(on_checked);
   };
   task_ = context_.chains.start({.layout = {.version = key_.version},
                                  .end = shard_.info.size,
                                  .block_at = block_at,
-                                 .on_sum = writer_to(*shard_.buffer),
+                                 .on_sum = writer_to(shard_),
                                  .on_end = on_end});
 }
 
@@ -166,7 +168,7 @@ void Transfer::rebuild_from(std::uint64_t offset) {
                                  .begin = offset,
                                  .end = shard_.info.size,
                                  .block_at = std::move(block_at),
-                                 .on_sum = writer_to(*shard_.buffer),
+                                 .on_sum = writer_to(shard_),
                                  .on_end = std::bind_front(&Transfer::on_rebuilt, this)});
 }
 
@@ -179,7 +181,20 @@ void Transfer::on_rebuilt(std::optional<Chains::Break> broken) {
     rebuild.cleared.clear();
     return rebuild_from(had_suspect ? 0 : broken->done);
   }
-  context_.verify(shard_, lifetime_.guard(std::bind_front(&Transfer::on_rebuild_checked, this)));
+  check(std::bind_front(&Transfer::on_rebuild_checked, this));
+}
+
+// Most units were hashed as they arrived. A small shard is not worth a thread.
+void Transfer::check(const std::function<void(bool is_intact)>& done) {
+  const auto checked = std::make_shared<std::pair<Shard, bool>>(shard_, false);
+  const auto job = [checked] { checked->second = checked->first.check_arrival(); };
+  const auto finish = lifetime_.guard([this, checked, done] {
+    shard_ = std::move(checked->first);
+    done(checked->second);
+  });
+  if (shard_.info.size > block_size) return context_.workers.run(job, finish);
+  job();
+  context_.loop.post(finish);
 }
 
 void Transfer::on_rebuild_checked(bool is_intact) {

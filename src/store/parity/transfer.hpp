@@ -13,8 +13,8 @@ namespace tocsin::store {
 
 // Brings one shard to this node: from a node that holds it, or else by rebuilding it from parity.
 //
-// Only the whole shard has a checksum. If a rebuilt shard fails it, one of the nodes that took part
-// has damaged bytes, so the rebuild is repeated without each of them in turn.
+// Only the checksum of the whole shard is known. If a rebuilt shard fails it, one of the nodes that
+// took part has damaged bytes, so the rebuild is repeated without each of them in turn.
 class Transfer {
  public:
   enum class Outcome : std::uint8_t { arrived, lost, no_room };
@@ -50,6 +50,7 @@ class Transfer {
   void copy_from(NodeId holder);
   void rebuild_from(std::uint64_t offset);
   void on_rebuilt(std::optional<Chains::Break> broken);
+  void check(const std::function<void(bool is_intact)>& done);
   void on_rebuild_checked(bool is_intact);
   void try_next_suspect();
   void end(Outcome outcome, std::string reason = {});

@@ -6,8 +6,11 @@
 #include <cfenv>
 #include <fstream>
 #include <numeric>
+#include <random>
 
 #include "base/descriptor.hpp"
+#include "base/mapping.hpp"
+#include "base/shard_checksum.hpp"
 #include "harness.hpp"
 #include "snapshot/image/description.hpp"
 #include "snapshot/image/memory_map.hpp"
@@ -224,6 +227,29 @@ TEST_F(Memory, TwoMappingsOfAClosedMemoryFileStillShareTheirPages) {
   }
   ::munmap(first, page_size);
   ::munmap(beyond_end, 3 * page_size);
+}
+
+TEST_F(Memory, AnImageEndsInTheChecksumsOfItsBlocksUnits) {
+  constexpr std::size_t size = 3 << 20;
+  auto* words = reinterpret_cast<std::uint64_t*>(map(size, MAP_PRIVATE));
+  std::mt19937_64 random(1);
+  // The blocks pack to different sizes, and some not at all.
+  for (std::size_t index = 0; index < size / 8; ++index)
+    words[index] = random() >> index / 8192 % 5 * 7;
+  ASSERT_EQ(checkpoint(), "");
+  ::munmap(words, size);
+
+  const Mapping image = Mapping::read_only(image_file(), image_size());
+  ASSERT_EQ(image_size() % checksum_unit, 0);
+  const auto& table =
+      *reinterpret_cast<const UnitTable*>(&*(image.bytes().end() - sizeof(UnitTable)));
+  ASSERT_GE(table.unit_count, size / 2 / checksum_unit);
+  EXPECT_GE(table.first_unit + table.unit_count + 2, image_size() / checksum_unit);
+  std::vector<std::uint64_t> sums;
+  for (std::uint64_t unit = table.first_unit; sums.size() < table.unit_count; ++unit)
+    sums.push_back(unit_checksum(image.bytes().subspan(unit * checksum_unit, checksum_unit)));
+  EXPECT_EQ(table.compute_own_checksum(sums), table.own_checksum);
+  EXPECT_EQ(std::memcmp(sums.data(), &table.first_unit - sums.size(), 8 * sums.size()), 0);
 }
 
 TEST_F(Memory, StagedRegionsKeepTheirHolesAndProtectionAndCanGrow) {
