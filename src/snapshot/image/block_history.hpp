@@ -15,6 +15,7 @@ struct BlockHistory {
   [[nodiscard]] static BlockHistory allocate(std::size_t count, const BlockKeys& keys);
   void release() const;
   // Makes this the process's history, in place of one that has been released or never restored.
+  // If it has not got one of our own addresses, it is released instead.
   void adopt() const;
 
   [[nodiscard]] Range area() const { return Range::of(blocks.data(), blocks.size_bytes()); }

@@ -12,7 +12,9 @@
 #include "base/mapping.hpp"
 #include "base/shard_checksum.hpp"
 #include "harness.hpp"
+#include "snapshot/image/block_history.hpp"
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/diversion.hpp"
 #include "snapshot/image/memory_map.hpp"
 
 namespace tocsin::image {
@@ -294,6 +296,19 @@ TEST_F(Memory, SmallPagesComeBackSmall) {
   const std::string before = line_of("/proc/self/smaps_rollup", "AnonHugePages:");
   crash_and_restore();
   EXPECT_EQ(line_of("/proc/self/smaps_rollup", "AnonHugePages:"), before);
+  ::munmap(field, size);
+}
+
+TEST_F(Memory, ASaveLeavesNothingInAHoleThatTheProgramMayMapAgain) {
+  constexpr std::size_t size = 1 << 20;
+  char* field = map(size, MAP_PRIVATE);
+  std::fill_n(field, size, 'f');
+  for (int round = 0; round < 3; ++round) {
+    round < 2 ? void(checkpoint()) : crash_and_restore();
+    const Range table = block_history().area();
+    EXPECT_GT(table.size(), 0);
+    EXPECT_TRUE((Range{Mailbox::address, Mailbox::address + (1UL << 36)}.contains(table)));
+  }
   ::munmap(field, size);
 }
 
