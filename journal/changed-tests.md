@@ -889,3 +889,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_a_shared_folder_serves_only_with_the_newest_version` | It ends the job only once the evicted nodes have exited. **It failed once**, when the job had ended before one of them heard | Yes |
 | `test_a_mappings_lock_that_may_be_anybodys_is_named` | It asks for its checkpoint once the lock is held. **It failed once**, probably since a periodic one came sooner | Yes |
 | `AShardThatCompressesWellIsStoredSoAndComesBackWhole` | It expects the checksum of the units, since that is now a shard's | Yes: the exact value |
+| `test_each_image_is_written_once_and_a_new_job_resumes_from_it` | It looks for each 256 KiB of the images in the parts, and not at the parts' size. **It failed twice**, since a part lists the machine's local files, of which other tests had made hundreds | Yes, for images: the same 256 KiB. It no longer bounds the lists |

@@ -105,7 +105,9 @@ def test_each_image_is_written_once_and_a_new_job_resumes_from_it(job):
     assert job.wait() == 85
     saved = {path: path.stat().st_mtime_ns for path in images(job)}
     assert sum("version-2." in str(path) for path in saved) == 4 and all(path.stat().st_size > 8 * MEBIBYTE for path in saved)
-    assert sum(part.stat().st_size for part in job.folder.glob("saved/version-*/part-*")) < MEBIBYTE // 4
+    parts = b"".join(part.read_bytes() for part in job.folder.glob("saved/version-*/part-*"))
+    samples = (image[offset:offset + 256] for image in map(Path.read_bytes, saved) for offset in range(0, len(image), MEBIBYTE // 4))
+    assert parts and not any(sample in parts for sample in samples if len(set(sample)) > 100), "a part holds some of an image"
 
     job.launchers.clear()
     start()
