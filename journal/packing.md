@@ -59,6 +59,8 @@ The sharing is a second reference to one buffer. Still segments come first in a 
 - The store verifies a still segment before each checkpoint. If it is damaged, the rank writes a new one.
 - The process keeps its last table of blocks, and a restore hands it the table of its image. So the segment stays in use after a rollback, on a spare, and after a resume.
 - Two fifths of GROMACS rests for just one interval. So a block that has ever changed must rest for three.
+- A mapping with pages under `MADV_FREE` gives no still blocks. The kernel took one between a rank's hash and the store's reading of the loan, and the restore then refused the only checkpoint.
+- The table is at an address of our own. Where the kernel had put it, a program's `MAP_FIXED` could replace it, and the next save left that memory out.
 - The first two checkpoints have no still segment, and the third makes it.
 
 Considered and not built:

@@ -5,7 +5,8 @@
 // Each rank has a row of fields of 4 MiB. Once the file FOLDER/stage.N exists, it rewrites the row
 // as that file says, with a letter for each field:
 //
-//   r random bits    s smooth numbers    z zeros    . as it is    - unmapped
+//   r random bits    s smooth numbers    z zeros    . as it is    - unmapped    f given up by
+//   MADV_FREE
 //
 // It checks every word before each stage, and when FOLDER/stop tells it to end.
 #include <mpi.h>
@@ -42,11 +43,13 @@ struct Field {
     if (new_kind == '.') return;
     kind = new_kind;
     seed = new_seed;
+    if (kind == 'f') return void(::madvise(words.data(), field_size, MADV_FREE));
     if (kind == '-') return void(::madvise(words.data(), field_size, MADV_DONTNEED));
     for (std::size_t index = 0; index < words.size(); ++index) words[index] = word_at(index);
   }
 
   void check() const {
+    if (kind == 'f') return;
     for (std::size_t index = 0; index < words.size(); ++index) {
       if (words[index] != word_at(index)) MPI_Abort(MPI_COMM_WORLD, 3);
     }

@@ -117,6 +117,8 @@ struct Region {
     covers_file = 1 << 13,
     sealed = 1 << 14,  // By mseal(2).
     packed = 1 << 15,  // Its runs are stored as blocks.
+    // It has pages under MADV_FREE, which may turn into zeros even while the process is parked.
+    lazily_freed = 1 << 16,
   };
   static constexpr std::pair<Flag, int> advice_by_flag[] = {
       {huge_pages, MADV_HUGEPAGE},

@@ -79,6 +79,8 @@ class MemoryLister {
         begin_mapping(*line);
       } else if (key == "Anonymous:" || key == "Swap:") {
         has_written_pages_ |= take_number(rest) > 0;
+      } else if (key == "LazyFree:") {
+        if (take_number(rest) > 0) mapping_.region.flags |= Region::lazily_freed;
       } else if (key == "ProtectionKey:") {
         mapping_.region.protection_key = take_number(rest);
       } else if (key == "VmFlags:") {  // The last line about a mapping.

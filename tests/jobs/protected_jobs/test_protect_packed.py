@@ -86,6 +86,14 @@ def test_a_run_with_still_segments_resumes_and_goes_on_using_them(job):
     finish(job, RANKS)
 
 
+def test_pages_that_the_kernel_may_take_at_any_time_are_never_still(job):
+    """It could take one between the rank's hash of a block and the store's reading of it."""
+    model = Model(job, ONE_COPY)
+    assert [model.save(kinds)[1] for kinds in ["rrrrrrrr", "rfffffff", "r", "r"]] == [0, 0, 0, 0]
+    kill_rank(job, 0)
+    finish(job, RANKS)
+
+
 def test_memory_that_ceases_to_pack_is_saved_within_the_limit(job):
     model = Model(job, ONE_COPY)
     assert model.save("zzzzzzzz") == (0, 0)
