@@ -1,6 +1,7 @@
 """A moved rank's commands give what they give on a copy of its first host's disk, whatever its new host has."""
 
 import re
+import sys
 import subprocess
 
 import pytest
@@ -258,6 +259,7 @@ def packages(version, crowd=0):
 
 
 IMPORT = "PYTHONPATH=lib/python3 " + python("import p.m; print(p.m.v)")
+COMPILE = f"{sys.executable} -m compileall -q lib"
 HUGE = "truncate -s 65M t"  # Too large for the first survey's checksums.
 
 
@@ -298,6 +300,10 @@ HUGE = "truncate -s 65M t"  # Too large for the first survey's checksums.
     pytest.param("mkdir -p lib/python3; echo 1 > lib/python3/m.py", "true", "test -e lib/python3/m.py; echo $?", ["0"], False, id="python's folder"),
     pytest.param("mkdir -p lib/python3", packages(1), "ls lib/python3; echo $?", ["0"], False, id="python's folder here"),
     pytest.param(packages(1), packages(2), IMPORT, ["1"], True, id="another module"),
+    pytest.param(f"{packages(1)}; {COMPILE}", f"{packages(2)}; {COMPILE}", IMPORT, ["1"], True, id="another compiled module"),
+    pytest.param(f"{packages(1)}; {COMPILE}", f"{packages(1)}; {COMPILE}", IMPORT, ["1"], False, id="the same compiled module"),
+    pytest.param("mkdir .cache; cp /bin/echo .cache/t", "mkdir .cache; cp /bin/basename .cache/t", ".cache/t a/b", ["a/b"], True,
+                 id="another program in a cache"),
     pytest.param(packages(1, 2045), packages(2, 2045), IMPORT, ["1"], True, id="another module in a large installation"),
     pytest.param(packages(1, 2045), f"{packages(1, 2045)}; mkdir lib/python3/__pycache__", IMPORT, ["1"], False, id="the same large installation"),
 ])

@@ -64,6 +64,10 @@ bool Exemptions::is_vouched_for(const std::string& path) const {
                              [&](const std::string& place) { return is_at_or_under(path, place); });
 }
 
+bool Exemptions::covers_program(const std::string& path) const {
+  return is_vouched_for(path) || journals_.is_ignored(path) || image::is_system_file(path);
+}
+
 bool Exemptions::covers(const std::string& path) const {
   return is_vouched_for(path) || journals_.is_ignored(path) || is_cache_or_credential(path) ||
          of_this_run_.contains(path) ||
@@ -106,5 +110,12 @@ bool is_roots(const std::string& path) {
 }
 
 bool is_installed(const std::string& path) { return is_roots(path) || is_in_python(path); }
+
+std::string source_of_bytecode(const std::string& path) {
+  const std::string folder = parent_of(path);
+  if (!path.ends_with(".pyc") || !folder.ends_with("/__pycache__")) return "";
+  const std::string name = path.substr(folder.size() + 1);
+  return join(parent_of(folder), name.substr(0, name.find('.')) + ".py");
+}
 
 }  // namespace tocsin::snapshot::files

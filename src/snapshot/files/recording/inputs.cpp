@@ -55,14 +55,6 @@ bool renew_if_same(Input& input) {
   return true;
 }
 
-// DIR/NAME.py for DIR/__pycache__/NAME.TAG.pyc, and otherwise empty.
-std::string source_of_bytecode(const std::string& path) {
-  const std::string folder = parent_of(path);
-  if (!path.ends_with(".pyc") || !folder.ends_with("/__pycache__")) return "";
-  const std::string name = path.substr(folder.size() + 1);
-  return join(parent_of(folder), name.substr(0, name.find('.')) + ".py");
-}
-
 // The path of a file whose bytes the call keeps, so that they become the caller's. Otherwise empty.
 std::string taken_over_by(const change::Change& change) {
   const auto find =
