@@ -214,6 +214,9 @@ void NodeAgent::close_watcher() {
     // A job that waits for a host has files yet to undo, so its stop is not a clean one.
     run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, stopped_mark); });
   }
+  if (context_.settings.protect->launcher_resumes && shutdown_ &&
+      cause_of_exit(shutdown_->job_result()) == NodeExit::Cause::other)
+    run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, ended_mark); });
   if (is_finished || has_job_ended()) ask(ListKept{is_finished});
   if (is_finished) ask(Finish{});
   watcher_->close(cleanup_limit());

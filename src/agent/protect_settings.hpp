@@ -19,6 +19,9 @@ inline constexpr const char* finished_mark = ".tocsin-finished";
 // This one says that the latest run has stopped at its last checkpoint, and so printed nothing
 // after it.
 inline constexpr const char* stopped_mark = ".tocsin-stopped";
+// This one tells a launcher with --readmit, which may not have heard it, that the job is over and
+// that the machines were not the cause.
+inline constexpr const char* ended_mark = ".tocsin-ended";
 // Each file whose name begins so holds the path of a working folder of the run.
 inline constexpr const char* working_folder_prefix = ".tocsin-wdir.";
 // launch/checkpoint_folder.hpp says what these two hold.

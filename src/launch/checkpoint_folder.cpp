@@ -19,6 +19,7 @@
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "launch/renamed_folder.hpp"
+#include "launch/requeue.hpp"
 #include "launch/run_journal.hpp"
 #include "launch/upgrades/hand_over.hpp"
 #include "snapshot/files/journal/journals.hpp"
@@ -481,6 +482,7 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   if (const std::string difference = folder.difference(); !difference.empty())
     throw another_job(name, difference);
   if (folder.has(agent::finished_mark)) throw Error(describe_finish(options));
+  if (options.requeues) note_batch_job(folder.route());
   // Only all nodes together can tell one frozen node from a suspended job, so they judge the rest.
   for (const std::string& lock : *stale_locks) {
     if (!store::is_locked(folder.get(), lock)) ::unlinkat(folder.get(), lock.c_str(), 0);
@@ -525,7 +527,8 @@ void withdraw_claim(const RunOptions& options) {
   const fs::path folder = options.job.protect->checked_folder;
   const bool is_used = std::ranges::any_of(
       store::names_in(options.checkpoint_folder->get()), [](const std::string& name) {
-        return name.starts_with(own_prefix) && name != job_record && name != runtime_copy_name;
+        return name.starts_with(own_prefix) && name != job_record && name != runtime_copy_name &&
+               !name.starts_with(batch_job_prefix);
       });
   if (is_used) return;
   if (build_of(folder / runtime_copy_name) == RuntimeLabel::own().build)

@@ -130,6 +130,13 @@ bool requeue_unfinished(const RunOptions& options, const SlurmJob& job) {
   return false;
 }
 
+// The id stays the same when a job is requeued.
+std::string mark_of_batch_job() { return batch_job_prefix + variable("SLURM_JOB_ID"); }
+
+bool is_this_batch_jobs(const std::string& folder) {
+  return ::access((folder + '/' + mark_of_batch_job()).c_str(), F_OK) == 0;
+}
+
 // Passes signals on. Returns the exit status, and whether Slurm has sent any.
 std::pair<int, bool> await_child(pid_t child) {
   const sigset_t signals = agent::watched_signals();
@@ -150,11 +157,17 @@ std::pair<int, bool> await_child(pid_t child) {
 
 }  // namespace
 
+void note_batch_job(const std::string& folder) {
+  if (!variable("SLURM_JOB_ID").empty()) std::ignore = leave_mark(folder, mark_of_batch_job());
+}
+
 int run_and_requeue(RunOptions& options, const std::function<Ending()>& run) {
   if (!options.requeues || variable("SLURM_JOB_ID").empty()) return run().status;
   std::signal(SIGCHLD, SIG_DFL);
   const SlurmJob at_start;
-  if (!options.skips_if_finished) options.skips_if_finished = at_start.number("Restarts") > 0;
+  const std::string folder = options.job.protect->folder;
+  if (!options.skips_if_finished)
+    options.skips_if_finished = at_start.number("Restarts") > 0 && is_this_batch_jobs(folder);
   // A site may forbid it by default. Slurm may refuse this change once the job has lost a node.
   if (at_start.field("Requeue") == "0" && at_start.field("BatchFlag") != "0")
     run_command("scontrol update Requeue=1 JobId=" + at_start.name());
@@ -178,6 +191,8 @@ int run_and_requeue(RunOptions& options, const std::function<Ending()>& run) {
 
   // At a cancel or a preemption Slurm signals everything, and itself decides what follows.
   const auto [status, was_signalled] = await_child(child);
+  // An older build has left no mark.
+  if (status == EXIT_SUCCESS && fault == Fault::unknown) note_batch_job(folder);
   const bool is_due = status == agent::saved_status || fault == Fault::machines ||
                       (fault == Fault::unknown && status == agent::fenced_status);
   if (was_signalled || !is_due) return status;

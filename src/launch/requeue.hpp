@@ -24,4 +24,9 @@ struct Ending {
 void stand_in_for_batch_host(const RunOptions& options, const agent::NodeExit& outcome,
                              const std::function<bool()>& wait);
 
+// Call it for a run that is not finished. When this batch job is requeued it may skip that run, and
+// none that another has finished.
+void note_batch_job(const std::string& folder);
+inline constexpr const char* batch_job_prefix = ".tocsin-batch-job.";
+
 }  // namespace tocsin::launch

@@ -21,6 +21,7 @@
 #include "launch/remote/launcher_input.hpp"
 #include "launch/remote/preflight.hpp"
 #include "launch/remote/time_limit_watch.hpp"
+#include "launch/remote/unheard.hpp"
 #include "launch/run.hpp"
 
 namespace tocsin::launch {
@@ -387,9 +388,11 @@ JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
     problems.resize(std::min(problems.size(), problems_shown_max));
     for (const std::string& problem : problems) proxies.print_message(problem);
     const bool was_refused = std::ranges::any_of(proxies.hosts(), &ProxySet::Host::has_refused);
+    const bool has_ended = std::ranges::any_of(
+        proxies.hosts(), [](const ProxySet::Host& host) { return host.problem == ended_unheard; });
     proxies.terminate();
     if (problems.empty()) return {{128 + proxies.signal().value()}};
-    if (proxies.signal()) return {{EXIT_FAILURE}};
+    if (proxies.signal() || has_ended) return {{EXIT_FAILURE}};
     if (was_refused || job_spec.is_restart || !leave_out(unreachable, options))
       return {.ending = {EXIT_FAILURE, !was_refused}, .has_failed_to_start = true};
   }

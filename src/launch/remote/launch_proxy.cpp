@@ -16,6 +16,7 @@
 #include "launch/remote/launch_commands.hpp"
 #include "launch/remote/port_check.hpp"
 #include "launch/remote/stdio_relay.hpp"
+#include "launch/remote/unheard.hpp"
 #include "launch/requeue.hpp"
 #include "launch/run.hpp"
 #include "store/disk/folder.hpp"
@@ -91,7 +92,11 @@ class LaunchProxy {
       ready.check_results = run_host_checks(options_);
     } else {
       if (has_checkpoint_folder(options_.job)) ready.recorded_input = recorded_input(options_);
-      prepare_to_run(options_, first_);
+      // A run that has finished would be refused in other words.
+      if (job_spec.is_restart && can_be_resumed() &&
+          has_ended_unheard(options_.job.protect->folder))
+        throw Error(std::string(ended_unheard));
+      prepare_beside_last_job(job_spec.is_restart);
       // Until the job forms no node writes to the log, so each may truncate it even if it is
       // shared.
       if (!options_.job.events_path.empty())
@@ -115,6 +120,13 @@ class LaunchProxy {
                                                   : Duration()};
     if (options_.requeues && options_.through_slurm)
       settings.on_unheard_end = std::bind_front(&LaunchProxy::stand_in_for_launcher, this);
+    if (can_be_resumed() && options_.output_folder.empty()) {
+      const std::string& folder = options_.job.protect->checked_folder;
+      settings.has_lost_output = has_lost_output_;
+      settings.on_unsent_output = std::bind_front(
+          note_unsent_output, folder,
+          fmt::format("{:x} {}", static_cast<std::uint64_t>(options_.job.job), control_.host()));
+    }
     return relay_stdio(
         loop_, control_, settings,
         [this](RelayEnds relay) {
@@ -124,6 +136,20 @@ class LaunchProxy {
   }
 
  private:
+  [[nodiscard]] bool can_be_resumed() const {
+    return options_.job.protect && options_.job.protect->launcher_resumes;
+  }
+
+  // The last job's marks are all there once it has let go of the folder, for which this may wait.
+  void prepare_beside_last_job(bool is_restart) {
+    prepare_to_run(options_, first_);
+    if (!can_be_resumed() || options_.joins) return;
+    const std::string& folder = options_.job.protect->checked_folder;
+    if (!is_restart) return forget_unheard(folder);
+    if (has_ended_unheard(folder)) throw Error(std::string(ended_unheard));
+    has_lost_output_ = has_unsent_output(folder);
+  }
+
   bool stand_in_for_launcher(const agent::NodeExit& outcome) {
     // The hosts take turns, for the sake of Slurm's controller.
     const Duration interval = 5s + 200ms * control_.host();
@@ -200,6 +226,7 @@ class LaunchProxy {
   std::size_t first_;
   LateStart start_;  // Has only the job's own hosts, unless this one is joining.
   CoreShares shares_;
+  bool has_lost_output_ = false;
   std::vector<agent::Resources> sockets_;
 };
 

@@ -96,7 +96,7 @@ class StdioRelay {
                        .value_or(agent::NodeExit{});
     outcome.status = exit_->as_number();
     flush_watch_.reset();
-    control_.send(Ended{outcome, has_dropped_});
+    control_.send(Ended{outcome, has_dropped_ || settings_.has_lost_output});
     if (settings_.on_unheard_end &&
         (control_.await_release(Duration()) || settings_.on_unheard_end(outcome)))
       return outcome.status;
@@ -165,6 +165,9 @@ class StdioRelay {
     const bool has_arrived = arrived_count_ >= *awaited_count_;
     if (!has_arrived && !control_.is_launcher_gone()) return;
     reply_.is_unconfirmed = !has_arrived || has_dropped_;
+    if (std::exchange(was_unconfirmed_, reply_.is_unconfirmed) != reply_.is_unconfirmed &&
+        settings_.on_unsent_output)
+      settings_.on_unsent_output(reply_.is_unconfirmed);
     flushes_.send(reply_);
     awaited_count_.reset();
   }
@@ -206,6 +209,7 @@ class StdioRelay {
   bool is_input_cut_ = false;
   bool is_dropping_ = false;
   bool has_dropped_ = false;
+  bool was_unconfirmed_ = false;
   std::string report_;
   std::optional<agent::ExitStatus> exit_;
 };

@@ -12,6 +12,9 @@ struct RelaySettings {
   std::string host_name;
   // How long output that has not arrived waits, at the end, for a launcher that is silent.
   Duration output_patience{};
+  bool has_lost_output = false;  // In an earlier job of this launcher's.
+  // May be unset. It is called before a flush is answered, if that answer differs from the last.
+  std::function<void(bool is_unsent)> on_unsent_output;
   // May be unset. It is called if the launcher has not acknowledged the end, and returns whether it
   // has done so since.
   std::function<bool(const agent::NodeExit&)> on_unheard_end;

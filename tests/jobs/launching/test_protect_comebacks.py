@@ -84,8 +84,7 @@ def test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice(new_site
     site = new_site(HOSTS).start_sshd()
     start(site, job)
     launcher = job.launchers[0]
-    processes.send([pid for pid in processes.children(launcher.pid) if processes.read(pid, "comm").strip() == "ssh"], signal.SIGKILL)
-    job.wait_for_output("is held by a job that is running")
+    break_logins(job)
     await_fresh_checkpoint(job)
     launcher.send_signal(signal.SIGINT)
     assert job.wait_for_exit(launcher) != 0
@@ -93,6 +92,43 @@ def test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice(new_site
     site.wait_until_clean()
     assert jobs(job) == [HOSTS]
     check_files(job, HOSTS, int(processes.text_of(job.folder / "count")))
+
+
+def break_logins(job):
+    children = processes.children(job.launchers[0].pid)
+    processes.send([pid for pid in children if processes.read(pid, "comm").strip() == "ssh"], signal.SIGKILL)
+    job.wait_for_output("is held by a job that is running")
+
+
+@pytest.mark.parametrize("end", ["stopped", "finished"])
+def test_a_job_that_has_ended_unheard_is_not_started_again(new_site, job, end):
+    site = new_site(HOSTS).start_sshd()
+    start(site, job)
+    break_logins(job)
+    if end == "stopped":
+        job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--stop", "--timeout", "3m", node=0))
+    else:
+        (job.folder / "stop").touch()
+    assert job.wait_for_exit(job.launchers[0]) == 1
+    assert "the job has ended while mpiexec had no contact with it" in job.stderr and jobs(job) == [HOSTS]
+
+
+@pytest.mark.parametrize("is_heard", [True, False])
+def test_output_that_was_lost_before_a_resume_is_named_at_the_end(new_site, job, is_heard):
+    site = new_site(HOSTS).start_sshd()
+    chatter = f"while sleep 0.2; do echo line; done & {ORDINARY} open_files; status=$?; kill $!; exit $status"
+    site.launch(job, "mpiexec", "--hosts", f"h[0-{HOSTS - 1}]", "--readmit", *FLAGS, "sh", "-c", chatter)
+    await_disk(job)
+    if not is_heard:
+        break_logins(job)
+        await_disk(job)
+        await_disk(job)
+    site.power_off(*range(HOSTS))
+    bring_back(site, range(HOSTS))
+    job.wait_for_output("resuming from checkpoint")
+    (job.folder / "stop").touch()
+    assert job.wait() == (0 if is_heard else 1)
+    assert ("output from there may be missing" in job.stderr) != is_heard
 
 
 def test_hosts_that_had_notice_come_back_only_once_they_have_been_down(new_site, job):

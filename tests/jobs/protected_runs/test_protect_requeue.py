@@ -57,6 +57,20 @@ def test_a_run_that_finishes_without_its_batch_host_is_requeued_even_with_no_var
     assert (job.folder / "saved/.tocsin-finished").exists()
 
 
+@pytest.mark.parametrize("finisher, state", [("this job", "COMPLETED"), ("an earlier job", "FAILED")])
+def test_a_requeued_job_skips_only_the_steps_that_it_has_finished_itself(site, job, finisher, state):
+    step = f"{COMMAND} true || exit"
+    requeue_once = '[ "$SLURM_RESTART_COUNT" ] || { scontrol requeue $SLURM_JOB_ID; sleep 1000; }'
+    if finisher == "an earlier job":
+        Batch(site, job, script=["--wrap", step]).await_state("COMPLETED")
+    steps = [step, requeue_once] if finisher == "this job" else [requeue_once, step]
+    batch = Batch(site, job, "--requeue", "--open-mode=append", script=["--wrap", "; ".join(steps)])
+    site.wait_until(lambda: "Restarts=1" in site.on_login("scontrol", "show", "job", batch.id), "the requeue")
+    batch.start_again(is_brief=True)
+    batch.await_state(state)
+    assert "has already finished" in batch.output
+
+
 @pytest.mark.parametrize("status", [1, 75, 85])
 def test_the_programs_own_failure_is_final(site, job, status):
     submit(site, job, program=f"sh -c 'exit {status}'").await_state("FAILED")

@@ -1,0 +1,23 @@
+// What a job may have done while its launcher could not hear it. The hosts note that in their
+// checkpoint folders, and look there when the launcher starts the run again under --readmit.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace tocsin::launch {
+
+// A host refuses with these words if the last job has ended by itself or was stopped.
+inline constexpr std::string_view ended_unheard =
+    "the job has ended while mpiexec had no contact with it, so the run is not started again";
+
+// For a launcher's first job.
+void forget_unheard(const std::string& folder);
+[[nodiscard]] bool has_ended_unheard(const std::string& folder);
+
+// Call it before a checkpoint is confirmed, since a job that resumes from that does not print the
+// earlier lines again. `writer` is never used for another host or job.
+void note_unsent_output(const std::string& folder, const std::string& writer, bool is_unsent);
+[[nodiscard]] bool has_unsent_output(const std::string& folder);
+
+}  // namespace tocsin::launch
