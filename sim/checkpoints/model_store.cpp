@@ -307,6 +307,13 @@ Progress ModelStore::own_progress() const {
   Progress own{.encoded = parity_.contains(encoding) ? encoding : DecisionId{},
                .failed_adoption = failed_adoption_,
                .flush = flush_};
+  if (const std::uint32_t index = index_of(self_); world_.rack_count > 0) {
+    own.locations = {{.node = self_,
+                      .kernel = index + 1,
+                      .address = index + 1,
+                      .place = index,
+                      .rack = index % world_.rack_count + 1}};
+  }
   for (auto& [version, holding] : by_version) {
     own.held.push_back({version, self_, holding.shards, holding.bytes, holding.refusal});
   }

@@ -39,6 +39,7 @@ struct StoreWorld {
   Stamp epoch = 0;  // The time of day when the job began.
   Duration delay_max{};
   std::uint64_t shard_size = 0;
+  std::size_t rack_count = 0;  // Node N is in rack N modulo this. Zero if none is named.
   bool trace = false;
   std::vector<std::unique_ptr<ModelStore>> stores;
   std::map<std::pair<NodeId, NodeId>, Instant> last_arrivals;

@@ -36,14 +36,29 @@ void PromiseChecker::check(Random& random) {
   std::set<NodeId> also_lost;
   for (std::size_t left = losses_left(); left > 0; --left)
     also_lost.insert(node_at(random.below(world_.stores.size())));
+  if (std::set<NodeId> rack = draw_losable_rack(random); !rack.empty() && random.chance(0.5))
+    also_lost = std::move(rack);
   const bool is_kept =
       std::any_of(committed_.find(in_memory_), committed_.end(),
                   [&](const auto& entry) { return can_restore(entry.first.version, also_lost); });
-  require(is_kept, "a confirmed version outlives the loss of any two nodes");
+  require(is_kept, "a confirmed version outlives the loss of any two nodes, or of a rack");
   for (const auto& store : world_.stores) {
     require(store->is_lost() || store->watermarks().committed.id >= in_memory_,
             "every survivor knows of a version that anyone was told is confirmed");
   }
+}
+
+std::set<NodeId> PromiseChecker::draw_losable_rack(Random& random) const {
+  if (world_.rack_count == 0 || !in_memory_ || world_.lost.size() > in_memory_.view ||
+      !given_notice_.empty())
+    return {};
+  const std::size_t chosen = random.below(world_.rack_count);
+  std::set<NodeId> rack;
+  for (const auto& store : world_.stores) {
+    if (!store->is_lost() && index_of(store->id()) % world_.rack_count == chosen)
+      rack.insert(store->id());
+  }
+  return 2 * rack.size() < world_.stores.size() - world_.lost.size() ? rack : std::set<NodeId>{};
 }
 
 std::size_t PromiseChecker::losses_left() const {

@@ -17,6 +17,8 @@ class PromiseChecker {
   void check(Random& random);
   // Whether the promise covers the loss of one more node.
   [[nodiscard]] bool may_lose_another() const { return losses_left() > 0; }
+  // The nodes of one named rack, if the promise covers their loss now, and otherwise none.
+  [[nodiscard]] std::set<NodeId> draw_losable_rack(Random& random) const;
   // The job is then as safe as one without that node, until a newer version has used it again.
   void on_notice(NodeId node, std::int64_t label) { given_notice_[node] = label; }
 

@@ -20,6 +20,7 @@ struct Site {
   bool trace = false;
   bool keeps_one_copy = false;
   bool gives_notices = false;
+  std::size_t rack_count = 0;
   bool is_shared = random.chance(0.3);
   std::size_t node_count = random.between(1, random.chance(0.5) ? 6 : node_count_max);
   std::vector<ModelDisk> disks = std::vector<ModelDisk>(node_count_max);
@@ -90,6 +91,7 @@ class Job {
                     .images = site_.images,
                     .job = JobId{site_.time_of_day},
                     .epoch = site_.time_of_day,
+                    .rack_count = site_.rack_count,
                     .trace = site_.trace};
   PromiseChecker checker_{world_};
   std::uint32_t shards_each_ = random_.between(1, 3);
@@ -137,6 +139,9 @@ void Job::inject_faults() {
     if (!has_faults_) return;
     // A rank's crash only interrupts. The root is a likely victim, since it has most to lose.
     is_interrupted_ = true;
+    if (site_.rack_count > 0 && random_.chance(0.5)) {
+      for (const NodeId node : checker_.draw_losable_rack(random_)) lose(world_.store(node));
+    }
     for (auto count = random_.below(3); count > 0 && checker_.may_lose_another(); --count) {
       lose(*(random_.chance(0.5) ? live().front() : random_.pick(live())));
     }
@@ -446,11 +451,12 @@ void Job::change_disks() {
   if (site_.is_shared) site_.node_count = random_.between(1, node_count_max);
 }
 
-void run_jobs(std::uint64_t seed, bool trace, bool gives_notices) {
+void run_jobs(std::uint64_t seed, bool trace, bool gives_notices, std::size_t rack_count = 0) {
   Site site{.random = Random(seed),
             .trace = trace,
             .keeps_one_copy = seed % 3 == 0,
-            .gives_notices = gives_notices};
+            .gives_notices = gives_notices,
+            .rack_count = rack_count};
   for (int jobs_left = 4; jobs_left > 0; --jobs_left) {
     if (trace) fmt::print("A job of {} nodes begins\n", site.node_count);
     Job(site).run(jobs_left > 1 && site.random.chance(0.7));
@@ -469,5 +475,6 @@ void run_jobs(std::uint64_t seed, bool trace, bool gives_notices) {
 
 void run_checkpoints(std::uint64_t seed, bool trace) { run_jobs(seed, trace, false); }
 void run_notices(std::uint64_t seed, bool trace) { run_jobs(seed, trace, true); }
+void run_named_racks(std::uint64_t seed, bool trace) { run_jobs(seed, trace, true, 3 + seed % 4); }
 
 }  // namespace tocsin::sim

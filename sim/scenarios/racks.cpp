@@ -169,7 +169,47 @@ class RackOutage {
   std::map<NodeId, NodeId> successors_;
 };
 
+// Most nodes lose power or are cut off, and some of those that lost power restart and ask to join.
+void lose_majority(Random& random, const Options& options) {
+  Cluster cluster(options);
+  const bool is_resumed = random.chance(0.5);
+  for (const NodeId node : cluster.all_nodes()) {
+    cluster.machine(node).submit([is_resumed](Node& self, Instant now) {
+      self.set_workload(now, {.is_resumed_if_it_ends = is_resumed});
+    });
+  }
+  cluster.run_for(2s + random.up_to(1s));
+  const std::size_t count = options.nodes;
+  const Nodes lost = draw_victims(cluster, random.between(count / 2 + 1, count - 1));
+  const Nodes survivors = all_but(cluster, lost);
+  const Nodes restarted(lost.begin(),
+                        lost.begin() + static_cast<long>(random.between(1, lost.size())));
+  for (const NodeId node : lost) cluster.network().cut_off({node});
+  for (const NodeId node : restarted) cluster.machine(node).power_off();
+  cluster.run_for(random.up_to(10s));
+  for (const NodeId node : restarted) cluster.join(1h, node);
+  cluster.run_for(25s);
+
+  // Node 0 is never a victim, and wins a tie.
+  const bool is_hopeless = 2 * restarted.size() > count;
+  const bool is_quicker = is_resumed && 2 * (survivors.size() + restarted.size()) > count;
+  const auto has_exited = [&](NodeId node) { return !cluster.machine(node).is_alive(); };
+  if (is_hopeless && !std::ranges::all_of(survivors, has_exited))
+    cluster.fail(NodeId{}, "nodes wait for a majority that cannot form");
+  if (!is_hopeless && !is_quicker && std::ranges::any_of(survivors, has_exited))
+    cluster.fail(NodeId{}, "a node gives up while waiting could save the job");
+  if (!cluster.views().empty()) cluster.fail(NodeId{}, "a minority has changed the view");
+}
+
 }  // namespace
+
+void run_lost_majority(std::uint64_t seed, bool trace) {
+  Random random(seed);
+  Options options{
+      .nodes = random.between(3, random.pick({8, 20, 48})), .seed = seed, .trace = trace};
+  options.protocol.outage_timeout = outage_timeout;
+  lose_majority(random, options);
+}
 
 void run_racks(std::uint64_t seed, bool trace) {
   Random random(seed);

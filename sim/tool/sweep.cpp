@@ -32,6 +32,8 @@ std::map<std::string, SweepScenario> scenarios() {
           {"forwarders", run_dying_forwarders},
           {"joins", run_joins},
           {"notices", run_notices},
+          {"named-racks", run_named_racks},
+          {"lost-majority", run_lost_majority},
           {"racks", run_racks},
           {"recoveries", run_recoveries},
           {"rounds", run_rounds}};

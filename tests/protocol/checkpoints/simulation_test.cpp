@@ -20,6 +20,13 @@ TEST(SimulatedCheckpoints, NodesThatGetNoticeLeaveTheVersionAsSafeAsItWas) {
   }
 }
 
+TEST(SimulatedCheckpoints, AConfirmedVersionOutlivesANamedRack) {
+  for (std::uint64_t seed = test_seed(); seed < test_seed() + 20; ++seed) {
+    ASSERT_NO_THROW(run_named_racks(seed))
+        << "tocsin-sim sweep named-racks --trace --first " << seed;
+  }
+}
+
 TEST(SimulatedCheckpoints,
      AFlushThatLostMostOfItsDisksBeforeItWasConfirmedDoesNotPassForTheNewest) {
   EXPECT_NO_THROW(run_checkpoints(1054));

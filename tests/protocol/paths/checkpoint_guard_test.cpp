@@ -163,6 +163,11 @@ TEST_P(Racks, AreWaitedForJustWhenTheCheckpointNeedsThem) {
     sim::run_racks(sim::test_seed() + 20 * GetParam() + count);
 }
 
+TEST_P(Racks, ThatWereTheMajorityAreGivenUpJustWhenEnoughHaveRestarted) {
+  for (std::uint64_t count = 0; count < 5; ++count)
+    sim::run_lost_majority(sim::test_seed() + 5 * GetParam() + count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Racks, testing::Range<std::uint64_t>(0, 6));
 
 }  // namespace
