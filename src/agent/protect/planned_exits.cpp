@@ -33,6 +33,12 @@ PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, Carry
       handlers_(std::move(handlers)),
       demands_(context, on_change),
       time_limit_(context.loop, [this] { check_time_limit(); }),
+      last_try_(context.loop,
+                [this] {
+                  is_last_try_ = true;
+                  demands_.ask_to_leave(context_.settings.self, Demand::State::signalled,
+                                        sigterm_cause);
+                }),
       poll_(context.loop, [this, on_change] {
         refresh_status();
         on_change();
@@ -250,9 +256,19 @@ void PlannedExits::give_up_turn(const std::string& reason) {
 }
 
 void PlannedExits::refuse_to_leave(const std::string& reason) {
-  const std::string text =
-      fmt::format("{} stays in the job: {}", context_.describe(context_.settings.self), reason);
-  context_.print(text);
+  const AgentSettings& settings = context_.settings;
+  const std::string name = context_.describe(settings.self);
+  const bool is_signalled = demands_.departure_of(settings.self).is_signalled();
+  if (is_signalled && is_last_try_) {
+    if (has_checkpoint_folder(settings))
+      return demands_.ask_to_terminate(fmt::format("{} got SIGTERM, and {}", name, reason));
+    is_over_ = true;
+    return handlers_.leave(fmt::format("{} has left the job for SIGTERM, though {}", name, reason));
+  }
+  // Until then a host may join, or another make room.
+  if (is_signalled && !last_try_.running()) last_try_.start(settings.outage_timeout);
+  const std::string text = fmt::format("{} stays in the job: {}", name, reason);
+  context_.print(is_signalled ? text + "\nIt leaves after --outage-timeout in any case." : text);
   demands_.refuse_to_leave(text);
   end_turn();
 }

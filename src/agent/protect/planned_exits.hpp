@@ -117,7 +117,9 @@ class PlannedExits {
   Duration latency_max_{};  // Of this run's checkpoints.
   Timer time_limit_;
   std::optional<Instant> end_stopped_for_;  // One stop is asked for at each time limit.
-  Timer poll_;                              // The store tells nobody how a hand-over stands.
+  Timer last_try_;                          // To leave, after SIGTERM and a refusal.
+  bool is_last_try_ = false;
+  Timer poll_;  // The store tells nobody how a hand-over stands.
 
   store::Watermarks status_;  // As of the last poll.
   bool awaits_status_ = false;

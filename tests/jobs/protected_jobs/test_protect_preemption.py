@@ -212,6 +212,17 @@ def test_if_not_all_of_them_can_leave_then_as_many_as_can_do(job):
     assert sorted(record["number"] for record in job.records("step")) == list(range(steps))
 
 
+@pytest.mark.usefixtures("as_lone_user")
+@pytest.mark.parametrize("folder, status", [([], 128 + signal.SIGTERM), (["--checkpoint-dir", "saved"], 85)], ids=["no folder", "folder"])
+def test_a_host_whose_ranks_fit_nowhere_ends_at_the_outage_timeout(job, folder, status):
+    job.plan(ORDINARY, "counts_aloud", ranks=36, nodes=3, flags=[*ON_DEMAND, "--outage-timeout", "5s", *folder])
+    for node in range(3):
+        job.start_node(node, prefix=["prlimit", "--nofile=256"])
+    job.wait_for_output("^step", count=10)
+    give_notice(job, [1])
+    assert job.wait_for_exit(job.launchers[1]) == status and "stays in the job" in job.stderr
+
+
 def test_the_nodes_of_a_lost_machine_go_to_different_machines(job):
     job.start_nodes(ORDINARY, "files", ranks=12, nodes=4, flags=[*ON_DEMAND, "--local-nodes", 3])
     job.wait_for_output("^running", count=12)
