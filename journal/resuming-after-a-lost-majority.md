@@ -31,6 +31,14 @@ eleven of twenty may go on behind a cut, lose five to a reboot, and go on as six
 ## Hosts that had notice
 
 They stayed out for good, so a spot pool only ever shrank. To let them in at once would undo the hand-over. They are now probed until they fail to answer, and count as lost from then on.
+The probes first followed the pauses of a host that keeps failing. One that had notice soon after it had joined then went down and came up between two of them, and stayed out.
+
+## Finding a host that has rebooted
+
+Its old ssh connection ends only when a resent segment is answered with a reset, and after a long outage TCP resends every two minutes. To end a silent connection at a timeout would cost the output of a host that was only cut off.
+So the launcher logs in a second time, and ends the first connection if the host has no proxy of this job.
+
+`tocsin-sim sweep lost-majority` checks both sides of the rule for giving up. 400 seeds pass.
 
 ## What is left
 

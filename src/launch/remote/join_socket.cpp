@@ -23,8 +23,11 @@ std::string name_prefix(JobId job) {
 }  // namespace
 
 Descriptor listen_for_joins(JobId job) {
-  const auto address =
-      agent::abstract_address(fmt::format("{}{:08x}", name_prefix(job), randombytes_random()));
+  return listen_abstractly(fmt::format("{}{:08x}", name_prefix(job), randombytes_random()));
+}
+
+Descriptor listen_abstractly(const std::string& name) {
+  const auto address = agent::abstract_address(name);
   Descriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (::bind(socket.get(), address.get(), address.length) < 0 ||
       ::listen(socket.get(), queue_length) < 0)

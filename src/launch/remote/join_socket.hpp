@@ -14,6 +14,7 @@ namespace tocsin::launch {
 
 // Nonblocking. Empty if it cannot listen.
 [[nodiscard]] Descriptor listen_for_joins(JobId job);
+[[nodiscard]] Descriptor listen_abstractly(const std::string& name);
 // Empty unless a process of this user has connected.
 [[nodiscard]] Descriptor accept_join_client(int listener);
 // Empty if the job has no launcher on this machine.

@@ -109,9 +109,24 @@ void LateHosts::advance() {
       proxies_.let_join(index, make_go_());
       login.stage = running;
       login.may_be_in_job = true;
+      // The rest of its rack may be back too, and hosts that join together share one rollback.
+      for (auto& [other_name, other] : logins_) {
+        if (other.stage == due && other.delay <= login_delay_max) other.since = Clock::now();
+      }
+    } else if (login.stage == running && options_.readmits && !options_.through_slurm) {
+      probe_if_silent(index, login);
     }
   }
   is_job_gone_ = options_.job.protect && options_.job.protect->launcher_resumes && has_job_gone();
+}
+
+void LateHosts::probe_if_silent(HostIndex index, Login& login) try {
+  const ProxySet::Host& host = proxies_.hosts()[index];
+  if (Clock::now() < std::max(login.next_probe, host.last_heard + probe_interval)) return;
+  login.next_probe = Clock::now() + probe_interval;
+  proxies_.probe(plan_launch_command(options_, index, host.name, words_), job_spec_);
+} catch (const Error&) {
+  // The next one may do better.
 }
 
 void LateHosts::start(const std::string& name, Login& login) {

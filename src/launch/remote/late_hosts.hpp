@@ -43,6 +43,7 @@ class LateHosts {
     std::string last_refusal;
     // The host has left on SIGTERM. It is only probed, until it goes down or this time has come.
     std::optional<Instant> watched_until;
+    Instant next_probe;
     bool is_listed = false;  // The job has been resumed without it.
     bool may_be_in_job = true;
     bool has_found_no_job = false;
@@ -52,6 +53,7 @@ class LateHosts {
   void accept();
   void on_request(Client& client);
   void start(const std::string& name, Login& login);
+  void probe_if_silent(HostIndex index, Login& login);
   void on_exit(const ProxySet::Host& host, Login& login);
   void fail_clients_of(const std::string& name, const std::string& reason);
   // The number of hosts, if none has that name.

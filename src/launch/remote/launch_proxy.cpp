@@ -7,12 +7,14 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/network/abstract_socket.hpp"
 #include "base/error.hpp"
 #include "launch/addresses.hpp"
 #include "launch/checkpoint_folder.hpp"
 #include "launch/checks/host_checks.hpp"
 #include "launch/files.hpp"
 #include "launch/ports.hpp"
+#include "launch/remote/join_socket.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "launch/remote/port_check.hpp"
 #include "launch/remote/stdio_relay.hpp"
@@ -58,6 +60,7 @@ class LaunchProxy {
         first_(std::size_t{control.host()} * options_.local_nodes),
         start_(job_spec.late_start.value_or(LateStart{options_.hosts})) {
     options_.is_launched = true;
+    if (options_.readmits) control.answer_heartbeats();
     options_.joins = job_spec.late_start.has_value();
     options_.job.job = job_spec.job;
     options_.job.key = job_spec.key;
@@ -66,7 +69,6 @@ class LaunchProxy {
     if (!options_.job.protect) return;
     options_.job.protect->folder = job_spec.checkpoint_folder;
     options_.inherited = job_spec.inherited;
-    if (options_.job.protect->launcher_resumes) control.answer_heartbeats();
     if (job_spec.layout.through_slurm)
       options_.job.protect->allocation_end = control.allocation_end();
   }
@@ -216,16 +218,21 @@ int run_launch_proxy(std::string_view index, Words words) {
   }
   const std::size_t host_count =
       (job_spec->late_start ? job_spec->late_start->hosts : job_spec->layout.hosts).size();
-  control.set_host(parse_number(index, 0, static_cast<std::uint32_t>(host_count - 1)));
+  if (!job_spec->is_probe)
+    control.set_host(parse_number(index, 0, static_cast<std::uint32_t>(host_count - 1)));
   if (job_spec->layout.through_slurm) describe_all_steps(control.host(), job_spec->layout.hosts);
 
   int status = EXIT_SUCCESS;
   try {
+    const std::string name =
+        fmt::format("tocsin-proxy.{:x}.{}", static_cast<std::uint64_t>(job_spec->job), index);
     if (job_spec->is_probe) {
-      control.send(Present{first_lock_in(job_spec->checkpoint_folder)});
+      if (!agent::find_own_listener(name))
+        control.send(Present{first_lock_in(job_spec->checkpoint_folder)});
       control.flush();
       return status;
     }
+    const Descriptor sign = listen_abstractly(name);
     LaunchProxy proxy(loop, control, *job_spec, unescape_words(words));
     if (job_spec->finished_runs) {
       proxy.confirm_finish(*job_spec->finished_runs);

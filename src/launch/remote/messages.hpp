@@ -62,7 +62,7 @@ struct JobSpec {
   std::uint32_t umask = 0;
   std::uint64_t stack_limit = 0;
   bool asks_for_recorded_run = false;
-  bool is_probe = false;    // The host only answers Present.
+  bool is_probe = false;    // The host only answers Present, and not if it has a proxy of `job`.
   bool is_restart = false;  // This launcher has run an earlier job, whose event log is to be kept.
 
   static auto fields(auto& self) {
@@ -191,7 +191,7 @@ struct Ended {
   static auto fields(auto& self) { return std::tie(self.outcome, self.has_dropped_output); }
 };
 
-// Answers a probe. If the launcher may resume the run, it answers each heartbeat too.
+// Answers a probe. Under --readmit it answers each heartbeat too.
 struct Present {
   std::string first_lock;  // For a probe: in the host's checkpoint folder, if it has any.
 

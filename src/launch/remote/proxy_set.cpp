@@ -114,6 +114,7 @@ void ProxySet::start_late(const std::string& name, LaunchCommand command, JobSpe
   std::ranges::transform(hosts_, job_spec.late_start->hosts.begin(), &Host::name);
   std::unique_ptr<ProxyProcess> process = log_in(std::move(command), framed(job_spec));
 
+  probes_.erase(index);
   hosts_.resize(count);
   processes_.resize(count);
   other_output_.resize(count);
@@ -146,6 +147,17 @@ void ProxySet::start_job(const Go& go, InputLog& log, bool is_restart) {
     hosts_[host].reads_input_log = hosts_[host].wants_input = true;
     feed_from_log(host);
   }
+}
+
+void ProxySet::probe(LaunchCommand command, JobSpec job_spec) {
+  const HostIndex host = command.host;
+  std::unique_ptr<ProxyProcess>& process = probes_[host];
+  if (process && process->is_running()) return;
+  job_spec.is_probe = true;
+  const LineFrameReader::Handlers handlers{[this, host](HostIndex, ByteView) { disconnect(host); },
+                                           [](std::string_view) {}};
+  process = std::make_unique<ProxyProcess>(loop_, std::move(command), handlers);
+  process->to_proxy().write(framed(job_spec));
 }
 
 void ProxySet::dismiss(HostIndex host) {
@@ -311,6 +323,9 @@ void ProxySet::on_signal(int signal) {
     return;
   }
   while (const std::optional<agent::ChildChange> change = agent::next_child_change()) {
+    for (const auto& probe : probes_ | std::views::values) {
+      if (change->exit && probe->pid() == change->pid) probe->on_reaped();
+    }
     const auto process = std::ranges::find(processes_, change->pid, &ProxyProcess::pid);
     if (!change->exit || process == processes_.end()) continue;
     (*process)->on_reaped();

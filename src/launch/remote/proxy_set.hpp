@@ -58,6 +58,9 @@ class ProxySet {
   void let_join(HostIndex host, const Go& go);
   // Starts the job, whose input begins with what `log` holds. The rest is added there.
   void start_job(const Go& go, InputLog& log, bool is_restart);
+  // Logs in to a silent host a second time, and disconnects its proxy if that is not there. After a
+  // reboot, TCP could take two minutes to find that out. Throws Error.
+  void probe(LaunchCommand command, JobSpec job_spec);
   // Ends a proxy whose nodes are not in the job.
   void dismiss(HostIndex host);
   void disconnect(HostIndex host) { process_of(host).kill(); }
@@ -115,6 +118,7 @@ class ProxySet {
   std::string job_spec_;
   std::deque<LaunchCommand> commands_;  // Not yet started.
   std::vector<std::unique_ptr<ProxyProcess>> processes_;
+  std::map<HostIndex, std::unique_ptr<ProxyProcess>> probes_;
   std::vector<std::string> other_output_;  // What each process printed before the job started.
   std::set<std::string> srun_lines_;       // Printed since then.
 

@@ -80,6 +80,17 @@ def test_with_a_folder_on_each_host_it_waits_for_those_that_may_still_run_the_jo
     assert jobs(job) == [HOSTS, HOSTS]
 
 
+def test_a_rebooted_host_is_found_though_its_old_connection_never_ends(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    start(site, job)
+    assert site.network.black_hole_connections(2)
+    site.kill(2)
+    site.reboot_with_sshd(2)
+    job.wait_for_output("h2 has joined the job")
+    (job.folder / "stop").touch()
+    check_files(job, HOSTS, finish(job, HOSTS))
+
+
 def test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice(new_site, job):
     site = new_site(HOSTS).start_sshd()
     start(site, job)
