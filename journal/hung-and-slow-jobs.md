@@ -24,4 +24,7 @@ waits for one after it has fallen due. It can then catch only a hang that begins
 
 A slow host and uneven work look the same until the ranks have been moved. So `--replace-slow` moves them once, and gives up on them if the job still waits for them. That costs a spare, which is why it is off.
 
+Only `tocsin status` used to name a slow host, and only one that cost a third of the job's speed. The threshold is now a sixth, and the host says so itself.
+It compares itself with its overlay neighbours, which report only while they wait. A collector would have had a message from every node every 10 s, even in a job that runs evenly. The checkpoints' votes carry the same figures, but may be many minutes apart.
+
 **Cost.** One addition in each round of a wait, one reading of the clock after a wait that slept, and a timer every 2 s in each agent.

@@ -120,6 +120,12 @@ struct UndoReceipt {
   static auto fields(auto& self) { return std::tie(self.generation); }
 };
 
+// See waits/slow_watch.hpp.
+struct BusyReport {
+  std::uint8_t percent = 0;
+  static auto fields(auto& self) { return std::tie(self.percent); }
+};
+
 // Brings a node that has joined up to date.
 struct Welcome {
   protocol::Recovery::Briefing briefing;
@@ -136,6 +142,6 @@ struct Welcome {
 
 using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport,
                                   JournalOffer, JournalReceipt, Welcome, ArrivalQuery, MoveQuery,
-                                  MoveVerdict, MoveChecked, UndoLetter, UndoReceipt>;
+                                  MoveVerdict, MoveChecked, UndoLetter, UndoReceipt, BusyReport>;
 
 }  // namespace tocsin::agent

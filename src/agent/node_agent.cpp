@@ -191,7 +191,8 @@ status::CommandResult NodeAgent::obey(const status::Command& command) {
 status::NodeSnapshot NodeAgent::take_snapshot() {
   status::NodeSnapshot snapshot =
       status_history_.snapshot(job_.attempt(), checkpoint_server_, host_health_.exclusions());
-  if (protection_) snapshot.time_lost = protection_->time_lost();
+  if (protection_)
+    snapshot.time_lost.emplace(protection_->time_lost()).slow_host = slow_watch_.time_lost() / 1us;
   return snapshot;
 }
 
@@ -468,6 +469,7 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
                  [&](const UndoReceipt& receipt) {
                    if (protection_) protection_->files().on_receipt(from, receipt);
                  },
+                 [&](const BusyReport& report) { slow_watch_.on_report(from, report.percent); },
                  [&](const Welcome& welcome) { on_welcome(welcome); },
                  [&](const JobResult& result) {
                    conclude(result);

@@ -19,6 +19,7 @@
 #include "agent/status/server.hpp"
 #include "agent/waits/network_wait_tracker.hpp"
 #include "agent/waits/polled_wait.hpp"
+#include "agent/waits/slow_watch.hpp"
 #include "agent/waits/wait_reporter.hpp"
 
 namespace tocsin::agent {
@@ -129,6 +130,7 @@ class NodeAgent {
   Timer exit_deadline_;
   Timer tracer_timeout_;
   WaitReporter wait_reporter_;
+  SlowWatch slow_watch_{context_, job_};
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};
   bool was_signalled_ = false;

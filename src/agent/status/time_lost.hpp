@@ -12,6 +12,7 @@ struct TimeLost {
   std::int64_t checkpoints = 0;
   std::int64_t redone = 0;  // From a checkpoint until the fault after it had stopped the ranks.
   std::int64_t restoring = 0;
+  std::int64_t slow_host = 0;  // That the others have spent waiting for this node.
 
   [[nodiscard]] double share(std::int64_t part) const {
     return elapsed > 0 ? static_cast<double>(part) / static_cast<double>(elapsed) : 0;
@@ -22,7 +23,7 @@ struct TimeLost {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.elapsed, self.checkpoints, self.redone, self.restoring);
+    return std::tie(self.elapsed, self.checkpoints, self.redone, self.restoring, self.slow_host);
   }
 };
 

@@ -19,8 +19,8 @@ struct SlowHost {
   std::uint8_t others_busy_percent = 0;  // Their median.
 };
 
-// The host that holds up the job: one of its ranks hardly ever waits, and it needs half as long
-// again as most other hosts do. The host may be slow, or its ranks may just have more work.
+// The host that holds up the job: one of its ranks hardly ever waits, and it needs a fifth
+// longer than most other hosts do. The host may be slow, or its ranks may just have more work.
 [[nodiscard]] inline std::optional<SlowHost> find_slow_host(const BusyPercents& hosts) {
   constexpr int busy_percent_min = 80;
   if (hosts.size() < 2) return std::nullopt;
@@ -29,7 +29,7 @@ struct SlowHost {
   std::ranges::sort(sorted);
   const auto [most, host] = sorted.back();
   const std::uint8_t median = sorted[(sorted.size() - 1) / 2].first;
-  if (most < busy_percent_min || 2 * most < 3 * median) return std::nullopt;
+  if (most < busy_percent_min || 5 * most < 6 * median) return std::nullopt;
   return SlowHost{host, most, median};
 }
 

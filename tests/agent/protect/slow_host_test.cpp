@@ -24,6 +24,7 @@ Verdict judge_twice(SlowHostPolicy& policy, std::optional<std::uint32_t> slow) {
 TEST(SlowHost, IsOneThatNeverWaitsWhileMostOthersDo) {
   EXPECT_EQ(slow_of({20, 98, 22, 19}), 1);
   EXPECT_EQ(slow_of({20, 90, 22, 19, 99}), 4);
+  EXPECT_EQ(slow_of({79, 81, 100, 80}), 2) << "it slows the job by a quarter";
   EXPECT_EQ(slow_of({90, 98, 85, 92}), std::nullopt);
   EXPECT_EQ(slow_of({95, 5, 97, 96}), std::nullopt) << "one host has only idle ranks";
   EXPECT_EQ(slow_of({10, 40, 12, 11}), std::nullopt) << "all wait for the network";

@@ -48,6 +48,14 @@ def test_ranks_that_hold_up_the_job_are_named_and_moved_once(job):
 
 
 @needs_images
+def test_a_host_that_holds_up_the_job_is_named_with_no_flag(job):
+    job.start(HANGS, "lags", ranks=3, nodes=4, flags=["--protect", "--spare-nodes", 1])
+    job.wait_for_output(r"node 1 .* holds up the job")
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and job.stderr.count("holds up the job") == 1
+
+
+@needs_images
 def test_a_move_that_outlasts_the_hang_timeout_is_no_hang(job):
     job.start(HANGS, "outside", ranks=2, nodes=3, flags=["--protect", "--checkpoint-every", "1h", "--spare-nodes", 1, *TIMEOUT])
     assert tocsin(job, "checkpoint").returncode == 0
