@@ -43,4 +43,5 @@ So the launcher logs in a second time, and ends the first connection if the host
 ## What is left
 
 - With a folder on each host, one that was lost with the majority and never returns keeps the run waiting. The message names it, and the user can run the command on the others.
+- Output that a host could not deliver before a checkpoint fails the run's end only if some node has lived to report that. As after a resume by hand, nothing else records it.
 - Hosts that were started one by one have nobody to start them again.

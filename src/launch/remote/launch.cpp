@@ -44,6 +44,7 @@ struct Launcher {
   sigset_t first_mask{};
   std::optional<InputSource> input;  // Set when the first job starts.
   std::vector<std::string> absent;   // The hosts that the run has been resumed without.
+  bool has_lost_output = false;
 };
 
 struct JobEnd {
@@ -121,9 +122,12 @@ std::vector<HostIndex> unreported_hosts(const ProxySet& proxies, const RunOption
 }
 
 // Those, and the hosts that dropped some output, or were lost while some of theirs was held up.
-std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, const RunOptions& options) {
+// A job that `is_resumed` prints again all that came after its last checkpoint.
+std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, const RunOptions& options,
+                                       bool is_resumed) {
   std::set<HostIndex> hosts;
-  for (const HostIndex host : unreported_hosts(proxies, options)) hosts.insert(host);
+  if (!is_resumed)
+    std::ranges::copy(unreported_hosts(proxies, options), std::inserter(hosts, hosts.end()));
   for (const NodeId node : proxies.outcome().value_or(agent::NodeExit{}).unconfirmed) {
     const std::optional<HostIndex> host = host_of(node, proxies, options);
     if (host && (!proxies.hosts()[*host].exit || proxies.hosts()[*host].was_lost_unheard))
@@ -332,22 +336,23 @@ JobEnd run_to_end(ProxySet& proxies, const RunOptions& options, Words words,
   const bool is_machines_fault = comeback.has_value();
   if (!options.readmits || !has_checkpoint_folder(options.job)) comeback.reset();
   agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
-  bool is_output_lost = false;
+  bool& is_output_lost = launcher.has_lost_output;
   if (comeback) {
     proxies.print_message(
         "the run is to go on from its --checkpoint-dir, once enough hosts answer");
-  } else if (!outcome.job_is_over) {
+  }
+  if (!outcome.job_is_over && !comeback) {
     proxies.print_message(
         "no host that can be reached saw the job end\n  If others are running it still, SIGINT to "
         "`tocsin` on any of them ends it.");
-  } else if (const auto silent = hosts_with_gaps(proxies, options);
+  } else if (const auto silent = hosts_with_gaps(proxies, options, comeback.has_value());
              !silent.empty() && !proxies.signal()) {
     const bool is_kept = !options.output_folder.empty();
     proxies.print_message(fmt::format(
         "contact with {} was lost, so output from there may be missing\n  {}",
         list_briefly(names_of(proxies, silent)),
         is_kept ? "All of it is in the --output-dir." : "--output-dir would have kept it."));
-    is_output_lost = !is_kept;
+    is_output_lost |= !is_kept;
   }
   if (outcome.status == EXIT_SUCCESS && is_output_lost) outcome.status = EXIT_FAILURE;
   if (has_checkpoint_folder(options.job))
@@ -409,7 +414,7 @@ Ending launch_job(RunOptions options, Words words) {
     if (end.comeback) comeback = std::move(*end.comeback);
     HostSearch search = await_enough_hosts(options, words, comeback, end.has_failed_to_start);
     if (search.signal) return {128 + *search.signal};
-    if (!search.options) break;
+    if (!search.options || has_finished(options)) break;
     if (!end.has_failed_to_start) give_up = Clock::now() + 2 * options.job.outage_timeout;
     launcher.absent = std::move(search.absent);
     end = launch_once(std::move(*search.options), words, launcher);

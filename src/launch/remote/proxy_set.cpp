@@ -248,7 +248,10 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
                    host.exit = ended.outcome;
                    ++exit_count_;
                    host.has_dropped_output = ended.has_dropped_output;
-                   if (!outcome_ || ended.outcome.knows_more_than(*outcome_))
+                   // A host that has only asked to join knows nothing.
+                   if (!outcome_ || ended.outcome.knows_more_than(*outcome_) ||
+                       (!outcome_->knows_more_than(ended.outcome) &&
+                        ended.outcome.unconfirmed.size() > outcome_->unconfirmed.size()))
                      outcome_ = ended.outcome;
                    process_of(index).to_proxy().write(framed(Released{}));
                  },

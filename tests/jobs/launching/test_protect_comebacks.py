@@ -98,12 +98,25 @@ def test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice(new_site
     processes.send([pid for pid in processes.children(launcher.pid) if processes.read(pid, "comm").strip() == "ssh"], signal.SIGKILL)
     job.wait_for_output("is held by a job that is running")
     await_fresh_checkpoint(job)
-    launcher.send_signal(signal.SIGINT)
-    assert job.wait_for_exit(launcher) != 0
     (job.folder / "stop").touch()
+    assert job.wait_for_exit(launcher) != 0
     site.wait_until_clean()
     assert jobs(job) == [HOSTS]
     check_files(job, HOSTS, int(processes.text_of(job.folder / "count")))
+
+
+def test_output_that_was_lost_with_the_majority_fails_the_runs_end(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    launcher = site.launch(job, "mpiexec", "--hosts", f"h[0-{HOSTS - 1}]", "--readmit", *FLAGS, ORDINARY, "counts_aloud")
+    await_disk(job)
+    site.network.partition([0], [site.login])
+    await_disk(job)
+    await_disk(job)
+    site.power_off(0, 2, 3)
+    bring_back(site, [0, 2, 3])
+    job.wait_for_output("resuming from checkpoint")
+    (job.folder / "stop").touch()
+    assert job.wait_for_exit(launcher) == 1 and "contact with h0 was lost" in job.stderr
 
 
 def test_hosts_that_had_notice_come_back_only_once_they_have_been_down(new_site, job):
