@@ -25,6 +25,7 @@ Chains::TaskId Chains::start(Task task) {
   if (tasks_.empty()) window_ = encoding_window_min;
   const std::uint64_t begin = task.begin;
   tasks_.emplace(++last_id_, Running{std::move(task), begin});
+  send_more();  // The caller may go on to allocate other tasks' buffers, which takes long.
   return last_id_;
 }
 
