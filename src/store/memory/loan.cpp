@@ -31,23 +31,28 @@ bool read_memory(pid_t process, std::uint64_t address, std::span<std::byte> byte
   return ::process_vm_readv(process, &local, 1, &remote, 1, 0) == std::ssize(bytes);
 }
 
-bool read_run(pid_t keeper, const LentRun& run, std::uint64_t offset, std::span<std::byte> bytes) {
-  if (!run.is_packed()) return read_memory(keeper, run.address + offset, bytes);
+}  // namespace
+
+// Consecutive reads mostly share a block, so each thread keeps the last one that it has packed.
+bool Loan::read_run(const LentRun& run, std::uint64_t offset, std::span<std::byte> bytes) const {
+  if (!run.is_packed()) return read_memory(keeper_, run.address + offset, bytes);
   struct Room {
     std::array<std::byte, packed_block_size_max> block;
     Packer packer;
+    std::pair<std::uint64_t, const LentRun*> source;  // Of `packed`, with its loan's number.
+    ByteView packed;
   };
   thread_local const auto room = std::make_unique<Room>();
   if (run.memory_size > room->block.size() || run.memory_size % page_size != 0) return false;
   const std::span block = std::span(room->block).first(run.memory_size);
-  if (block.empty() || !read_memory(keeper, run.address, block)) return false;
-  const ByteView packed = room->packer.pack(block);
-  if (packed.size() != run.size) return false;
-  std::memcpy(bytes.data(), &packed[offset], bytes.size());
+  if (std::exchange(room->source, {number_, &run}) != std::pair(number_, &run)) {
+    const bool is_read = !block.empty() && read_memory(keeper_, run.address, block);
+    room->packed = is_read ? room->packer.pack(block) : ByteView();
+  }
+  if (room->packed.size() != run.size) return false;
+  std::memcpy(bytes.data(), &room->packed[offset], bytes.size());
   return true;
 }
-
-}  // namespace
 
 void Loan::accept() {
   LoanOffer offer;
@@ -84,7 +89,7 @@ bool Loan::read(std::uint64_t offset, std::span<std::byte> bytes) const {
     const bool is_lent = run != runs_.end() && run->offset <= offset;
     const std::uint64_t end = is_lent ? run->end() : run != runs_.end() ? run->offset : UINT64_MAX;
     const std::span piece = bytes.first(std::min(bytes.size(), end - offset));
-    is_read = is_lent ? read_run(keeper_, *run, offset - run->offset, piece)
+    is_read = is_lent ? read_run(*run, offset - run->offset, piece)
                       : read_at(file_.get(), offset, piece, "read a checkpoint");
     if (is_lent) ++run;
     offset += piece.size();

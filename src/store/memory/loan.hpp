@@ -34,6 +34,11 @@ class Loan {
  private:
   friend class Keepers;
 
+  [[nodiscard]] bool read_run(const LentRun& run, std::uint64_t offset,
+                              std::span<std::byte> bytes) const;
+
+  static inline std::atomic<std::uint64_t> last_number = 0;
+  std::uint64_t number_ = ++last_number;
   Descriptor file_;
   Descriptor socket_;
   pid_t keeper_ = 0;
