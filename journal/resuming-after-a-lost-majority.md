@@ -31,8 +31,23 @@ eleven of twenty may go on behind a cut, lose five to a reboot, and go on as six
 ## Hosts that had notice
 
 They stayed out for good, so a spot pool only ever shrank. To let them in at once would undo the hand-over. They are now probed until they fail to answer, and count as lost from then on.
+The probes first followed the pauses of a host that keeps failing. One that had notice soon after it had joined then went down and came up between two of them, and stayed out.
+
+## Finding a host that has rebooted
+
+Its old ssh connection ends only when a resent segment is answered with a reset, and after a long outage TCP resends every two minutes. To end a silent connection at a timeout would cost the output of a host that was only cut off.
+So the launcher logs in a second time, and ends the first connection if the host has no proxy of this job.
+
+`tocsin-sim sweep lost-majority` checks both sides of the rule for giving up. 400 seeds pass.
+
+## What the launcher did not hear
+
+A launcher that has lost its logins cannot tell a lost majority from a job that runs on. It then resumed runs that had been stopped, and missed output that had gone down with all the hosts.
+So the hosts note both in their folders (`launch/remote/unheard.hpp`): that the job has ended for another cause than the machines, before they let go of the folder, and that output is unsent, before the checkpoint is confirmed.
+A run that no host has a record of any more is refused, since it would begin again over its own results.
 
 ## What is left
 
 - With a folder on each host, one that was lost with the majority and never returns keeps the run waiting. The message names it, and the user can run the command on the others.
+- After a resume by hand, nothing says that the last job's launcher had missed output.
 - Hosts that were started one by one have nobody to start them again.

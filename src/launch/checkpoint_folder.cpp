@@ -407,6 +407,8 @@ std::string describe_recorded_run(const RunOptions& options) {
                                                            : "";
 }
 
+bool has_record_of_run(const std::string& folder) { return is_present(fs::path(folder) / job_record); }
+
 void check_owner_of_checkpoint_folder(const std::string& path) {
   if (const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle)
     check_owner(folder.get(), path);

@@ -30,6 +30,7 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words);
 // The layout and the command of the run in this host's folder, for `take_blocks_from`. Empty if the
 // folder has no run.
 [[nodiscard]] std::string describe_recorded_run(const RunOptions& options);
+[[nodiscard]] bool has_record_of_run(const std::string& folder);
 
 // The most that this host's folder knows of the input of earlier runs.
 [[nodiscard]] agent::InputDigest recorded_input(const RunOptions& options);

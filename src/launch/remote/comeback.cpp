@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "launch/remote/preflight.hpp"
+#include "base/error.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -69,9 +70,16 @@ HostSearch await_enough_hosts(const RunOptions& options, Words words, Comeback& 
     std::vector<std::string> needed = search.absent;
     std::erase_if(needed, [&](const auto& name) { return !comeback.unaccounted.contains(name); });
 
+    // Those hosts would begin the run again, over its own results.
+    const bool lacks_run = std::ranges::none_of(
+        proxies.hosts(), [](const Host& host) { return host.present && host.present->has_run; });
+    if (lacks_run && search.absent.empty())
+      throw Error("no host has the run in its --checkpoint-dir any more, so it cannot go on");
+    const std::size_t count_min = std::max(comeback.count_min, lacks_run ? present.size() + 1 : 0);
+
     const std::string wait =
-        present.size() < comeback.count_min
-            ? fmt::format("the run waits for {} more of {}", comeback.count_min - present.size(),
+        present.size() < count_min
+            ? fmt::format("the run waits for {} more of {}", count_min - present.size(),
                           list_briefly(search.absent))
         : needed.empty()
             ? ""

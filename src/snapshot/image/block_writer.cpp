@@ -46,6 +46,7 @@ void BlockWriter::write(const Region& region, Range range) {
     still_size_ += block.packed_size;
   } else if (block.rests == rests_of_still_block) {
     resting_size_ += block.packed_size;
+    rested_size_ += was_resting ? block.packed_size : 0;
   }
 }
 

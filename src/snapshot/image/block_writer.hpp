@@ -22,6 +22,8 @@ class BlockWriter {
   // These are as in ImageTally.
   [[nodiscard]] std::uint64_t still_size() const { return still_size_; }
   [[nodiscard]] std::uint64_t resting_size() const { return resting_size_; }
+  // The part of that which the last image had found resting too.
+  [[nodiscard]] std::uint64_t rested_size() const { return rested_size_; }
   // How much longer the image would be with all the blocks in it, as they are.
   [[nodiscard]] std::uint64_t savings() const { return savings_; }
 
@@ -35,6 +37,7 @@ class BlockWriter {
   Output* new_still_;
   std::uint64_t still_size_ = 0;
   std::uint64_t resting_size_ = 0;
+  std::uint64_t rested_size_ = 0;
   std::uint64_t savings_ = 0;
   Packer packer_;
   alignas(packing_unit) std::array<std::byte, Block::size_max> copy_;

@@ -129,6 +129,7 @@ MaybeObstacle write_files(Draft& draft, const Targets& targets, const BlockHisto
            image.end() + blocks.savings()};
   if (image.end() <= targets.image.end_max && still.end() <= targets.still.end_max)
     return std::nullopt;
+  tally.resting = blocks.rested_size();  // The next try has the same history as this one.
   return Obstacle{
       .may_pass = true, .never_lasts = true, .text = "has outgrown the room for its image"};
 }

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 
 import pytest
@@ -80,15 +81,25 @@ def test_with_a_folder_on_each_host_it_waits_for_those_that_may_still_run_the_jo
     assert jobs(job) == [HOSTS, HOSTS]
 
 
+def test_a_rebooted_host_is_found_though_its_old_connection_never_ends(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    start(site, job)
+    assert site.network.black_hole_connections(2)
+    site.kill(2)
+    site.reboot_with_sshd(2)
+    job.wait_for_output("h2 has joined the job")
+    (job.folder / "stop").touch()
+    check_files(job, HOSTS, finish(job, HOSTS))
+
+
 def test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice(new_site, job):
     site = new_site(HOSTS).start_sshd()
     start(site, job)
     launcher = job.launchers[0]
     break_logins(job)
     await_fresh_checkpoint(job)
-    launcher.send_signal(signal.SIGINT)
-    assert job.wait_for_exit(launcher) != 0
     (job.folder / "stop").touch()
+    assert job.wait_for_exit(launcher) != 0
     site.wait_until_clean()
     assert jobs(job) == [HOSTS]
     check_files(job, HOSTS, int(processes.text_of(job.folder / "count")))
@@ -129,6 +140,29 @@ def test_output_that_was_lost_before_a_resume_is_named_at_the_end(new_site, job,
     (job.folder / "stop").touch()
     assert job.wait() == (0 if is_heard else 1)
     assert ("output from there may be missing" in job.stderr) != is_heard
+
+
+def test_output_that_was_lost_with_the_majority_fails_the_runs_end(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    launcher = site.launch(job, "mpiexec", "--hosts", f"h[0-{HOSTS - 1}]", "--readmit", *FLAGS, ORDINARY, "counts_aloud")
+    await_disk(job)
+    site.network.partition([0], [site.login])
+    await_disk(job)
+    await_disk(job)
+    site.power_off(0, 2, 3)
+    bring_back(site, [0, 2, 3])
+    job.wait_for_output("resuming from checkpoint")
+    (job.folder / "stop").touch()
+    assert job.wait_for_exit(launcher) == 1 and "contact with h0 was lost" in job.stderr
+
+
+def test_a_run_whose_folders_are_all_empty_is_not_begun_again_over_its_results(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    start(site, job)
+    site.power_off(*range(HOSTS))
+    shutil.rmtree(job.folder / "saved")
+    bring_back(site, range(HOSTS))
+    assert job.wait() == 1 and "no host has the run" in job.stderr and jobs(job) == [HOSTS]
 
 
 def test_hosts_that_had_notice_come_back_only_once_they_have_been_down(new_site, job):

@@ -103,6 +103,17 @@ def test_memory_that_ceases_to_pack_is_saved_within_the_limit(job):
     finish(job, RANKS)
 
 
+@pytest.mark.parametrize("quiet_count", [0, 1, 2, 7])
+def test_an_image_that_outgrows_its_room_fits_the_next_time_whatever_is_resting(job, quiet_count):
+    model = Model(job, ONE_COPY)
+    model.save("rrrrzzzz")
+    for _ in range(quiet_count):
+        model.save("....zzzz")
+    assert model.save("....rrrr")[0] == 8
+    kill_rank(job, 0)
+    finish(job, RANKS)
+
+
 @pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("flags", [[], ONE_COPY], ids=["two copies", "one copy"])
 def test_fields_that_rest_and_wake_at_random_come_back_right(job, flags, seed):

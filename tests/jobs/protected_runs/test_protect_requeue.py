@@ -63,9 +63,9 @@ def test_a_requeued_job_skips_only_the_steps_that_it_has_finished_itself(site, j
     requeue_once = '[ "$SLURM_RESTART_COUNT" ] || { scontrol requeue $SLURM_JOB_ID; sleep 1000; }'
     if finisher == "an earlier job":
         Batch(site, job, script=["--wrap", step]).await_state("COMPLETED")
-    steps = [step, requeue_once] if finisher == "this job" else [requeue_once, step]
-    batch = Batch(site, job, "--requeue", "--open-mode=append", script=["--wrap", "; ".join(steps)])
-    site.wait_until(lambda: "Restarts=1" in site.on_login("scontrol", "show", "job", batch.id), "the requeue")
+    steps, number = ([step, requeue_once], 1) if finisher == "this job" else ([requeue_once, step], 2)
+    batch = Batch(site, job, "--requeue", "--open-mode=append", script=["--wrap", "; ".join(steps)], number=number)
+    site.wait_until(lambda: "Restarts=1" in site.on_login("scontrol", "show", "job", str(number)), "the requeue")
     batch.start_again(is_brief=True)
     batch.await_state(state)
     assert "has already finished" in batch.output

@@ -31,24 +31,23 @@ def check_one_unbroken_run(job, output, ranks):
 class Batch:
     """The batch script that we give to users."""
 
-    def __init__(self, site, job, *flags, script=(ROOT / "examples/protect.sbatch", ORDINARY, "files")):
-        self._site, self._job = site, job
-        site.launch(job, "sbatch", "--nodes=3", *flags, *script)
-        assert job.wait_for_exit(job.launchers[0]) == 0
+    def __init__(self, site, job, *flags, script=(ROOT / "examples/protect.sbatch", ORDINARY, "files"), number=1):
+        self._site, self._job, self._number = site, job, number
+        assert job.wait_for_exit(site.launch(job, "sbatch", "--nodes=3", *flags, *script)) == 0
 
     @property
     def output(self):
-        return processes.text_of(self._job.folder / "slurm-1.out")
+        return processes.text_of(self._job.folder / f"slurm-{self._number}.out")
 
     def await_state(self, state):
         self._site.wait_until(
-            lambda: f"JobState={state} " in self._site.on_login("scontrol", "show", "job", "1"), f"state {state}")
+            lambda: f"JobState={state} " in self._site.on_login("scontrol", "show", "job", str(self._number)), f"state {state}")
 
     def start_again(self, is_brief=False):
         """Slurm would wait two minutes, for the old allocation's credentials to expire."""
         self.await_state("PENDING")
         time.sleep(2)  # It refuses a credential from the very second in which it revoked the last.
-        self._site.on_login("scontrol", "update", "JobId=1", "StartTime=now")
+        self._site.on_login("scontrol", "update", f"JobId={self._number}", "StartTime=now")
         if not is_brief:
             self.await_state("RUNNING")
 
