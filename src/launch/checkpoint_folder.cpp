@@ -336,8 +336,10 @@ void note_journal(const CheckedFolder& folder, RunOptions& options, bool leads) 
   if (settings.has_begun || state.versions.empty()) return;
   settings.renamed_to = find_new_name(settings.folder, folder.journal_name(), leads);
   const bool has_saved = *state.versions.rbegin() != 0;
-  state.is_folder_renamed =
-      has_saved && (state.is_folder_renamed || agent::is_folder_held(settings.journal));
+  // Removing the folder asks for a fresh start, but nobody has asked a requeued job for anything.
+  const bool is_unattended = options.requeues && std::getenv("SLURM_RESTART_COUNT") != nullptr;
+  state.is_folder_renamed = has_saved && (state.is_folder_renamed || is_unattended ||
+                                          agent::is_folder_held(settings.journal));
 }
 
 // Unpacking a backup sets the results back, but leaves the marks that the backup does not have. It
@@ -407,7 +409,9 @@ std::string describe_recorded_run(const RunOptions& options) {
                                                            : "";
 }
 
-bool has_record_of_run(const std::string& folder) { return is_present(fs::path(folder) / job_record); }
+bool has_record_of_run(const std::string& folder) {
+  return is_present(fs::path(folder) / job_record);
+}
 
 void check_owner_of_checkpoint_folder(const std::string& path) {
   if (const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle)

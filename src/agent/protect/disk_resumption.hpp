@@ -21,6 +21,7 @@ class DiskResumption {
     std::uint64_t run = 0;
     std::string error;
     bool drops_records = false;  // See JournalVerdict.
+    bool abandons_run = false;
   };
   static constexpr AgreementKey key{checkpoint_group(0), AgreementSeries::library};
 
@@ -50,6 +51,7 @@ class DiskResumption {
     const JournalVerdict verdict = judge_journals(all_hosts, outcome_.version.stamp, settings_);
     if (outcome_.error.empty()) outcome_.error = verdict.refusal;
     outcome_.drops_records = outcome_.error.empty() && verdict.drops_records;
+    outcome_.abandons_run = outcome_.error.empty() && verdict.abandons_run;
     is_damaged_ ? name_whole_version() : done_(outcome_);
   }
 

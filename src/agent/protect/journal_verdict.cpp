@@ -26,11 +26,12 @@ void JournalFinding::add(const JournalFinding& other) {
 JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t version,
                               const ProtectSettings& settings) {
   if (version == 0 && !all_hosts.has_begun) {
-    if (!all_hosts.is_folder_renamed || settings.adopts_files) return {.drops_records = true};
+    if (!all_hosts.is_folder_renamed || settings.adopts_files)
+      return {.drops_records = true, .abandons_run = all_hosts.has_journal};
     return {fmt::format(
         "{} was renamed while the job ran, or after it had crashed{}\n"
         "Give its new name{} to --checkpoint-dir. To start afresh, add --adopt-files.",
-        settings.folder, settings.renamed_to.empty() ? ", or was removed while it ran" : "",
+        settings.folder, settings.renamed_to.empty() ? ", or has been lost or removed" : "",
         settings.renamed_to.empty() ? "" : ", " + settings.renamed_to + ",")};
   }
   const bool has_gone_on = all_hosts.has_journal && !all_hosts.reaches_version;

@@ -43,6 +43,7 @@ struct JournalFinding {
 struct JournalVerdict {
   std::string refusal;
   bool drops_records = false;  // The files stay as they are, and count as the version's.
+  bool abandons_run = false;   // The job begins afresh, where a run had not finished.
 };
 
 // `version` is zero if no checkpoint was found.

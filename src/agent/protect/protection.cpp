@@ -126,6 +126,11 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
     run_ = found.run;
     settled_ = found.version;
     if (found.drops_records) files_.drop_old_records();
+    if (found.abandons_run && context_.first_live_node() == context_.settings.self) {
+      context_.print(fmt::format(
+          "starting afresh, since {} is empty. The files of an unfinished run stay as they are",
+          context_.settings.protect->folder));
+    }
     if (!found.error.empty()) exits_.fail("the job cannot resume: " + found.error);
     done(found.version.stamp);
   });

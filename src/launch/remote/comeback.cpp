@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "launch/remote/preflight.hpp"
 #include "base/error.hpp"
+#include "launch/remote/preflight.hpp"
 
 namespace tocsin::launch {
 namespace {

@@ -417,7 +417,7 @@ Ending launch_job(RunOptions options, Words words) {
     if (end.comeback) comeback = std::move(*end.comeback);
     HostSearch search = await_enough_hosts(options, words, comeback, end.has_failed_to_start);
     if (search.signal) return {128 + *search.signal};
-    if (!search.options || has_finished(options)) break;
+    if (!search.options) break;
     if (!end.has_failed_to_start) give_up = Clock::now() + 2 * options.job.outage_timeout;
     launcher.absent = std::move(search.absent);
     end = launch_once(std::move(*search.options), words, launcher);

@@ -255,7 +255,8 @@ int run_launch_proxy(std::string_view index, Words words) {
         fmt::format("tocsin-proxy.{:x}.{}", static_cast<std::uint64_t>(job_spec->job), index);
     if (job_spec->is_probe) {
       if (!agent::find_own_listener(name))
-        control.send(Present{first_lock_in(job_spec->checkpoint_folder), has_record_of_run(job_spec->checkpoint_folder)});
+        control.send(Present{first_lock_in(job_spec->checkpoint_folder),
+                             has_record_of_run(job_spec->checkpoint_folder)});
       control.flush();
       return status;
     }

@@ -16,9 +16,10 @@ FLAGS = ["--events", "events.jsonl", "--protect", "--checkpoint-every", "1s", "-
 
 
 def start(site, job, *command, **options):
-    site.launch(job, "mpiexec", "--hosts", f"h[0-{HOSTS - 1}]", "--readmit", "--output-dir", "logs", *FLAGS,
-                *(command or [ORDINARY, "open_files"]), **options)
+    launcher = site.launch(job, "mpiexec", "--hosts", f"h[0-{HOSTS - 1}]", "--readmit", "--output-dir", "logs", *FLAGS,
+                           *(command or [ORDINARY, "open_files"]), **options)
     await_disk(job)
+    return launcher
 
 
 def await_disk(job):
@@ -163,6 +164,17 @@ def test_a_run_whose_folders_are_all_empty_is_not_begun_again_over_its_results(n
     shutil.rmtree(job.folder / "saved")
     bring_back(site, range(HOSTS))
     assert job.wait() == 1 and "no host has the run" in job.stderr and jobs(job) == [HOSTS]
+
+
+def test_a_command_that_is_typed_again_says_that_it_abandons_the_run(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    launcher = start(site, job)
+    os.kill(launcher.pid, signal.SIGKILL)
+    site.power_off(*range(HOSTS))
+    shutil.rmtree(job.folder / "saved")
+    bring_back(site, range(HOSTS))
+    site.launch(job, "mpiexec", "--hosts", f"h[0-{HOSTS - 1}]", *FLAGS, ORDINARY, "open_files")
+    job.wait_for_output("starting afresh, since")
 
 
 def test_hosts_that_had_notice_come_back_only_once_they_have_been_down(new_site, job):

@@ -1,5 +1,7 @@
 """`mpiexec --requeue` in a user's own batch script, under a real Slurm."""
 
+import shutil
+
 import pytest
 from harness import processes, tool
 from protected_runs.test_protect_slurm import Batch, await_steps
@@ -45,6 +47,17 @@ def test_a_run_that_has_lost_most_of_its_hosts_is_requeued(site, job, lost):
     await_flush(site, job)
     lose(site, *lost)
     batch.await_state("PENDING")
+
+
+def test_a_requeued_run_whose_folder_is_lost_does_not_begin_again_over_its_results(site, job):
+    batch = submit(site, job)
+    await_flush(site, job)
+    job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--stop", "--timeout", "60s", node=0))
+    batch.await_state("PENDING")
+    shutil.rmtree(job.folder / "saved")
+    batch.start_again(is_brief=True)
+    batch.await_state("FAILED")
+    assert "has been lost or removed" in batch.output
 
 
 def test_a_run_that_finishes_without_its_batch_host_is_requeued_even_with_no_variables(site, job):

@@ -64,10 +64,6 @@ bool Exemptions::is_vouched_for(const std::string& path) const {
                              [&](const std::string& place) { return is_at_or_under(path, place); });
 }
 
-bool Exemptions::covers_program(const std::string& path) const {
-  return is_vouched_for(path) || journals_.is_ignored(path) || image::is_system_file(path);
-}
-
 bool Exemptions::covers(const std::string& path) const {
   return is_vouched_for(path) || journals_.is_ignored(path) || is_cache_or_credential(path) ||
          of_this_run_.contains(path) ||

@@ -17,8 +17,6 @@ class Exemptions {
   // and credentials that tools keep for the user, and the files that mpiexec was started with as
   // its output or its list of hosts.
   [[nodiscard]] bool covers(const std::string& path) const;
-  // The same for a file that is executed. Tools keep whole installations in the user's caches.
-  [[nodiscard]] bool covers_program(const std::string& path) const;
   // Whether a checkpoint may hold a copy of a file that the job has written there.
   [[nodiscard]] bool may_be_carried(const std::string& path) const;
   // Whether the job may resume, and a scheduler may have cleaned that place by then: it is $TMPDIR,

@@ -151,7 +151,7 @@ LookupAnswer OwnViews::answer(const Lookup& lookup, NodeId node, int links_left)
     } else if (missing->is_link() && (!is_last || lookup.follows)) {
       return answer_behind(*missing, lookup, node, links_left - 1);
     } else if (is_last) {
-      if (lookup.opens_file) staged_view_.require_same_software(path, node, false);
+      if (lookup.opens_file) staged_view_.require_same_software(path, node);
       return StagedView::answer(lookup, *missing);
     } else if (!missing->is_folder() || !is_allowed(missing->attributes, X_OK)) {
       return {.result = missing->is_folder() ? -EACCES : -ENOTDIR};
@@ -166,7 +166,7 @@ LookupAnswer OwnViews::answer(const Lookup& lookup, NodeId node, int links_left)
     if (!(changes || lookup.opens_file || executes) || !status_of(parent_of(end)) ||
         (lookup.opens_file && is_in_python(end)))
       staged_view_.require_known(executes ? parent_of(end) : end, node);
-    if (executes || lookup.opens_file) staged_view_.require_same_software(end, node, executes);
+    if (executes || lookup.opens_file) staged_view_.require_same_software(end, node);
   }
   return executes ? answer_execution(lookup, end, node, links_left) : LookupAnswer{};
 }

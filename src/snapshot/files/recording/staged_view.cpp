@@ -267,15 +267,13 @@ std::optional<Status> StagedView::status_of_refilled(const std::string& path) co
 }
 
 // A file that is newer than the survey may have come to the first host too.
-void StagedView::require_same_software(const std::string& path, NodeId node, bool is_executed) {
+void StagedView::require_same_software(const std::string& path, NodeId node) {
   // Python does not open the source of bytecode that is up to date.
   if (const std::string source = source_of_bytecode(path); !source.empty())
-    return require_same_software(source, node, false);
+    return require_same_software(source, node);
   const StagedEntry* there = staged_.find(node, path);
   if (there == nullptr || !there->is_shown() || !there->is_regular() ||
-      !residents_.is_guest(node, path) ||
-      (is_executed ? exemptions_.covers_program(path) : exemptions_.covers(path)) ||
-      owned_.belongs_to(path, node))
+      !residents_.is_guest(node, path) || exemptions_.covers(path) || owned_.belongs_to(path, node))
     return;
   const std::optional<StagedEntry> here = describe_staged(path);
   std::int64_t& compared_ns = same_software_[{path, node}];

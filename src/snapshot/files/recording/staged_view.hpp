@@ -51,7 +51,7 @@ class StagedView {
   // For a folder in which missing entries have been made: its status, without the traces of that.
   [[nodiscard]] std::optional<Status> status_of_refilled(const std::string& path) const;
   // Throws Error if `path` is a program, a library or a module, and the first host had another.
-  void require_same_software(const std::string& path, NodeId node, bool is_executed);
+  void require_same_software(const std::string& path, NodeId node);
   // Throws Error if the node's file has a hole in place of its old bytes.
   void require_whole(const std::string& path, NodeId node) const;
   // Throws Error unless all of the names in `folder` are known.
