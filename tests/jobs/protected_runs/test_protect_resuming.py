@@ -834,6 +834,19 @@ def test_a_resume_goes_on_in_an_input_that_the_job_itself_has_overwritten(next_r
     assert (job.folder / "last").read_text() == "11\n"
 
 
+@pytest.mark.parametrize("end", ["rm other", "echo >new; mv new other"], ids=["removed", "replaced"])
+def test_a_resume_knows_what_was_written_by_a_name_that_has_gone(next_run, end):
+    job = next_run()
+    command = [STEPS, "0:echo 1 >output; ln output other", "@a", f"0:echo 22 >other; {end}", "@b", "0:cat output >result"]
+    save_at(job.start(*command, flags=ON_DISK), "a")
+    (job.folder / "a").touch()
+    save_at(job, "b")
+    kill_all(job)
+    (job.folder / "b").touch()
+    assert next_run().start(*command, flags=ON_DISK).wait() == 0
+    assert (job.folder / "result").read_text() == "22\n"
+
+
 def test_a_rollback_does_not_splice_two_editions_of_an_input(job):
     replace_forcing(job, "10\n11\n")
     save_at(job.start(*READS_ON, flags=ON_DEMAND), "a")

@@ -325,8 +325,8 @@ bool OutputStates::bring_up_to_date(Known& known, std::uint64_t version) {
   }
   removed_.erase(state.path);
   state.is_written |= may_have_written(*status);
-  // An output whose inode is not known, and so zero, may be one of those names too.
-  if (known.is_stale && status->links > 1) linked_inodes_.insert({status->id.inode, 0});
+  if (known.is_stale && status->links == 1) sole_names_.insert(status->id.inode);
+  if (known.is_stale && status->links > 1) linked_inodes_.insert(status->id.inode);
   if (std::exchange(known.is_stale, false) || status->stamp != state.stamp)
     update_checksums(known, *status, version);
   known.inode = status->id.inode;
@@ -393,9 +393,16 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files,
     return known.is_stale || known.state.use != Use::closed ||
            open_files.contains(known.state.path);
   });
-  // A write by one name changes the file under its others too.
-  look_at([&](const Known& known) { return linked_inodes_.contains(known.inode); });
+  // A write by one name changes the file under its others too, even if that name has since gone.
+  for (const FileId& id : changed_ | std::views::keys) {
+    if (!sole_names_.contains(id.inode)) linked_inodes_.insert(id.inode);
+  }
+  look_at([&](Known& known) {
+    known.is_stale = known.state.version != version && linked_inodes_.contains(known.inode);
+    return known.is_stale || (known.inode == 0 && !linked_inodes_.empty());
+  });
   linked_inodes_.clear();
+  sole_names_.clear();
   changed_.clear();
   for (Known& known : known_ | std::views::values) {
     add_nodes(known.state, std::exchange(known.families, {}), families);

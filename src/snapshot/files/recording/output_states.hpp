@@ -141,8 +141,9 @@ class OutputStates {
   std::map<FileId, ChangedRanges> changed_;  // During `save`.
   std::map<std::string, Known> known_;
   std::map<std::string, OutputState> removed_;  // A version of zero stands for the next cut.
-  // During `save`: of the changed files that have other names.
+  // During `save`: the inodes of the changed files that may have other names, and of the rest.
   std::set<std::uint64_t> linked_inodes_;
+  std::set<std::uint64_t> sole_names_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;
   std::set<std::string> unproved_;  // From `check_ahead` to `restore`: see `may_hide_edit`.
