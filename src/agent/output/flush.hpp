@@ -21,7 +21,8 @@ namespace tocsin::agent {
 
 struct FlushRequest {
   bool is_durable = false;  // What went to a file must also survive a power cut.
-  static auto fields(auto& self) { return std::tie(self.is_durable); }
+  bool has_gap = false;     // The last flush of some node of the job is unconfirmed.
+  static auto fields(auto& self) { return std::tie(self.is_durable, self.has_gap); }
 };
 
 struct FlushReply {

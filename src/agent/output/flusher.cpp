@@ -25,6 +25,7 @@ OutputFlusher::OutputFlusher(const AgentContext& context, FlushSocket socket)
 
 void OutputFlusher::flush(FlushRequest request, Handler done) {
   if (!watch_) return done({});
+  request.has_gap = !unconfirmed_.empty();
   waiting_.emplace_back(request, std::move(done));
   if (waiting_.size() == 1) socket_.send(request);
 }
@@ -47,8 +48,11 @@ void OutputFlusher::read() {
 void OutputFlusher::on_announced(const protocol::Announcement& announcement) {
   const auto confirmation = wire::decode<Confirmation>(announcement.payload);
   if (!confirmation) return;
+  const bool was_whole = unconfirmed_.empty();
   unconfirmed_.erase(confirmation->node);
   if (confirmation->is_missing) unconfirmed_.insert(confirmation->node);
+  // Every host notes the gap, since the checkpoint may outlive the disk of the one that has it.
+  if (was_whole != unconfirmed_.empty()) flush({}, [](const FlushReply&) {});
 }
 
 }  // namespace tocsin::agent

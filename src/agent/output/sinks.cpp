@@ -67,7 +67,9 @@ FlushReply Sinks::flush(FlushRequest request) {
   output_.flush(request.is_durable);
   errors_.flush(request.is_durable);
   const std::uint64_t count = output_.write_count() + errors_.write_count();
-  if (next_ && (std::exchange(flushed_count_, count) != count || next_reply_.is_unconfirmed)) {
+  const bool is_news = std::exchange(has_gap_, request.has_gap) != request.has_gap;
+  if (next_ &&
+      (std::exchange(flushed_count_, count) != count || next_reply_.is_unconfirmed || is_news)) {
     next_.send(request);
     next_reply_ = next_.receive<FlushReply>().value_or(FlushReply{.is_unconfirmed = true});
   }

@@ -51,6 +51,7 @@ class Sinks {
   FlushSocket next_;  // To the process that reads the streams, if that is one of ours.
   FlushReply next_reply_;
   std::uint64_t flushed_count_ = 0;  // Of the writes that `next_reply_` covers.
+  bool has_gap_ = false;             // As the last request said.
 };
 
 // Such as "standard output could not be written: No space left on device".

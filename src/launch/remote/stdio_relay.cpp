@@ -153,6 +153,7 @@ class StdioRelay {
   void on_flush() {
     const auto request = flushes_.receive<agent::FlushRequest>();
     if (!request) return flush_watch_.reset();
+    has_gap_ = request->has_gap;
     output_.catch_up();
     errors_.catch_up();
     awaited_count_ = sent_count_;
@@ -165,9 +166,9 @@ class StdioRelay {
     const bool has_arrived = arrived_count_ >= *awaited_count_;
     if (!has_arrived && !control_.is_launcher_gone()) return;
     reply_.is_unconfirmed = !has_arrived || has_dropped_;
-    if (std::exchange(was_unconfirmed_, reply_.is_unconfirmed) != reply_.is_unconfirmed &&
-        settings_.on_unsent_output)
-      settings_.on_unsent_output(reply_.is_unconfirmed);
+    const bool is_unsent = reply_.is_unconfirmed || has_gap_;
+    if (std::exchange(was_unsent_, is_unsent) != is_unsent && settings_.on_unsent_output)
+      settings_.on_unsent_output(is_unsent);
     flushes_.send(reply_);
     awaited_count_.reset();
   }
@@ -209,7 +210,8 @@ class StdioRelay {
   bool is_input_cut_ = false;
   bool is_dropping_ = false;
   bool has_dropped_ = false;
-  bool was_unconfirmed_ = false;
+  bool has_gap_ = false;  // See FlushRequest.
+  bool was_unsent_ = false;
   std::string report_;
   std::optional<agent::ExitStatus> exit_;
 };

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 
 import pytest
 from harness import FENCED_STATUS, processes
@@ -141,6 +142,22 @@ def test_output_that_was_lost_before_a_resume_is_named_at_the_end(new_site, job,
     (job.folder / "stop").touch()
     assert job.wait() == (0 if is_heard else 1)
     assert ("output from there may be missing" in job.stderr) != is_heard
+
+
+def test_lost_output_is_named_though_its_host_returns_with_an_empty_disk(new_site, job):
+    site = new_site(HOSTS).start_sshd(own_folder=job.folder / "saved")
+    chatter = f'while sleep 0.2; do [ $TOCSIN_RANK != 1 ] || echo line; done & {ORDINARY} open_files; status=$?; kill $!; exit $status'
+    site.launch(job, "mpiexec", "--hosts", f"h[0-{HOSTS - 1}]", "--readmit", *FLAGS, "sh", "-c", chatter)
+    await_disk(job)
+    break_logins(job)
+    await_disk(job)
+    await_disk(job)
+    site.power_off(*range(HOSTS))
+    subprocess.run(["find", site.folder / "disk1", "-mindepth", "1", "-delete"], check=True)
+    bring_back(site, range(HOSTS))
+    job.wait_for_output("resuming from checkpoint")
+    (job.folder / "stop").touch()
+    assert job.wait() == 1 and "output from there may be missing" in job.stderr
 
 
 def test_output_that_was_lost_with_the_majority_fails_the_runs_end(new_site, job):
