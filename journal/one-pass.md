@@ -7,7 +7,7 @@ That can be computed only in order, and by one thread, so nobody who had a block
 
 | Pass | Over | Now |
 |---|---|---|
-| The intake, for the whole and for each unit | Every new image. A lent one was packed again for it | The rank hashes while it writes |
+| The intake, for the whole and for each unit | Every new image. A lent one was packed again for it | Still made. The rank hashes while it writes, but the intake does not take its checksums yet |
 | The search for changed blocks | A lent image was packed once more | Units whose checksums differ have changed, and are not read |
 | The same search | Every still segment, just after it was verified to be kept | The same buffer is the same bytes |
 | The sender of a block that was not aligned to units | A quarter of what was sent | Images and still segments are whole units, and come first in a column |
@@ -26,9 +26,33 @@ It is now the XXH3 of the checksums of the shard's 64 KiB units (`base/shard_che
 
 ## From the rank to the store
 
-The rank hashes its packed blocks as it writes them, and ends the image with those checksums. The store hashes the rest: the tables, the plain pages, and the images of relatives.
-A table in the image needs no message and no second file, and is the same for a loan. If it is damaged, the store ignores it and hashes everything.
+The rank hashes its packed blocks as it writes them, and ends the image with those checksums. The store is to hash only the rest: the tables, the plain pages, and the images of relatives.
+A table in the image needs no message and no second file, and is the same for a loan. One that is damaged is ignored (`BlockChecksums::adopt_table`).
 
-So an image is now protected from the moment that it is written. Before, damage until the intake would have been taken for the program's data.
+An image would then be protected from the moment that it is written. Today, damage before the intake is taken for the program's data.
 
 Equal checksums of 63 bits are not taken for equal bytes: such blocks are still compared.
+
+## Measured
+
+`bench/pool.py -- --checkpoint-memory 100G` on 32 idle virtual cores of an AMD EPYC, one job each, before the changes above. Each cell has e21f217d, and then packed images. The changes themselves have not been timed.
+A copy took 0.29 to 0.35 s and a send 0.83 to 0.89 for the 32 ranks, and 0.54 and 1.6 for the 12.
+
+| | 32 x 512 MiB, numbers | The same, random bits | 12 x 2 GiB, numbers | Goal |
+|---|--:|--:|--:|--:|
+| The pause, in copies | 1.17, 1.06 | 1.20, 0.86 | 1.21, 1.37 | 1.5 |
+| Until confirmed, over a copy and a send | 2.13, 1.17 | 2.47, 1.61 | 1.46, 0.97 | 1.5 |
+| The same, in the first four checkpoints | 2.81, 1.64 | 2.54, 2.68 | 1.64, 1.35 | |
+| Lost to the program | 1.08, 0.69 | 1.11, 0.79 | 0.75, 0.52 | 1 |
+| A node's loss | 1.79, 1.28 | 2.08, 1.65 | 1.52, 1.13 | 1.5 |
+
+A profile of the workers with random bits had 15% in the kernel's copy out of the socket, 14% in hashes, the intake's among them, and 12% in the arithmetic. Most of the rest was TCP's work for each packet.
+
+## Not done
+
+| | Why not |
+|---|---|
+| Sharing unchanged parity between versions | In a group of 20 with 30% still, its copy is about a fortieth of a checkpoint's traffic to memory, by count. Each parity would need several buffers |
+| Dropping LZ4 for images | Its sample reads 512 KiB of each. Packing looks at most nine words back, so a field that repeats by rows still gains |
+| Restoring while the rebuild goes on | With random bits the rebuild took 1.43 s and the spare's restore 0.40 after it. A restorer would have to wait for each block, and begin again if the shard's checksum then fails |
+| Rebuilding while a node is only suspected | Only its observers know of a suspicion, and not the spare. A pause that costs nothing today would move a whole group's checkpoints, perhaps over the congested network that caused it |
