@@ -109,6 +109,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a checkpoint and of a rollback at 38,400 ranks, beside the hardware's limits |
 | [packing](packing.md) | Packing images, and keeping the blocks that do not change once |
+| [shard-plan](shard-plan.md) | One plan for where each shard goes, in place of five tiers |
 | [one-pass](one-pass.md) | A shard's checksum from those of its units, so that each byte is hashed once |
 | [image-copies](image-copies.md) | Copying an image at the speed of memory |
 | [known-ids](known-ids.md) | One pid, start time and processor time for each process, and one clock for each family |

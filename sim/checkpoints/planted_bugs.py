@@ -60,7 +60,6 @@ BUGS = {
     "A round goes on without the vote of a dead host's ranks": ("round.cpp", "if (agreed.lacks_ranks)", "if (false)"),
     "A round parks though a host has no room": ("round.cpp", "!holds(agreed, has_room) ||", ""),
     "A round saves though a host has not parked": ("round.cpp", "!holds(agreed, has_parked)", "false"),
-    "A round leaves some images out of the folder": ("round.cpp", "holds(agreed, avoids_folder) ?", "true ?"),
     "A round publishes though a host has not saved": ("round.cpp", "!agreed.have_all_saved()", "false"),
     "A round that fails leaves the ranks parked": ("round.cpp", "postpone(stay_ != Stay::none)", "postpone(stay_ == Stay::halt)"),
     "A round ignores another host's loan": ("round.cpp", "holds(agreed, has_copied) ?", "true ?"),

@@ -66,8 +66,7 @@ struct Agreement {
   std::set<std::size_t> voters;
   Round::Agreed agreed{.flags = UINT64_MAX};
   bool is_decided = false;
-  bool is_vetoed = false;  // Some host has no room for its images.
-  bool uses_folder = false;
+  bool is_vetoed = false;                                   // Some host has no room for its images.
   std::optional<std::tuple<Step, Task, Stamp, bool>> turn;  // That the first host took afterwards.
 };
 
@@ -214,7 +213,7 @@ class Job {
     if (effects.task == Task::retry) start_timer(host, effects.delay);
     if (effects.task == Task::vote) vote(host, effects.flags);
     if (effects.task == Task::park) park(host);
-    if (effects.task == Task::save || effects.task == Task::save_to_folder) save(host);
+    if (effects.task == Task::save) save(host);
     if (effects.task == Task::publish) publish(host, effects.delay);
     if (effects.task == Task::confirm) confirm(host);
     if (effects.task == Task::roll_back || effects.task == Task::give_up) end_soon();
@@ -264,7 +263,6 @@ class Job {
         check(host, std::exchange(agreement.turn, turn).value_or(turn) == turn,
               "takes another turn than the others");
         check(host, effects.task != Task::park || !agreement.is_vetoed, "parks in vain");
-        check(host, effects.task != Task::save || !agreement.uses_folder, "avoids the folder");
         return effects;
       });
     }
@@ -274,9 +272,7 @@ class Job {
     tries_.try_emplace(host.round.stamp());
     after(any_delay(), host, [this, &host] {
       host.is_parked = !fails();
-      const bool uses_folder = fails();
-      agreements_[host.round.sequence()].uses_folder |= uses_folder;
-      return host.round.on_parked(host.is_parked, uses_folder);
+      return host.round.on_parked(host.is_parked);
     });
   }
 

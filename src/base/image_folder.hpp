@@ -5,7 +5,7 @@
 namespace tocsin {
 
 // The subfolder of --checkpoint-dir into which ranks write their images
-// (store/tiers/image_files.hpp).
+// (store/placement/image_files.hpp).
 inline constexpr const char* image_folder_name = ".tocsin-images";
 
 // Such a file is not the program's, so a rollback must leave it alone.

@@ -33,6 +33,7 @@ struct CheckpointMessage {
     // descriptors of `rooms`, since only parking makes a process take those that were sent before.
     // `characters` hold the lines of output that the process has begun.
     save,
+    measure,  // The parked process is to answer `parked` again, with the `tally` of an image.
     // It comes with the image, the node's new file for shared regions, and any still segment.
     restore,
     inspect,     // As `restore`, but before the undo, and it only looks

@@ -28,7 +28,7 @@
 #include "store/disk/folder.hpp"
 #include "store/disk/lock_files.hpp"
 #include "store/files.hpp"
-#include "store/tiers/image_files.hpp"
+#include "store/placement/image_files.hpp"
 
 namespace tocsin::launch {
 namespace {

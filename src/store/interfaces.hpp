@@ -63,10 +63,21 @@ struct Confirmation {
   static auto fields(auto& self) { return std::tie(self.version, self.heard); }
 };
 
+// Where a node has its own shards of one version, in bytes.
+struct Footprint {
+  std::uint64_t in_memory = 0;
+  std::uint64_t spilled = 0;
+  std::uint64_t in_folder = 0;
+  std::optional<std::uint32_t> shard_in_folder;  // Any one.
+
+  static auto fields(auto& self) { return std::tie(self.in_memory, self.spilled, self.in_folder); }
+};
+
 // The job's newest checkpoints, as far as this node knows.
 struct Confirmed {
   Confirmation in_memory;
   Confirmation on_disk;
+  Footprint footprint;  // Of `in_memory`.
   VersionFailure flush_failure;
   std::vector<Flush> aged;  // Oldest first.
   Version oldest_needed;    // On disk. Any that are older are there only for their age.
@@ -75,7 +86,8 @@ struct Confirmed {
   std::uint64_t label_changes = 0;
   Pace pace;
   bool has_folder = false;
-  Version last;  // These five are as in Watermarks.
+  bool folder_takes_images = false;  // These six are as in Watermarks.
+  Version last;
   Version committed;
   Version published;
   bool is_closed = false;

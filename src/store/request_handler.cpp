@@ -27,24 +27,21 @@ std::string failure_of(const Watermarks& watermarks) {
 }  // namespace
 
 void RequestHandler::handle(Requester requester, Operation operation, Responder responder) {
-  if (std::holds_alternative<Reserve>(operation)) {
-    reserve_in_best_tier({requester, std::move(operation), std::move(responder)});
+  const Responder answer_now = std::bind_front(&RequestHandler::respond, this, responder);
+  if (auto* plan = std::get_if<PlanShards>(&operation); plan != nullptr && !requester) {
+    placer_.plan(std::move(*plan), answer_now);
+  } else if (std::holds_alternative<Reserve>(operation)) {
+    reserve_in_place({requester, std::move(operation), std::move(responder)});
   } else if (std::holds_alternative<Keep>(operation) && !requester) {
     keep({requester, std::move(operation), std::move(responder)});
   } else if (const auto* loan = std::get_if<Borrow>(&operation)) {
-    if (one_copy_tier_.has_reserved(loan->ticket))
-      return respond(responder, one_copy_tier_.borrow(*loan));
-    folder_tier_.borrow(*loan, std::bind_front(&RequestHandler::respond, this, responder));
+    answer_now(lent_.borrow(*loan));
   } else if (auto* shard = std::get_if<Publish>(&operation)) {
-    tiers_.announce(disk_.folder());
-    if (one_copy_tier_.has_reserved(shard->ticket)) {
-      one_copy_tier_.publish(std::move(*shard));
-      return respond(responder, {});
-    }
-    if (folder_tier_.has_reserved(shard->ticket))
-      return folder_tier_.publish(*shard,
-                                  std::bind_front(&RequestHandler::respond, this, responder));
-    respond(responder, publish(std::move(*shard)));
+    if (!shard->summary.empty() && !requester) placer_.announce();
+    if (folder_.has_reserved(shard->ticket)) return folder_.publish(*shard, answer_now);
+    if (!lent_.has_reserved(shard->ticket)) return answer_now(publish(std::move(*shard)));
+    lent_.publish(std::move(*shard));
+    answer_now({});
   } else if (std::holds_alternative<StopWaiting>(operation)) {
     waiting_.remove_if([&](const Pending& pending) { return pending.requester == requester; });
   } else if (const auto* listing = std::get_if<List>(&operation);
@@ -66,11 +63,12 @@ void RequestHandler::advance() {
     recheck(watermarks.committed.version());
   }
   pace_.observe(Clock::now(), watermarks);
-  folder_tier_.advance();
-  one_copy_tier_.advance();
+  folder_.advance();
+  lent_.advance();
   waiting_.remove_if([this](const Pending& pending) {
     // The shard may still be lent, and a restored rank needs the memory that a keeper holds.
-    if (std::holds_alternative<Fetch>(pending.operation) && is_any_memory_lent()) return false;
+    if (std::holds_alternative<Fetch>(pending.operation) && lent_.is_any_memory_lent())
+      return false;
     if (fetch_from_folder(pending)) return true;
     auto reply = std::holds_alternative<Reserve>(pending.operation) ? reserve(pending)
                                                                     : answer(pending.operation);
@@ -120,15 +118,20 @@ void RequestHandler::recheck(const ShardKey& key) {
 
 // Damage must not pass to the next version, while the ranks still have the right bytes.
 void RequestHandler::keep(const Pending& pending) {
-  const Shard* held = context_.holdings.find(
-      {context_.watermarks().newest_safe(), std::get<Keep>(pending.operation).number});
+  const auto [number, place] = std::get<Keep>(pending.operation);
+  const Shard* held = context_.holdings.find({context_.watermarks().newest_safe(), number});
   if (held == nullptr || held->info.image().still_id == 0 || held->loan ||
-      held->info.is_in_folder())
+      held->info.is_in_folder() != (place == Place::folder))
     return respond(pending.respond, {});
+  if (place == Place::folder) {
+    return folder_.keep(++last_id_, held->info,
+                        std::bind_front(&RequestHandler::respond, this, pending.respond));
+  }
   const auto shard = std::make_shared<std::optional<Shard>>(*held);
   const auto verify = [shard] {
     Shard& kept = **shard;
-    if (kept.block_checksums.record_all(kept.bytes()) != kept.info.checksum) shard->reset();
+    if (kept.block_checksums.record_all(kept.bytes()) != kept.info.checksum && !kept.is_intact())
+      shard->reset();
   };
   context_.workers.run(verify, [this, shard, pending] {
     if (!*shard) return respond(pending.respond, {});
@@ -137,71 +140,23 @@ void RequestHandler::keep(const Pending& pending) {
   });
 }
 
-// Memory that packed well may cease to, so an image can be far larger than was predicted.
-std::uint64_t RequestHandler::size_max_for(const Reserve& request) const {
-  constexpr std::uint64_t unchecked_growth = 2 << 20;
-  const double share = static_cast<double>(request.size) /
-                       static_cast<double>(std::max(request.node_image_bytes, request.size + 1));
-  return request.size + request.size / 64 + unchecked_growth +
-         static_cast<std::uint64_t>(share * static_cast<double>(tiers_.room_to_grow()));
-}
-
-// Only the agent saves images. If the folder cannot take them, memory is better than no checkpoint.
-void RequestHandler::reserve_in_best_tier(Pending pending) {
+void RequestHandler::reserve_in_place(Pending pending) {
   const Reserve request = std::get<Reserve>(pending.operation);
-  if (pending.requester || request.node_image_bytes == 0)
-    return reserve_in_pool(std::move(pending));
-  const TierChoice::Choice choice = tiers_.choose(request.node_image_bytes, request.prefers_folder);
-  if (choice.best == choice.without_folder || !disk_.has_folder()) {
-    folder_problem_ = disk_.has_folder() ? "" : "the job has none";
-    return reserve_on_node(choice.without_folder, std::move(pending));
+  const Responder answer_now = std::bind_front(&RequestHandler::respond, this, pending.respond);
+  if (request.may_overflow && placer_.must_overflow(request.size)) {
+    return folder_.check(request.size, [=, this](const Reply& reply) {
+      reply.response.failure_text.empty() ? folder_.reserve(++last_id_, answer_now)
+                                          : reserve_in_pool(pending);
+    });
   }
-  folder_tier_.reserve(++last_id_, request, [this, choice, pending](Reply reply) {
-    folder_problem_ = reply.response.failure_text;
-    if (!reply.file) {
-      const auto respond = [pending, is_for_folder = reply.response.is_for_folder](Reply other) {
-        other.response.is_for_folder = is_for_folder && !other.file;
-        pending.respond(std::move(other));
-      };
-      return reserve_on_node(choice.without_folder,
-                             {pending.requester, pending.operation, respond});
-    }
-    tiers_.on_reserved(choice.best);
-    context_.buffers.expect_only_lists();
-    respond(pending.respond, std::move(reply));
-  });
-}
-
-void RequestHandler::reserve_on_node(Tier tier, Pending pending) {
-  pending.respond = [respond = std::move(pending.respond),
-                     size_max = size_max_for(std::get<Reserve>(pending.operation))](Reply reply) {
+  if (!request.place) return reserve_in_pool(std::move(pending));
+  if (request.place == Place::folder) return folder_.reserve(++last_id_, answer_now);
+  if (request.place == Place::lent) return answer_now(lent_.reserve(++last_id_, request.size));
+  pending.respond = [answer_now, size_max = placer_.size_max_for(request.size)](Reply reply) {
     reply.response.size = size_max;
-    respond(std::move(reply));
+    answer_now(std::move(reply));
   };
-  if (tier != Tier::one_copy) {
-    tiers_.on_reserved(tier);
-    return reserve_in_pool(std::move(pending));
-  }
-  context_.commit.merge({.is_short_of_memory = true});
-  context_.buffers.narrow_margin();
-  const Reserve& request = std::get<Reserve>(pending.operation);
-  if (!request.may_lend) return reserve_in_pool(std::move(pending));
-  const Watermarks& known = context_.watermarks();
-  if (known.committed.id.view == context_.view.number() && !known.is_searching())
-    context_.holdings.drop_copies(known.committed, known);
-  try {
-    std::uint64_t kept_bytes = 0;
-    for (const auto& [ticket, each] : reservations_)
-      kept_bytes += each.kept ? each.kept->info.size : 0;
-    respond(pending.respond, one_copy_tier_.reserve(++last_id_, request, kept_bytes));
-    tiers_.on_reserved(tier);
-  } catch (const NoRoom& problem) {
-    respond(pending.respond, explain(problem, request.size));
-  }
-}
-
-bool RequestHandler::is_any_memory_lent() const {
-  return !keepers_.are_all_gone() || !context_.holdings.lent_shards().empty();
+  reserve_in_pool(std::move(pending));
 }
 
 void RequestHandler::reserve_in_pool(Pending pending) {
@@ -214,7 +169,8 @@ bool RequestHandler::fetch_from_folder(const Pending& pending) {
   const auto* request = std::get_if<Fetch>(&pending.operation);
   const Shard* shard = request != nullptr ? context_.holdings.find(request->key) : nullptr;
   if (shard == nullptr || !shard->info.is_in_folder()) return false;
-  folder_tier_.fetch(shard->info, std::bind_front(&RequestHandler::respond, this, pending.respond));
+  folder_.fetch(shard->info, request->recheck,
+                std::bind_front(&RequestHandler::respond, this, pending.respond));
   return true;
 }
 
@@ -247,20 +203,8 @@ Reply RequestHandler::take_buffer(Requester requester, std::uint64_t size) {
     reservations_.emplace(last_id_, Reservation{requester, buffer});
     return reply;
   } catch (const NoRoom& problem) {
-    return explain(problem, size);
+    return {{.failure_text = placer_.explain(problem, size)}};
   }
-}
-
-Reply RequestHandler::explain(const NoRoom& problem, std::uint64_t shard_size) const {
-  return {
-      {.failure_text = fmt::format(
-           "{}. Checkpoints need up to 2.5 times what a node's ranks save (4 times on "
-           "under ten nodes, 6 on under four), and one rank saves {}. Give --checkpoint-spill a "
-           "folder on the node's own disk, raise --checkpoint-memory, or use more nodes{}",
-           problem.on(context_.self), describe_size(shard_size),
-           folder_problem_.empty()
-               ? ""
-               : ". A shared --checkpoint-dir would do too, but " + folder_problem_)}};
 }
 
 Reply RequestHandler::publish(Publish request) {
@@ -317,8 +261,8 @@ void RequestHandler::begin(const Operation& operation) {
       },
       [&](const Release& request) {
         reservations_.erase(request.ticket);
-        folder_tier_.release(request.ticket);
-        one_copy_tier_.release(request.ticket);
+        folder_.release(request.ticket);
+        lent_.release(request.ticket);
       },
       [&](const Await& request) {
         if (request.level == StorageLevel::disk) commit.merge({.flush_requested = request.version});

@@ -9,9 +9,7 @@
 #include "store/disk/loader.hpp"
 #include "store/pace.hpp"
 #include "store/parity/fetcher.hpp"
-#include "store/tiers/folder_tier.hpp"
-#include "store/tiers/one_copy_tier.hpp"
-#include "store/tiers/tier_choice.hpp"
+#include "store/placement/placer.hpp"
 
 namespace tocsin::store {
 
@@ -22,8 +20,9 @@ class RequestHandler {
   using Requester = std::optional<ProcessId>;
   using Responder = std::function<void(Reply)>;
 
-  RequestHandler(const ServerContext& context, Fetcher& fetcher, Loader& loader, Disk& disk)
-      : context_(context), fetcher_(fetcher), loader_(loader), disk_(disk) {}
+  RequestHandler(const ServerContext& context, Fetcher& fetcher, Loader& loader, Disk& disk,
+                 Flusher& flusher)
+      : context_(context), fetcher_(fetcher), loader_(loader), disk_(disk), flusher_(flusher) {}
 
   void handle(Requester requester, Operation operation, Responder respond);
   // Answers those that can now be answered. Call it after any change.
@@ -36,7 +35,7 @@ class RequestHandler {
   // Drops this node's damaged shards of that version.
   void recheck(const Version& version);
 
-  [[nodiscard]] FolderTier& folder_tier() { return folder_tier_; }
+  [[nodiscard]] FolderShards& folder_shards() { return folder_; }
 
   // May be called from any thread.
   [[nodiscard]] bool is_relied_on() const { return is_relied_on_; }
@@ -55,14 +54,10 @@ class RequestHandler {
   };
 
   void keep(const Pending& pending);
-  [[nodiscard]] std::uint64_t size_max_for(const Reserve& request) const;
-  void reserve_in_best_tier(Pending pending);
-  void reserve_on_node(Tier tier, Pending pending);
+  void reserve_in_place(Pending pending);
   void reserve_in_pool(Pending pending);
-  [[nodiscard]] bool is_any_memory_lent() const;
   [[nodiscard]] bool fetch_from_folder(const Pending& pending);
   [[nodiscard]] Reply take_buffer(Requester requester, std::uint64_t size);
-  [[nodiscard]] Reply explain(const NoRoom& problem, std::uint64_t shard_size) const;
   [[nodiscard]] Reply publish(Publish request);
   [[nodiscard]] Response list(const List& request) const;
   void begin(const Operation& operation);
@@ -82,11 +77,10 @@ class RequestHandler {
   Fetcher& fetcher_;
   Loader& loader_;
   Disk& disk_;
-  TierChoice tiers_{context_};
-  Keepers keepers_{context_.loop, context_.note_change};
-  FolderTier folder_tier_{context_, disk_, keepers_};
-  OneCopyTier one_copy_tier_{context_, keepers_, disk_.timeouts().outage};
-  std::string folder_problem_;  // Why the last image could not go there.
+  Flusher& flusher_;
+  FolderShards folder_{context_, disk_};
+  LentShards lent_{context_, flusher_, disk_.timeouts().outage};
+  Placer placer_{context_, disk_, flusher_, folder_, lent_};
   std::list<Pending> waiting_;
   std::map<std::uint64_t, Pending> forwarded_;
   std::map<std::uint64_t, Reservation> reservations_;

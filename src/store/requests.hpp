@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/checkpoints/shard_plan.hpp"
 #include "store/memory/shard.hpp"
 
 namespace tocsin::store {
@@ -29,29 +30,44 @@ struct GetStatus {};
 // server stalls with the disk, even if only a process has met it so far.
 struct TouchSpilled {};
 
+// The agent asks this before it reserves for process images. Answered with `plan`, which it is to
+// follow unless there is a `hindrance` or a `failure_text`.
+struct PlanShards {
+  NextVersion next;  // Each still segment that it would keep has the kind `kept_on_node`.
+  bool has_guessed_sizes = false;  // They may be far too large, since memory packs.
+  bool can_wait = false;
+  static auto fields(auto& self) { return std::tie(self.can_wait); }
+};
+
+enum class Hindrance : std::uint8_t {
+  none,
+  guessed_sizes,  // They do not fit well, so ask again with the true ones.
+  flush,          // It keeps the memory that is needed, so ask again later.
+};
+
 // Answered with `ticket` and a writable file of at least that size, which holds old contents; or
 // with `failure_text` if the node has no room. If the answer has a `size`, an image must not
 // outgrow that.
 struct Reserve {
   std::uint64_t size = 0;
-  // For a process image: how much the fullest node saves. The file may then be in the checkpoint
-  // folder, in which case the descriptor is O_PATH, as is that of a Fetch of the shard.
-  std::uint64_t node_image_bytes = 0;
-  // If so, the answer may have a `keeper_socket`, and the writer must then lend its memory.
-  bool may_lend = false;
-  bool prefers_folder = false;  // Other nodes may have no room for this image's parity.
-  static auto fields(auto& self) { return std::tie(self.size, self.node_image_bytes); }
+  // From the plan. A file in the checkpoint folder is O_PATH, as is that of a Fetch of the shard.
+  // If the answer has a `keeper_socket`, the writer must lend its memory.
+  std::optional<Place> place;
+  bool may_overflow = false;  // For a large shard that has no `place`.
+  static auto fields(auto& self) { return std::tie(self.size); }
 };
 
 // Reserves this node's still segment of that number in the newest version, to be published in the
-// next as well. Answered with `ticket` and its entry in `shards`, unless it is missing or damaged.
+// next as well. Answered with `ticket` and its entry in `shards`, unless it is missing, is
+// damaged, or is not in that place.
 struct Keep {
   std::uint32_t number = 0;
+  Place place = Place::beside_old;
   static auto fields(auto& self) { return std::tie(self.number); }
 };
 
 // The rank has written an image of `size` bytes, and lent its memory (base/loan_format.hpp).
-// Answered once the store has copied that, or else with `must_stay_parked` or `failure_text`.
+// Unless the answer has a `failure_text`, it must stay parked until an Await is answered.
 struct Borrow {
   std::uint64_t ticket = 0;
   std::uint64_t size = 0;
@@ -180,7 +196,7 @@ struct Salvage {};
 using Operation = std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon,
                                Settle, List, LoadFromDisk, Fetch, StopWaiting, RequestClaim,
                                RecordHistory, TouchSpilled, Salvage, NoteOutlived, Borrow,
-                               GiveUpAged, checkpoints::LeaveRequest, Unload, Keep>;
+                               GiveUpAged, checkpoints::LeaveRequest, Unload, Keep, PlanShards>;
 
 struct Request {
   std::uint64_t id = 0;
@@ -199,9 +215,11 @@ struct Response {
   std::vector<ShardInfo> shards;
   ShardRanges lost;    // The shards of the committed version that cannot be rebuilt.
   std::string folder;  // The one that this node uses.
-  // Only the agent gets these three, so they are never encoded.
+  // Only the agent gets the rest, so they are never encoded.
   std::shared_ptr<Descriptor> keeper_socket;
-  bool must_stay_parked = false;  // Until an Await of the version is answered.
+  ShardPlan plan;
+  Hindrance hindrance = Hindrance::none;
+  bool may_retry = false;  // After a Borrow has failed, another try would go differently.
   // The file of a Reserve or a Fetch is in the checkpoint folder, or would be but for a failure.
   bool is_for_folder = false;
 

@@ -117,10 +117,11 @@ class CheckpointServer final : public ServerInterface {
   Encoder encoder_{context_};
   Fetcher fetcher_{context_};
   Disk disk_;
-  Flusher flusher_{context_, disk_};
+  Flusher flusher_{context_, disk_,
+                   [this](const ShardInfo& still) { requests_.folder_shards().distrust(still); }};
   Loader loader_;
   StoredPartsWatch stored_parts_{context_, disk_};
-  RequestHandler requests_{context_, fetcher_, loader_, disk_};
+  RequestHandler requests_{context_, fetcher_, loader_, disk_, flusher_};
   std::map<ProcessId, ClientSocket> clients_;
 
   PressureWatch pressure_{context_};
@@ -200,7 +201,9 @@ void CheckpointServer::try_room(const Load& load, std::function<void(bool)> done
     const bool fits =
         buffers_.try_room(room_after_departure(load, node_count, commit_.watermarks()));
     if (fits || !disk_.has_folder() || !buffers_.has_memory_for_ranks(load)) return done(fits);
-    requests_.folder_tier().try_room(load.bytes + (node_count - 1) * load.others_bytes_max, done);
+    requests_.folder_shards().check(
+        load.bytes + (node_count - 1) * load.others_bytes_max,
+        [done](const Reply& reply) { done(reply.response.failure_text.empty()); });
   });
 }
 
@@ -442,6 +445,8 @@ void CheckpointServer::publish() {
                                  ? watermarks.newest_on_disk().version
                                  : watermarks.fallbacks.flushes.front().version;
   confirmed_.has_folder = !watermarks.folder.empty();
+  confirmed_.footprint = footprint_of(holdings_, watermarks.in_memory.version);
+  confirmed_.folder_takes_images = watermarks.folder_takes_images;
   confirmed_.last = watermarks.last;
   confirmed_.committed = watermarks.committed.version();
   confirmed_.published =

@@ -9,9 +9,7 @@ namespace tocsin::agent {
 namespace files = snapshot::files;
 using Action = files::Carry::Action;
 
-void CarriedShards::cut(const files::Cut& cut, std::uint64_t image_bytes,
-                        std::uint64_t fullest_host_bytes, AnswerHandler done) {
-  fullest_host_bytes_ = fullest_host_bytes;
+void CarriedShards::cut(const files::Cut& cut, std::uint64_t image_bytes, AnswerHandler done) {
   done_ = std::move(done);
   services_.files.cut(
       cut, lifetime_, [this, image_bytes, stamp = cut.version](const files::Answer& answer) {
@@ -40,7 +38,7 @@ void CarriedShards::fill_next() {
         {Action::fill, node, std::move(shard)}, lifetime_,
         [this](const files::Answer& answer) { answer.error.empty() ? fill_next() : cancel(); });
   };
-  services_.store.reserve({size, fullest_host_bytes_}, lifetime_, on_reserved);
+  services_.store.reserve({.size = size, .may_overflow = true}, lifetime_, on_reserved);
 }
 
 // The checkpoint still serves for every fault but the loss of this host.

@@ -21,8 +21,7 @@ class CarriedShards {
 
   // Makes the cut, and fills the shards. Nothing is carried if the store has no room, or if the
   // CarryLimit forbids it. `image_bytes` is the size of this host's images.
-  void cut(const snapshot::files::Cut& cut, std::uint64_t image_bytes,
-           std::uint64_t fullest_host_bytes, AnswerHandler done);
+  void cut(const snapshot::files::Cut& cut, std::uint64_t image_bytes, AnswerHandler done);
   [[nodiscard]] bool has(NodeId node) const { return filled_.contains(node); }
   void publish(NodeId node, const store::ShardKey& key, ImageStore::Handler done);
 
@@ -40,7 +39,6 @@ class CarriedShards {
   void cancel();
 
   ProtectServices services_;
-  std::uint64_t fullest_host_bytes_ = 0;
   snapshot::files::Answer answer_;  // To the cut.
   AnswerHandler done_;
   std::map<NodeId, Filled> filled_;

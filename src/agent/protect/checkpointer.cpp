@@ -42,15 +42,8 @@ struct Population {
   // Every host gets every note, so a host sends one only for a generation's first checkpoint, and
   // when something has changed. `told` has the sizes from the earlier notes.
   [[nodiscard]] bool is_news(const std::map<NodeId, HostLoad>& told) const {
-    if (!spawned.empty() || !departed.empty() || !last_spawned.empty() || !refusal.empty() ||
-        !told.contains(host))
-      return true;
-    const auto differ = [](std::uint64_t one, std::uint64_t other, std::uint64_t parts) {
-      return std::max(one, other) - std::min(one, other) > std::min(one, other) / parts;
-    };
-    // How well the memory packs varies from one checkpoint to the next.
-    return differ(load.memory, told.at(host).memory, 64) ||
-           differ(load.stored, told.at(host).stored, 16);
+    return !spawned.empty() || !departed.empty() || !last_spawned.empty() || !refusal.empty() ||
+           !told.contains(host) || load.is_far_from(told.at(host));
   }
 
   static auto fields(auto& self) {
@@ -127,12 +120,8 @@ void Checkpointer::carry_out(const Round::Effects& effects, Vote vote) {
           vote);
     case Task::park:
       return park(effects.delay);
-    case Task::save_to_folder:
-      if (!snapshot_->uses_folder())
-        return snapshot_->move_to_folder(std::bind_front(&Checkpointer::save, this));
-      [[fallthrough]];
     case Task::save:
-      return save(std::nullopt);
+      return save();
     case Task::publish:
       return publish(effects.delay);
     case Task::confirm:
@@ -347,11 +336,10 @@ void Checkpointer::on_parked(const std::optional<Obstacle>& obstacle) {
                            {{"microseconds", (Clock::now() - meter_.parked_at()) / 1us}}});
     }
   }
-  carry_out(round_.on_parked(!obstacle && !is_past_finalize(), snapshot_->uses_folder()));
+  carry_out(round_.on_parked(!obstacle && !is_past_finalize()));
 }
 
-void Checkpointer::save(const std::optional<Obstacle>& obstacle) {
-  if (obstacle) return on_saved(obstacle);
+void Checkpointer::save() {
   const bool is_leaving =
       round_.precedes_departure() && services_.demands.has_turn(context_.settings.self);
   snapshot_->save({round_.stamp(), round_.precedes_departure(), is_leaving},
@@ -405,7 +393,6 @@ void Checkpointer::publish(Duration hold) {
   counts_when_due_.reset();
   spawn_hold_.on_taken();
   keeps_one_copy_ = round_.step() == Step::copying;
-  uses_folder_ = snapshot_->uses_folder();
   snapshot_->publish(version(), roster_, [this](const std::optional<Obstacle>& obstacle) {
     if (obstacle) return note(*obstacle);
     context_.log.record(phase_event("published"));

@@ -49,8 +49,6 @@ class Checkpointer {
   [[nodiscard]] const std::map<NodeId, HostLoad>& loads() const { return loads_; }
   // Whether some host had room for only one copy, at the newest checkpoint.
   [[nodiscard]] bool keeps_one_copy() const { return keeps_one_copy_; }
-  // Whether this host's images of that checkpoint went straight to the folder.
-  [[nodiscard]] bool uses_folder() const { return uses_folder_; }
   [[nodiscard]] std::uint64_t next_stamp() const { return round_.stamp() + 1; }
   // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
   [[nodiscard]] std::optional<store::Version> halted_at() const;
@@ -91,7 +89,7 @@ class Checkpointer {
   void on_all_blocked();
   void park(Duration patience);
   void on_parked(const std::optional<Obstacle>& obstacle);
-  void save(const std::optional<Obstacle>& obstacle);
+  void save();
   void on_saved(const std::optional<Obstacle>& obstacle);
   // Returns the longest pause for a hold.
   Duration on_saving_decided(const Decision& decision, bool have_all_saved);
@@ -122,7 +120,6 @@ class Checkpointer {
   std::int64_t note_count_ = 0;  // In the last agreement that all hosts were ready.
   OutlivedCheckpoints outlived_;
   bool keeps_one_copy_ = false;
-  bool uses_folder_ = false;
 
   // What stands in the way of the next one.
   bool is_spoilt_ = false;

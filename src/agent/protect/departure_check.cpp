@@ -58,8 +58,8 @@ void DepartureCheck::begin(const Move& move) {
   ArrivalQuery query{.version = move.version};
   if (move.version)
     query.notes_shards = Roster::notes_shards_on(self, inquiry_->before, move.version.shard_count);
-  if (move.version && move.version == in_folder_)
-    query.image_in_folder = inquiry_->before.ranks_on(self).front();
+  if (const store::Confirmed known = store_.confirmed(); move.version == known.in_memory.version)
+    query.image_in_folder = known.footprint.shard_in_folder;
   ask_all([&](NodeId, std::uint64_t number) {
     query.number = number;
     return query;
@@ -168,7 +168,8 @@ void DepartureCheck::propose(const protocol::Placement& after, const std::vector
   }
   std::ranges::sort(sizes, std::greater());
   ask_all([&](NodeId host, std::uint64_t number) {
-    const auto [memory, bytes] = room_.load_on(host, after);
+    const std::uint64_t memory = room_.load_on(host, after).memory;
+    const std::uint64_t bytes = room_.load_on(host, after).stored;
     const std::uint64_t memory_before = room_.load_on(host, before).memory;
     query.number = number;
     query.load = {.bytes = bytes,

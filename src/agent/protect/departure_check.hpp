@@ -52,7 +52,6 @@ class DepartureCheck {
   // Makes the next question begin anew.
   void forget();
 
-  void note_images_in_folder(const store::Version& version) { in_folder_ = version; }
   void on_verdict(NodeId from, const MoveVerdict& verdict);
   void on_eviction(NodeId host) { on_verdict(host, {last_number_}); }
 
@@ -85,7 +84,6 @@ class DepartureCheck {
   const protocol::Exclusions& exclusions_;
   std::function<void()> on_done_;
 
-  store::Version in_folder_;
   std::uint64_t last_number_ = 0;
   std::optional<Inquiry> inquiry_;
   Timer next_step_{context_.loop, [this] { on_all_answered(); }};

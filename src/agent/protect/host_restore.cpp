@@ -277,10 +277,9 @@ void HostRestore::rewind_input(std::uint64_t position) {
 void HostRestore::resume() {
   for (const auto& [id, part] : parts_) {
     if (const Process* process = services_.attempt.local_processes().find(id)) {
-      services_.sizes.record(placement().logical(id),
-                             {.memory = ImageSizes::Memory::of(process->pid()).total(),
-                              .tally = part.tally,
-                              .is_in_folder = part.is_in_folder});
+      services_.sizes.record(
+          placement().logical(id),
+          {.memory = ImageSizes::Memory::of(process->pid()).total(), .tally = part.tally});
     }
   }
   send_to_all(Kind::resume);

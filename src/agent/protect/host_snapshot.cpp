@@ -19,6 +19,7 @@ using Kind = CheckpointMessage::Kind;
 // A process may be unable to park until another runs, if MPI has called the program back.
 constexpr Duration parking_max = 5s;
 
+constexpr Duration plan_interval = 50ms;
 constexpr std::uint64_t unchecked_growth = 8 << 20;
 constexpr std::uint32_t still_renewal_period = 8;  // In checkpoints.
 
@@ -35,35 +36,85 @@ HostSnapshot::HostSnapshot(const ProtectServices& services, std::uint32_t label)
 }
 
 void HostSnapshot::reserve(Handler done) {
-  // The step awaits every answer, even after a refusal, or a late one would count in the next step.
-  const auto refusal = std::make_shared<std::optional<Obstacle>>();
-  begin_step(parts_.size() + 1, [this, refusal, done = std::move(done)](const auto& obstacle) {
-    if (!obstacle && *refusal && leave_out_new_workers()) return reserve(done);
-    done(obstacle ? obstacle : *refusal);
-  });
-  fullest_host_bytes_ = std::max(predicted_bytes(), services_.sizes.of_fullest_host());
-  for (Part& part : parts_ | std::views::values) part.buffers.emplace(services_.store);
+  // A spare plans only to say how long a column it has room for, which takes a folder to heed.
+  if (parts_.empty() && (has_parked_ || !has_checkpoint_folder(services_.context.settings)))
+    return done(std::nullopt);
+  planned_for_ = {.carried_bytes = services_.files.carried_bytes(),
+                  .others_bytes_max = services_.sizes.of_fullest_host(),
+                  .column_max = services_.sizes.column_max()};
   const Roster world{services_.context.settings.rank_count};
+  std::uint64_t unmeasured = 0;
   for (auto& [id, part] : parts_) {
     const std::optional<std::uint32_t> rank = placement().rank_of(id);
-    const ImageBuffers::Plan plan{
-        .whole = {predict(id, part).stored, fullest_host_bytes_, /*may_lend=*/true,
-                  prefers_folder_},
+    unmeasured += predict(id, part).unmeasured;
+    const ImageBuffers::Forecast forecast{
+        .size = predict(id, part).stored,
         .last = services_.sizes.last(placement().logical(id)),
         .still_shard = rank ? std::optional(world.still_shard_of(*rank)) : std::nullopt,
-        .may_renew_still = label_ % still_renewal_period == 0};
-    part.buffers->reserve(plan, [this, refusal,
-                                 &buffers = *part.buffers](const std::string& error) {
-      const auto lack = buffers.is_for_folder() ? Obstacle::Lack::folder : Obstacle::Lack::memory;
-      if (!error.empty()) *refusal = {.text = error, .lack = lack};
-      count_down();
+        .may_renew_still = label_ % still_renewal_period == 0,
+        .must_renew_still = is_cramped_};
+    part.buffers.emplace(services_.store, forecast, planned_for_.shards);
+  }
+  const store::PlanShards request{
+      .next = planned_for_,
+      .has_guessed_sizes = sizes_ != Sizes::measured && unmeasured > predicted_bytes() / 16,
+      .can_wait = !has_parked_ && !services_.demands.halts(placement())};
+  services_.store.plan(request, lifetime_,
+                       [this, done = std::move(done)](const store::Response& response) {
+                         follow_plan(response, done);
+                       });
+}
+
+void HostSnapshot::follow_plan(const store::Response& response, const Handler& done) {
+  plan_ = response.plan;
+  if (response.hindrance == store::Hindrance::flush) {
+    plan_again_ = [this, done] { reserve(done); };
+    return plan_timer_.start(plan_interval);
+  }
+  if (response.hindrance == store::Hindrance::guessed_sizes) {
+    sizes_ = Sizes::to_be_measured;
+    return has_parked_ ? measure(done) : done(std::nullopt);
+  }
+  // The step awaits every answer, even after a refusal, or a late one would count in the next step.
+  const auto refusal = std::make_shared<std::optional<Obstacle>>();
+  const auto on_answer = [this, refusal](const std::string& error, bool is_for_folder) {
+    const auto lack = is_for_folder ? Obstacle::Lack::folder : Obstacle::Lack::memory;
+    if (!error.empty()) *refusal = {.text = error, .lack = lack};
+    count_down();
+  };
+  begin_step(1, [this, refusal, done](const auto& obstacle) {
+    if (!obstacle && *refusal && (!std::exchange(is_cramped_, true) || leave_out_new_workers()))
+      return reserve(done);
+    done(obstacle ? obstacle : *refusal);
+  });
+  for (Part& part : parts_ | std::views::values) {
+    if (!response.failure_text.empty()) break;
+    ++unfinished_;
+    part.buffers->reserve(plan_.places, [on_answer, &part](const std::string& error) {
+      on_answer(error, part.buffers->is_for_folder());
     });
+  }
+  on_answer(response.failure_text, response.is_for_folder);
+}
+
+// Only a rank can tell how well its memory packs, and only while it is parked.
+void HostSnapshot::measure(const Handler& done) {
+  sizes_ = Sizes::measured;
+  parking_timeout_.stop();
+  begin_step(1, [this, done](const auto& obstacle) { obstacle ? done(obstacle) : reserve(done); });
+  for (auto& [id, part] : parts_) {
+    // Its last image tells more, since it could not measure its workers.
+    if (part.memory.of_workers > 0 && services_.sizes.last(placement().logical(id)).memory > 0)
+      continue;
+    ++unfinished_;
+    part.stage = Stage::parking;
+    services_.channels.send(id, {Kind::measure});
   }
   count_down();
 }
 
 // To refuse the first checkpoint ends the job, though its workers may be about to exit. So they
-// only choose its tier.
+// count only for where it goes.
 bool HostSnapshot::leave_out_new_workers() {
   const std::uint64_t with_them = predicted_bytes();
   counts_new_workers_ = false;
@@ -74,20 +125,10 @@ HostLoad HostSnapshot::predict(ProcessId id, const Part& part) const {
   return services_.sizes.predict(placement().logical(id), part.memory, counts_new_workers_);
 }
 
-void HostSnapshot::move_to_folder(Handler done) {
-  prefers_folder_ = true;
-  reserve(std::move(done));
-}
-
-bool HostSnapshot::uses_folder() const {
-  return std::ranges::any_of(parts_ | std::views::values, [](const Part& part) {
-    return part.buffers && part.buffers->is_for_folder();
-  });
-}
-
 // The processes have run since their buffers were reserved. An image that outgrows its
 // room costs another pause.
 void HostSnapshot::reserve_again_if_grown(Handler done) {
+  has_parked_ = true;
   const std::uint64_t reserved = predicted_bytes();
   for (auto& [id, part] : parts_) {
     const Process* process = services_.attempt.local_processes().find(id);
@@ -96,10 +137,14 @@ void HostSnapshot::reserve_again_if_grown(Handler done) {
     // The pause of a rank without workers is spared the search for them.
     if (part.memory.of_workers > 0) part.memory.of_workers = private_memory_below(process->pid());
   }
-  // The fullest host decides where images go, and was known only as of the last checkpoint.
-  const auto [less, more] = std::minmax({services_.sizes.of_fullest_host(), fullest_host_bytes_});
+  // What the other hosts save, and have room for, was known only as of the last checkpoint.
+  const auto [less, more] = std::minmax({std::max(services_.sizes.of_fullest_host(), reserved),
+                                         std::max(planned_for_.others_bytes_max, reserved)});
+  const std::uint64_t column_max = services_.sizes.column_max();
+  const bool may_overflow_less = plan_.in_folder > 0 && column_max > planned_for_.column_max;
   if (predicted_bytes() <= reserved + reserved / 64 + unchecked_growth &&
-      more <= 2 * less + unchecked_growth) {
+      more <= 2 * less + unchecked_growth && plan_.column <= column_max && !may_overflow_less &&
+      sizes_ != Sizes::to_be_measured) {
     return done(std::nullopt);
   }
   reserve(std::move(done));
@@ -137,7 +182,11 @@ std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
                 fmt::format("{} {}", name_process(process, placement()), report.text()),
                 report.number, report.subject};
   }
-  if (report.tally.end > 0) {
+  if (report.tally.end > 0 && report.kind == Kind::parked) {
+    services_.sizes.record(
+        placement().logical(process),
+        {.memory = part.memory.own, .tally = report.tally, .lacks_workers = true});
+  } else if (report.tally.end > 0) {
     part.saved = part.buffers->record_of(report.tally, part.memory.total());
     services_.sizes.record(placement().logical(process), part.saved);
   }
@@ -153,11 +202,12 @@ std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
 }
 
 void HostSnapshot::borrow(Part& part) {
-  unfinished_ += part.buffers->borrow(part.saved.tally,
-                                      [this](bool must_stay_parked, const std::string& error) {
-                                        must_stay_parked_ |= must_stay_parked;
-                                        count_down_or_fail(error);
-                                      });
+  const std::size_t count =
+      part.buffers->borrow(part.saved.tally, [this](bool may_retry, const std::string& error) {
+        count_down(error.empty() ? std::nullopt : std::optional(Obstacle{may_retry, error}));
+      });
+  must_stay_parked_ |= count > 0;
+  unfinished_ += count;
 }
 
 // Only now does nobody write to the shared regions, or to the files.
@@ -189,7 +239,7 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
     part.stage = Stage::saving;
   }
   flush_output();
-  carried_.cut(cut, predicted_bytes() - services_.files.carried_bytes(), fullest_host_bytes_,
+  carried_.cut(cut, predicted_bytes() - services_.files.carried_bytes(),
                [this](const snapshot::files::Answer& answer) {
                  notes_ = {.job = services_.context.settings.job,
                            .host = services_.context.settings.self,
@@ -343,7 +393,12 @@ HostLoad HostSnapshot::predicted_load() const {
     const HostLoad more = predict(id, part);
     load.memory += more.memory;
     load.stored += more.stored;
+    load.unmeasured += sizes_ == Sizes::to_be_measured ? more.unmeasured : 0;
   }
+  // A limit that is far off is of no interest, and would have to be told again at each change.
+  const std::uint64_t fullest = services_.sizes.of_fullest_host();
+  if (fullest == 0 || plan_.column_max / 4 < std::max(fullest, load.stored))
+    load.column_max = plan_.column_max;
   return load;
 }
 

@@ -25,8 +25,6 @@ class HostSnapshot {
 
   // Fresh memory is slow, so the buffers are made ready while the program still runs.
   void reserve(Handler done);
-  // Gives the buffers back, and reserves them in the checkpoint folder if that can be used.
-  void move_to_folder(Handler done);
   // A process waits up to `patience` for an obstacle to pass.
   void park(Duration patience, Handler done);
   // Once every host has parked: has the processes write their images, and cuts the files.
@@ -42,7 +40,6 @@ class HostSnapshot {
   std::optional<Obstacle> on_report(ProcessId process, const board::CheckpointMessage& report);
   [[nodiscard]] board::RegionsPlaced place(ProcessId process, const board::PlaceRegions& request);
 
-  [[nodiscard]] bool uses_folder() const;
   // Whether a process has yet to answer an order, which it may do long after the others resumed.
   [[nodiscard]] bool awaits_reports() const;
   // The logical ids of the spawned processes that it covers.
@@ -50,7 +47,7 @@ class HostSnapshot {
   // False if a process has been spawned, here or from here, since this object was made.
   [[nodiscard]] bool is_complete() const;
   // Once it has saved: whether the images are still in the processes' own memory. They must then
-  // not resume until the store has confirmed the version (store/tiers/one_copy_tier.hpp).
+  // not resume until the store has confirmed the version (store/placement/lent_shards.hpp).
   [[nodiscard]] bool must_stay_parked() const { return must_stay_parked_; }
   // Once it has saved: the sums for all its processes.
   [[nodiscard]] ImageTally tally() const;
@@ -71,6 +68,8 @@ class HostSnapshot {
     ImageSizes::Record saved;
   };
 
+  void follow_plan(const store::Response& response, const Handler& done);
+  void measure(const Handler& done);
   void reserve_again_if_grown(Handler done);
   // Returns whether that lowers the prediction.
   [[nodiscard]] bool leave_out_new_workers();
@@ -100,9 +99,12 @@ class HostSnapshot {
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.
   NodeNotes notes_;                         // What all logical nodes of this host have in common.
   std::optional<snapshot::files::SharedNamelessFile> shared_nameless_file_;
-  std::uint64_t fullest_host_bytes_ = 0;  // As was known when the buffers were reserved.
+  store::NextVersion planned_for_;
+  store::ShardPlan plan_;
+  enum class Sizes : std::uint8_t { predicted, to_be_measured, measured } sizes_ = Sizes::predicted;
   bool counts_new_workers_ = true;
-  bool prefers_folder_ = false;
+  bool is_cramped_ = false;  // Room was refused, perhaps for a still segment that is of little use.
+  bool has_parked_ = false;
   bool has_resumed_ = false;
   bool must_stay_parked_ = false;
   WaitRegistry::Registration output_wait_;  // Held until the flush is answered.
@@ -111,6 +113,8 @@ class HostSnapshot {
   Handler done_;                // Of the step that is under way.
   std::size_t unfinished_ = 0;  // How many things that step still waits for.
   Timer parking_timeout_;
+  std::function<void()> plan_again_;
+  Timer plan_timer_{services_.context.loop, [this] { std::exchange(plan_again_, nullptr)(); }};
   Lifetime lifetime_;
 };
 

@@ -16,41 +16,50 @@ bool would_gain_by_new_still(const ImageSizes::Record& last) {
 
 }  // namespace
 
-void ImageBuffers::reserve(const Plan& plan, ImageStore::Handler done) {
-  const ImageSizes::Record& last = plan.last;
-  if (!plan.still_shard || last.is_in_folder) return reserve_image(plan, 0, std::move(done));
-  still_shard_ = *plan.still_shard;
-  if (would_gain_by_new_still(last) && (plan.may_renew_still || last.tally.still == 0))
-    return reserve_with_new_still(plan, std::move(done));
-  if (last.tally.still == 0) return reserve_image(plan, 0, std::move(done));
-  store_.keep(still_shard_, lifetime_, [=, this](ImageStore::Buffer kept) {
+ImageBuffers::ImageBuffers(ImageStore& store, const Forecast& forecast,
+                           std::vector<store::PlannedShard>& shards)
+    : store_(store),
+      first_index_(shards.size()),
+      whole_size_(forecast.size),
+      new_still_size_(
+          std::min(forecast.last.tally.still + forecast.last.tally.resting, whole_size_)) {
+  using enum store::PlannedShard::Kind;
+  const std::uint64_t used = std::min(forecast.last.tally.still, whole_size_);
+  const bool renews =
+      (would_gain_by_new_still(forecast.last) && (forecast.may_renew_still || used == 0)) ||
+      (forecast.must_renew_still && used > 0);
+  if (forecast.still_shard && renews)
+    still_shard_ = {new_still_size_, new_still, *forecast.still_shard};
+  if (forecast.still_shard && !renews && used > 0)
+    still_shard_ = {used + forecast.last.still_waste, kept_on_node, *forecast.still_shard};
+  shards.push_back({whole_size_ - std::min(still_shard_.size, renews ? whole_size_ : used)});
+  image_size_ = shards.back().size;
+  if (still_shard_.size > 0) shards.push_back(still_shard_);
+}
+
+void ImageBuffers::reserve(const std::vector<store::Place>& places, ImageStore::Handler done) {
+  const auto reserve_image = [this, place = places[first_index_], done = std::move(done)] {
+    store_.reserve({image_size_, place}, lifetime_,
+                   [this, done](ImageStore::Buffer reserved, const std::string& error) {
+                     image_ = std::move(reserved);
+                     done(error);
+                   });
+  };
+  if (still_shard_.size == 0) return reserve_image();
+  const store::Place place = places[first_index_ + 1];
+  const auto make_still = [=, this] {
+    store_.reserve({new_still_size_, place}, lifetime_,
+                   [=, this](ImageStore::Buffer reserved, const std::string&) {
+                     if (reserved.file) still_ = std::move(reserved);
+                     image_size_ = whole_size_ - (still_.file ? new_still_size_ : 0);
+                     reserve_image();
+                   });
+  };
+  if (still_shard_.kind == store::PlannedShard::Kind::new_still) return make_still();
+  store_.keep({still_shard_.number, place}, lifetime_, [=, this](ImageStore::Buffer kept) {
     still_ = std::move(kept);
-    if (!still_.reservation) return reserve_with_new_still(plan, done);
-    reserve_image(plan, plan.last.tally.still, done);
+    still_.reservation ? reserve_image() : make_still();
   });
-}
-
-void ImageBuffers::reserve_with_new_still(const Plan& plan, ImageStore::Handler done) {
-  store::Reserve request = plan.whole;
-  request.size = std::min(plan.last.tally.still + plan.last.tally.resting, request.size);
-  if (request.size == 0) return reserve_image(plan, 0, std::move(done));
-  store_.reserve(request, lifetime_, [=, this](ImageStore::Buffer reserved, const std::string&) {
-    if (!reserved.is_for_folder) still_ = std::move(reserved);
-    reserve_image(plan, still_.file ? request.size : 0, done);
-  });
-}
-
-void ImageBuffers::reserve_image(const Plan& plan, std::uint64_t in_still,
-                                 ImageStore::Handler done) {
-  store::Reserve request = plan.whole;
-  request.size -= std::min(in_still, request.size);
-  store_.reserve(
-      request, lifetime_,
-      [this, done = std::move(done)](ImageStore::Buffer reserved, const std::string& error) {
-        image_ = std::move(reserved);
-        if (image_.is_for_folder) still_ = {};  // The ranks need that memory.
-        done(error);
-      });
 }
 
 std::vector<int> ImageBuffers::prepare_order(std::uint64_t stamp, board::CheckpointMessage& order) {
@@ -68,13 +77,13 @@ std::vector<int> ImageBuffers::prepare_order(std::uint64_t stamp, board::Checkpo
 
 ImageSizes::Record ImageBuffers::record_of(const ImageTally& tally, std::uint64_t memory) const {
   const bool is_kept = !still_.file && tally.still > 0;
-  return {memory, tally, is_kept ? still_.size - tally.still : 0, image_.is_for_folder};
+  return {memory, tally, is_kept ? still_.size - tally.still : 0};
 }
 
 std::size_t ImageBuffers::borrow(const ImageTally& tally,
                                  const std::function<void(bool, const std::string&)>& done) {
   const bool lends_image = rooms_[0].has_keeper_socket;
-  const bool lends_still = rooms_[1].has_keeper_socket && tally.still > 0;
+  const bool lends_still = rooms_[1].has_keeper_socket;
   if (lends_image) store_.borrow(image_, tally.end, lifetime_, done);
   if (lends_still) store_.borrow(still_, tally.still, lifetime_, done);
   return (lends_image ? 1 : 0) + (lends_still ? 1 : 0);
@@ -88,8 +97,8 @@ std::size_t ImageBuffers::publish(const ImageSizes::Record& record, const store:
   ImageStore::Buffer still = std::exchange(still_, {});
   if (record.tally.still == 0) return 1;
   Bytes summary = wire::encode(store::ImageSummary{.still_id = still.still_id});
-  store_.publish(std::move(still), {key.version, still_shard_}, record.tally.still, lifetime_, done,
-                 std::move(summary));
+  store_.publish(std::move(still), {key.version, still_shard_.number}, record.tally.still,
+                 lifetime_, done, std::move(summary));
   return 2;
 }
 

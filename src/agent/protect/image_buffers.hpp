@@ -14,18 +14,22 @@ namespace tocsin::agent {
 // this gives back what has not been published, and calls no more handlers.
 class ImageBuffers {
  public:
-  struct Plan {
-    store::Reserve whole;  // For an image with no still segment.
+  struct Forecast {
+    std::uint64_t size = 0;  // Of an image with no still segment.
     ImageSizes::Record last;
     std::optional<std::uint32_t> still_shard;  // Only the world's ranks have one.
     // A new still segment moves all that follows it in the node's column, and so has all of that
     // sent again. The ranks therefore renew theirs in the same few checkpoints.
     bool may_renew_still = false;
+    bool must_renew_still = false;
   };
 
-  explicit ImageBuffers(ImageStore& store) : store_(store) {}
+  // Appends its shards to `shards`, for the store's plan.
+  ImageBuffers(ImageStore& store, const Forecast& forecast,
+               std::vector<store::PlannedShard>& shards);
 
-  void reserve(const Plan& plan, ImageStore::Handler done);
+  // `places` has one for each of those `shards`.
+  void reserve(const std::vector<store::Place>& places, ImageStore::Handler done);
   [[nodiscard]] bool is_for_folder() const { return image_.is_for_folder; }
 
   // Completes the order to save version `stamp`, and returns the descriptors to send with it.
@@ -38,18 +42,19 @@ class ImageBuffers {
   // These take what the process has reported, and call `done` as often as they return.
   [[nodiscard]] std::size_t borrow(
       const ImageTally& tally,
-      const std::function<void(bool must_stay_parked, const std::string& error)>& done);
+      const std::function<void(bool may_retry, const std::string& error)>& done);
   [[nodiscard]] std::size_t publish(const ImageSizes::Record& record, const store::ShardKey& key,
                                     const ImageStore::Handler& done);
 
  private:
-  void reserve_image(const Plan& plan, std::uint64_t in_still, ImageStore::Handler done);
-  void reserve_with_new_still(const Plan& plan, ImageStore::Handler done);
-
   ImageStore& store_;
   ImageStore::Buffer image_;
   ImageStore::Buffer still_;  // It has no file if it is the last version's.
-  std::uint32_t still_shard_ = 0;
+  std::size_t first_index_;   // Among the plan's shards.
+  std::uint64_t whole_size_;
+  std::uint64_t new_still_size_;
+  std::uint64_t image_size_ = 0;
+  store::PlannedShard still_shard_;  // Its size is 0 if there is to be none.
   std::array<board::CheckpointMessage::Room, 2> rooms_{};
   Lifetime lifetime_;
 };

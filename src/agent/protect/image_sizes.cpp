@@ -12,6 +12,15 @@ constexpr std::uint64_t slack = 1 << 20;
 
 }  // namespace
 
+// How well the memory packs varies from one checkpoint to the next.
+bool HostLoad::is_far_from(const HostLoad& told) const {
+  const auto differ = [](std::uint64_t one, std::uint64_t other, std::uint64_t parts) {
+    return std::max(one, other) - std::min(one, other) > std::min(one, other) / parts;
+  };
+  return differ(memory, told.memory, 64) || differ(stored, told.stored, 16) ||
+         unmeasured != told.unmeasured || differ(column_max, told.column_max, 64);
+}
+
 ImageSizes::Memory ImageSizes::Memory::of(pid_t rank) {
   return {private_memory(rank), private_memory_below(rank)};
 }
@@ -20,15 +29,16 @@ ImageSizes::Memory ImageSizes::Memory::of(pid_t rank) {
 HostLoad ImageSizes::predict(ProcessId process, Memory memory, bool counts_new_workers) const {
   if (!records_.contains(process)) {
     const std::uint64_t size = (counts_new_workers ? memory.total() : memory.own) + slack;
-    return {size, size};
+    return {size, size, memory.own};
   }
   const Record& record = records_.at(process);
+  if (record.lacks_workers && !counts_new_workers) memory.of_workers = 0;
   const HostLoad last{std::max(record.tally.memory, record.memory),
                       record.tally.end + record.tally.still};
   const std::uint64_t before = record.memory;
   if (memory.total() >= before) {
     const std::uint64_t growth = memory.total() - before + slack;
-    return {last.memory + growth, last.stored + growth};
+    return {last.memory + growth, last.stored + growth, growth - slack};
   }
   const std::uint64_t left = last.memory - (before - memory.total());
   const double share = static_cast<double>(left) / static_cast<double>(last.memory);
@@ -38,8 +48,11 @@ HostLoad ImageSizes::predict(ProcessId process, Memory memory, bool counts_new_w
 
 void ImageSizes::record_hosts(const std::map<NodeId, HostLoad>& loads) {
   of_fullest_host_ = 0;
-  for (const HostLoad& load : loads | std::views::values)
-    of_fullest_host_ = std::max(of_fullest_host_, load.stored);
+  column_max_ = UINT64_MAX;
+  for (const HostLoad& load : loads | std::views::values) {
+    of_fullest_host_ = std::max(of_fullest_host_, load.stored - load.unmeasured);
+    column_max_ = std::min(column_max_, load.column_max);
+  }
 }
 
 }  // namespace tocsin::agent

@@ -14,8 +14,14 @@ namespace tocsin::agent {
 struct HostLoad {
   std::uint64_t memory = 0;
   std::uint64_t stored = 0;
+  std::uint64_t unmeasured = 0;           // The part of `stored` that may yet pack to nothing.
+  std::uint64_t column_max = UINT64_MAX;  // As in checkpoints::ShardPlan.
 
-  static auto fields(auto& self) { return std::tie(self.memory, self.stored); }
+  // Whether the other hosts, which know `told`, need to hear of this.
+  [[nodiscard]] bool is_far_from(const HostLoad& told) const;
+  static auto fields(auto& self) {
+    return std::tie(self.memory, self.stored, self.unmeasured, self.column_max);
+  }
 };
 
 // Predicts each process's next image from its last, and from how its private memory has changed
@@ -34,7 +40,7 @@ class ImageSizes {
     std::uint64_t memory = 0;  // The total at the time.
     ImageTally tally;
     std::uint64_t still_waste = 0;  // What the image did not use of its still segment.
-    bool is_in_folder = false;
+    bool lacks_workers = false;     // The rank has only measured itself.
   };
 
   // `process` is a logical id. Without `counts_new_workers`, its first image is taken to have none.
@@ -44,14 +50,15 @@ class ImageSizes {
   }
   void record(ProcessId process, const Record& record) { records_[process] = record; }
 
-  // All hosts choose where images go by the fullest one. Otherwise a host with small ranks would
-  // keep its own in memory, and need room for their parity on hosts that have none.
+  // A host holds parity for the others, so its plan depends on these two.
   [[nodiscard]] std::uint64_t of_fullest_host() const { return of_fullest_host_; }
+  [[nodiscard]] std::uint64_t column_max() const { return column_max_; }
   void record_hosts(const std::map<NodeId, HostLoad>& loads);
 
  private:
   std::map<ProcessId, Record> records_;
   std::uint64_t of_fullest_host_ = 0;
+  std::uint64_t column_max_ = UINT64_MAX;
 };
 
 }  // namespace tocsin::agent

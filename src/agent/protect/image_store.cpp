@@ -4,6 +4,11 @@ namespace tocsin::agent {
 
 using store::Reply;
 
+void ImageStore::plan(const store::PlanShards& request, const Lifetime& caller,
+                      std::function<void(const store::Response&)> done) {
+  submit(request, [done = caller.guard(std::move(done))](Reply& reply) { done(reply.response); });
+}
+
 void ImageStore::reserve(const store::Reserve& request, const Lifetime& caller,
                          std::function<void(Buffer, const std::string&)> done) {
   submit(request, [this, done = caller.guard(std::move(done))](Reply& reply) {
@@ -19,9 +24,9 @@ void ImageStore::reserve(const store::Reserve& request, const Lifetime& caller,
   });
 }
 
-void ImageStore::keep(std::uint32_t shard, const Lifetime& caller,
+void ImageStore::keep(const store::Keep& request, const Lifetime& caller,
                       std::function<void(Buffer)> done) {
-  submit(store::Keep{shard}, [this, done = caller.guard(std::move(done))](Reply& reply) {
+  submit(request, [this, done = caller.guard(std::move(done))](Reply& reply) {
     if (reply.response.shards.empty()) return done(Buffer{});
     const store::ShardInfo& info = reply.response.shards[0];
     done(Buffer{.reservation = {this, Releaser{reply.response.ticket}},
@@ -34,7 +39,7 @@ void ImageStore::borrow(const Buffer& buffer, std::uint64_t size, const Lifetime
                         std::function<void(bool, const std::string&)> done) {
   submit(store::Borrow{buffer.reservation.get_deleter().ticket, size},
          [done = caller.guard(std::move(done))](Reply& reply) {
-           done(reply.response.must_stay_parked, reply.response.failure_text);
+           done(reply.response.may_retry, reply.response.failure_text);
          });
 }
 

@@ -43,13 +43,15 @@ class ImageStore {
 
   ImageStore(EventLoop& loop, CheckpointServerHost& host) : loop_(loop), host_(host) {}
 
+  void plan(const store::PlanShards& request, const Lifetime& caller,
+            std::function<void(const store::Response&)> done);
   void reserve(const store::Reserve& request, const Lifetime& caller,
                std::function<void(Buffer, const std::string& error)> done);
   // See store::Keep. The buffer has no reservation if that fails.
-  void keep(std::uint32_t shard, const Lifetime& caller, std::function<void(Buffer)> done);
+  void keep(const store::Keep& request, const Lifetime& caller, std::function<void(Buffer)> done);
   // Follows the save of a process that has lent its memory.
   void borrow(const Buffer& buffer, std::uint64_t size, const Lifetime& caller,
-              std::function<void(bool must_stay_parked, const std::string& error)> done);
+              std::function<void(bool may_retry, const std::string& error)> done);
   void publish(Buffer buffer, const store::ShardKey& key, std::uint64_t size,
                const Lifetime& caller, Handler done, Bytes summary = {});
   // The handler is not called for a version that a rollback abandons. `on_lost_shard` is called

@@ -357,8 +357,8 @@ void Protection::on_confirmed(const store::Version& version, Instant taken, Dura
   time_lost_.checkpoints += cost / 1us;
   room_.on_measured(current_->attempt.placement(), current_->checkpointer->loads());
   room_.set_keeps_one_copy_in_memory(current_->checkpointer->keeps_one_copy() &&
-                                     !store_.has_spilled());
-  if (current_->checkpointer->uses_folder()) departure_.note_images_in_folder(version);
+                                     !store_.has_spilled() &&
+                                     !store_.confirmed().folder_takes_images);
   const bool uses_disk = has_checkpoint_folder(context_.settings);
   fallbacks_.on_confirmed(version.stamp, files_.take_was_signalled());
   older_.on_confirmed(version.stamp, current_->checkpointer->keeps_one_copy());

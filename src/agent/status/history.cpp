@@ -40,7 +40,8 @@ NodeSnapshot StatusHistory::snapshot(Attempt& attempt,
                         .in_memory = checkpoints.in_memory,
                         .on_disk = checkpoints.on_disk,
                         .rack = context_.settings.rack,
-                        .checkpoint_layout = checkpoint_server.inventory().committed};
+                        .checkpoint_layout = checkpoint_server.inventory().committed,
+                        .footprint = checkpoints.footprint};
 
   for (const protocol::Placement::Block& block : attempt.placement().blocks()) {
     snapshot.placement.push_back({block.host, block.count});

@@ -99,9 +99,10 @@ struct NodeSnapshot {
   std::optional<TimeLost> time_lost;        // Set if the job is protected.
   std::vector<board::RankBlock> placement;  // Sent only together with the JobInfo.
 
-  // These two are sent at the end of the StatusReply.
+  // These are sent at the end of the StatusReply.
   std::string rack;
   checkpoints::Layout checkpoint_layout;  // The committed one. Only together with the JobInfo.
+  store::Footprint footprint;
 
   [[nodiscard]] bool lists_as_evicted(std::size_t index) const {
     return std::ranges::count(evictions, index, &FailureEntry::subject) > 0;
@@ -159,7 +160,7 @@ struct StatusReply {
 
   static auto fields(auto& self) {
     return std::tie(self.snapshot, self.job_info, self.result, self.snapshot.rack,
-                    self.snapshot.checkpoint_layout);
+                    self.snapshot.checkpoint_layout, self.snapshot.footprint);
   }
 };
 

@@ -6,7 +6,6 @@
 #include <bit>
 
 #include "protocol/checkpoints/crowding.hpp"
-#include "store/memory/buffer_pool.hpp"
 #include "store/memory/spare_memory.hpp"
 #include "store/memory/spill_folder.hpp"
 #include "store/wording.hpp"
@@ -37,29 +36,28 @@ CheckResult check_checkpoint_room(const RunOptions& options) {
     return describe_roughly(std::min(spare / room.nodes_on_machine / (1 + states),
                                      static_cast<double>(room.memory_max) / states));
   };
-  const double factor = in_states(checkpoints::room_needed);
-  const std::string cost =
-      fmt::format("checkpoints take up to {:.1f} times the memory of a node's ranks", factor);
-  const std::string small = describe_roughly(
-      static_cast<double>(store::memory_budget(room, store::spare_memory())) / factor);
+  const double two = in_states(checkpoints::room_for_two_copies);
+  const double one = in_states(checkpoints::room_for_one_copy);
+  const std::string cost = fmt::format(
+      "checkpoints take up to {:.1f} times the memory of a node's ranks, or {:.2f} times as one "
+      "copy, and half of that if it packs as most does. If it does not pack, and the ranks use "
+      "over {}, only one copy is kept, and they pause until it is confirmed",
+      two, one, ranks_that_fit(two));
 
   const std::string disk = store::choose_spill_folder(room);
   if (!disk.empty())
     return {Severity::ok,
-            fmt::format("{}, and go to {} too if the ranks use over {}", cost, disk, small)};
+            fmt::format("{}. Over {}, they go to {} too", cost, ranks_that_fit(one), disk)};
   if (has_checkpoint_folder(options.job)) {
-    return {Severity::ok,
-            fmt::format("{}. If the ranks use over {}, checkpoints go to {}, which must be shared. "
-                        "Over {}, the ranks pause to write them straight there",
-                        cost, small, options.job.protect->folder, ranks_that_fit(1))};
+    return {Severity::ok, fmt::format("{}. Over {}, the rest goes to {}, which must be shared",
+                                      cost, ranks_that_fit(one), options.job.protect->folder)};
   }
   return {Severity::warning,
-          fmt::format(
-              "{}, and there is no disk for them. If the ranks use over {}, only one copy is "
-              "kept, and they pause until it is confirmed. They may use at most {}\n"
-              "  For larger ranks, or ranks that grow, give a shared --checkpoint-dir.",
-              cost, ranks_that_fit(in_states(checkpoints::room_for_two_copies)),
-              ranks_that_fit(in_states(checkpoints::room_for_one_copy), store::Margin::narrow))};
+          fmt::format("{}. There is no disk for them, so the ranks may use at most {}, or {} if "
+                      "that packs to half\n"
+                      "  For larger ranks, or ranks that grow, give a shared --checkpoint-dir.",
+                      cost, ranks_that_fit(one, store::Margin::narrow),
+                      ranks_that_fit(one / 2, store::Margin::narrow))};
 }
 
 }  // namespace tocsin::launch

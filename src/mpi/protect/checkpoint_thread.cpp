@@ -169,7 +169,13 @@ class Checkpoint {
  private:
   // In a restored process, returns the channel to the new agent.
   Descriptor park_and_save(Duration patience) {
-    auto [order, sent] = ask(park_all(patience));
+    auto received = ask(park_all(patience));
+    if (received.message.kind == Kind::measure) {
+      const image::Saved counted =
+          image::save({.image = {.end_max = 0}}, {descriptors_, omitted_, as_private_});
+      received = ask({.kind = Kind::parked, .tally = counted.tally});
+    }
+    auto& [order, sent] = received;
     if (order.kind != Kind::save) return {};
     SaveFiles files(order, sent);
     if (!files.are_open()) {

@@ -16,6 +16,8 @@ namespace {
 // A pause follows each flush, and versions are skipped, so that even a slow disk is mostly idle.
 constexpr int pause_per_flush_time = 20;
 constexpr Duration pause_max = 60s;
+// A job that has room for one version takes no checkpoint during a flush, so it has no such limit.
+constexpr int pause_per_flush_time_min_if_short = 10;
 
 // A version whose flush has failed is tried again after this long, and then at doubling intervals.
 constexpr Duration retry_pause_min = 4s;
@@ -137,6 +139,7 @@ void FlushCoordinator::continue_flush(RootStep& step) {
   if (watermarks.written != flush && !std::ranges::includes(leavers, leavers_of_next_flush(step)))
     return began_.reset();
   if (job.flush != flush) return;
+  if (job.failure == gave_way && watermarks.written != flush) return began_.reset();
   if (is_lack_of_room(job.failure) && give_up_aged(watermarks)) return began_.reset();
 
   Duration taken = step.now - *began_;
@@ -174,6 +177,8 @@ void FlushCoordinator::continue_flush(RootStep& step) {
     return;
   }
   pause_until_ = step.now + std::min(pause_max, taken * pause_per_flush_time);
+  if (watermarks.is_short_of_memory)
+    pause_until_ = std::max(pause_until_, step.now + taken * pause_per_flush_time_min_if_short);
   retry_pause_ = std::clamp(2 * retry_pause_, retry_pause_min, retry_pause_max);
   retry_at_ = std::max(pause_until_, step.now + retry_pause_);
   began_.reset();

@@ -8,6 +8,10 @@
 
 namespace tocsin::checkpoints {
 
+// The FlushProgress::failure of a node that has stopped writing, because a newer version needs the
+// memory. It is no failure of the disk, so the root begins a flush of that version at once.
+inline constexpr const char* gave_way = "a newer checkpoint needed the memory";
+
 // The root's decisions about writing the committed version to disk. A flush needs every node except
 // those whose disks are slow or fail. It can complete without them once every shard can be read or
 // rebuilt from what the others have written.

@@ -18,12 +18,11 @@ constexpr std::uint64_t has_room = 1 << 0;
 constexpr std::uint64_t is_blocked = 1 << 1;
 constexpr std::uint64_t is_standing_still = 1 << 2;
 constexpr std::uint64_t has_parked = 1 << 3;
-constexpr std::uint64_t avoids_folder = 1 << 4;
-constexpr std::uint64_t has_saved = 1 << 5;
-constexpr std::uint64_t has_copied = 1 << 6;
-constexpr std::uint64_t knows_why_to_halt = 1 << 7;
-constexpr std::uint64_t knows_of_stop = 1 << 8;
-constexpr std::uint64_t knows_of_termination = 1 << 9;
+constexpr std::uint64_t has_saved = 1 << 4;
+constexpr std::uint64_t has_copied = 1 << 5;
+constexpr std::uint64_t knows_why_to_halt = 1 << 6;
+constexpr std::uint64_t knows_of_stop = 1 << 7;
+constexpr std::uint64_t knows_of_termination = 1 << 8;
 
 bool holds(const Round::Agreed& agreed, std::uint64_t flag) { return (agreed.flags & flag) != 0; }
 
@@ -45,9 +44,8 @@ Effects Round::on_reserved(const Readiness& readiness) {
                                         (readiness.is_standing_still ? is_standing_still : 0));
 }
 
-Effects Round::on_parked(bool is_parked, bool uses_folder) {
-  return vote(Step::agreeing_parked,
-              (is_parked ? has_parked : 0) | (uses_folder || prefers_folder_ ? 0 : avoids_folder));
+Effects Round::on_parked(bool is_parked) {
+  return vote(Step::agreeing_parked, is_parked ? has_parked : 0);
 }
 
 Effects Round::on_saved(bool is_saved, bool is_lent, const Demanded& demanded) {
@@ -94,8 +92,7 @@ Effects Round::on_parking_decided(const Agreed& agreed, const Demanded& demanded
   step_ = Step::saving;
   halt_.precedes_departure = demanded.halts && !demanded.is_stopping;
   halt_.refusals = demanded.refusals;
-  // A host that has turned to the folder has no room for the parity of other hosts' images either.
-  return {.task = holds(agreed, avoids_folder) ? Task::save : Task::save_to_folder};
+  return {.task = Task::save};
 }
 
 Effects Round::on_saving_decided(const Agreed& agreed) {
@@ -134,8 +131,10 @@ Effects Round::on_lost_shard(std::optional<Duration> shortage) {
 }
 
 Effects Round::on_refused(std::optional<Duration> shortage, const Demanded& demanded) {
-  if (step_ == Step::copying) return fail(Task::give_up);
-  if (settings_.has_folder && !std::exchange(prefers_folder_, true)) return on_lost_shard(shortage);
+  // The store turns to the folder after a refusal. Without one, it ends a loan that keeps failing.
+  if (step_ == Step::copying)
+    return fail(settings_.has_folder || confirmed_ != 0 ? Task::roll_back : Task::give_up);
+  if (settings_.has_folder && !std::exchange(was_refused_, true)) return on_lost_shard(shortage);
   // A job that has never had room has been set up wrongly, and is told so at once.
   if (confirmed_ == 0) return fail(Task::give_up);
   lacks_room_for_parity_ = true;

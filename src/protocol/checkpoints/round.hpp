@@ -53,12 +53,11 @@ class Round {
   // What the caller is to do next, and the call with which it answers.
   enum class Task : std::uint8_t {
     none,
-    rest,            // `begin`, once the interval has passed.
-    retry,           // `begin`, after `delay`.
-    vote,            // `on_decided`, for the agreement numbered `sequence()`.
-    park,            // `on_parked`. A process may wait `delay` for an obstacle to pass.
-    save,            // `on_saved`.
-    save_to_folder,  // The same, with the buffers moved to the checkpoint folder.
+    rest,   // `begin`, once the interval has passed.
+    retry,  // `begin`, after `delay`.
+    vote,   // `on_decided`, for the agreement numbered `sequence()`.
+    park,   // `on_parked`. A process may wait `delay` for an obstacle to pass.
+    save,   // `on_saved`.
     // `on_stored`, `on_lost_shard` or `on_refused`. For a hold, also `on_hold_over`, once `delay`
     // has passed since the parking began.
     publish,
@@ -116,7 +115,7 @@ class Round {
   // The caller reserves the buffers, once its processes allow it, and answers with `on_reserved`.
   void begin();
   [[nodiscard]] Effects on_reserved(const Readiness& readiness);
-  [[nodiscard]] Effects on_parked(bool is_parked, bool uses_folder);
+  [[nodiscard]] Effects on_parked(bool is_parked);
   [[nodiscard]] Effects on_saved(bool is_saved, bool is_lent, const Demanded& demanded);
   [[nodiscard]] Effects on_decided(const Agreed& agreed, const Demanded& demanded);
   [[nodiscard]] Effects on_hold_over();
@@ -184,7 +183,7 @@ class Round {
   std::optional<Stamp> parked_since_;
   Duration retry_delay_{};
   bool lacks_room_for_parity_ = false;
-  bool prefers_folder_ = false;  // Set by the first refusal, for the rest of this object's life.
+  bool was_refused_ = false;
 };
 
 }  // namespace tocsin::checkpoints

@@ -13,11 +13,7 @@ constexpr int health_checks_per_timeout = 10;
 
 Disk::Disk(const ServerContext& context, const DiskTimeouts& timeouts, FolderUser user,
            std::size_t node_count)
-    : context_(context),
-      timeouts_(timeouts),
-      user_(std::move(user)),
-      node_count_(node_count),
-      bytes_left_(std::make_shared<std::atomic<std::int64_t>>()) {}
+    : context_(context), timeouts_(timeouts), user_(std::move(user)), node_count_(node_count) {}
 
 void Disk::use_folder(const std::string& folder, bool is_local) {
   if (folder.empty()) return;
@@ -38,12 +34,12 @@ void Disk::on_eviction(NodeId node) {
   for (auto& [path, lock] : locks_) lock.on_eviction(node);
 }
 
-Disk::TaskId Disk::run(std::string_view purpose, Task task, Completion done) {
+Disk::TaskId Disk::run(std::string_view purpose, Task task, Completion done, Lane lane) {
   if (!health_timer_.running()) health_timer_.start(timeouts_.slow / health_checks_per_timeout);
   const FolderLock::Opener opener = has_folder() ? locks_.at(folder_).opener() : nullptr;
   // `this` is used only in the callback that is posted.
-  auto guarded = [this, self = context_.self, path = folder_, opener, left = bytes_left_,
-                  task = std::move(task),
+  auto guarded = [this, self = context_.self, path = folder_, opener,
+                  left = bytes_left_[static_cast<std::size_t>(lane)], task = std::move(task),
                   done = std::move(done)](const DiskThread::Context& thread) {
     const auto on_progress = [&](std::uint64_t bytes) {
       *left -= static_cast<std::int64_t>(bytes);
@@ -71,7 +67,17 @@ Disk::TaskId Disk::run(std::string_view purpose, Task task, Completion done) {
       context_.note_change();
     });
   };
-  return thread_.submit(fmt::format("the disk, to {} {}", purpose, folder_), std::move(guarded));
+  return thread_of(lane).submit(fmt::format("the disk, to {} {}", purpose, folder_),
+                                std::move(guarded));
+}
+
+std::uint64_t Disk::bytes_left() const {
+  return std::max(bytes_left_[0]->load(), 0L) + std::max(bytes_left_[1]->load(), 0L);
+}
+
+DiskThread& Disk::thread_of(Lane lane) {
+  if (lane == Lane::flushes) return thread_;
+  return shards_thread_ ? *shards_thread_ : shards_thread_.emplace(context_.loop, "shards-on-disk");
 }
 
 // A stall that holds up both the lock and a task is one wait, named after the first to meet it.
@@ -86,7 +92,9 @@ void Disk::register_wait(std::optional<DiskThread::Running> oldest) {
 }
 
 void Disk::check_health() {
-  const auto running = thread_.running();
+  auto running = thread_.running();
+  auto other = shards_thread_ ? shards_thread_->running() : std::nullopt;
+  if (other && (!running || other->began < running->began)) running = std::move(other);
   if (std::exchange(slow_, std::nullopt)) context_.note_change();
   outage_.clear();
   health_timer_.start(timeouts_.slow / health_checks_per_timeout);

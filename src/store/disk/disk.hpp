@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <map>
@@ -30,6 +31,9 @@ class Disk {
   // `failure` is empty unless the task threw Error.
   using Completion = std::function<void(const std::string& failure)>;
 
+  // Each has its own thread, so that a checkpoint or a restore never waits behind a flush.
+  enum class Lane : std::uint8_t { flushes, shards };
+
   Disk(const ServerContext& context, const DiskTimeouts& timeouts, FolderUser user,
        std::size_t node_count);
 
@@ -43,17 +47,20 @@ class Disk {
   void on_admission();
 
   // `purpose` goes between "the disk, to" and the folder's name.
-  TaskId run(std::string_view purpose, Task task, Completion done = {});
+  TaskId run(std::string_view purpose, Task task, Completion done = {}, Lane lane = Lane::flushes);
   // Returns whether the task was still queued. Cancelling what a later task supersedes keeps work
   // from piling up behind a stalled disk.
-  bool cancel(TaskId task) { return thread_.cancel(task); }
+  bool cancel(TaskId task, Lane lane = Lane::flushes) { return thread_of(lane).cancel(task); }
 
   [[nodiscard]] const std::optional<SlowDisk>& slowness() const { return slow_; }
   // Empty unless the disk has been stalled for so long that nobody is to wait for it any more.
   [[nodiscard]] const std::string& outage() const { return outage_; }
-  [[nodiscard]] std::uint64_t bytes_left() const { return std::max(bytes_left_->load(), 0L); }
+  [[nodiscard]] std::uint64_t bytes_left() const;
 
  private:
+  using Count = std::atomic<std::int64_t>;
+
+  [[nodiscard]] DiskThread& thread_of(Lane lane);
   void check_health();
   void register_wait(std::optional<DiskThread::Running> oldest);
 
@@ -64,7 +71,8 @@ class Disk {
   std::string folder_;
   bool is_named_locally_ = false;
   std::map<std::string, FolderLock> locks_;  // Of each folder that has been named.
-  std::shared_ptr<std::atomic<std::int64_t>> bytes_left_;
+  std::array<std::shared_ptr<Count>, 2> bytes_left_{std::make_shared<Count>(),
+                                                    std::make_shared<Count>()};  // By lane.
 
   Timer health_timer_{context_.loop, [this] { check_health(); }};
   std::optional<SlowDisk> slow_;
@@ -73,6 +81,7 @@ class Disk {
   WaitRegistry::Registration wait_;
 
   DiskThread thread_{context_.loop, "checkpoint-disk"};
+  std::optional<DiskThread> shards_thread_;  // Most jobs never need it.
 };
 
 }  // namespace tocsin::store

@@ -2,14 +2,17 @@
 
 #include <fmt/format.h>
 
+#include "protocol/checkpoints/flush_coordinator.hpp"
 #include "protocol/checkpoints/lack_of_room.hpp"
 #include "store/disk/room_check.hpp"
+#include "store/placement/image_files.hpp"
 
 namespace tocsin::store {
 namespace {
 
 // The records are empty, but their folder may need another block.
 constexpr std::uint64_t room_for_records = 1 << 20;
+constexpr std::uint64_t rated_size_min = 64 << 20;
 
 // A disk that lacks `newest` must not be left with fallbacks alone, or a later job could take one
 // of them for the newest (journal/disk-majorities.md).
@@ -25,6 +28,15 @@ std::uint64_t size_of_images_in_folder(const std::vector<Shard>& shards) {
   for (const Shard& shard : shards)
     size += shard.info.is_in_folder() ? shard.info.original->size : 0;
   return size;
+}
+
+std::vector<ShardInfo> stills_in_folder(const Seat* seat, NodeId self) {
+  const Manifest* own = seat != nullptr ? seat->manifest_of(self) : nullptr;
+  std::vector<ShardInfo> stills = own != nullptr ? own->shards : std::vector<ShardInfo>();
+  std::erase_if(stills, [](const ShardInfo& info) {
+    return !info.is_in_folder() || info.image().still_id == 0;
+  });
+  return stills;
 }
 
 // Runs `write`. If that throws, `is_refusal_unexplained` tells whether the disk showed room for
@@ -138,24 +150,31 @@ void Flusher::begin(const StartedFlush& started) {
   }
   record_task_ = 0;
   progress_ = {.flush = started.flush};
+  const Seat* seat = context_.holdings.find(started.layout, context_.self);
+  const std::vector<ShardInfo> stills = stills_in_folder(seat, context_.self);
+  signals_ = std::make_shared<Signals>(false, !stills.empty());
 
   std::optional<std::vector<Shard>> column = own_column(context_, started.layout);
   if (!column) {
     return progress_.fail(context_.self, fmt::format("node {}: a copy in memory is damaged",
                                                      index_of(context_.self)));
   }
-  const Seat* seat = context_.holdings.find(started.layout, context_.self);
   std::uint64_t size = seat->manifest_of(context_.self)->column_size();
   for (const Parity& parity : seat->parity) size += parity.size;
+  bytes_held_ = size;
+  for (const ShardInfo& still : stills) size += still.original->size;
   struct Outcome {
+    std::optional<ShardInfo> uncopied;
     std::vector<FoundFlush> superseded;
     Stamp aged_floor = 0;
     bool is_refusal_unexplained = false;
   };
   const auto outcome = std::make_shared<Outcome>();
   auto task = [flush = started.flush, previous = previous_, outcome, known = context_.watermarks(),
-               seat = *seat, shards = std::move(*column), size,
+               seat = *seat, shards = std::move(*column), size, stills, signals = signals_,
+               drafts = ImageFiles::drafts_of(disk_.user().job, context_.self),
                node_count = context_.view.live().size()](Disk::Access& access) mutable {
+    const auto must_stop = [&] { return access.thread.stop_requested() || signals->must_give_way; };
     const std::uint64_t share = shown_room(access.folder.path()) / node_count;
     if (share / room_per_aged_byte < size + size_of_images_in_folder(shards))
       outcome->aged_floor = flush.version.stamp + 1;
@@ -165,18 +184,33 @@ void Flusher::begin(const StartedFlush& started) {
       remove_superseded(access.folder, known.fallbacks.flushes.back(), known.kept_flushes());
     access.bytes_left = static_cast<std::int64_t>(size);
     // The nodes may share the disk, and each frees its unfinished part when it is refused.
-    write_noting_room(
-        access.folder, size * node_count + room_for_records, outcome->is_refusal_unexplained, [&] {
-          access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
-        });
+    write_noting_room(access.folder, size * node_count + room_for_records,
+                      outcome->is_refusal_unexplained, [&] {
+                        const ImageFiles files(access.folder, access.thread.files());
+                        for (const ShardInfo& still : stills)
+                          files.copy(drafts, *(outcome->uncopied = still), must_stop);
+                        outcome->uncopied.reset();
+                        if (!stills.empty()) files.sync_names(flush.version);
+                        signals->is_indispensable = false;
+                        access.folder.write(flush, seat, shards, must_stop);
+                      });
     for (FoundFlush& found : access.folder.list().flushes) {
       if (known.must_supersede(found.flush)) outcome->superseded.push_back(std::move(found));
     }
   };
-  const auto on_written = [this, outcome, flush = started.flush](const std::string& failure) {
+  const auto on_written = [this, outcome, size, began = Clock::now(), signals = signals_,
+                           flush = started.flush](std::string failure) {
+    if (!failure.empty() && signals->must_give_way) {
+      failure = gave_way;
+    } else if (outcome->uncopied && !is_lack_of_room(failure)) {
+      on_unreadable_(*outcome->uncopied);
+    }
     if (progress_.flush == flush) note_superseded(outcome->superseded);
     if (context_.watermarks().is_protected)
       context_.commit.merge({.aged_floor = outcome->aged_floor});
+    // A part that has only lists shows no rate.
+    if (failure.empty() && size > rated_size_min)
+      rate_ = static_cast<double>(size) / ((Clock::now() - began) / 1.0s);
     if (failure.empty()) own_parts_.push_back(flush);
     if (outcome->is_refusal_unexplained) report_if_filled(flush, failure);
     if (progress_.flush == flush) is_writing_ = false;
@@ -194,6 +228,10 @@ void Flusher::note_superseded(std::vector<FoundFlush> found) {
   const auto seat = static_cast<std::uint32_t>(index_of(context_.self));
   for (const Flush& flush : own_parts_)
     progress_.add_superseded({.flush = flush, .seats = {{seat, seat}}});
+}
+
+void Flusher::give_way() {
+  if (bytes_held_below(context_.watermarks().in_memory.version) > 0) signals_->must_give_way = true;
 }
 
 bool Flusher::cancel_write() {
@@ -233,7 +271,12 @@ void Flusher::on_failure(const Flush& flush, const std::string& failure) {
 
 FlushProgress Flusher::progress() const {
   FlushProgress progress = progress_;
-  if (disk_.slowness()) progress.exempt(*disk_.slowness());
+  if (!signals_->is_indispensable) {
+    if (disk_.slowness()) progress.exempt(*disk_.slowness());
+    return progress;
+  }
+  if (!disk_.outage().empty()) progress.fail(context_.self, disk_.outage());
+  progress.is_hopeless = !progress.failed.empty();
   return progress;
 }
 

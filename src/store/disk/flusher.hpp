@@ -12,15 +12,34 @@ namespace tocsin::store {
 // folders.
 class Flusher {
  public:
-  Flusher(const ServerContext& context, Disk& disk) : context_(context), disk_(disk) {}
+  // `on_unreadable` is told of a still segment in the folder that a flush could not copy.
+  Flusher(const ServerContext& context, Disk& disk,
+          std::function<void(const ShardInfo&)> on_unreadable)
+      : context_(context), disk_(disk), on_unreadable_(std::move(on_unreadable)) {}
 
   // Starts what the watermarks require. Call it before the holdings drop a version.
   void advance();
   [[nodiscard]] FlushProgress progress() const;
   // Whether this node's part is on its way to a disk that is not known to be slow.
   [[nodiscard]] bool is_writing() const { return is_writing_ && !disk_.slowness(); }
+  // The size of the buffers that a write keeps, if its version is older than that.
+  [[nodiscard]] std::uint64_t bytes_held_below(const Version& version) const {
+    return is_writing_ && progress_.flush.version < version ? bytes_held_ : 0;
+  }
+  // Of the last write, in bytes a second. It is 0 before the first.
+  [[nodiscard]] double rate() const { return rate_; }
+  // Stops the write of a version that has been replaced, since parked ranks wait for its memory.
+  // The root then begins a flush of the newer version.
+  void give_way();
 
  private:
+  // Shared with the task that writes.
+  struct Signals {
+    std::atomic<bool> must_give_way = false;
+    // No parity covers a still segment in the folder, so the flush cannot go round this node.
+    std::atomic<bool> is_indispensable = false;
+  };
+
   void begin(const StartedFlush& started);
   // Returns whether the write was still queued, and so will never run.
   bool cancel_write();
@@ -33,6 +52,10 @@ class Flusher {
 
   const ServerContext& context_;
   Disk& disk_;
+  std::function<void(const ShardInfo&)> on_unreadable_;
+  std::shared_ptr<Signals> signals_ = std::make_shared<Signals>();
+  std::uint64_t bytes_held_ = 0;
+  double rate_ = 0;
   FlushProgress progress_;
   Flush previous_;                // The last that may have left a file.
   std::vector<Flush> own_parts_;  // What this node has written, from the last confirmed flush on.

@@ -187,6 +187,9 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
     if (snapshot->busy_percent) busy_percents[snapshot->node] = *snapshot->busy_percent;
     status.in_memory = std::max(status.in_memory, snapshot->in_memory);
     status.on_disk = std::max(status.on_disk, snapshot->on_disk);
+    status.footprint.in_memory += snapshot->footprint.in_memory;
+    status.footprint.spilled += snapshot->footprint.spilled;
+    status.footprint.in_folder += snapshot->footprint.in_folder;
     status.revokes = std::max(status.revokes, snapshot->revokes);
     status.datagrams_sent += snapshot->datagrams_sent;
     status.datagrams_rejected += snapshot->datagrams_rejected;

@@ -63,6 +63,7 @@ struct JobStatus {
   std::map<std::uint32_t, DeadRank> dead;  // By world rank.
   store::Confirmation in_memory;
   store::Confirmation on_disk;
+  store::Footprint footprint;  // Of the nodes that have answered.
   std::optional<CanLose> can_lose;
   std::optional<WaitForAnalysis> wait_for;
   std::optional<agent::SlowHost> slow_host;

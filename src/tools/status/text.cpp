@@ -6,6 +6,7 @@
 #include <set>
 
 #include "agent/job/wording.hpp"
+#include "store/wording.hpp"
 #include "tools/status/job_status.hpp"
 
 namespace tocsin::tools::status {
@@ -122,9 +123,16 @@ std::string checkpoint_section(const JobStatus& status) {
     parts.push_back(fmt::format("{} {}{}", checkpoint.version.label, where,
                                 ago(status, static_cast<std::int64_t>(checkpoint.heard))));
   }
-  return section(
-      "Checkpoint", parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, "; ")),
-      status.in_memory.version && status.can_lose ? can_lose_lines(*status.can_lose) : Lines());
+  Lines details =
+      status.in_memory.version && status.can_lose ? can_lose_lines(*status.can_lose) : Lines();
+  if (const store::Footprint& bytes = status.footprint; bytes.spilled + bytes.in_folder > 0) {
+    details.push_back(fmt::format("has {} in memory, {} spilled to disk, and {} in the folder",
+                                  store::describe_size(bytes.in_memory),
+                                  store::describe_size(bytes.spilled),
+                                  store::describe_size(bytes.in_folder)));
+  }
+  return section("Checkpoint", parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, "; ")),
+                 details);
 }
 
 std::string recoveries(const JobStatus& status) {

@@ -3,7 +3,7 @@
 import pytest
 from harness import HANG_LIMIT, program, tool
 from protecting import await_rollback, needs_images
-from storing import go_to_stage, tiers
+from storing import tiers
 
 pytestmark = needs_images
 
@@ -57,25 +57,7 @@ def test_nothing_is_killed_for_memory(job, guests, sizes):
     (job.folder / "stop").touch()
     assert job.wait() == 0 and len(job.records("passed")) == 2
     assert oom_kills(guests, [0, 2]) == 0
-    if sizes == SIZES["growing"] and "memory" not in chosen:
-        pytest.xfail("a known issue: the first checkpoint goes to the folder, though it is small")
     assert ("memory" in chosen) == (1 in sizes)
-
-
-def test_ranks_that_grow_take_the_memory_of_a_staged_checkpoint(job, guests):
-    """The file server stops with the first image half written, and the ranks then grow from 35% to 85%."""
-    start(job, guests, [LIMIT * 35 // 100, FULL])
-    job.wait_for_output("^holding")
-    asking = job.launch(*guests.enter(0), tool("tocsin"), "checkpoint", "--timeout", "5m")
-    guests.run(0, "until find /disk/export -path '*/drafts.*' -size +4M | grep -q .; do sleep 0.1; done; rpc.nfsd 0")
-    assert "while the program runs" in job.stderr
-    go_to_stage(job, 1)
-    guests.run(0, "exportfs -r; rpc.nfsd --grace-time 10 8")
-    assert job.wait_for_exit(asking) == 0
-    assert any("needed the memory" in event["cause"] for event in job.events("checkpoint"))
-    (job.folder / "stop").touch()
-    assert job.wait() == 0 and len(job.records("passed")) == 2 and not job.events("rollback")
-    assert oom_kills(guests, [0, 1]) == 0
 
 
 def test_a_job_that_fills_two_fifths_is_protected_in_memory_alone(job, new_guests, full):
@@ -99,12 +81,7 @@ def test_a_job_that_fills_two_fifths_is_protected_in_memory_alone(job, new_guest
 
     assert await_rollback(job, lambda: guests.power_off(1))["version"] == 2
     job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
-    try:
-        save()
-    except AssertionError as error:
-        if "which one copy and its parity need" in str(error):
-            pytest.xfail("a known issue: a job that just fits one copy has no room after a rollback")
-        raise
+    save()
     (job.folder / "stop").touch()
     assert job.wait() == 0 and len(job.records("passed")) == 2
     assert tiers(job, 2) == ["one_copy"] and oom_kills(guests, [0, 2]) == 0

@@ -315,9 +315,9 @@ def test_a_spill_folder_counts_for_the_room_that_it_has(job, size, status):
 @pytest.mark.skipif(not HAS_ROOT, reason="mounting a file system needs root")
 def test_nodes_that_share_a_spill_disk_do_not_all_count_on_it(job):
     """The disk has room for what the heir would add, but not for the larger parity on the others as well."""
-    mounted = 'mkdir spill && mount -t tmpfs -o size=110m none spill && exec "$@"'
+    mounted = 'mkdir spill && mount -t tmpfs -o size=290m none spill && exec "$@"'
     job.start(ORDINARY, "holds_much", ranks=5, nodes=5, under=["unshare", "--mount", "sh", "-c", mounted, "sh"],
-              flags=[*ON_DEMAND, "--checkpoint-memory", "63M", "--checkpoint-spill", job.folder / "spill"])
+              flags=[*ON_DEMAND, "--checkpoint-memory", "27M", "--checkpoint-spill", job.folder / "spill"])
     await_steps(job)
     for _ in range(3):
         drain = tocsin(job, "drain", 4)

@@ -1,8 +1,6 @@
 """Nodes that have neither memory nor a disk for their images write them straight to --checkpoint-dir."""
 
 import contextlib
-import ctypes
-import errno
 import os
 import shutil
 import subprocess
@@ -11,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import storing
-from harness import BUILD, HAS_ROOT, Job, processes, program, tool
+from harness import BUILD, HAS_ROOT, Job, program, tool
 from harness.disks import LoopDisk
 from harness.power import PoweredDisk
 from protected_runs.test_protect_upgrades import install
@@ -24,7 +22,6 @@ pytestmark = needs_images
 FILLS = program("fills_memory")
 MEBIBYTE = 1 << 20
 NOBODY = 65534
-PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
 
 
 def cramped(folder="saved", memory="1M"):
@@ -190,43 +187,6 @@ def test_the_tier_follows_the_size_of_the_ranks(job):
     finish(job, 2)
 
 
-def can_reclaim():
-    library = ctypes.CDLL(None, use_errno=True)
-    return library.syscall(PROCESS_MADVISE, -1, None, None, 0, 0) < 0 and ctypes.get_errno() == errno.EBADF
-
-
-def reclaim_staged_pages(agent):
-    """Has the kernel take what it can of the agent's large private mappings, as it does when memory is short."""
-    handle = os.pidfd_open(agent)
-    for addresses, access, *_ in map(str.split, processes.read(agent, "maps").splitlines()):
-        begin, end = (int(word, 16) for word in addresses.split("-"))
-        if access == "rw-p" and end - begin > 40 * MEBIBYTE:
-            pages = (ctypes.c_size_t * 2)(begin, end - begin)
-            ctypes.CDLL(None).syscall(PROCESS_MADVISE, handle, pages, ctypes.c_size_t(1), MADV_PAGEOUT, 0)
-    os.close(handle)
-
-
-@pytest.mark.skipif(not HAS_ROOT or not can_reclaim(), reason="reclaiming another process's pages needs root and Linux 5.10")
-def test_a_staged_image_that_the_kernel_takes_back_is_written_straight_instead(job):
-    def is_lost():
-        reclaim_staged_pages(job.agent_pid(1))
-        return [event["version"] for event in job.events("checkpoint") if "needed the memory" in event["cause"]]
-
-    def is_next_confirmed():
-        reclaim_staged_pages(job.agent_pid(1))
-        return newest_on_disk(job) > lost
-
-    job.start(FILLS, job.folder, 40, ranks=2, nodes=2, flags=[*PROTECT, *cramped(memory="64M")])
-    go_to_stage(job, 0)
-    job.wait_for_output("while the program runs")
-    lost = job.wait_until(is_lost, "the loss of a staged image")[0]
-    job.wait_until(is_next_confirmed, "the next checkpoint")
-    assert not job.events("rollback")
-    assert lost not in [event["version"] for event in job.events("checkpoint") if event["state"] == "in_memory"]
-    assert kill_rank(job, 0)["version"] > lost
-    finish(job, 2)
-
-
 def test_a_fallback_keeps_its_images_for_a_rewind(job):
     def start():
         job.start(FILLS, job.folder, 2, 3, ranks=2, nodes=2, flags=[*ON_DEMAND, *cramped()])
@@ -245,12 +205,13 @@ def test_a_fallback_keeps_its_images_for_a_rewind(job):
     finish(job, 2)
 
 
-def test_a_node_with_small_ranks_asks_no_parity_of_full_ones(job):
+def test_a_node_with_small_ranks_asks_only_the_parity_that_full_ones_have_room_for(job):
     job.start(FILLS, job.folder, 2, ":", "-n", 2, FILLS, job.folder, 60, ranks=1, nodes=3,
               flags=[*ON_DEMAND, *cramped(memory="64M")])
     go_to_stage(job, 0)
     checkpoint(job)
-    assert len(images(job)) == 3
+    assert len(images(job)) == 2 and tiers(job) == ["memory"]
+    assert not {"failed", "rerouted"} & {event["state"] for event in job.events("checkpoint")}
     finish(job, 3)
 
 
@@ -399,7 +360,7 @@ def is_in_phase(folder, phase):
 
 
 @pytest.mark.parametrize("phase", ["reserved", "writing", "sealed", "at rest"])
-@pytest.mark.parametrize("memory", ["1M", "20M"], ids=["straight", "staged"])
+@pytest.mark.parametrize("memory", ["1M", "40M"], ids=["all in the folder", "some lent"])
 def test_a_confirmed_checkpoint_outlasts_a_kill_and_a_power_cut(job, phase, memory):
     def start():
         job.start(FILLS, job.folder, 4, ranks=4, nodes=3, under=disk.enter(job.folder),

@@ -239,6 +239,23 @@ def test_a_spare_that_lacks_room_for_a_while_puts_the_next_of_two_copies_off(job
     finish(job, 2)
 
 
+@needs_root
+def test_a_spare_that_lacks_room_for_a_while_costs_a_job_with_one_copy_only_rollbacks(job):
+    show_spare(job, 500)
+    job.plan(FILLS, job.folder, 20, ranks=2, nodes=3, flags=[*ON_DEMAND, "--spare-nodes", 1, "--checkpoint-spill", "none"])
+    for node in range(3):
+        job.start_node(node, flags=["--checkpoint-memory", "auto" if node == 2 else "116M"], prefix=WITH_SHOWN_MEMORY if node == 2 else ())
+    go_to_stage(job, 0)
+    checkpoint(job)
+    assert tiers(job) == ["one_copy"]
+    show_spare(job, -100)
+    assert await_rollback(job, lambda: begin_checkpoint(job))["version"] == 1
+    show_spare(job, 500)
+    checkpoint(job)
+    assert confirmed(job, "failed") and kill_rank(job, 0)["version"] > 1
+    finish(job, 2)
+
+
 def test_a_host_that_comes_back_does_not_end_a_job_that_has_no_room_until_the_next(job):
     job.start_nodes(FILLS, job.folder, 24, ranks=4, nodes=6,
                     flags=[*ON_DEMAND, "--spare-nodes", 2, "--checkpoint-memory", "66M", "--checkpoint-spill", "none"])

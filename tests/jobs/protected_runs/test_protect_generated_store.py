@@ -26,12 +26,14 @@ from storing import ON_DEMAND, begin_checkpoint, checkpoint, damage, matching
 pytestmark = needs_images
 
 FIRST_SEED = int(os.environ.get("TOCSIN_STORE_SEED", 1))
-SEED_COUNT = int(os.environ.get("TOCSIN_STORE_SEEDS", 12))
+SEED_COUNT = int(os.environ.get("TOCSIN_STORE_SEEDS", 14))
 MEBIBYTES = 10
 # Whether the job is protected, where its folders are, and what memory its hosts may have.
-SHAPES = [(True, "own", ["1G"]), (False, "own", ["1G"]), (True, "shared", ["1G", "70M", "1M"]), (True, "own", ["33M"]),
+OVERFLOWING = ["24M", "26M"]  # There is room for what changes, and not for the still segment.
+SHAPES = [(True, "shared", OVERFLOWING), (False, "own", ["1G"]), (True, "shared", ["1G", "70M", "1M"]), (True, "own", ["33M"]),
           (True, "shared", ["1G"]), (False, "shared", ["1G"]), (True, "own", ["1G"]), (False, "own", ["1G"]),
-          (True, "shared", ["1G", "70M", "1M"]), (True, "shared", ["1G"]), (True, None, ["33M"]), (False, None, ["1G"])]
+          (True, "shared", ["1G", "70M", "1M"]), (True, "shared", ["1G"]), (True, None, ["33M"]), (False, None, ["1G"]),
+          (True, "own", ["1G"]), (True, "shared", OVERFLOWING)]
 
 
 class Run:
@@ -40,7 +42,7 @@ class Run:
         self.is_protected, self.folders, self.memories = SHAPES[seed % len(SHAPES)]
         self.has_one_copy, self.is_roomy = self.memories == ["33M"], self.memories == ["1G"]
         fewest = 1 if self.is_protected else 2  # A repair needs a survivor.
-        self.hosts = 8 if self.has_one_copy else self.random.randint(fewest, 7)
+        self.hosts = 8 if self.has_one_copy else self.random.randint(6 if self.memories == OVERFLOWING else fewest, 7)
         self.ranks = 6 if self.has_one_copy else self.random.randint(max(fewest, self.hosts - 2), self.hosts)
         self.disk = disk
         assert self.resize_disk()
@@ -51,7 +53,8 @@ class Run:
         self.has_damaged = False
         (job.folder / "gates").mkdir()
         (job.folder / "saved").mkdir()
-        job.plan(program("steps_on_demand"), MEBIBYTES, self.random.choice([0, 0, 45, 100]), ranks=self.ranks, nodes=self.hosts,
+        changing = 45 if self.memories == OVERFLOWING else self.random.choice([0, 0, 45, 100])
+        job.plan(program("steps_on_demand"), MEBIBYTES, changing, ranks=self.ranks, nodes=self.hosts,
                  flags=["--spare-nodes", self.hosts - self.ranks, "--checkpoint-spill", "none",
                         *([*ON_DEMAND, "--protect-ignore", "gates"] if self.is_protected else [])])
         print(SHAPES[seed % len(SHAPES)], self.ranks, "ranks on", self.hosts)
@@ -259,6 +262,9 @@ class Run:
                 shutil.rmtree(self.folder_of(host))
             return
         self.has_damaged = True
+        for file in matching(self.folder_of(0), ".tocsin-images/version-*/*"):
+            if file.stat().st_nlink > 1:  # No version on disk may depend on a file that another has too.
+                damage(file, file.stat().st_size // 2)
         for flush in sorted({file.parent for file in self.parts(0)}):
             parts = sorted(flush.glob("part-*"))
             for file in self.random.sample(parts, max(0, min(2, len(parts) - 1))):
