@@ -24,7 +24,7 @@ The first checkpoints allocate their buffers, and dividing that cost by 1.5% lef
 
 ## The interval
 
-After a fault it is Daly's, sqrt(2 C M) - C, with M from the last four faults or so. M grows while none comes, until the rule of 1.5% takes over again.
+After a fault it is Daly's, sqrt(2 C M) - C, with M [from the latest faults](#the-first-fault-bursts-and-resumes). M grows while none comes, until the rule of 1.5% takes over again.
 Goodput in a simulation of 2,000 faults at random times, with rollbacks that take no time (`tests/agent/protect/checkpoint_interval_test.cpp`):
 
 | C | M | 1.5% alone | The best fixed interval, in hindsight | `auto` |
@@ -38,6 +38,59 @@ So the interval has nothing more to give. The rest is C: 97% with a fault each h
 A guess at M before the first fault would save some of the work that this fault loses. It was not built, since every job without faults would pay for it.
 The host with the longest interval sets the pace, so hosts pass on their counts of faults in the vote. Otherwise each host that joined would undo what the job had learnt.
 That was not enough, since the vote itself waited 10 s for the newcomer. With a loss and a return every 3 s, goodput was 2%. A newcomer now has the shortest interval until it has heard the others.
+
+## The first fault, bursts and resumes
+
+**Problem.** The first fault lost 3 to 6 points of `bench/goodput.py kills`. A run that goes on in many jobs met a first fault in each, and never counted the end of a job without notice as a fault at all.
+And M faded by only a fifth at each fault, so after a quiet day it took some 25 faults to follow a burst.
+
+The figures below are from a model that drives the real `CheckpointInterval`. Faults come at random, a rollback takes 2 C, and a job's first three checkpoints cost 3, 2 and 2 times C.
+A run has 30 hours of work unless the row says otherwise. Each figure is the goodput in percent, over 30 to 200 runs, with the same faults before and after.
+
+| The run | C | M | Before | Now | The best fixed interval, in hindsight |
+|---|--:|---|--:|--:|--:|
+| One job | 2 s | 1 min | 71.2 | 71.2 | 71.6 |
+| | | 10 min | 91.1 | 91.2 | 91.3 |
+| | | 1 h | 96.5 | 96.5 | 96.5 |
+| | | 1 day | 98.5 | 98.5 | 99.4 |
+| | | 1 week | 98.5 | 98.5 | 99.8 |
+| | | No faults | 98.5 | 98.5 | 100 |
+| Stopped and resumed each hour | 2 s | 1 min | 70.3 | 70.9 | 71.3 |
+| | | 10 min | 88.7 | **90.9** | 91.1 |
+| | | 1 h | 95.5 | **96.2** | 96.3 |
+| | | 1 day | 98.4 | 98.4 | 99.2 |
+| | | 1 week | 98.5 | 98.5 | 99.7 |
+| | | No faults | 98.6 | 98.6 | 99.8 |
+| … every two hours | 20 s | 10 min | 66.2 | **69.5** | 70.5 |
+| | | 1 h | 81.6 | **86.6** | 87.4 |
+| | | 1 day | 96.3 | 96.3 | 97.0 |
+| | | 1 week | 97.3 | 97.3 | 98.9 |
+| | | No faults | 97.5 | 97.5 | 99.2 |
+| The whole job is killed, and resumed | 2 s | 10 min | 77.0 | **89.7** | 90.3 |
+| | 20 s | 1 h | 68.7 | **85.6** | 86.7 |
+| Clustered faults (Weibull, shape 0.5) | 2 s | 10 min | 92.2 | 92.2 | 92.1 |
+| Half an hour of work, after ten quiet hours | 2 s | 1 min | 57.0 | **68.4** | |
+| Two hours, after the same | 2 s | 10 min | 88.0 | **90.5** | |
+| Five minutes | 0.2 s | 30 s | 85.5 | 85.3 | 87.3 |
+
+Each checkpoint's roster has the ages of the last eight faults, so the memory needs no file of its own, and time in the queue does not count. Faults after the last checkpoint on disk are forgotten, but for the job's end.
+The model takes every checkpoint to be on disk at once, which flatters the rows of killed jobs.
+
+What each part gains, and what was dropped, in a like model:
+
+| Change | Outcome |
+|---|---|
+| **Remember faults across resumes** | The gains of the resumed runs above |
+| M as the mean of the last eight gaps | 62% in the burst, where the old rule had 57 |
+| … of the last four | 65%, but 0.2 points less with a steady fault each minute |
+| **… of the last k of eight, times 8 / k, whichever is least** | 69%, and no worse at a steady rate. But it was 0.4 points worse with clustered faults, since it expected a burst to go on |
+| **The same, and at least half of the present calm** | Chosen: it gets three quarters of that back. With the whole calm, a steady rate lost 0.3 |
+| **Daly's formula takes the least of three costs while one of them is a first, second or third** | Under 0.1 points. No hold is chosen by those costs either. On 32 cores the first three were 1.6, 1.2 and 1.0 times the typical one |
+| Before any fault, take M to be twice the job's age | 1.1 to 2.6 points in five minutes with a fault every 30 or 60 s, but such a job without faults loses 2.3% in place of 1.3. Dropped |
+| Before any fault, take M from the job's size: a day for 300 nodes | Nothing while C is under M / 2,200, which is 40 s, since 1.5% is then the shorter interval. With C of 60 s it gains 0.8 points at a fault a day, and a job without faults loses 0.3. Dropped |
+
+We had hoped that the size would help with the first fault. It cannot, if a job without faults is to lose no more: until its first fault a job cannot be told from one that will have none,
+so every checkpoint that comes sooner for the one is paid for by the other. For the same reason the rule of 1.5% still goes by what the first checkpoints have really cost.
 
 ## The time until the confirmation
 

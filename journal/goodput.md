@@ -27,6 +27,20 @@ During `quiet`, the hypervisor withheld 2% of the processors' time.
 | … at later ones | | 7.3 | 4.7 |
 | Slowdown at other times | 2.0 | 1.0 | -4.3 |
 
+With [packed images](packing.md), in one run of each on separate machines (`--seconds 130` and `145`, six faults in each):
+
+| Percent of the run, in `kills` | 28f0f561 | d5f08cac |
+|---|--:|--:|
+| **Goodput**. The goal is 88 | **77.5** | **80.4** |
+| Pauses | 5.3 | 4.8 |
+| Slowdown until confirmed | 1.3 | 1.2 |
+| Detection and rollback | 1.9 | 1.8 |
+| Work done again, at the first fault | 3.3 | 2.9 |
+| … at later ones | 6.3 | 5.1 |
+| Slowdown at other times | 4.4 | 3.7 |
+
+The difference is within the error of one run. A checkpoint still cost 0.33 s and a rollback 0.6 s, for which [the floor](#the-floor) is 83%, whatever the interval.
+
 ## The slowdown at other times
 
 It was 4 to 8% in five runs of `kills`. We guessed that restored ranks are slower, since they run on huge pages and fresh ones do not, or that the spares take time.
