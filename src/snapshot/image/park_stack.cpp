@@ -4,6 +4,7 @@
 
 #include <new>
 
+#include "snapshot/image/diversion.hpp"
 #include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
@@ -16,6 +17,8 @@ constexpr std::size_t stack_size = 256 << 10;
 static_assert(std::is_standard_layout_v<ParkStack>);
 
 ParkStack* all_stacks = nullptr;
+// The kernel would put a stack into a hole that the program has left, and may yet map again.
+std::uint64_t next_address = Mailbox::address + (3UL << 34);
 
 }  // namespace
 
@@ -26,9 +29,10 @@ ParkStack* ParkStack::take(pid_t thread) {
     if (state == State::unused || (state == State::left && stack->owner_ == thread)) break;
   }
   if (stack == nullptr) {
-    void* memory = raw::mmap(nullptr, stack_size, PROT_READ | PROT_WRITE,
+    void* memory = raw::mmap(next_address, stack_size, PROT_READ | PROT_WRITE,
                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
     if (memory == MAP_FAILED) return nullptr;
+    next_address += stack_size;
     stack = new (static_cast<std::byte*>(memory) + stack_size - sizeof(ParkStack)) ParkStack;
     stack->next_ = all_stacks;
     all_stacks = stack;

@@ -16,6 +16,7 @@
 #include "snapshot/image/description.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/memory_map.hpp"
+#include "snapshot/image/park_stack.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -309,6 +310,10 @@ TEST_F(Memory, ASaveLeavesNothingInAHoleThatTheProgramMayMapAgain) {
     EXPECT_GT(table.size(), 0);
     EXPECT_TRUE((Range{Mailbox::address, Mailbox::address + (1UL << 36)}.contains(table)));
   }
+  ParkStack* stack = ParkStack::take(::gettid());
+  EXPECT_TRUE(
+      (Range{Mailbox::address, Mailbox::address + (1UL << 36)}.contains(Range::of(stack, 1))));
+  stack->put_back();
   ::munmap(field, size);
 }
 
