@@ -35,6 +35,12 @@ struct AgentContext {
   [[nodiscard]] std::string describe(NodeId other) const {
     return fmt::format("node {} ({})", index_of(other), name_of(other));
   }
+  [[nodiscard]] std::size_t live_count() const {
+    std::size_t live = 0;
+    for (std::size_t index = 0; index < settings.nodes.size(); ++index)
+      live += node.is_evicted(node_at(index)) ? 0 : 1;
+    return live;
+  }
   // Searches cyclically from `first`. This node always counts as live, so the search ends.
   [[nodiscard]] NodeId first_live_node(NodeId first = {}) const {
     while (first != settings.self && node.is_evicted(first)) {

@@ -39,9 +39,8 @@ class CheckpointInterval {
   // The job resumes from a checkpoint that has this record. If the last job was not stopped, then
   // its end has lost work too, and counts as a fault.
   void on_resumed(Instant now, const FaultHistory::Record& stored, bool was_stopped);
-  // A host that has joined, or a spare of a job that resumes, learns of earlier faults from the
-  // others, in the vote on a checkpoint. It would otherwise hold them to its longer interval, so
-  // until then it has the shortest.
+  // A host that has joined learns of earlier faults from the others, in the vote on a checkpoint.
+  // It would otherwise hold them to its longer interval, so until then it has the shortest.
   void on_joined() { has_yet_to_hear_ = true; }
   [[nodiscard]] FaultHistory::Record fault_record(Instant now) const { return faults_.record(now); }
   void on_heard(Instant now, const FaultHistory::Record& of_other_host);

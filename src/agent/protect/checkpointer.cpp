@@ -80,6 +80,24 @@ Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& 
       outlived_(restored_stamp) {
   carry_out({.task = Task::rest});
   on_demand();
+  if (restored_stamp != 0 && interval.is_automatic()) recall_faults(restored_stamp);
+}
+
+// If an earlier job saved that version, its roster has the run's faults. Spares read it too, since
+// the host with the longest interval sets the pace.
+void Checkpointer::recall_faults(store::Stamp restored) {
+  const auto on_fetched = [this](ByteView bytes, const std::string& /*error*/) {
+    const std::optional<Roster> roster = wire::decode<Roster>(bytes);
+    if (!roster) return;
+    interval_.on_resumed(Clock::now(), roster->faults, context_.settings.protect->was_stopped);
+    if (round_.step() == Step::resting && !round_.is_wanted(demanded()))
+      carry_out({.task = Task::rest});
+  };
+  services_.store.get_status(lifetime_, [=, this](const store::Watermarks& status) {
+    if (status.resumed.stamp != restored || status.resumed.job == context_.settings.job) return;
+    const Roster world{context_.settings.rank_count};
+    fetch_checked(services_.store, {status.resumed, world.own_shard()}, lifetime_, on_fetched);
+  });
 }
 
 checkpoints::Round::Demanded Checkpointer::demanded() const {
@@ -153,6 +171,7 @@ void Checkpointer::begin() {
     return timer_.start(interval_.next_due(meter_.resumed_at()));
   meter_.forgo_revision();
   round_.begin();
+  node_count_ = context_.live_count();
   step_began_ = Clock::now();
   if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) {
     spawn_hold_.on_taken();

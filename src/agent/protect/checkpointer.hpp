@@ -49,6 +49,7 @@ class Checkpointer {
   [[nodiscard]] const std::map<NodeId, HostLoad>& loads() const { return loads_; }
   // Whether some host had room for only one copy, at the newest checkpoint.
   [[nodiscard]] bool keeps_one_copy() const { return keeps_one_copy_; }
+  [[nodiscard]] std::size_t node_count() const { return node_count_; }  // Alive as it began.
   [[nodiscard]] std::uint64_t next_stamp() const { return round_.stamp() + 1; }
   // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
   [[nodiscard]] std::optional<store::Version> halted_at() const;
@@ -79,6 +80,7 @@ class Checkpointer {
   [[nodiscard]] Round::Demanded demanded() const;
   void carry_out(const Round::Effects& effects, Vote vote = {.flags = 0});
 
+  void recall_faults(store::Stamp restored);
   void begin();
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] bool is_past_finalize() const;
@@ -120,6 +122,7 @@ class Checkpointer {
   std::int64_t note_count_ = 0;  // In the last agreement that all hosts were ready.
   OutlivedCheckpoints outlived_;
   bool keeps_one_copy_ = false;
+  std::size_t node_count_ = 0;
 
   // What stands in the way of the next one.
   bool is_spoilt_ = false;

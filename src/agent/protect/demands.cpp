@@ -187,7 +187,7 @@ void Demands::terminate_if_all_have_notice() {
   std::vector<NodeId> hosts = given_notice();
   if (!has_checkpoint_folder(context_.settings))
     std::erase_if(hosts, [this](NodeId host) { return !departure_of(host).is_signalled(); });
-  if (!hosts.empty() && hosts.size() == live_count() && !termination_)
+  if (!hosts.empty() && hosts.size() == context_.live_count() && !termination_)
     ask_to_terminate(termination_.emplace(sigterm_cause));
 }
 
@@ -199,12 +199,6 @@ std::vector<NodeId> Demands::given_notice() const {
       hosts.push_back(host);
   }
   return hosts;
-}
-
-std::size_t Demands::live_count() const {
-  return std::ranges::count_if(
-      std::views::iota(std::size_t{0}, context_.settings.nodes.size()),
-      [this](std::size_t index) { return !context_.node.is_evicted(node_at(index)); });
 }
 
 void Demands::pass_turn() {

@@ -105,7 +105,6 @@ class Demands {
   // The live hosts that have had SIGTERM, and so may soon be killed, even if they could not leave.
   [[nodiscard]] std::vector<NodeId> given_notice() const;
   [[nodiscard]] Instant last_notice() const { return last_notice_; }  // When one was last added.
-  [[nodiscard]] std::size_t live_count() const;
   // Whether the ranks are to stay parked after the next checkpoint.
   [[nodiscard]] bool halts(const protocol::Placement& placement) const;
   // Grows with each refusal.

@@ -82,7 +82,7 @@ bool PlannedExits::has_disk_stalled(Instant start) const {
 }
 
 bool PlannedExits::have_most_had_notice() const {
-  return 2 * demands_.given_notice().size() > demands_.live_count();
+  return 2 * demands_.given_notice().size() > context_.live_count();
 }
 
 bool PlannedExits::may_more_notices_come(Instant start) const {
@@ -138,7 +138,7 @@ bool PlannedExits::prepare_to_leave(const protocol::Placement* placement,
     turn_wait_ =
         context_.waits.add_indirect(WaitKind::program, "a safe checkpoint, in order to leave");
   }
-  if (demands_.live_count() == 1) {
+  if (context_.live_count() == 1) {
     demand.is_signalled()
         ? demands_.ask_to_terminate(demand.text)
         : refuse_to_leave("it is the job's last node, so its ranks have nowhere to go");
@@ -364,7 +364,7 @@ void PlannedExits::stop_once_resumable() {
   const std::uint64_t attempt = demands_.stop().attempt;
   if (last_.is_for_notice && !status_.writers.share_folder)
     return demands_.refuse_to_stop(attempt, "the nodes with notice leave instead");
-  if (going.size() == demands_.live_count() || status_.writers.share_folder ||
+  if (going.size() == context_.live_count() || status_.writers.share_folder ||
       status_.writers.can_spare(going)) {
     is_over_ = true;
     return handlers_.stop_job(

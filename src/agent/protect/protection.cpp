@@ -356,9 +356,11 @@ void Protection::on_confirmed(const store::Version& version, Instant taken, Dura
   covered_until_ = taken + cost;
   time_lost_.checkpoints += cost / 1us;
   room_.on_measured(current_->attempt.placement(), current_->checkpointer->loads());
-  room_.set_keeps_one_copy_in_memory(current_->checkpointer->keeps_one_copy() &&
+  const bool is_one_copy_in_memory = current_->checkpointer->keeps_one_copy() &&
                                      !store_.has_spilled() &&
-                                     !store_.confirmed().folder_takes_images);
+                                     !store_.confirmed().folder_takes_images;
+  room_.set_one_copy_in_memory(
+      is_one_copy_in_memory ? std::optional(current_->checkpointer->node_count()) : std::nullopt);
   const bool uses_disk = has_checkpoint_folder(context_.settings);
   fallbacks_.on_confirmed(version.stamp, files_.take_was_signalled());
   older_.on_confirmed(version.stamp, current_->checkpointer->keeps_one_copy());

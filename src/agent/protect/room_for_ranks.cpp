@@ -74,24 +74,13 @@ std::optional<std::uint32_t> RoomForRanks::ranks_max(
   return own.ranks + std::max<std::int64_t>(room, 0) * lost.ranks / lost.bytes;
 }
 
-std::size_t RoomForRanks::live_count() const {
-  std::size_t live = 0;
-  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index)
-    live += context_.node.is_evicted(node_at(index)) ? 0 : 1;
-  return live;
-}
-
-void RoomForRanks::set_keeps_one_copy_in_memory(bool keeps) {
-  one_copy_node_count_ = keeps ? std::optional(live_count()) : std::nullopt;
-}
-
 // Fewer nodes need more room for the parity of the next checkpoint. That must not stop a restore.
 // The last node holds no parity at all.
 std::int64_t RoomForRanks::memory_for_ranks(double packed_share) const {
   const std::int64_t limit = store::memory_limit();
   if (!one_copy_node_count_) return limit;
   const AgentSettings& settings = context_.settings;
-  const std::size_t node_count = live_count() == 1 ? 1 : *one_copy_node_count_;
+  const std::size_t node_count = context_.live_count() == 1 ? 1 : *one_copy_node_count_;
   constexpr std::uint64_t sample = 1 << 30;
   const double states =
       packed_share *

@@ -27,7 +27,10 @@ class RoomForRanks {
   // That host's load in `placement`, as far as the sizes are known.
   [[nodiscard]] HostLoad load_on(NodeId host, const protocol::Placement& placement) const;
   // If so, the store cannot give way to more ranks, and needs more room for them itself.
-  void set_keeps_one_copy_in_memory(bool keeps);
+  // `node_count` is of the nodes that were alive when it was taken. Empty for two copies.
+  void set_one_copy_in_memory(std::optional<std::size_t> node_count) {
+    one_copy_node_count_ = node_count;
+  }
   // For this host's vote on a plan. Empty if it has nothing to say.
   [[nodiscard]] std::optional<protocol::Recovery::Room> statement() const;
 
@@ -40,7 +43,6 @@ class RoomForRanks {
   // Sizes that are unknown set no limit.
   [[nodiscard]] std::optional<std::uint32_t> ranks_max(
       const protocol::SharedMachines& machines) const;
-  [[nodiscard]] std::size_t live_count() const;
   // For ranks whose images are `packed_share` of their memory.
   [[nodiscard]] std::int64_t memory_for_ranks(double packed_share) const;
   void check_wait();
