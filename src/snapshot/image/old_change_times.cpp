@@ -7,43 +7,51 @@
 namespace tocsin::image {
 namespace {
 
-// The device is left out, since each host numbers its devices for itself.
-struct State {
-  std::uint64_t inode = 0;
-  std::int64_t changed_ns = 0;
-
-  friend bool operator==(const State&, const State&) = default;
-};
-
 struct Alias {
-  State real;
+  Inode inode;
+  std::int64_t real_ns = 0;
   std::int64_t known_ns = 0;
+  std::uint64_t age = 0;  // In restores.
 };
 
 constexpr std::size_t table_size = 4 * renewals_max;
 std::array<std::array<Alias, table_size>, 2> tables;  // Restores take them in turn.
-std::span<Alias> aliases;                             // The newest come first.
+std::span<Alias> aliases;                             // Sorted by `number_of`.
 
+std::uint64_t number_of(const Alias& alias) { return alias.inode.number; }
+
+// The device is left out, since each host numbers its devices for itself.
 std::int64_t known_time(std::uint64_t inode, std::int64_t real_ns) {
-  const auto found = std::ranges::find(aliases, State{inode, real_ns}, &Alias::real);
-  return found != aliases.end() ? found->known_ns : real_ns;
+  const auto candidates = std::ranges::equal_range(aliases, inode, {}, number_of);
+  const auto found = std::ranges::find(candidates, real_ns, &Alias::real_ns);
+  return found != candidates.end() ? found->known_ns : real_ns;
 }
 
 }  // namespace
 
+// A file's ctime never comes back, so its new alias replaces its old ones. If the table is full,
+// the oldest of the others go.
 void renew_old_change_times() {
   const std::span<Alias> table = tables[aliases.data() == tables[0].data() ? 1 : 0];
   std::size_t count = 0;
-  const auto add = [&](const Alias& alias) {
-    if (count < table_size) table[count++] = alias;
-  };
   for_each_renewal([&](const Renewal& renewal) {
-    if (!renewal.has_new_change_time()) return;
-    add({{renewal.after.number, renewal.changed_after_ns},
-         known_time(renewal.before.number, renewal.changed_before_ns)});
+    if (renewal.has_new_change_time() && count < table_size) {
+      table[count++] = {renewal.after, renewal.changed_after_ns,
+                        known_time(renewal.before.number, renewal.changed_before_ns)};
+    }
   });
-  std::ranges::for_each(aliases, add);
+  const std::span<Alias> renewed = table.first(count);
+  std::ranges::sort(renewed, {}, number_of);
+  const auto is_superseded = [&](const Alias& old) {
+    const auto rivals = std::ranges::equal_range(renewed, number_of(old), {}, number_of);
+    return std::ranges::count(rivals, old.inode, &Alias::inode) > 0;
+  };
+  if (count + aliases.size() > table_size) std::ranges::sort(aliases, {}, &Alias::age);
+  for (const Alias& old : aliases) {
+    if (count < table_size && !is_superseded(old)) ++(table[count++] = old).age;
+  }
   aliases = table.first(count);
+  std::ranges::sort(aliases, {}, number_of);
 }
 
 bool has_old_change_times() { return !aliases.empty(); }
