@@ -210,7 +210,10 @@ std::string proc_field(pid_t thread, std::string_view file, std::string_view nam
   return field_of(read_proc(thread, file), name);
 }
 
-pid_t process_of(pid_t thread) { return std::atoi(proc_field(thread, "status", "Tgid").c_str()); }
+pid_t process_of(pid_t thread) {
+  if (Tracee(thread, {}).is_thread_of(thread)) return thread;
+  return std::atoi(proc_field(thread, "status", "Tgid").c_str());
+}
 
 std::vector<std::string> descriptors_of(pid_t thread) {
   const std::string folder = fmt::format("/proc/{}/fd", thread);

@@ -8,13 +8,17 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 #include <cstring>
 #include <new>
+#include <span>
+#include <tuple>
 #include <utility>
 
 #include "base/checksum.hpp"
 #include "base/time.hpp"
 #include "base/unwatched.hpp"
+#include "base/wire.hpp"
 #include "snapshot/image/signals.hpp"
 #include "snapshot/image/system_call.hpp"
 #include "snapshot/image/write_lane.hpp"
@@ -41,10 +45,10 @@ struct MappedLane {
 struct State {
   bool is_enabled = true;
   std::atomic<bool> is_locked = false;  // One thread at a time. Meanwhile the others' writes stop.
-  std::array<MappedLane, 4> lanes{};    // One for each file system.
-  // These two are hints, by descriptor modulo their size.
-  std::array<std::atomic<bool>, 512> may_have_grant{};
-  std::array<std::atomic<std::uint32_t>, 512> credit{};
+  std::array<MappedLane, 5> lanes{};    // One for each file system, and one for pipes.
+  std::atomic<bool> has_lane = false;
+  std::array<std::atomic<std::uint32_t>, 512> credit{};  // By descriptor, modulo their number.
+  std::array<std::byte, block_size> block{};  // For one that several pieces of a write share.
 };
 
 State* state = nullptr;
@@ -52,13 +56,43 @@ std::atomic<bool> has_state = false;
 
 struct Write {
   int descriptor = -1;
-  const std::byte* bytes = nullptr;
-  std::size_t size = 0;
   std::optional<off_t> offset;
+  std::size_t size = 0;
+  std::array<iovec, 8> pieces{};  // A C++ stream passes two, and `writev` of more than 8 stops.
+  std::size_t piece_count = 0;
 
-  [[nodiscard]] Write at(off_t place) const { return {descriptor, bytes, size, place}; }
+  void add(ByteView piece) {
+    if (!piece.empty())
+      pieces[piece_count++] = {const_cast<std::byte*>(piece.data()), piece.size()};
+    size += piece.size();
+  }
+  [[nodiscard]] ByteView piece(std::size_t index) const {
+    return {static_cast<const std::byte*>(pieces[index].iov_base), pieces[index].iov_len};
+  }
+  [[nodiscard]] Write at(off_t place) const {
+    return {descriptor, place, size, pieces, piece_count};
+  }
+  // The write of `count` of its bytes, which follow the first `skipped`.
+  [[nodiscard]] Write part(std::size_t skipped, std::size_t count) const {
+    Write part{descriptor, offset ? std::optional<off_t>(*offset + skipped) : std::nullopt};
+    for (std::size_t index = 0; index < piece_count; ++index) {
+      const ByteView rest = piece(index).subspan(std::min(skipped, piece(index).size()));
+      skipped -= piece(index).size() - rest.size();
+      part.add(rest.first(std::min(rest.size(), count - part.size)));
+    }
+    return part;
+  }
+  ByteView copy_to(std::byte* out) const {
+    std::byte* end = out;
+    for (std::size_t index = 0; index < piece_count; ++index)
+      end = std::ranges::copy(piece(index), end).out;
+    return {out, size};
+  }
   [[nodiscard]] long run(std::uint32_t mark) const {
-    return system_call(offset ? SYS_pwrite64 : SYS_write, descriptor, bytes, size,
+    if (piece_count > 1)
+      return system_call(offset ? SYS_pwritev : SYS_writev, descriptor, pieces.data(), piece_count,
+                         offset.value_or(0), descriptor, mark);
+    return system_call(offset ? SYS_pwrite64 : SYS_write, descriptor, pieces[0].iov_base, size,
                        offset.value_or(0), descriptor, mark);
   }
 };
@@ -84,10 +118,11 @@ long offset_of(int descriptor) { return seek_by(descriptor, 0); }
 
 // A bad buffer has to give EFAULT, and no crash in the hash. rt_sigprocmask reads its set before it
 // rejects an unknown request, so it tests one page and changes nothing.
-bool is_readable(const std::byte* bytes, std::size_t size) {
-  const std::uint64_t first = as_argument(bytes);
-  if (first < block_size || first + size < first) return false;
-  for (std::uint64_t page = first - first % block_size; page < first + size; page += block_size) {
+bool is_readable(const iovec& piece) {
+  const std::uint64_t first = as_argument(piece.iov_base);
+  const std::uint64_t end = first + piece.iov_len;
+  if (first < block_size || end < first) return false;
+  for (std::uint64_t page = first - first % block_size; page < end; page += block_size) {
     if (system_call(SYS_rt_sigprocmask, -1, page, 0, sizeof(SignalSet)) != -EINVAL) return false;
   }
   return true;
@@ -118,6 +153,7 @@ void map_lane(const GrantQuery& answer) {
   MappedLane& oldest = *std::ranges::min_element(state->lanes, {}, &MappedLane::number);
   unmap(oldest);
   oldest = {reinterpret_cast<WriteLane*>(address), answer.lane_number};
+  state->has_lane = true;
 }
 
 void ask_tracer(GrantQuery query) {
@@ -125,13 +161,15 @@ void ask_tracer(GrantQuery query) {
   if (query.lane_path.front() != '\0') map_lane(query);
 }
 
-Note& add_note(WriteLane& lane, const Note& note, const std::byte* bytes) {
+Note& add_note(WriteLane& lane, const Note& note, const Write& write) {
   std::byte* const start = lane.notes.data() + lane.noted;
   std::byte* payload = start + sizeof note;
-  if (note.has_bytes()) std::memcpy(payload, bytes, note.size);
+  if (note.has_bytes()) write.part(0, note.size).copy_to(payload);
   for (std::uint64_t done = 0; !note.has_bytes() && done < note.size;) {
     const auto count = std::min(block_size - (note.offset + done) % block_size, note.size - done);
-    const std::uint64_t hash = checksum({bytes + done, count});
+    const Write part = write.part(done, count);
+    const std::uint64_t hash =
+        checksum(part.piece_count == 1 ? part.piece(0) : part.copy_to(state->block.data()));
     std::memcpy(std::exchange(payload, payload + sizeof hash), &hash, sizeof hash);
     done += count;
   }
@@ -140,10 +178,27 @@ Note& add_note(WriteLane& lane, const Note& note, const std::byte* bytes) {
   return added;
 }
 
-// `size` is the file's.
-Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write, std::uint64_t size,
-                    bool appends) {
+// No signal can end a covered write, so one that would wait for room in its pipe has to stop. So
+// do all before Linux 6.4, whose pipes refuse that flag.
+Attempt write_to_pipe(const Write& write) {
+  const long result = system_call(SYS_pwritev2, write.descriptor, write.pieces.data(),
+                                  write.piece_count, -1L, unwatched_mark, WriteLane::pipe_flags);
+  return {result >= 0 || result == -EPIPE ? std::optional(result) : std::nullopt, true};
+}
+
+bool is_as_left(const struct statx& file, const struct statx& left) {
+  const auto stamp_of = [](const struct statx& each) {
+    return std::tuple(each.stx_size, each.stx_ctime.tv_sec, each.stx_ctime.tv_nsec);
+  };
+  return left.stx_mask == 0 ? file.stx_size == 0 : stamp_of(file) == stamp_of(left);
+}
+
+Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write,
+                    const struct statx& file, bool appends) {
+  if (S_ISFIFO(file.stx_mode)) return write_to_pipe(write);
   WriteLane::Grant& grant = lane.grants[index];
+  if (grant.is_for_sole_writer && !is_as_left(file, grant.left)) return {};
+  const std::uint64_t size = file.stx_size;
   const long offset = appends        ? static_cast<long>(size)
                       : write.offset ? *write.offset
                                      : offset_of(write.descriptor);
@@ -158,7 +213,8 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write, st
   // Then the tracer has to log the bytes that the write displaces (files/journal/pieces.hpp).
   const auto splits_block = [&](std::uint64_t at) { return at % block_size != 0 && at < size; };
   if (offset < 0 || planned.offset < grant.covered_from || splits_block(planned.offset) ||
-      splits_block(end) || !is_readable(write.bytes, write.size)) {
+      splits_block(end) ||
+      !std::all_of(write.pieces.begin(), write.pieces.begin() + write.piece_count, is_readable)) {
     return {.has_grant = true};
   }
   if (planned.time_ns > lane.lease_end_ns ||
@@ -177,7 +233,7 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write, st
     planned.may_move = false;
   }
 
-  Note& note = add_note(lane, planned, write.bytes);
+  Note& note = add_note(lane, planned, write);
   const long result = (reserved_at ? write.at(*reserved_at) : write).run(unwatched_mark);
   const bool has_status = get_cached_status(write.descriptor, grant.left);
   const bool is_whole = has_status && std::cmp_equal(result, write.size);
@@ -187,7 +243,7 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write, st
   grant.is_inexact |= !is_whole || has_moved;
   if (result > 0 && !is_whole) {
     planned.size = static_cast<std::uint32_t>(result);
-    add_note(lane, planned, write.bytes);
+    add_note(lane, planned, write);
   }
   lane.returned = lane.noted.load();
   return {result, true, reserved_at};
@@ -197,13 +253,15 @@ Attempt write_under_any_grant(const Write& write, const struct statx& file, bool
   for (const auto& [lane, number] : state->lanes) {
     for (std::uint16_t index = 0; lane != nullptr && index < lane->grants.size(); ++index) {
       const WriteLane::Grant& grant = lane->grants[index];
-      if (!grant.is_valid || grant.descriptor != write.descriptor || grant.inode != file.stx_ino ||
-          grant.device != makedev(file.stx_dev_major, file.stx_dev_minor)) {
-        continue;
-      }
-      lane->busy_with = index + 1;
+      const auto applies = [&] {
+        return grant.is_valid && grant.descriptor == write.descriptor &&
+               grant.inode == file.stx_ino &&
+               grant.device == makedev(file.stx_dev_major, file.stx_dev_minor);
+      };
+      if (!applies()) continue;
+      lane->busy_with = index + 1;  // Until now, the tracer could put another grant in its place.
       const Attempt attempt =
-          grant.is_valid ? write_under(*lane, index, write, file.stx_size, appends) : Attempt();
+          applies() ? write_under(*lane, index, write, file, appends) : Attempt();
       lane->busy_with = 0;
       return attempt;
     }
@@ -228,8 +286,7 @@ long complete(const Write& write, long result) {
   }
   if (result == -ESTALE) return write.run(0);
   if (result <= 0 || is_at_size_limit(write.descriptor)) return result;
-  Write rest{write.descriptor, write.bytes + result, write.size - result};
-  if (write.offset) rest.offset = *write.offset + result;
+  const Write rest = write.part(result, write.size - result);
   const long middle = offset_of(write.descriptor);
   const long count = rest.run(0);
   if (count <= 0) return result;
@@ -256,15 +313,19 @@ std::atomic<std::uint32_t>& credit_of(int descriptor) {
 Attempt write_while_locked(const Write& write, bool may_ask) {
   const long flags = system_call(SYS_fcntl, write.descriptor, F_GETFL);
   struct statx file {};
-  if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || !get_cached_status(write.descriptor, file) ||
-      !S_ISREG(file.stx_mode)) {
+  if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || !get_cached_status(write.descriptor, file))
     return {};
-  }
+  // All ranks but the first often print to /dev/null, which does not even read the bytes.
+  if (S_ISCHR(file.stx_mode) && file.stx_rdev_major == 1 && file.stx_rdev_minor == 3 &&
+      write.offset.value_or(0) == 0)
+    return {write.size, true};
+  const bool is_pipe = S_ISFIFO(file.stx_mode);
+  if (is_pipe ? write.offset || write.size > PIPE_BUF : !S_ISREG(file.stx_mode)) return {};
   const bool appends = (flags & O_APPEND) != 0;
   Attempt attempt = write_under_any_grant(write, file, appends);
   if (attempt.reserved_at)
     attempt.result = settle_reserved(write, *attempt.reserved_at, attempt.result);
-  if (attempt.result && std::cmp_not_equal(*attempt.result, write.size))
+  if (!is_pipe && attempt.result && std::cmp_not_equal(*attempt.result, write.size))
     attempt.result = complete(write, *attempt.result);
   if (attempt.has_grant || !may_ask) return attempt;
   credit_of(write.descriptor) = 0;
@@ -272,12 +333,44 @@ Attempt write_while_locked(const Write& write, bool may_ask) {
   return write_while_locked(write, false);
 }
 
+bool has_any_grant(int descriptor) {
+  const auto applies = [&](const WriteLane::Grant& grant) {
+    return grant.is_valid && grant.descriptor == descriptor;
+  };
+  return std::ranges::any_of(state->lanes, [&](const MappedLane& each) {
+    return each.lane != nullptr && std::ranges::any_of(each.lane->grants, applies);
+  });
+}
+
+void unlock() { state->is_locked.store(false, std::memory_order_release); }
+
+std::optional<long> try_covered(const Write& write) {
+  const int descriptor = write.descriptor;
+  if (!has_state || !state->is_enabled || descriptor < 0 || write.size == 0 ||
+      write.size > write_size_max)
+    return std::nullopt;
+  std::atomic<std::uint32_t>& credit = credit_of(descriptor);
+  const bool may_ask = (credit += 1 + write.size / bytes_per_credit) >= credit_for_query;
+  // With a lane, a descriptor may have got a grant unasked.
+  if (!state->has_lane && !may_ask) return std::nullopt;
+
+  // Neither a checkpoint nor a handler may come between the look at a grant and the write.
+  const SignalSet blocked = set_blocked(all_signals);
+  Attempt attempt;
+  if (!state->is_locked.exchange(true)) {
+    if (may_ask || has_any_grant(descriptor)) attempt = write_while_locked(write, may_ask);
+    if (!attempt.has_grant && may_ask) credit = 0;
+    unlock();
+  }
+  // This call also clears the mark from the registers, where it would let a later write pass.
+  set_blocked(blocked);
+  return attempt.result;
+}
+
 // A child must not inherit a lane that is half mapped.
 void lock_for_fork() {
   while (state->is_locked.exchange(true)) system_call(SYS_sched_yield);
 }
-
-void unlock() { state->is_locked.store(false, std::memory_order_release); }
 
 }  // namespace
 
@@ -292,30 +385,23 @@ void enable_covered_writes() {
 
 std::optional<long> write_if_covered(int descriptor, const void* bytes, std::size_t size,
                                      std::optional<off_t> offset) {
-  if (!has_state || !state->is_enabled || descriptor < 0 || size == 0 || size > write_size_max)
-    return std::nullopt;
-  std::atomic<bool>& may_have_grant = state->may_have_grant[descriptor % state->credit.size()];
-  std::atomic<std::uint32_t>& credit = credit_of(descriptor);
-  const bool may_ask = (credit += 1 + size / bytes_per_credit) >= credit_for_query;
-  if (!may_have_grant && !may_ask) return std::nullopt;
+  Write write{descriptor, offset};
+  write.add({static_cast<const std::byte*>(bytes), std::min(size, write_size_max + 1)});
+  return try_covered(write);
+}
 
-  // Neither a checkpoint nor a handler may come between the look at a grant and the write.
-  const SignalSet blocked = set_blocked(all_signals);
-  Attempt attempt;
-  if (!state->is_locked.exchange(true)) {
-    attempt = write_while_locked({descriptor, static_cast<const std::byte*>(bytes), size, offset},
-                                 may_ask);
-    may_have_grant.store(attempt.has_grant, std::memory_order_relaxed);
-    if (!attempt.has_grant && may_ask) credit = 0;
-    unlock();
-  }
-  // This call also clears the mark from the registers, where it would let a later write pass.
-  set_blocked(blocked);
-  return attempt.result;
+std::optional<long> write_pieces_if_covered(int descriptor, const iovec* pieces, int count) {
+  Write write{descriptor};
+  if (!has_state || count < 0 || count > std::ssize(write.pieces) ||
+      !is_readable({const_cast<iovec*>(pieces), count * sizeof(iovec)}))
+    return std::nullopt;
+  for (const auto [bytes, size] : std::span(pieces, count))
+    write.add({static_cast<const std::byte*>(bytes), std::min(size, write_size_max + 1)});
+  return try_covered(write);
 }
 
 void drop_write_lanes() {
-  if (has_state) std::ranges::for_each(state->lanes, unmap);
+  if (has_state && state->has_lane.exchange(false)) std::ranges::for_each(state->lanes, unmap);
 }
 
 }  // namespace tocsin::image

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <cstddef>
 #include <optional>
@@ -17,6 +18,9 @@ void enable_covered_writes();
 // It is async-signal-safe, and leaves errno alone.
 [[nodiscard]] std::optional<long> write_if_covered(int descriptor, const void* bytes,
                                                    std::size_t size, std::optional<off_t> offset);
+// The same for `writev`.
+[[nodiscard]] std::optional<long> write_pieces_if_covered(int descriptor, const iovec* pieces,
+                                                          int count);
 
 // Unmaps the lanes, which must not be in an image. All other threads have to be parked.
 void drop_write_lanes();

@@ -25,27 +25,31 @@ long call_cancellably(const SystemCall& call) {
   return result;
 }
 
-ssize_t write_any(int descriptor, const void* bytes, std::size_t size,
-                  std::optional<off_t> offset) {
-  ::pthread_testcancel();
-  std::optional<long> result = write_if_covered(descriptor, bytes, size, offset);
-  if (!result) {
-    const SystemCall call{
-        offset ? SYS_pwrite64 : SYS_write,
-        {as_argument(descriptor), as_argument(bytes), size, as_argument(offset.value_or(0))}};
-    result = call_cancellably(call);
-  }
-  if (*result >= 0) return *result;
-  errno = static_cast<int>(-*result);
+// `covered` is the result of the write, if it has been made.
+ssize_t finish(std::optional<long> covered, const SystemCall& call) {
+  const long result = covered ? *covered : call_cancellably(call);
+  if (result >= 0) return result;
+  errno = static_cast<int>(-result);
   return -1;
 }
 
 ssize_t hooked_write(int descriptor, const void* bytes, std::size_t size) {
-  return write_any(descriptor, bytes, size, std::nullopt);
+  ::pthread_testcancel();
+  return finish(write_if_covered(descriptor, bytes, size, std::nullopt),
+                {SYS_write, {as_argument(descriptor), as_argument(bytes), size}});
 }
 
 ssize_t hooked_pwrite(int descriptor, const void* bytes, std::size_t size, off_t offset) {
-  return write_any(descriptor, bytes, size, offset);
+  ::pthread_testcancel();
+  return finish(
+      write_if_covered(descriptor, bytes, size, offset),
+      {SYS_pwrite64, {as_argument(descriptor), as_argument(bytes), size, as_argument(offset)}});
+}
+
+ssize_t hooked_writev(int descriptor, const iovec* pieces, int count) {
+  ::pthread_testcancel();
+  return finish(write_pieces_if_covered(descriptor, pieces, count),
+                {SYS_writev, {as_argument(descriptor), as_argument(pieces), as_argument(count)}});
 }
 
 // Overwrites the function's first five bytes with `jmp hook`.
@@ -79,6 +83,7 @@ void hook_writes() {
   if (library == nullptr) return;
   patch(::dlsym(library, "write"), as_argument(hooked_write));
   patch(::dlsym(library, "pwrite64"), as_argument(hooked_pwrite));
+  patch(::dlsym(library, "writev"), as_argument(hooked_writev));
 }
 
 }  // namespace tocsin::image

@@ -22,9 +22,15 @@ namespace tocsin::image {
 struct WriteLane {
   static constexpr std::uint32_t current_format = 1;  // An undo reads the lanes of a lost node.
   static constexpr std::uint64_t block_size = 4096;
+  // A covered write to a pipe is a `pwritev2` with RWF_NOWAIT, and with the mark
+  // (base/unwatched.hpp) in its fifth argument, which the kernel ignores.
+  static constexpr std::uint32_t pipe_flags = 0x8;
 
   struct Grant {
     std::atomic<bool> is_valid;
+    // The file is new, and the grant holds only while nobody else changes it. So the tracer sees
+    // each such change before the next write, as it would if all writes stopped.
+    bool is_for_sole_writer;
     int descriptor;
     std::uint64_t device;
     std::uint64_t inode;
@@ -81,7 +87,7 @@ struct GrantQuery {
   std::uint32_t size = 0;  // Of the write that the rank is about to make.
   Trouble trouble = Trouble::none;
 
-  // The answer: the lane that has the grant. The path is empty if there is no grant.
+  // The answer: the lane that has the grant, or would have it. The path is empty if there is none.
   std::array<char, 48> lane_path{};
   std::uint64_t lane_inode = 0;
   std::uint64_t lane_number = 0;  // No two lanes of one tracer have the same.

@@ -13,6 +13,7 @@ struct WatchedCall {
   enum class When {
     always,
     unless_marked,
+    unless_covered_pipe,
     mapping_is_shared,
     makes_writable,
     changes_file,

@@ -279,7 +279,8 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
   outputs_.forget_before(forget.version);
   ledger_.forget_before(forget.version);
   std::vector<std::pair<const Journal*, std::uint64_t>> journals;
-  for (const Journal& journal : journals_.opened() | std::views::values) {
+  for (Journal& journal : journals_.opened() | std::views::values) {
+    journal.on_synced(forget.version);
     journals.emplace_back(&journal, journal.time());
   }
   return {.answer = {.is_to_forget = true},

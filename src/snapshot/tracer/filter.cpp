@@ -21,6 +21,7 @@
 #include "snapshot/image/lookup_calls.hpp"
 #include "snapshot/image/mapping_origins.hpp"
 #include "snapshot/image/offset_use.hpp"
+#include "snapshot/image/write_lane.hpp"
 #include "snapshot/tracer/calls.hpp"
 #include "snapshot/tracer/change_times.hpp"
 #include "snapshot/tracer/families/families.hpp"
@@ -60,6 +61,13 @@ Code verdict(WatchedCall::When when) {
               BPF_STMT(BPF_MISC | BPF_TAX, 0),
               load_argument(0),
               BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, 1),
+              allow,
+              trap};
+    case WatchedCall::When::unless_covered_pipe:
+      return {load_argument(4),
+              if_equal(unwatched_mark, 0, 3),
+              load_argument(5),
+              if_equal(image::WriteLane::pipe_flags, 0, 1),
               allow,
               trap};
     case WatchedCall::When::mapping_is_shared:

@@ -339,13 +339,7 @@ bool Tracer::answer_grant_query(pid_t thread, std::uint64_t address) {
     recover_lost_writes(read_link(file).value_or(file));
     return false;
   }
-  // Each use of an inherited offset has to be seen, and so has each write of a process that may
-  // have noticed a SIGTERM.
-  if (query->trouble != none || offsets_.is_inherited(thread, query->descriptor) ||
-      swaps_.is_being_swapped(thread, query->descriptor) ||
-      (drops_sigterm_ && families_.has_been_unshielded(thread))) {
-    return true;
-  }
+  if (query->trouble != none || !may_get_grant(thread, query->descriptor)) return true;
   try {
     recorder_.contents().grant(file, process_of(thread), *query);
   } catch (const LookupError&) {
@@ -355,6 +349,20 @@ bool Tracer::answer_grant_query(pid_t thread, std::uint64_t address) {
   }
   family::write_remote(thread, address, &*query, sizeof *query);
   return true;
+}
+
+void Tracer::on_created(pid_t thread, int descriptor) {
+  if (may_get_grant(thread, descriptor))
+    recorder_.contents().grant_new(Tracee(thread, {}).descriptor(descriptor), process_of(thread),
+                                   descriptor);
+}
+
+// Each use of an inherited offset has to be seen, and so has each write of a process that may have
+// noticed a SIGTERM.
+bool Tracer::may_get_grant(pid_t thread, int descriptor) {
+  return !offsets_.is_inherited(thread, descriptor) &&
+         !swaps_.is_being_swapped(thread, descriptor) &&
+         !(drops_sigterm_ && families_.has_been_unshielded(thread));
 }
 
 void Tracer::answer_change_query(pid_t thread, std::uint64_t address) const {

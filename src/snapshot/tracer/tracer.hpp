@@ -60,7 +60,8 @@ class Tracer {
                                     : Duration::max()),
         turns_(recorder, locks, handlers_.of_changes,
                {room_waits_, offsets_, swaps_, reserved_, endless_reads_, link_counts_,
-                std::bind_front(&Tracer::on_trap, this), std::bind_front(&Tracer::attempt, this)}) {
+                std::bind_front(&Tracer::on_trap, this), std::bind_front(&Tracer::on_created, this),
+                std::bind_front(&Tracer::attempt, this)}) {
     recorder.contents().removed().look_in(processes_);
   }
 
@@ -117,6 +118,8 @@ class Tracer {
   [[nodiscard]] bool passes_swaps(pid_t thread, const user_regs_struct& call, bool is_plain_swap);
   // False if the thread has to stay stopped, for a rollback.
   [[nodiscard]] bool answer_grant_query(pid_t thread, std::uint64_t address);
+  void on_created(pid_t thread, int descriptor);
+  [[nodiscard]] bool may_get_grant(pid_t thread, int descriptor);
   void answer_place_query(pid_t thread, std::uint64_t address) const;
   void answer_change_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;

@@ -227,8 +227,8 @@ void Turns::start_turn() {
   std::ranges::transform(gathered, threads.begin(), &Gathered::thread);
   std::vector<NameLocks::Claim> claims(gathered.size());
   std::ranges::transform(gathered, claims.begin(), &Gathered::claim);
-  std::vector<bool> are_granted;
-  attempt_for_all(threads, [&] { are_granted = locks_.try_lock(claims); });
+  std::vector<bool> are_granted(recorder_.journals().is_only_host() ? claims.size() : 0, true);
+  if (are_granted.empty()) attempt_for_all(threads, [&] { are_granted = locks_.try_lock(claims); });
   lookups_of_turn_.emplace(std::exchange(gathered_paths_, {}));
 
   std::map<pid_t, Recorded> calls;
@@ -358,7 +358,11 @@ bool Turns::on_returned(pid_t thread, std::optional<long> result) {
   const Recorded& each = returned.mapped();
   // A call that was killed may have reached the server without this node's cache knowing.
   if (!result) lookups_of_turn_.reset();
-  const bool is_done = host_.attempt(thread, [&] { recorder_.after(each.call, result); });
+  const bool is_done = host_.attempt(thread, [&] {
+    recorder_.after(each.call, result);
+    if (each.call.opens && !each.call.found && result >= 0)
+      host_.on_created(thread, static_cast<int>(result.value()));
+  });
   if (each.removes && each.call.journal != nullptr && result >= 0)
     handlers_.on_removed(*each.removes);
   const bool was_last = each.is_in_turn && --running_count_ == 0;

@@ -54,6 +54,8 @@ class Turns {
     LinkCounts& link_counts;
     // Handles the trap of a thread that has waited, from its start.
     std::function<void(pid_t thread)> retry;
+    // The thread is about to return from an open that has made a file.
+    std::function<void(pid_t thread, int descriptor)> on_created;
     // Runs the action. If that throws Error, it refuses the thread and returns false.
     std::function<bool(pid_t thread, const std::function<void()>& action)> attempt;
   };

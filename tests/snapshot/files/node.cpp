@@ -2,7 +2,8 @@
 //
 //   files-node JOB HOST JOURNAL volatile|durable [IGNORED...]
 //
-// It waits for a full disk for ROOM_PATIENCE_MS, if that variable is set.
+// It waits for a full disk for ROOM_PATIENCE_MS, if that variable is set. With IS_ONLY_HOST, host 0
+// knows that the job has no other.
 // It reads requests from standard input and writes events to standard output, as lines of JSON.
 #include <fcntl.h>
 
@@ -158,6 +159,6 @@ int main(int count, char** arguments) {
                     .ignored = {words.begin() + 4, words.end()},
                     .room_patience_ms = patience != nullptr ? std::stol(patience) : 0};
   // No agent tells the others of a new journal, so each node takes its home for shared.
-  settings.founder_count = 0;
+  settings.founder_count = std::getenv("IS_ONLY_HOST") != nullptr ? 1 : 0;
   Node(settings).run();
 }

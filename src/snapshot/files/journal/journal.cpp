@@ -22,6 +22,9 @@ constexpr std::string_view absent_prefix = "absent.";
 constexpr std::string_view oldest_prefix = "oldest.";
 constexpr std::size_t pending_old_bytes_max = 4 * old_bytes_max;
 constexpr Duration size_note_interval = 5s;
+// A later job, or a host that joins, must get later times than all so far, even after a loss of
+// power. So a tracer skips so many of a clock that has run, which on the disk never lags by more.
+constexpr std::uint64_t ticks_per_sync = 1024;
 
 std::optional<std::uint64_t> number_after(std::string_view prefix, std::string_view name) {
   std::uint64_t number = 0;
@@ -47,6 +50,7 @@ Journal::Journal(JournalFolder folder, std::string writer, bool durable)
     sign_of_life_ = std::move(fence);
   }
   if (!durable_) return;
+  mount_ = mount_instance_of(cached_status_of(path()).value_or(Status()).id.device);
   // A full disk must not stop an undo. This is missed only if the folder is then moved.
   const Descriptor note(
       ::open(path("place." + writer_).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -99,9 +103,15 @@ void Journal::append_outcome(Entry entry, std::uint64_t call) {
 // Each record's old state has been read before this tick, which makes its time a true one.
 void Journal::write_pending() {
   if (pending_.empty()) return;
-  with_room(path("clock"), [this] { time_ = tick(); });
-  // After a loss of power, the next job's records must come later than these.
-  if (is_synchronous() && !is_networked()) sync_file(clock_.get(), path("clock"));
+  if (is_alone_ && time_ + 1 < clock_lease_end_) {
+    ++time_;
+  } else {
+    with_room(path("clock"), [this] { time_ = tick(); });
+  }
+  if (time_ >= clock_lease_end_) {
+    if (durable_ && !is_networked()) sync_file(clock_.get(), path("clock"));
+    clock_lease_end_ = time_ + ticks_per_sync;
+  }
   std::vector<Record> records = std::exchange(pending_, {});
   pending_old_bytes_ = 0;
   for (Record& record : std::span(records).first(records.size() - 1))
@@ -114,12 +124,43 @@ WriteLog& Journal::writes() {
   return *writes_;
 }
 
-void Journal::on_folder_changed(std::string folder) {
-  if (durable_ && !is_networked()) unsynced_.insert(std::move(folder));
+void Journal::on_folder_changed(const std::string& folder, bool has_only_grown) {
+  if (!durable_ || is_networked()) return;
+  unsynced_[folder] = version_;
+  must_sync_folders_ = must_sync_folders_ || !has_only_grown;
+}
+
+void Journal::sync_folders() {
+  must_sync_folders_ = false;
+  for (const auto& [folder, version] : std::exchange(unsynced_, {})) sync_path(folder);
+}
+
+void Journal::on_synced(std::uint64_t version) {
+  std::erase_if(unsynced_, [&](const auto& folder) { return folder.second < version; });
+}
+
+void Journal::commit_covered() {
+  const auto is_covered = [](const Record& record) {
+    return std::holds_alternative<CallStart>(record.entry) ||
+           std::holds_alternative<Created>(record.entry) ||
+           std::holds_alternative<OldNames>(record.entry);
+  };
+  if (must_sync_folders_ || !std::ranges::all_of(pending_, is_covered)) return commit();
+  write_pending();
+  if (is_fenced(writer_)) return commit();
+  log_.value().release();
+  awaits_commit_ = false;
+}
+
+// No change waits for this, so the fence does not matter.
+void Journal::end_covers() {
+  if (!log_) return;
+  append_outcome(CoversEnd{});
+  if (!awaits_commit_) log_->commit();
 }
 
 void Journal::commit() {
-  std::ranges::for_each(std::exchange(unsynced_, {}), sync_path);
+  if (must_sync_folders_) sync_folders();
   if (!log_) return check_fence();
   write_pending();
   commit(*log_);
@@ -138,9 +179,9 @@ void Journal::note_log_size() {
 // is, either the undo knows of the write or the write never starts. On a local disk they are there
 // at once, synced or not.
 void Journal::commit_write() {
-  const bool is_readable = writes().commit_if_due() || !is_networked();
-  if (awaits_commit_ || has_unsynced_burst_) return commit();
-  if (is_readable) check_fence();
+  const bool is_synced = writes().commit_if_due();
+  if (awaits_commit_ || (has_unsynced_burst_ && (is_synced || is_networked()))) return commit();
+  if (is_synced || !is_networked()) check_fence();
 }
 
 void Journal::sync_outcomes() {
@@ -173,9 +214,11 @@ std::uint64_t Journal::tick() {
     errno = error;
     throw_system_error("read " + name_of(path));
   }
-  write_at(clock_.get(), status->stamp.size, one_byte, path);
+  const std::uint64_t size = status->stamp.size;
+  const std::uint64_t end = time_ == 0 && size > 0 ? size + ticks_per_sync : std::max(size, time_);
+  write_at(clock_.get(), end, one_byte, path);
   if (is_networked()) sync_file(clock_.get(), path);
-  return status->stamp.size + 1;
+  return end + 1;
 }
 
 std::string Journal::make_version_folder(std::uint64_t version) const {
@@ -243,6 +286,10 @@ void Journal::check_fence() const {
 }
 
 bool Journal::is_fenced(const std::string& writer) const {
+  struct stat own {};
+  if (writer == writer_ && sign_of_life_ && ::fstat(sign_of_life_.get(), &own) == 0 &&
+      own.st_nlink > 0 && own.st_size == 0)
+    return false;
   const std::string path = fence_path(writer);
   // To open it with O_PATH asks no server.
   const int access = caching_ == Caching::close_to_open ? O_RDONLY : O_PATH;

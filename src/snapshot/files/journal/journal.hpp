@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/error.hpp"
@@ -69,6 +70,10 @@ class Journal {
   [[nodiscard]] bool is_networked() const { return caching_ != Caching::none; }
   // Whether a write has to be synced in order to outlive this node.
   [[nodiscard]] bool is_synchronous() const { return is_networked() || durable_; }
+  // While it is true that the job has no other host, most ticks leave the clock's file alone.
+  void set_alone(bool is_alone) { is_alone_ = is_alone; }
+  // Of a durable journal on a local disk, its `mount_instance_of`. Otherwise zero.
+  [[nodiscard]] std::uint64_t mount() const { return mount_; }
 
   // Commits and closes the log. Later records come after `version`.
   void start_log(std::uint64_t version);
@@ -87,13 +92,21 @@ class Journal {
   // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
+  // The same for creations that a CoveredFolder stands for. It syncs only if more is pending.
+  void commit_covered();
+  void end_covers();
   // After this a write may go ahead whose hashes are in `writes()`. Most need no sync.
   void commit_write();
   // Lets other hosts read the outcomes. No change waits for those, so the fence does not matter.
   void sync_outcomes();
   // Records are undone on the assumption that all calls by path before the last turn happened. So
-  // a durable journal syncs this folder before its next commit.
-  void on_folder_changed(std::string folder);
+  // a durable journal syncs this folder before its next commit. But a new file or folder that is
+  // lost misleads only the undo of a later call on it. So if the folder `has_only_grown` by one,
+  // and no other node can make that call, the sync waits for `sync_folders` or a checkpoint.
+  void on_folder_changed(const std::string& folder, bool has_only_grown);
+  void sync_folders();
+  // The checkpoint with that version has synced all that came before it.
+  void on_synced(std::uint64_t version);
   // Gives the file behind `handle` a name in the journal, for a record, if the file system can.
   [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode,
                                                 bool may_be_open = true);
@@ -182,7 +195,12 @@ class Journal {
   Descriptor size_note_;
   Instant size_noted_at_;
   Descriptor sign_of_life_;
-  std::set<std::string> unsynced_;
+  bool is_alone_ = false;
+  std::uint64_t mount_ = 0;
+  std::uint64_t clock_lease_end_ = 0;  // Until this time, the clock needs no further sync.
+  std::map<std::string, std::uint64_t>
+      unsynced_;  // Folders, with the version of their last change.
+  bool must_sync_folders_ = false;
 };
 
 }  // namespace tocsin::snapshot::files

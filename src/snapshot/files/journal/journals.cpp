@@ -123,6 +123,14 @@ bool Journals::is_home_shared() const {
   return true;
 }
 
+void Journals::on_other_hosts() {
+  if (std::exchange(has_other_hosts_, true)) return;
+  for (Journal& journal : by_folder_ | std::views::values) {
+    journal.set_alone(false);
+    journal.sync_folders();
+  }
+}
+
 bool Journals::settle_sharing() { return shares_home_.emplace(is_home_shared()); }
 
 bool Journals::adopt_sharing(bool shares_home) {
@@ -152,6 +160,7 @@ Journal& Journals::adopt(JournalFolder folder) {
   const std::string name = folder.name();
   const auto [entry, is_new] = by_folder_.try_emplace(name, std::move(folder), writer_, durable_);
   if (is_new) entry->second.start_log(version_);
+  entry->second.set_alone(is_only_host());
   return entry->second;
 }
 

@@ -54,7 +54,8 @@ class Journals {
   [[nodiscard]] bool adopt_sharing(bool shares_home);
   // Whether the job has ever had more than one host.
   [[nodiscard]] bool has_other_hosts() const { return has_other_hosts_; }
-  void on_other_hosts() { has_other_hosts_ = true; }
+  [[nodiscard]] bool is_only_host() const { return founder_count_ == 1 && !has_other_hosts_; }
+  void on_other_hosts();
   [[nodiscard]] std::map<std::string, Journal>& opened() { return by_folder_; }
   // Among those.
   [[nodiscard]] const Journal* find(const std::string& folder) const {

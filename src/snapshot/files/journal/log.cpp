@@ -44,6 +44,10 @@ void LogWriter::buffer(std::uint64_t time, std::uint64_t call, Entry entry) {
 
 void LogWriter::append(std::uint64_t time, std::uint64_t call, Entry entry) {
   buffer(time, call, std::move(entry));
+  flush();
+}
+
+void LogWriter::flush() {
   write(std::exchange(buffered_, 0), synchronous_ && unsynced_.size() > usual_size_max);
 }
 
@@ -59,12 +63,12 @@ void LogWriter::write(std::size_t count, bool syncs) {
 }
 
 void LogWriter::commit() {
-  if (!unsynced_.empty()) write(0, synchronous_);
+  if (!unsynced_.empty()) write(std::exchange(buffered_, 0), synchronous_);
   committed_before_ = std::exchange(committed_, size_);
 }
 
 void LogWriter::retract() {
-  size_ = committed_ = committed_before_;
+  size_ = committed_ = std::max(committed_before_, released_);
   unsynced_.clear();
   checked(::ftruncate(file_.get(), size_), "shorten " + shown(path_));
 }

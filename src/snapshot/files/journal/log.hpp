@@ -22,10 +22,13 @@ class LogWriter {
   [[nodiscard]] std::uint64_t committed() const { return committed_; }
   [[nodiscard]] std::uint64_t size() const { return size_; }
   void append(std::uint64_t time, std::uint64_t call, Entry entry);
-  // The same, but the record reaches the file only with the next `append`.
+  // The same, but the record reaches the file only with the next `append`, `flush` or `commit`.
   void buffer(std::uint64_t time, std::uint64_t call, Entry entry);
+  void flush();
   void commit();
-  // Takes back the records that were committed last.
+  // The changes that the records so far describe go ahead without a commit.
+  void release() { released_ = size_; }
+  // Takes back the records that were committed last, unless they have been released.
   void retract();
 
  private:
@@ -39,6 +42,7 @@ class LogWriter {
   std::uint64_t size_ = 0;
   std::uint64_t committed_ = 0;
   std::uint64_t committed_before_ = 0;
+  std::uint64_t released_ = 0;
 };
 
 // A log cannot show that its own end has been lost, so a second file notes how much of it has been

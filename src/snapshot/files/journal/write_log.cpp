@@ -35,7 +35,7 @@ void WriteLog::append(LogWriter& log, File& file, Entry entry) const {
   if (auto* done = std::get_if<WritesDone>(&entry))
     done->is_next_synced = syncs_each_write_ && done->is_exact;
   const std::uint64_t offset = log.size();
-  log.append(0, 0, entry);
+  log.buffer(0, 0, entry);
   file.log_bytes += log.size() - offset;
   if (const auto* write = std::get_if<Written>(&entry)) {
     file.offsets.push_back(offset);
@@ -47,6 +47,11 @@ void WriteLog::append(LogWriter& log, File& file, Entry entry) const {
 }
 
 void WriteLog::add(const Written& write) {
+  buffer(write);
+  flush();
+}
+
+void WriteLog::buffer(const Written& write) {
   has_unsynced_write_ = true;
   append(log_, files_[write.file], write);
 }
@@ -54,6 +59,7 @@ void WriteLog::add(const Written& write) {
 void WriteLog::add(const WritesDone& done) {
   has_unsynced_write_ = has_unsynced_write_ || !done.is_exact;
   append(log_, files_[done.file], done);
+  flush();
 }
 
 bool WriteLog::commit_if_due() {
@@ -105,6 +111,7 @@ bool WriteLog::fold(FileKey file, int opened, bool keeps_moved) {
   WritesDone done = state.done.value();
   done.is_exact = done.is_exact && folded.is_whole;
   append(log_, next, done);
+  flush();
   next.folded_bytes = next.log_bytes;
   folded_away_ += std::exchange(state, std::move(next)).log_bytes;
   if (folded_away_ > std::max(log_.size() / 2, rewrite_size_min)) drop_folded_records();

@@ -23,6 +23,9 @@ class WriteLog {
 
   void add(const Written& write);
   void add(const WritesDone& done);
+  // For a write that a lane has noted. The lane has to keep that note until `flush`.
+  void buffer(const Written& write);
+  void flush() { log_.flush(); }
   // Call it after `add` and before the write. Returns whether the records are now where every
   // undo that starts later will find them.
   bool commit_if_due();

@@ -116,6 +116,11 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
 }
 
 void Contents::grant(const std::string& file, pid_t process, image::GrantQuery& query) {
+  if (const auto pipe = cached_status_of(file); pipe && pipe->is_pipe()) {
+    if (!last_name_of(file).starts_with("pipe:")) return;
+    grants_.open_lane(process, nullptr, query);
+    return grants_.grant(process, nullptr, query.descriptor, {pipe->id}, [] {});
+  }
   FileId id;
   File* state = continue_burst(file, id);
   if (state == nullptr) return;
@@ -123,23 +128,47 @@ void Contents::grant(const std::string& file, pid_t process, image::GrantQuery& 
   if (state->journal->awaits_commit()) state->journal->commit();
   // Only between this node's calls can a write to a mapped file be known as somebody else's.
   if (has_met_moved_file_ || state->is_mapped) return;
-  // An undo shuts a lost node's grants out by replacing the file, which hard links forbid. And
-  // while there is time to sync each short write's record, a log stays provable through a loss of
+  // An undo shuts a lost node's grants out by replacing the file, which hard links forbid.
+  if (state->left.links > 1) return;
+  grants_.open_lane(process, state->journal, query);
+  // While there is time to sync each short write's record, a log stays provable through a loss of
   // power.
-  if (state->left.links > 1 ||
-      (query.size < bulk_size_min && state->journal->writes().syncs_each_write())) {
-    return;
-  }
+  if (query.size >= bulk_size_min || !state->journal->writes().syncs_each_write())
+    grant(id, process, query.descriptor, false);
+}
+
+// A file server's client sends a file's bytes as it is closed. A local disk gets them long after
+// their hashes, which are synced within seconds, unless the job asks for a sync.
+void Contents::grant_new(const std::string& file, pid_t process, int descriptor) {
+  if (has_met_moved_file_ || !grants_.has_lane(process)) return;
+  const FileId id = cached_status_of(file).value_or(Status()).id;
+  if (!bursting_.contains(id)) return;
+  const File& state = files_.at(id);
+  if (state.is_new && !state.has_written && state.left.links == 1 &&
+      !(state.journal->is_networked() && state.journal->writes().syncs_each_write()))
+    grant(id, process, descriptor, true);
+}
+
+void Contents::grant(FileId id, pid_t process, int descriptor, bool is_new) {
+  File& state = files_.at(id);
   const Grants::Terms terms{
       .file = id,
-      .born_ns = state->hashes.file().born_ns,
-      .covered_from = std::max(state->first_size - state->saved.run_before(state->first_size),
-                               state->hashes.edits().end())};
-  grants_.grant(process, *state->journal, terms, query, [&] {
-    state->has_written = true;
-    state->last_write = Clock::now();
-    state->hashes.before_grant(state->held());
+      .born_ns = state.hashes.file().born_ns,
+      .covered_from = std::max(state.first_size - state.saved.run_before(state.first_size),
+                               state.hashes.edits().end()),
+      .is_for_sole_writer = is_new};
+  grants_.grant(process, state.journal, descriptor, terms, [&] {
+    state.has_written = true;
+    state.last_write = Clock::now();
+    state.hashes.before_grant(state.held(), is_new);
   });
+}
+
+void Contents::before_sync(const std::string& file) {
+  const FileId id = grants_.is_empty() ? FileId() : cached_status_of(file).value_or(Status()).id;
+  if (!bursting_.contains(id) || !files_.at(id).hashes.has_grants()) return;
+  grants_.collect(id);
+  if (!files_.at(id).journal->is_networked()) WriteHashes::commit(files_.at(id).held());
 }
 
 void Contents::on_covered_write(FileId id, const Written& write) {
@@ -362,7 +391,8 @@ void Contents::preserve(FileId id, std::uint64_t size) {
   if (file.is_mapped) save(id, {0, size});
 }
 
-bool Contents::is_new(const Target& target) const {
+bool Contents::is_new(const Target& target) {
+  grants_.revoke_sole_writers(target.status.id);
   const auto found = files_.find(target.status.id);
   if (found == files_.end()) return false;
   const File& file = found->second;
@@ -377,6 +407,7 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
   if (bursting_.contains(id)) {
     File& state = files_.at(id);
     if (state.is_mapped) save_edits_of_mapped();
+    if (state.hashes.has_grants()) grants_.revoke_sole_writers(id);
     if (state.hashes.has_grants()) grants_.collect(id);
     if (state.journal->is_networked() && !state.descriptors.contains(file) &&
         may_reach_another(file))

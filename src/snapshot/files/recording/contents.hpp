@@ -51,6 +51,10 @@ class Contents {
   }
   // Lets `process` write without stopping to the part of `file` that has no old bytes left to save.
   void grant(const std::string& file, pid_t process, image::GrantQuery& query);
+  // The same for a file that `process` has just made, if it has been busy enough to have a lane.
+  void grant_new(const std::string& file, pid_t process, int descriptor);
+  // Before the job syncs `file`, whose bytes could otherwise outlast their hashes.
+  void before_sync(const std::string& file);
   // Call it every `Grants::collect_interval` while there are grants.
   void collect_covered_writes();
   [[nodiscard]] Grants& grants() { return grants_; }
@@ -95,7 +99,7 @@ class Contents {
   // A name of a file that `before_write` has given, for a message.
   [[nodiscard]] const std::string& path_of(FileId id) const { return files_.at(id).path; }
   // Whether this node has made the file since the cut, and has seen nobody else change it.
-  [[nodiscard]] bool is_new(const Target& target) const;
+  [[nodiscard]] bool is_new(const Target& target);
   // Whether it has made a file with that number since the cut.
   [[nodiscard]] bool has_made(FileId id) const {
     return files_.contains(id) && files_.at(id).is_new;
@@ -168,6 +172,7 @@ class Contents {
   static void log_old_checksum(FileId id, File& file);
   void flush(File& file);
   void probe_servers();
+  void grant(FileId id, pid_t process, int descriptor, bool is_new);
   void after_grant(FileId id, bool is_exact, const std::optional<InodeState>& left);
   void on_covered_write(FileId id, const Written& write);
   void end_burst_if_idle(FileId id);

@@ -17,36 +17,50 @@ constexpr std::int64_t lease_ns = 500'000'000;
 
 }  // namespace
 
-Grants::Lane* Grants::lane_for(pid_t process, Journal& journal) {
-  for (Lane& lane : lanes_) {
-    if (lane.process == process && lane.journal == &journal) return &lane;
-  }
-  const std::size_t number = std::ranges::count(lanes_, &journal, &Lane::journal);
-  std::unique_ptr<LaneFile> file = LaneFile::make(lane_path(journal.log_path(), number));
-  if (!file) return nullptr;
-  return &lanes_.emplace_back(Lane{process, &journal, ++lane_count_, std::move(file)});
+Grants::Lane* Grants::find_lane(pid_t process, const Journal* journal) {
+  const auto found = std::ranges::find_if(
+      lanes_, [&](const Lane& lane) { return lane.process == process && lane.journal == journal; });
+  return found != lanes_.end() ? &*found : nullptr;
 }
 
-void Grants::grant(pid_t process, Journal& journal, const Terms& terms, image::GrantQuery& query,
-                   const std::function<void()>& before_new) {
-  Lane* lane = lane_for(process, journal);
-  if (lane == nullptr) return;
+bool Grants::has_lane(pid_t process) const {
+  return std::ranges::count(lanes_, process, &Lane::process) > 0;
+}
+
+void Grants::open_lane(pid_t process, Journal* journal, image::GrantQuery& query) {
+  Lane* lane = find_lane(process, journal);
+  if (lane == nullptr) {
+    const std::size_t number = std::ranges::count(lanes_, journal, &Lane::journal);
+    auto file = LaneFile::make(journal != nullptr ? lane_path(journal->log_path(), number) : "");
+    if (!file) return;
+    lane = &lanes_.emplace_back(Lane{process, journal, ++lane_count_, std::move(file)});
+  }
   WriteLane& shared = lane->file->lane();
   log_notes(*lane, shared.noted);
   shared.noted = 0;
   shared.returned = 0;
   shared.logged = 0;
   end_revoked(*lane);
+  fmt::format_to_n(query.lane_path.data(), query.lane_path.size() - 1, "/proc/{}/fd/{}", ::getpid(),
+                   lane->file->descriptor());
+  query.lane_inode = lane->file->id().inode;
+  query.lane_number = lane->number;
+}
 
+void Grants::grant(pid_t process, Journal* journal, int descriptor, const Terms& terms,
+                   const std::function<void()>& before_new) {
+  Lane* lane = find_lane(process, journal);
+  if (lane == nullptr) return;
+  WriteLane& shared = lane->file->lane();
   const auto held = std::ranges::find_if(lane->granted, [&](const auto& each) {
-    return each.second == terms.file && shared.grants[each.first].descriptor == query.descriptor;
+    return each.second == terms.file && shared.grants[each.first].descriptor == descriptor;
   });
   std::size_t index = held != lane->granted.end() ? held->first : 0;
   if (held == lane->granted.end()) {
     while (lane->granted.contains(index)) ++index;
     if (index == shared.grants.size()) return;
     before_new();
-    new (&shared.grants[index]) WriteLane::Grant{.descriptor = query.descriptor,
+    new (&shared.grants[index]) WriteLane::Grant{.descriptor = descriptor,
                                                  .device = terms.file.device,
                                                  .inode = terms.file.inode,
                                                  .born_ns = terms.born_ns};
@@ -54,26 +68,24 @@ void Grants::grant(pid_t process, Journal& journal, const Terms& terms, image::G
     ++count_;
   }
   const std::int64_t now_ns = wall_clock_ns();
-  journal.check_fence();
+  if (journal != nullptr) journal->check_fence();
   shared.lease_end_ns = now_ns + lease_ns;
   shared.grants[index].covered_from = terms.covered_from;
+  shared.grants[index].is_for_sole_writer = terms.is_for_sole_writer;
   shared.grants[index].is_valid = true;
-  fmt::format_to_n(query.lane_path.data(), query.lane_path.size() - 1, "/proc/{}/fd/{}", ::getpid(),
-                   lane->file->descriptor());
-  query.lane_inode = lane->file->id().inode;
-  query.lane_number = lane->number;
 }
 
 // A stray store of the program's may have changed any number in the lane.
 void Grants::log_notes(const Lane& lane, std::uint32_t end) const {
   WriteLane& shared = lane.file->lane();
   const std::uint32_t begin = shared.logged;
-  if (begin >= end || end > shared.notes.size()) return;
+  if (lane.journal == nullptr || begin >= end || end > shared.notes.size()) return;
   for_each_noted_write(ByteView(shared.notes).first(end).subspan(begin),
                        [&](const Written& write, std::size_t index) {
                          const auto file = lane.granted.find(index);
                          if (file != lane.granted.end()) handlers_.on_written(file->second, write);
                        });
+  lane.journal->writes().flush();
   shared.logged = end;
 }
 
@@ -87,6 +99,7 @@ void Grants::end_revoked(Lane& lane) {
     log_notes(lane, is_gone ? shared.noted : shared.returned);
     lane.granted.erase(index);
     --count_;
+    if (lane.journal == nullptr) continue;
     const bool knows_left = !is_busy && grant.left.stx_mask != 0;
     handlers_.on_ended(
         file, !is_busy && !grant.is_inexact,
@@ -100,9 +113,14 @@ void Grants::collect() {
   for (Lane& lane : lanes_) {
     WriteLane& shared = lane.file->lane();
     log_notes(lane, shared.returned);
-    end_revoked(lane);
-    // The clock may have been set back.
     const std::int64_t left_ns = shared.lease_end_ns - now_ns;
+    // Nothing tells when a pipe falls idle, so its rank asks anew after each lease.
+    if (lane.journal == nullptr && (left_ns < 0 || left_ns > lease_ns)) {
+      for (WriteLane::Grant& grant : shared.grants) grant.is_valid = false;
+    }
+    end_revoked(lane);
+    if (lane.journal == nullptr) continue;
+    // The clock may have been set back.
     if (lane.granted.empty() || (left_ns > lease_ns / 2 && left_ns <= lease_ns)) continue;
     if (may_go_on.contains(lane.journal)) continue;
     lane.journal->writes().commit();
@@ -122,10 +140,20 @@ void Grants::collect(FileId file) {
 }
 
 void Grants::revoke(std::optional<FileId> file) {
+  revoke_if([&](const WriteLane::Grant&, FileId granted) { return !file || granted == file; });
+}
+
+void Grants::revoke_sole_writers(FileId file) {
+  revoke_if([&](const WriteLane::Grant& grant, FileId granted) {
+    return granted == file && grant.is_for_sole_writer;
+  });
+}
+
+void Grants::revoke_if(const std::function<bool(const WriteLane::Grant&, FileId)>& is_due) {
   for (Lane& lane : lanes_) {
     bool has_any = false;
     for (const auto& [index, granted] : lane.granted) {
-      if (file && granted != file) continue;
+      if (!is_due(lane.file->lane().grants[index], granted)) continue;
       lane.file->lane().grants[index].is_valid = false;
       has_any = true;
     }
@@ -151,8 +179,9 @@ bool Grants::revoke_descriptor(pid_t process, int descriptor) {
 
 std::set<int> Grants::descriptors_of(pid_t thread) const {
   std::set<int> descriptors;
+  const pid_t process = is_empty() ? 0 : process_of(thread);
   for (const Lane& lane : lanes_) {
-    if (lane.granted.empty() || !Tracee(thread, {}).is_thread_of(lane.process)) continue;
+    if (lane.process != process) continue;
     for (const auto& [index, file] : lane.granted)
       descriptors.insert(lane.file->lane().grants[index].descriptor);
   }

@@ -9,7 +9,7 @@
 namespace tocsin::snapshot::files {
 
 // The tracer's side of image/write_lane.hpp. Each rank has one lane for each journal, from its
-// first grant until the next cut. Members throw Error.
+// first query until the next cut, and one for its pipes. Members throw Error.
 class Grants {
  public:
   // How often `collect` should be called while there are grants.
@@ -24,13 +24,17 @@ class Grants {
     FileId file;
     std::int64_t born_ns = 0;
     std::uint64_t covered_from = 0;
+    bool is_for_sole_writer = false;
   };
 
   explicit Grants(Handlers handlers) : handlers_(std::move(handlers)) {}
 
-  // For a process that is stopped in `query`, whose answer this fills in. `before_new` is called
-  // unless the process has that grant already, or can get none.
-  void grant(pid_t process, Journal& journal, const Terms& terms, image::GrantQuery& query,
+  // For a process that is stopped in `query`. Empties its lane, which is made if need be, and names
+  // it in the answer. A pipe has no journal.
+  void open_lane(pid_t process, Journal* journal, image::GrantQuery& query);
+  [[nodiscard]] bool has_lane(pid_t process) const;
+  // `before_new` is called unless the process has that grant already, or can get none.
+  void grant(pid_t process, Journal* journal, int descriptor, const Terms& terms,
              const std::function<void()>& before_new);
   // Passes on the writes that have returned, and renews the leases.
   void collect();
@@ -38,6 +42,7 @@ class Grants {
   void collect(FileId file);
   // Of one file, or of all. A grant whose write is under way ends at a later `collect`.
   void revoke(std::optional<FileId> file = std::nullopt);
+  void revoke_sole_writers(FileId file);
   // Those of one descriptor. False while a write under one of them is under way.
   [[nodiscard]] bool revoke_descriptor(pid_t process, int descriptor);
   void on_process_gone(pid_t process);
@@ -58,8 +63,8 @@ class Grants {
     std::map<std::size_t, FileId> granted;  // By the grant's index.
   };
 
-  // Null if there is no room for a new one.
-  [[nodiscard]] Lane* lane_for(pid_t process, Journal& journal);
+  [[nodiscard]] Lane* find_lane(pid_t process, const Journal* journal);
+  void revoke_if(const std::function<bool(const image::WriteLane::Grant&, FileId)>& is_due);
   // Passes on the notes before offset `end`.
   void log_notes(const Lane& lane, std::uint32_t end) const;
   void end_revoked(Lane& lane);

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <future>
+
 #include "base/error.hpp"
 
 namespace tocsin::snapshot::files {
@@ -39,10 +41,26 @@ void Unsynced::merge(Unsynced other) {
   inodes_.merge(other.inodes_);
 }
 
+// Syncs that overlap share the commits of the file system's journal, and the disk's flushes.
 void Unsynced::sync() const {
+  constexpr std::size_t threads_max = 32;
+  constexpr std::size_t paths_per_thread_min = 16;
+  const std::vector<std::string> paths(paths_.begin(), paths_.end());
+  std::vector<std::optional<FileId>> synced(paths.size());
+  std::atomic<std::size_t> taken = 0;
+  const auto sync_rest = [&] {
+    for (std::size_t next = taken++; next < paths.size(); next = taken++)
+      synced[next] = sync_and_identify(paths[next]);
+  };
+  std::vector<std::future<void>> helpers(
+      std::min(paths.size() / paths_per_thread_min, threads_max));
+  for (std::future<void>& helper : helpers) helper = std::async(sync_rest);
+  sync_rest();
+  for (std::future<void>& helper : helpers) helper.get();
+
   std::map<FileId, std::string> missed = inodes_;
-  for (const std::string& path : paths_) {
-    if (const std::optional<FileId> synced = sync_and_identify(path)) missed.erase(*synced);
+  for (const std::optional<FileId>& id : synced) {
+    if (id) missed.erase(*id);
   }
   for (const std::string& path : moved_in_) {
     const std::optional<Status> status = cached_status_of(path);

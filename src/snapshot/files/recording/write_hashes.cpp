@@ -150,6 +150,10 @@ void WriteHashes::read_back(Handle handle, const Written& write) {
 void WriteHashes::before_unseen_changes(Handle handle) {
   is_exact_ = false;
   handle.journal.writes().add(WritesDone{file_});
+  commit(handle);
+}
+
+void WriteHashes::commit(Handle handle) {
   handle.journal.writes().commit();
   handle.journal.commit();
 }
@@ -159,11 +163,11 @@ void WriteHashes::on_brought_in(Handle handle, const InodeState& state) {
   handle.journal.writes().add(WritesDone{file_, is_exact_ && is_idle(), false, state});
 }
 
-void WriteHashes::before_grant(Handle handle) {
+void WriteHashes::before_grant(Handle handle, bool is_new) {
   if (!has_grants()) {
     handle.journal.writes().add(WritesDone{file_});
-    handle.journal.writes().commit();
-    handle.journal.commit();
+    // A loss of power cannot leave an older record that passes for the file's last, if none exists.
+    if (!is_new || call_count_ > 0 || handle.journal.is_networked()) commit(handle);
   }
   ++grant_count_;
   ++call_count_;  // A call that is under way is no longer alone.
@@ -171,7 +175,7 @@ void WriteHashes::before_grant(Handle handle) {
 
 void WriteHashes::on_covered_write(Handle handle, const Written& write) {
   if (handle.journal.is_networked()) written_.add({write.offset, write.end()});
-  handle.journal.writes().add(write);
+  handle.journal.writes().buffer(write);
   edits_.on_written(write);
 }
 

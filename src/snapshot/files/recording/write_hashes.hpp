@@ -41,6 +41,8 @@ class WriteHashes {
   // The job has brought the file in from where no write is recorded, with all that it holds.
   void on_brought_in(Handle handle, const InodeState& state);
   void before_burst_end(Handle handle, std::uint64_t size);
+  // Of the hashes so far, and of the records by which an undo finds them.
+  static void commit(Handle handle);
 
   [[nodiscard]] const Extents& written_to_server() const { return written_; }
   // See ChangedRanges::written.
@@ -49,7 +51,7 @@ class WriteHashes {
   }
 
   // For writes that do not stop (grants.hpp). To an undo, a grant looks like a call under way.
-  void before_grant(Handle handle);
+  void before_grant(Handle handle, bool is_new);
   void on_covered_write(Handle handle, const Written& write);
   void after_grant(Handle handle, bool is_exact, const InodeState& left);
 
