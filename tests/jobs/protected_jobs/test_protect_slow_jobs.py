@@ -56,6 +56,14 @@ def test_a_host_that_holds_up_the_job_is_named_with_no_flag(job):
 
 
 @needs_images
+@pytest.mark.xfail(raises=KeyError, strict=True, reason="a known issue: each node counts that time, but status does not show it")
+def test_a_slow_host_counts_against_the_goodput(job):
+    job.start(HANGS, "lags", ranks=3, nodes=3, flags=["--protect"])
+    assert tocsin(job, "checkpoint").returncode == 0
+    job.wait_until(lambda: json.loads(tocsin(job, "status", "--json").stdout)["lost_to"]["slow_node"] > 0, "the status to count it")
+
+
+@needs_images
 def test_a_move_that_outlasts_the_hang_timeout_is_no_hang(job):
     job.start(HANGS, "outside", ranks=2, nodes=3, flags=["--protect", "--checkpoint-every", "1h", "--spare-nodes", 1, *TIMEOUT])
     assert tocsin(job, "checkpoint").returncode == 0
