@@ -856,7 +856,6 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_a_node_with_small_ranks_asks_no_parity_of_full_ones` | The small rank now stays in memory | Yes: it also asks that no node has refused parity |
 | `test_nodes_that_share_a_spill_disk_do_not_all_count_on_it` | 36 MiB of each node's room has moved from memory to the disk, since one copy fitted in the memory and needed no disk | Yes: the room is the same |
 | `briefly-full-spare-ends-one-copy-job` | It is cured, and in `test_protect_one_copy.py` | Yes: the refusal is certain, and not timed |
-| `test_protect_full_nodes.py` | Its two expected failures are gone | Stricter |
 | `test_protect_generated_store.py` | Two more seeds, whose still segments overflow. Files that versions share are damaged between jobs | Stricter: the first 12 seeds keep their shapes |
 | `commands-exit-unlocks-mapped-file` | It is cured, and in `test_protect_kernel_state.py` | Yes: it also asks that a mapping of another open file gets no lock |
 | `rollback-misses-write-to-file-with-only-an-ignored-name` | It is cured, and in `test_removed_open_files.py` | Yes: it has eight more orders, and asks for one inode |

@@ -50,6 +50,20 @@ Files of shards have a thread of their own, since a rollback had queued behind t
 
 A rank's file took six syncs by the agent. It takes one now, a kept segment none, and the node three for the folders. One file for each node was not built: the restore expects a shard at the start of its file.
 
+## Counted
+
+`bench/full_nodes.py`, with 8 ranks on each of 18 nodes, 2 spares, and room for 0.6 of the ranks' memory. The figures are shares of that memory. Before, all of the packed state went to the folder.
+
+| | A rank | Packed | Written to the folder at each checkpoint |
+|---|--:|--:|--:|
+| LAMMPS, five checkpoints | 17 MiB | 0.58 to 0.60 | 0.16 to 0.22 |
+| GROMACS, two | 8 MiB | 0.59 to 0.61 | 0.13 |
+
+LAMMPS then lost two nodes, and was restored from its newest checkpoint. Both runs were cut short, so their answers were not compared.
+
+The goal was a tenth, and these runs miss it. A column may be 0.48, so 0.10 to 0.13 must overflow. Ranks this small also make no still segment, and each is planned with 1 MiB of slack, which for LAMMPS is 0.06.
+Ranks of hundreds of MiB should have neither cost, but were not run.
+
 ## Wrong guesses
 
 - That a spare could plan like any host. Its vote then waited for its store, which it had never done. It plans only in a job with a folder.
