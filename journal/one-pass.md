@@ -35,7 +35,7 @@ Equal checksums of 63 bits are not taken for equal bytes: such blocks are still 
 
 ## Measured
 
-`bench/pool.py -- --checkpoint-memory 100G` on 32 idle virtual cores of an AMD EPYC, one job each, before the changes above. Each cell has e21f217d, and then packed images. The changes themselves have not been timed.
+`bench/pool.py -- --checkpoint-memory 100G` on 32 idle virtual cores of an AMD EPYC, one job each, before the changes above. Each cell has e21f217d, and then packed images.
 A copy took 0.29 to 0.35 s and a send 0.83 to 0.89 for the 32 ranks, and 0.54 and 1.6 for the 12.
 
 | | 32 x 512 MiB, numbers | The same, random bits | 12 x 2 GiB, numbers | Goal |
@@ -45,6 +45,19 @@ A copy took 0.29 to 0.35 s and a send 0.83 to 0.89 for the 32 ranks, and 0.54 an
 | The same, in the first four checkpoints | 2.81, 1.64 | 2.54, 2.68 | 1.64, 1.35 | |
 | Lost to the program | 1.08, 0.69 | 1.11, 0.79 | 0.75, 0.52 | 1 |
 | A node's loss | 1.79, 1.28 | 2.08, 1.65 | 1.52, 1.13 | 1.5 |
+
+The changes above, but for the intake, with random bits: 67d2f5df and the result in turn, three jobs each, on a noisier host.
+
+| | Before | After |
+|---|--:|--:|
+| The agents' core-seconds for a checkpoint | 28.4, 29.4, 30.5 | 22.8, 23.2, 24.4 |
+| Until confirmed, over a copy and a send | 1.95, 1.65, 2.00 | 1.67, 1.40, 1.57 |
+| Lost to the program | 0.94, 0.84, 0.94 | 0.83, 0.82, 0.80 |
+| The pause, in copies | 1.03, 0.95, 1.12 | 1.17, 0.95, 0.98 |
+| A node's loss | 2.31, 2.17, 2.27 | 2.70, 2.14, 2.15 |
+
+So a node's loss has gained nothing that can be measured. In both builds a rank's kill took 1.3 to 1.6 s, where the first table's had taken 0.66, and the loss is slower by as much.
+The likely cause is that a restore now gives a process the small pages that it had.
 
 A profile of the workers with random bits had 15% in the kernel's copy out of the socket, 14% in hashes, the intake's among them, and 12% in the arithmetic. Most of the rest was TCP's work for each packet.
 
