@@ -125,7 +125,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (count_records(noise) > 0) return 0;
 
   try {
-    undo(journal, job, request, [](const std::string&) { return false; });
+    undo(journal, job, request, {});
   } catch (const Error&) {
     return 0;
   }

@@ -385,8 +385,11 @@ void NodeFiles::for_each_to_undo(const Undo& request,
   const auto is_left_alone = [&](const std::string& path) {
     return journals_.is_ignored(path) || replaced.contains(path);
   };
+  const auto may_be_cleaned = [&](const std::string& path) {
+    return request.resumes && exemptions_.may_be_cleaned(path);
+  };
   for (Journal& journal : journals_.opened() | std::views::values) {
-    action(journal, job_, request, is_left_alone,
+    action(journal, job_, request, {is_left_alone, may_be_cleaned},
            request.resumes && journal.has_run_unknown_to(journals_.home()));
   }
 }

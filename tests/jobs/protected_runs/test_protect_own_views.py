@@ -2,7 +2,7 @@
 
 import pytest
 from protecting import kill_nodes, kill_rank, needs_images, tocsin
-from test_protect_resuming import ON_DISK, go_on, needs_root, save_at, stop_at
+from test_protect_resuming import ON_DISK, go_on, kill_all, needs_root, save_at, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 from test_protect_returning_hosts import all_kinds, bring_back, drain, refusal_after, result_after, shell, start
 from test_protect_returning_hosts import disks  # noqa: F401
@@ -175,3 +175,40 @@ def test_a_job_on_one_host_does_not_go_on_without_what_was_cleaned_from_its_tmpd
 
     stop_at(run(), "a")
     assert result_after(run()) == ["one", "two"] if nodes == 1 else "tmp/part.1 has gone" in refusal_after(run(), "a")
+
+
+def run_with_scratch_beside(next_run, disks, *steps):
+    job = next_run()
+    return start(job, [[*disks[0], "env", f"TMPDIR={job.folder}/tmp"]], *(step if step[0] == "@" else f"0:cd $TMPDIR; {step}" for step in steps), flags=ON_DISK)
+
+
+def crash_and_clean(job, disks):
+    save_at(job, "a")
+    job.wait_until(lambda: any(event["state"] == "on_disk" for event in job.events("checkpoint")), "the checkpoint to reach the disk")
+    go_on(job, "a", to="b")
+    kill_all(job)
+    shell(disks[0], "rm -rf tmp; mkdir tmp")
+    (job.folder / "b").touch()
+
+
+@pytest.mark.parametrize("later", [
+    "echo two > d/f", "echo two >> d/f", "echo two > d/g; mv d/g d/f", "rm d/f", "rm -r d", "mv d e; echo two >> e/f", "mv d e; rm e/f",
+    "echo two >> d/f; mv d/f ../out", "echo two >> d/f; mv d ../out", "mkdir d/e; mv d/f d/e; chmod 600 d/e/f", "ln d/f ../out; echo two >> d/f",
+])
+def test_a_resume_makes_cleaned_scratch_again_though_its_undo_records_are_left(next_run, disks, later):
+    """$TMPDIR is on the working folder's file system, so the cleaning does not reach the records."""
+    look = "find . ../out -mindepth 1 -printf '%p,%m,%T@\\n' 2>/dev/null; test -e ../out; echo $?; cat d/f"
+    steps = [f"mkdir -m 750 d; echo one > d/f; ({look}) > ../before", "@a", f"({look}) > ../result; {later}", "@b"]
+    shell(disks[0], "mkdir tmp")
+    crash_and_clean(job := run_with_scratch_beside(next_run, disks, *steps), disks)
+    assert result_after(run_with_scratch_beside(next_run, disks, *steps)) == (job.folder / "before").read_text().split()
+
+
+@pytest.mark.parametrize("earlier, later", [("echo one > ../f", "mv ../f f; touch g"), ("echo one > f; ln f ../g", "echo two >> f")],
+                         ids=["moved there", "linked to a result"])
+def test_but_it_does_not_go_on_without_a_file_of_which_the_checkpoint_has_no_copy(next_run, disks, earlier, later):
+    steps = [earlier, "@a", later, "@b"]
+    shell(disks[0], "mkdir tmp")
+    crash_and_clean(run_with_scratch_beside(next_run, disks, *steps), disks)
+    job = run_with_scratch_beside(next_run, disks, *steps)
+    assert job.wait() == 1 and "tmp/f" in job.stderr and "has gone" in job.stderr

@@ -365,7 +365,10 @@ void Reconciler::reconcile(std::vector<std::string>& warnings) {
     const bool is_own_already =
         is_listed && (staying.contains(entry->path) || !outdated.contains(entry->path)) &&
         is_of_this_disk(restore_.residents.at(node), entry->journal);
-    const bool is_made = place(*entry, node, is_own_already);
+    // The undo may have made a cleaned folder, to put a file back in it.
+    const bool is_made = place(*entry, node, is_own_already) ||
+                         (entry->is_folder() && restore_.resumes && is_own_already &&
+                          restore_.arriving.contains(entry->path));
     if (is_made ? !entry->is_folder() : is_own_already || !is_listed) continue;
     const Attributes now = Place(entry->path).status().value_or(Status{}).attributes;
     if (S_ISLNK(now.mode) ||

@@ -59,7 +59,9 @@ class Audit {
     if (status && status->is_regular()) stamps[status->id] = status->stamp;
     if (name.is_sure && !is_continued_) {
       if (!status)
-        return name.is_needed ? "The rollback needs the file that the job left there" : "";
+        return name.is_needed && !has_been_cleaned(path, *name.file)
+                   ? "The rollback needs the file that the job left there"
+                   : "";
       if (name.file == nullptr) return "The job had left nothing there";
       if (!is_same(*name.file, *status))
         return "It has another type, owner or inode than the job's";
@@ -77,6 +79,29 @@ class Audit {
  private:
   static std::uint64_t version_of(const std::string& folder) {
     return std::strtoull(folder.c_str() + folder.rfind('/') + 1, nullptr, 10);
+  }
+
+  // For a file that has gone from `path`. It would have gone too if the job had left it as the
+  // checkpoint has it. The resume then makes it again, or ends the job if that needs it.
+  [[nodiscard]] bool has_been_cleaned(const std::string& path, const File& file) const {
+    const auto moves_it_in = [this](const Step* step) {
+      return std::holds_alternative<Renamed>(step->entry) &&
+             !history_.may_be_cleaned(path_of(step->entry));
+    };
+    // A hard link that stays would keep the job's later writes.
+    const auto goes = [&](const std::string& name) {
+      const auto makes_it = [&](const Step* step) {
+        return std::holds_alternative<Created>(step->entry) && path_of(step->entry) == name;
+      };
+      return history_.may_be_cleaned(name) || std::ranges::any_of(file.steps, makes_it);
+    };
+    const auto has_no_other_link = [&](const Step* step) {
+      return !burst_of(*step).has_other_names ||
+             (burst_of(*step).found.links == file.names.size() && file.former_names.empty());
+    };
+    return history_.may_be_cleaned(path) && std::ranges::none_of(file.steps, moves_it_in) &&
+           std::ranges::all_of(file.names, goes) &&
+           std::ranges::all_of(file.bursts, has_no_other_link);
   }
 
   // An undo to a later version may have made the file anew, and inode numbers need last neither

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -69,6 +70,8 @@ struct History {
   std::vector<std::string> finished_shares;  // Their progress logs, which say what they have left.
   std::optional<Share> share;  // Set if `steps` are only this node's share (sharing.hpp).
   std::map<std::string, std::vector<MayBeHidden>> may_be_hidden;  // By writer. These are no steps.
+  // For a resume: whether a boot or a scheduler may have emptied the place that has this path.
+  std::function<bool(const std::string&)> may_be_cleaned = [](const std::string&) { return false; };
 
   [[nodiscard]] std::string writer_of(const Step& step) const {
     return Journal::writer_of(logs[step.log]);

@@ -126,6 +126,9 @@ template <typename Kind>
 void Pass::undo_by_path(const Step& step, const Kind& record) {
   std::erase_if(predecessors_, [this](const auto* undo) { return ++steps_by_path_[undo] == 2; });
   progress_.commit();
+  if constexpr (std::is_same_v<Kind, Removed> || std::is_same_v<Kind, Renamed>) {
+    if (history_.may_be_cleaned(record.path)) make_with_parents(parent_of(record.path));
+  }
   std::map<std::string, std::optional<Sighting>> folders;  // By a name in each.
   if constexpr (requires { record.folder; })
     folders[record.path] = folder_without(step, record.path, record.folder);

@@ -193,28 +193,30 @@ bool has_waiver(const Journal& journal, std::uint64_t version) {
   return status_of(waiver_in(journal, version)).has_value();
 }
 
-void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
+void rehearse_undo(Journal& journal, JobId job, const Undo& request, const UndoPaths& paths,
                    bool has_strangers) {
   const bool is_waived =
       request.drops_records || check_reach(journal, request.version, has_strangers);
   if (is_waived || !claim(journal, job, request.round, ".rehearsal")) return;
   const std::set<std::string> may_wake = fence(journal, job, request.lost);
   History history = read_history(journal, request.version);
+  history.may_be_cleaned = paths.may_be_cleaned;
   close_fenced_calls(journal, history);
   remove_hidden_files_of_lost_nodes(journal, history);
   if (!history.interruptions.empty()) return;  // The files are in between states already.
-  const AuditedHistory audited(journal, history, is_ignored, may_wake, request.version,
+  const AuditedHistory audited(journal, history, paths.is_ignored, may_wake, request.version,
                                has_strangers);
 }
 
-std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
-                           const IsIgnored& is_ignored, bool has_strangers) {
+std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request, const UndoPaths& paths,
+                           bool has_strangers) {
   const bool is_waived =
       request.drops_records || check_reach(journal, request.version, has_strangers);
   if (request.only_checks || !claim(journal, job, request.round)) return {};
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);
   History history = read_history(journal, request.version);
+  history.may_be_cleaned = paths.may_be_cleaned;
   journal.check_fence();  // A node that has slept may have read the history of a later rollback.
   close_fenced_calls(journal, history);
   remove_hidden_files_of_lost_nodes(journal, history);
@@ -225,7 +227,7 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
       !JointFolders::are_stored(journal))
     return {};
 
-  AuditedHistory audited(journal, history, is_ignored, std::move(may_wake), request.version,
+  AuditedHistory audited(journal, history, paths.is_ignored, std::move(may_wake), request.version,
                          has_strangers);
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);

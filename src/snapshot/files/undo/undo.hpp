@@ -31,6 +31,11 @@ class AuditedHistory {
 std::set<std::string> fence_hosts(const Journal& journal, JobId job,
                                   const std::vector<LostHost>& lost);
 
+struct UndoPaths {
+  IsIgnored is_ignored = [](const std::string&) { return false; };
+  decltype(History::may_be_cleaned) may_be_cleaned = History().may_be_cleaned;
+};
+
 // Undoes what any node has recorded in `journal` since the request's version, newest first, and
 // removes those records. Of the nodes that share the journal, the first to arrive does it all, and
 // the others return at once. The nodes may have undone most of it by then (sharing.hpp). Returns
@@ -39,12 +44,12 @@ std::set<std::string> fence_hosts(const Journal& journal, JobId job,
 // A backup of the job's folders leaves out the journals that lie elsewhere, which then tell of runs
 // that its checkpoint folder does not know. Only the user can say whether the files of those runs
 // have all been put back. So if the journal `has_strangers`, its records are dropped on that word.
-std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request,
-                           const IsIgnored& is_ignored, bool has_strangers = false);
+std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request, const UndoPaths& paths,
+                           bool has_strangers = false);
 
 // Throws as `undo` would, but changes none of the job's files. A refusal in one journal must not
 // come after another has been undone.
-void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
+void rehearse_undo(Journal& journal, JobId job, const Undo& request, const UndoPaths& paths,
                    bool has_strangers);
 
 // Whether the user has given that word.
