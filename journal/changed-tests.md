@@ -895,3 +895,6 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_a_mappings_lock_that_may_be_anybodys_is_named` | It asks for its checkpoint once the lock is held. **It failed once**, probably since a periodic one came sooner | Yes |
 | `AShardThatCompressesWellIsStoredSoAndComesBackWhole` | It expects the checksum of the units, since that is now a shard's | Yes: the exact value |
 | `test_each_image_is_written_once_and_a_new_job_resumes_from_it` | It looks for each 256 KiB of the images in the parts, and not at the parts' size. **It failed twice**, since a part lists the machine's local files, of which other tests had made hundreds | Yes, for images: the same 256 KiB. It no longer bounds the lists |
+| `test_the_store_keeps_in_memory_only_an_eighth_of_what_the_ranks_could_grow_into`, `WithADiskItLeavesTheRanksRoomToGrowAndGivesWayAsTheyDo` | The eighth is [no longer the default](memory-limits.md#the-brake). They are now `test_the_store_gives_way_as_the_ranks_grow` and `WithoutABrakeItKeepsOnlyAnEighth` | Yes, with the same assertions, and new tests under real limits |
+| `MemoryIsGivenBackFromFreeBuffersFirstAndThenByMovingToDisk` | Replaced by `ItFreesWhatIsUnusedAndThenMovesWhatHasRestedLongest`, since the pool now picks the buffer | Yes: it checks their order too |
+| `test_the_store_makes_room_before_the_ranks_come_back` | It shows 10 MiB spare at the rollback, not 40. Its made-up memory does not rise as buffers move, which now looks like ranks that have come back | Yes: the same bound, and what is spare would still do without a rollback |

@@ -4,13 +4,13 @@
 four ranks that grew from 30% to 75% got the agent killed: it looked every 100 ms, at a niceness of 5, and then had to write what the ranks had already asked for. And in a rollback the dead ranks' memory looked free,
 so the store took it for new parity, and every host was over its limit when they came back.
 
-**The rule.** The kernel cannot reclaim a memory file, and no watcher is as fast as all of a node's cores faulting pages. It can reclaim the cached pages of a file on disk, and it makes the allocating rank wait while it does.
+**The first rule**, which [the brake](#the-brake) has since replaced. The kernel cannot reclaim a memory file, and no watcher is as fast as all of a node's cores faulting pages. It can reclaim the cached pages of a file on disk, and it makes the allocating rank wait while it does.
 So where there is a disk, memory files get an eighth of what the ranks leave spare, and the rest goes to files from the start. The share shrinks as the ranks grow, so buffers begin to move long before the limit.
 
 | Option | Why not |
 |---|---|
 | Look more often, or keep a wider margin | Still a race, between one thread that writes to a disk and all the ranks |
-| Stop the ranks while buffers move | A race too, until the signal lands, and a stop can be seen by the program and by the stall timeout. Not built |
+| Stop the ranks while buffers move | A race too, until the signal lands, and a stop can be seen by the program and by the stall timeout. It was built later |
 | Raise the ranks' `oom_score_adj`, and roll back after the kill | With `memory.oom.group` the whole job dies anyway, so it cannot replace the rule. But many sites do not set that, and it was [added later](bugs/oom-killer-takes-agents.md) |
 | Everything in files | Small jobs, which are most, would pay for a disk that they do not need |
 | Predict the peak from `VmData` or `VmHWM` | Neither knows of a `malloc` that is still to come |
@@ -21,6 +21,44 @@ A node without a disk puts off new parity that does not fit until the ranks are 
 **Cost.** A job whose checkpoints exceed the share writes the rest through the page cache into fresh files, which pauses it for longer than a reused buffer does, and depends on that disk. A size for `--checkpoint-memory` gives the old behaviour.
 
 **Open.** A node without a disk has nowhere to put a confirmed checkpoint, so ranks that outgrow the margin still get something killed.
+
+## The brake
+
+**The problem.** The eighth made the default slow. With 32 ranks of 512 MiB on a machine of 128 GiB, eight checkpoints and five faults wrote 111 GiB to disk, while the log said "kept in memory".
+The store's thread also waited for each move, and for each spill file to close.
+
+**The rule now.** The pool takes all that is spare, less a reserve, and the ranks are stopped while it gives memory back. The race that remains is only until they stop.
+In a trial, 12 processes that touched huge pages overshot a threshold by 65 MiB at the median and 422 at worst, which is 35 MiB for each core.
+So each core is taken to fault 4 GiB/s, and has a reserve of 12 ms. Buffers begin to move as the ranks enter the reserve, and the brake is applied halfway through it. The old margin lies beyond that.
+The watch sleeps for as long as the cores would need to reach that line, from 4 ms to 1 s. The pool's own growth needs no other notice, since the same cores fault its pages.
+
+| How to stop the ranks | |
+|---|---|
+| `SIGSTOP` and `SIGCONT` | `epoll_wait` fails, handlers run, a wrapper sees its child stop, and a user's own stop is undone |
+| A cgroup's freezer, or a lower `memory.high` | They need a delegated cgroup |
+| The tracer interrupts them | It may be waiting for a file server just then, and `recovery.h` has none |
+| **The supervisor's hold for a lapsed lease** | It was there, and is invisible. It holds all nodes of the machine, which draw on the same memory |
+
+Under `--protect` that hold stops only the tracer, and a rank that computes would go on. So each thread also gets a `SIGSTOP` of its own, with a mark. A traced thread waits for its tracer at any signal, and the tracer later drops this one as it does any that is ignored.
+One owner for both holds matters: a second one's `SIGCONT` would wake the tracer of a node that has lost its lease.
+
+**Moving.** A buffer knows when it was last written, so the pool needs no list of finished ones from the store's thread. A move copies, syncs, and then swaps the mapping, unless somebody has written meanwhile.
+The buffer that has rested longest goes first, which is a still segment if there is one. One that is lent to a writer never holds the brake, since the writer may be a stopped rank.
+`sync_file_range` alone is not enough to make pages reclaimable: it reports no error, and does nothing on an overlay.
+
+**Rollbacks.** What was set aside for the ranks stayed so until they were all back, so their memory counted twice as they were restored. An eighth hid that. A full pool would have moved a whole state to disk at each rollback.
+It now counts down as memory is taken.
+
+**Sizes.** A free buffer that is too small is extended, and one that is a quarter too large for its shard is truncated. More slack in each would have cost a full node that much all the time.
+
+**What the brake cannot stop** is a single call: the kernel's loops for `MAP_POPULATE`, `mlock` and `read` look only for fatal signals. A node whose ranks have come halfway through the margin
+while it made room therefore goes back to the eighth, so the same leap cannot end the job as a crash loop. Under `memory.oom.group` the first kill would end the node, so the eighth applies from the start.
+
+**Measured.** One look costs 0.2 ms on a virtual machine with two levels of cgroups. On two cores the watch took 0.03% of one with 100 GiB spare, 0.4% with 800 MiB, and 5% at its shortest interval.
+Under emulation, in a cgroup of 500 MiB, two ranks leapt from 30 to 85% beside a checkpoint of 32% in memory, and none was killed (`tests/jobs/in_guests/test_protect_brake.py`).
+One rank that made the same leap in one call, beside a disk of 20 MB/s, was killed once, and then went on. A guest has one core, so the reserve for many rests on the trial above.
+
+**Wrong guess.** The first test took two checkpoints before each leap, and passed even with one call. The memory was then mostly the older version's free buffers, and nothing had to move.
 
 ## What is left when a node has nowhere else to put a checkpoint
 

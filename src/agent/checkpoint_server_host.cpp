@@ -12,6 +12,9 @@
 #include "agent/topics.hpp"
 #include "base/checksum.hpp"
 #include "base/copy_bytes.hpp"
+#include "base/image_folder.hpp"
+#include "board/brake.hpp"
+#include "store/placement/image_files.hpp"
 #include "store/server.hpp"
 
 namespace tocsin::agent {
@@ -192,6 +195,10 @@ store::ServerInterface& CheckpointServerHost::server() {
     room.nodes_on_machine = settings.nodes_on_machine;
     room.core_count = (settings.usable_cores - 1) / settings.nodes_on_machine + 1;
     room.last_resort_folder = user.checked_folder;
+    room.drafts = fmt::format("{}/{}", image_folder_name,
+                              store::ImageFiles::drafts_of(settings.job, settings.self));
+    room.move_patience = settings.outage_timeout;
+    room.has_brake = board::brake::is_connected();
     room.location = location_of(settings);
     server_ =
         store::start_server(*this, settings.self, settings.founder_count(), timeouts, room, user);

@@ -27,11 +27,6 @@ struct ServerContext {
   std::function<void()> note_change;
 
   [[nodiscard]] const Watermarks& watermarks() const { return commit.watermarks(); }
-  // As BufferPool::give_memory_back.
-  bool give_memory_back() const {
-    const auto closed = holdings.gate().close();
-    return buffers.give_memory_back(holdings.buffers());
-  }
   // Has a worker compare a shard with its checksum, unless it is small. `done` is never called at
   // once.
   void verify(const Shard& shard, std::function<void(bool is_intact)> done) const {

@@ -12,6 +12,7 @@ namespace {
 
 // How long a reservation waits for a rebuild that has stopped getting on.
 constexpr Duration layout_patience = 8s;
+constexpr Duration room_check_interval = 4ms;
 
 std::string failure_of(const Watermarks& watermarks) {
   const SearchResult& result = watermarks.search_result;
@@ -403,8 +404,8 @@ std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
     return Reply{{.failure_text = fetcher_.failure_of(request.key)}};
   }
   // The reader is about to take its memory, and a buffer that it has open can no longer be freed.
-  if (context_.buffers.holds_too_much() && context_.give_memory_back()) {
-    context_.note_change();
+  if (context_.buffers.holds_too_much()) {
+    reserve_timer_.start(room_check_interval);
     return std::nullopt;
   }
   if (context_.watermarks().is_short_of_memory && context_.buffers.leaves_ranks_no_room()) {

@@ -84,7 +84,7 @@ class RequestHandler {
   std::list<Pending> waiting_;
   std::map<std::uint64_t, Pending> forwarded_;
   std::map<std::uint64_t, Reservation> reservations_;
-  Timer reserve_timer_{context_.loop, context_.note_change};
+  mutable Timer reserve_timer_{context_.loop, context_.note_change};
   Pace pace_;
   Stamp search_ = 0;
   bool has_salvaged_ = false;

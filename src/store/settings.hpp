@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/ids.hpp"
+#include "base/time.hpp"
 #include "protocol/checkpoints/machines.hpp"
 
 namespace tocsin::store {
@@ -23,9 +24,12 @@ struct RoomSettings {
   // Keeps the redundancy of a node's checkpoints off its own machine.
   checkpoints::Location location;
   std::size_t core_count = 2;  // This node's share of the machine's.
-  // A protected job's checkpoint folder. It takes the shards that a restore has no other room for,
-  // as when hosts have changed places, and each has loaded what another is to restore.
+  // A protected job's checkpoint folder. It takes the buffers that have to leave memory if no own
+  // disk does, and the shards that a restore has no other room for.
   std::string last_resort_folder;
+  std::string drafts;             // This node's subfolder of that, as a relative path.
+  Duration move_patience = 2min;  // For a disk that takes no more of a buffer.
+  bool has_brake = true;          // See board/brake.hpp.
 };
 
 // The job on whose behalf a node holds a checkpoint folder.

@@ -3,13 +3,15 @@
 //   fills_memory FOLDER MEBIBYTES...
 //
 // It goes on to the size with index N, as fast as it can, once the file FOLDER/stage.N exists. It
-// ends once FOLDER/stop exists, and then checks every word.
+// ends once FOLDER/stop exists, and then checks every word. If $POPULATES_AT_ONCE is set, it first
+// takes all the new memory in one call.
 #include <mpi.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdint>
 #include <cstdio>
+#include <cstdlib>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,14 +20,17 @@ namespace {
 
 constexpr std::size_t block_size = 1 << 20;
 
+void* map_populated(std::size_t size) {
+  return ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE,
+                -1, 0);
+}
+
 // Words that do not compress, and that all follow from a seed.
 class Block {
  public:
   explicit Block(std::uint64_t seed)
-      : words_(
-            static_cast<std::uint64_t*>(::mmap(nullptr, block_size, PROT_READ | PROT_WRITE,
-                                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0)),
-            block_size / sizeof(std::uint64_t)),
+      : words_(static_cast<std::uint64_t*>(map_populated(block_size)),
+               block_size / sizeof(std::uint64_t)),
         seed_(seed) {
     change();
   }
@@ -74,6 +79,10 @@ int main(int argc, char** argv) {
     if (stage == 0 ||
         (stage + 2 < argc && exists(folder + "/stage." + std::to_string(stage), rank))) {
       const std::size_t size = std::stoul(argv[stage + 2]);
+      if (stage > 0 && std::getenv("POPULATES_AT_ONCE") != nullptr && size > blocks.size()) {
+        const std::size_t more = (size - blocks.size()) * block_size;
+        ::munmap(map_populated(more), more);
+      }
       while (blocks.size() < size) blocks.emplace_back((blocks.size() << 40) + (rank << 20));
       for (; blocks.size() > size; blocks.pop_back()) blocks.back().unmap();
       MPI_Barrier(MPI_COMM_WORLD);

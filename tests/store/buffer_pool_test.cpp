@@ -4,7 +4,9 @@
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
+#include "store/files.hpp"
 #include "store/memory/spare_memory.hpp"
 
 namespace tocsin::store {
@@ -51,19 +53,37 @@ TEST(BufferPool, FreeBuffersMakeWayBeforeTheLimitIsReached) {
               testing::ThrowsMessage<NoRoom>(testing::HasSubstr("--checkpoint-memory is 5 MiB")));
 }
 
-TEST(BufferPool, MemoryIsGivenBackFromFreeBuffersFirstAndThenByMovingToDisk) {
-  const BufferPool pool({.memory_max = 5 * mebibyte, .spill_folder = testing::TempDir()});
-  const std::array finished{pool.take(3 * mebibyte)};
-  const std::span bytes = finished[0]->bytes();
-  finished[0]->write(bytes.size() - 1, std::array{std::byte{7}});
-  static_cast<void>(pool.take(mebibyte));
-  EXPECT_TRUE(pool.give_memory_back(finished));
-  EXPECT_FALSE(finished[0]->is_on_disk());
-  EXPECT_TRUE(pool.give_memory_back(finished));
-  EXPECT_TRUE(finished[0]->is_on_disk());
-  EXPECT_EQ(bytes.back(), std::byte{7});
-  EXPECT_FALSE(pool.give_memory_back(finished));
-  EXPECT_FALSE(pool.take(4 * mebibyte)->is_on_disk());
+TEST(BufferPool, AShardThatHasGrownTakesFreshPagesOnlyForTheDifference) {
+  const BufferPool pool;
+  EXPECT_FALSE(was_used(pool.take(20 * mebibyte)));
+  for (const std::uint64_t size : {21, 20, 22, 21}) {
+    const BufferPointer buffer = pool.take(size * mebibyte);
+    EXPECT_TRUE(was_used(buffer));
+    buffer->write(size * mebibyte - 1, std::array{std::byte{7}});
+  }
+}
+
+TEST(BufferPool, ABufferGivesBackWhatItHasFarBeyondItsShard) {
+  const BufferPool pool({.memory_max = 50 * mebibyte, .spill_folder = ""});
+  BufferPointer buffer = pool.take(40 * mebibyte);
+  was_used(buffer);
+  pool.trim(*buffer, 38 * mebibyte);
+  EXPECT_GE(buffer->bytes().size(), 40 * mebibyte);
+  pool.trim(*buffer, 10 * mebibyte);
+  const BufferPointer other = pool.take(36 * mebibyte);
+  EXPECT_EQ(size_of(buffer->file()->get()), buffer->bytes().size());
+  buffer = nullptr;
+  EXPECT_TRUE(was_used(pool.take(10 * mebibyte + 300'000)));
+}
+
+TEST(Buffer, AMoveIsGivenUpIfSomebodyWritesMeanwhile) {
+  const BufferPointer buffer = BufferPool().take(10 * mebibyte);
+  int pieces = 0;
+  const auto write_to_first_piece = [&] { return ++pieces != 2 || !was_used(buffer); };
+  EXPECT_FALSE(
+      buffer->move_to_disk(make_memory_file(), Buffer::Place::own_disk, write_to_first_piece));
+  EXPECT_FALSE(buffer->is_on_disk());
+  EXPECT_TRUE(was_used(buffer));
 }
 
 // A machine of 1 GiB, with a margin of 128 MiB.
@@ -77,11 +97,36 @@ class BufferPoolOnASmallMachine : public testing::Test {
         << "MemTotal: 1048576 kB\nMemAvailable: " << mebibytes * 1024 << " kB\n";
   }
 
+  // Returns whether there was anything to do.
+  static bool finish_making_room(const BufferPool& pool) {
+    const bool had_work = pool.holds_too_much();
+    while (pool.holds_too_much()) std::this_thread::sleep_for(1ms);
+    return had_work;
+  }
+
   fs::path root_ = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
 };
 
-TEST_F(BufferPoolOnASmallMachine, WithADiskItLeavesTheRanksRoomToGrowAndGivesWayAsTheyDo) {
-  const BufferPool pool({.spill_folder = testing::TempDir(), .root = root_});
+TEST_F(BufferPoolOnASmallMachine, WithADiskItLeavesAReserveForEachCore) {
+  const BufferPool pool({.spill_folder = testing::TempDir(), .root = root_, .core_count = 2});
+  set_available(400);
+  const std::array buffers{pool.take(160 * mebibyte), pool.take(180 * mebibyte)};
+  EXPECT_FALSE(buffers[0]->is_on_disk());
+  EXPECT_TRUE(buffers[1]->is_on_disk());
+  EXPECT_FALSE(pool.holds_too_much());
+  set_available(1000);
+  EXPECT_GT(pool.make_room().time_left, 80ms);
+
+  set_available(200);
+  const BufferPool::Pressure pressure = pool.make_room();
+  EXPECT_TRUE(pressure.is_making_room);
+  EXPECT_GT(pressure.time_left, 0s) << "the ranks run on in the first half of the reserve";
+  set_available(170);
+  EXPECT_LE(pool.make_room().time_left, 0s);
+}
+
+TEST_F(BufferPoolOnASmallMachine, WithoutABrakeItKeepsOnlyAnEighth) {
+  const BufferPool pool({.spill_folder = testing::TempDir(), .root = root_, .has_brake = false});
   set_available(400);
   const std::array buffers{pool.take(20 * mebibyte), pool.take(20 * mebibyte)};
   EXPECT_FALSE(buffers[0]->is_on_disk());
@@ -89,6 +134,39 @@ TEST_F(BufferPoolOnASmallMachine, WithADiskItLeavesTheRanksRoomToGrowAndGivesWay
   EXPECT_FALSE(pool.holds_too_much());
   set_available(250);
   EXPECT_TRUE(pool.holds_too_much());
+}
+
+TEST_F(BufferPoolOnASmallMachine, ItFreesWhatIsUnusedAndThenMovesWhatHasRestedLongest) {
+  const BufferPool pool({.memory_max = 1 << 30, .spill_folder = testing::TempDir(), .root = root_});
+  set_available(900);
+  const std::array buffers{pool.take(10 * mebibyte), pool.take(10 * mebibyte),
+                           pool.take(4 * mebibyte)};
+  const Descriptor writer = buffers[2]->lend_for_writing();
+  const ByteView older = buffers[1]->bytes();
+  buffers[1]->write(older.size() - 1, std::array{std::byte{7}});
+  was_used(buffers[0]);
+  was_used(pool.take(30 * mebibyte));
+  set_available(100);
+  EXPECT_TRUE(finish_making_room(pool));
+  // What is left makes a small pool.
+  EXPECT_FALSE(buffers[0]->is_on_disk());
+  EXPECT_TRUE(buffers[1]->is_on_disk());
+  EXPECT_FALSE(buffers[2]->is_on_disk());
+  EXPECT_EQ(older.back(), std::byte{7});
+  set_available(900);
+  EXPECT_FALSE(was_used(pool.take(30 * mebibyte)));
+}
+
+TEST_F(BufferPoolOnASmallMachine, ItDoesNotWaitForAWriterOrForADiskThatRefuses) {
+  for (const bool is_lent : {true, false}) {
+    const BufferPool pool({.spill_folder = is_lent ? root_ : root_ / "missing", .root = root_});
+    set_available(900);
+    const BufferPointer buffer = pool.take(20 * mebibyte);
+    const Descriptor writer = is_lent ? buffer->lend_for_writing() : Descriptor();
+    set_available(100);
+    EXPECT_NE(finish_making_room(pool), is_lent);
+    EXPECT_FALSE(buffer->is_on_disk());
+  }
 }
 
 TEST_F(BufferPoolOnASmallMachine, ItTakesAllThatIsSpareWithoutADiskOrOnTheUsersWord) {
@@ -116,6 +194,15 @@ TEST_F(BufferPoolOnASmallMachine, TheMemoryOfRanksThatAreAboutToBeRestoredIsNotS
   EXPECT_TRUE(diskless.would_crowd_out_ranks(20 * mebibyte));
 }
 
+TEST_F(BufferPoolOnASmallMachine, RanksThatAreBeingRestoredDoNotCountTwice) {
+  const BufferPool pool({.spill_folder = testing::TempDir(), .root = root_});
+  set_available(900);
+  const BufferPointer buffer = pool.take(20 * mebibyte);
+  pool.set_aside_for_ranks(600 * mebibyte);
+  set_available(400);
+  EXPECT_FALSE(pool.holds_too_much());
+}
+
 TEST(SpareMemory, IsTheLeastOfTheMachineAndOfEveryCgroupAbove) {
   const fs::path root = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
   const auto write = [&](const std::string& name, const auto& text) {
@@ -134,6 +221,9 @@ TEST(SpareMemory, IsTheLeastOfTheMachineAndOfEveryCgroupAbove) {
   EXPECT_EQ(spare_memory(root), (800 - 497 - 100) * mebibyte);
   write("sys/fs/cgroup/job/step/memory.high", 160 * mebibyte);
   EXPECT_EQ(spare_memory(root), (160 - 20) * mebibyte - 1);
+  EXPECT_FALSE(dies_together(root));
+  write("sys/fs/cgroup/job/memory.oom.group", 1);
+  EXPECT_TRUE(dies_together(root));
 
   write("proc/meminfo", "MemTotal: 8388608 kB\nMemAvailable: 4194304 kB\nSwapTotal: 65536 kB\n");
   EXPECT_EQ(memory_limit(root), (160 + 64) * mebibyte);

@@ -48,6 +48,7 @@ struct ProcStatus {
   char state = '?';
   pid_t process = 0;  // Of a thread.
   pid_t parent = 0;
+  pid_t tracer = 0;
   pid_t inner_id = 0;  // In its own pid namespace.
   bool has_memory = false;
   bool is_dumping_core = false;
@@ -65,6 +66,7 @@ ProcStatus read_status(pid_t pid) {
     if (name == "State:") status.state = value[0];
     if (name == "Tgid:") status.process = std::atoi(value.c_str());
     if (name == "PPid:") status.parent = std::atoi(value.c_str());
+    if (name == "TracerPid:") status.tracer = std::atoi(value.c_str());
     if (name == "NSpid:") status.inner_id = std::atoi(&value[value.rfind('\t') + 1]);
     if (name == "VmSize:") status.has_memory = true;
     if (name == "ShdPnd:") status.pending_signals = std::strtoull(value.c_str(), nullptr, 16);
@@ -325,6 +327,8 @@ std::vector<pid_t> children_of_thread(pid_t thread) {
 }
 
 pid_t parent_of(pid_t pid) { return read_status(pid).parent; }
+
+pid_t tracer_of(pid_t thread) { return read_status(thread).tracer; }
 
 pid_t process_of(pid_t thread) { return read_status(thread).process; }
 

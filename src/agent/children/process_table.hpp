@@ -95,7 +95,8 @@ struct Activity {
 // The thread that has this id in that pid namespace, in `process` or a descendant. Zero if none
 // has.
 [[nodiscard]] pid_t find_thread_below(pid_t process, ino_t pid_namespace, pid_t inner_id);
-// Both are zero if it is gone.
+// These are zero if it is gone.
+[[nodiscard]] pid_t tracer_of(pid_t thread);
 [[nodiscard]] pid_t process_of(pid_t thread);
 [[nodiscard]] pid_t parent_of(pid_t pid);
 // The child of ours that `pid` is or descends from, or 0 if there is none.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/children/process_table.hpp"
+#include "board/brake.hpp"
 
 namespace tocsin::agent {
 
@@ -24,7 +25,7 @@ void StallDetector::poll() {
   const Duration interval = std::min<Duration>(1s, *timeout_ / 4);
   const std::optional<std::uint64_t> before =
       std::exchange(stop_signature_, stop_signature(pid_, watcher_));
-  if (board_.lease() < Clock::now()) stop_signature_.reset();
+  if (board_.lease() < Clock::now() || board::brake::is_applied()) stop_signature_.reset();
   // Counts polls rather than elapsed time, to spare a process that was stopped along with its
   // agent.
   stopped_for_ =

@@ -8,6 +8,7 @@
 #include "agent/job/wording.hpp"
 #include "agent/status/live_processes.hpp"
 #include "agent/status/wait_for_analysis.hpp"
+#include "board/brake.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -61,7 +62,7 @@ std::optional<std::string> describe_wait_for(const AgentContext& context,
 }  // namespace
 
 bool is_runtime_waiting(const AgentContext& context, LocalProcesses& local_processes) {
-  return local_processes.board().lease() < Clock::now() ||
+  return local_processes.board().lease() < Clock::now() || board::brake::is_applied() ||
          std::ranges::any_of(context.waits.reported(),
                              [](const auto& wait) { return wait.kind != WaitKind::rank; });
 }

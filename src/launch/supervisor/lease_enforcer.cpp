@@ -6,14 +6,14 @@
 
 #include <algorithm>
 #include <atomic>
-#include <condition_variable>
 #include <csignal>
-#include <mutex>
 #include <ranges>
 
 #include "agent/children/process_table.hpp"
 #include "base/interrupted_call.hpp"
+#include "board/brake.hpp"
 #include "board/priority.hpp"
+#include "board/wakeups.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -35,10 +35,20 @@ void notice_wakeups() {
   ::sigaction(SIGCONT, &action, nullptr);
 }
 
+// For `process` and all below it. A thread that is not traced, such as a keeper, would stay
+// stopped.
+void send_to_tracer(pid_t process, const std::vector<pid_t>& tracers) {
+  for (const pid_t thread : agent::threads_of(process)) {
+    if (std::ranges::count(tracers, agent::tracer_of(thread)) > 0)
+      board::brake::send_to_tracer(process, thread);
+    for (const pid_t child : agent::children_of_thread(thread)) send_to_tracer(child, tracers);
+  }
+}
+
 }  // namespace
 
-LeaseEnforcer::LeaseEnforcer(const std::vector<Node>& nodes, bool is_protected)
-    : is_protected_(is_protected) {
+LeaseEnforcer::LeaseEnforcer(const std::vector<Node>& nodes, bool is_protected, bool has_leases)
+    : is_protected_(is_protected), has_leases_(has_leases) {
   for (const Node& node : nodes) holds_.push_back({node});
   notice_wakeups();
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
@@ -46,15 +56,20 @@ LeaseEnforcer::LeaseEnforcer(const std::vector<Node>& nodes, bool is_protected)
 
 void LeaseEnforcer::run(const std::stop_token& stop) {
   board::raise_priority();
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopping;
-  while (!stop.stop_requested()) {
+  board::wakeups::shorten_slice();
+  const std::stop_callback wake(stop, board::brake::note_change);
+  bool has_braked = false;  // A thread may stop for a hold long after that has ended.
+  for (std::uint32_t changes = 0; !stop.stop_requested();) {
     collect_stops();
     const Instant now = Clock::now();
-    Instant next = now + idle_interval;
+    Instant next = now + (has_leases_ || has_braked ? idle_interval : 1h);
     for (Hold& hold : holds_) {
-      const Instant lease = hold.node.state->lease();
+      const bool is_braked = board::brake::holds(hold.node.index);
+      has_braked |= is_braked;
+      if (std::exchange(hold.is_braked, is_braked) != is_braked) hold.next_search = now;
+      const Instant lease = is_braked     ? now
+                            : has_leases_ ? hold.node.state->lease()
+                                          : Instant::max();
       next = std::min(next, now < lease ? lease : now + holding_interval);
       if (now < lease) {
         release(hold);
@@ -65,7 +80,7 @@ void LeaseEnforcer::run(const std::stop_token& stop) {
     }
     stop_again_if_woken(now);
     if (!completions_.empty()) next = std::min(next, now + holding_interval);
-    stopping.wait_until(lock, stop, next, [] { return false; });
+    board::brake::await_change(changes, next - Clock::now());
   }
 }
 
@@ -98,6 +113,7 @@ bool LeaseEnforcer::stop_descendants(Hold& hold) const {
       std::ranges::copy(agent::children_of_thread(thread), std::back_inserter(processes));
     }
   }
+  if (is_protected_ && hold.is_braked) send_to_tracer(hold.node.agent, processes);
   return hold.traced.size() + hold.signalled.size() > before;
 }
 

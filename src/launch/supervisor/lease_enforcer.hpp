@@ -25,19 +25,24 @@ namespace tocsin::launch {
 //
 // If the supervisor has been stopped too, a rank wakes it for just as long as this takes. Failing
 // that, ranks stop themselves (board/lease_watchdog.hpp).
+//
+// The same hold is the brake (board/brake.hpp). That has to stop protected ranks that only compute,
+// so each of their threads is also sent a signal, at which it waits for the tracer.
 class LeaseEnforcer {
  public:
   struct Node {
     pid_t agent = 0;
+    std::size_t index = 0;  // On this machine.
     SharedAgentState* state = nullptr;
   };
 
-  LeaseEnforcer(const std::vector<Node>& nodes, bool is_protected);
+  LeaseEnforcer(const std::vector<Node>& nodes, bool is_protected, bool has_leases);
 
  private:
   struct Hold {
     Node node;
     Instant next_search = Instant::min();
+    bool is_braked = false;
     std::set<pid_t> traced;        // Threads.
     std::vector<pid_t> signalled;  // Processes, parents first.
   };
@@ -54,6 +59,7 @@ class LeaseEnforcer {
 
   std::vector<Hold> holds_;
   bool is_protected_;
+  bool has_leases_;
   std::map<pid_t, int> intercepted_;  // For each thread that has stopped, the signal it was to get.
   std::map<pid_t, snapshot::TransferCompletion> completions_;
   std::jthread thread_;

@@ -14,6 +14,7 @@
 #include "base/error.hpp"
 #include "base/pipe.hpp"
 #include "base/signal_name.hpp"
+#include "board/brake.hpp"
 #include "launch/messages.hpp"
 #include "launch/supervisor/lease_enforcer.hpp"
 #include "launch/supervisor/leave_proxy_runner.hpp"
@@ -43,7 +44,7 @@ class Supervisor {
   Supervisor(const agent::AgentSettings& job, std::size_t first,
              std::vector<agent::Resources> nodes, agent::FlushSocket proxy,
              const NodeRunner& run_node)
-      : job_(job), run_node_(run_node), next_flush_(std::move(proxy)) {
+      : job_(job), first_(first), run_node_(run_node), next_flush_(std::move(proxy)) {
     for (agent::Resources& resources : nodes) {
       const agent::SocketAddress port = agent::address_of(resources.datagram_socket.get());
       children_.push_back(
@@ -54,6 +55,7 @@ class Supervisor {
   agent::NodeExit run() {
     agent::adopt_orphans();
     agent::block_signals();
+    board::brake::install(children_.size());
     for (SupervisedAgent& child : children_) start(child);
     gate_.writing.reset();
     const std::unique_ptr<LeaseEnforcer> enforcer = enforce_leases();
@@ -112,13 +114,19 @@ class Supervisor {
                         std::move(answering));
   }
 
-  // Null for a lone node, which cannot be evicted.
+  // A lone node cannot be evicted, so it needs only the brake, and can do without.
   [[nodiscard]] std::unique_ptr<LeaseEnforcer> enforce_leases() const {
-    if (job_.nodes.size() == 1) return nullptr;
     std::vector<LeaseEnforcer::Node> nodes;
     nodes.reserve(agents_.size());
-    for (const auto& [pid, child] : agents_) nodes.push_back({pid, &child->shared_state});
-    return std::make_unique<LeaseEnforcer>(nodes, job_.protect.has_value());
+    for (const auto& [pid, child] : agents_)
+      nodes.push_back({pid, child->index - first_, &child->shared_state});
+    try {
+      return std::make_unique<LeaseEnforcer>(nodes, job_.protect.has_value(),
+                                             job_.nodes.size() > 1);
+    } catch (const std::system_error&) {  // The user is at `ulimit -u`.
+      if (job_.nodes.size() > 1) throw;
+      return nullptr;
+    }
   }
 
   int become(SupervisedAgent own, pid_t supervisor) {
@@ -130,6 +138,7 @@ class Supervisor {
     checked(::read(gate_.reading.get(), &nothing, 1), "wait for the other nodes");
     gate_.reading.reset();
 
+    board::brake::connect(own.index - first_);
     own.resources.supervisor = std::move(liveness_pipe_.reading);
     own.resources.save_acceptor_state =
         std::bind_front(&SharedAgentState::save_acceptor_state, &own.shared_state);
@@ -149,6 +158,7 @@ class Supervisor {
     // The node's processes are gone, and nobody would end a hold on a child that exiting needs,
     // such as a leak checker's.
     publish_lease(Instant::max());
+    board::brake::disconnect(own.index - first_);
     die_with(supervisor);  // Cleanup is done, and only output remains, which may block.
     return outcome.status;
   }
@@ -220,6 +230,7 @@ class Supervisor {
       SupervisedAgent& child = *found->second;
       agents_.erase(found);
       child.shared_state.set_lease(Instant::max());  // Another process may get its pid.
+      board::brake::disconnect(child.index - first_);
       last_exit_ = *change->exit;
       if (!child.shared_state.outcome()) {
         has_orphans_ = true;
@@ -285,6 +296,7 @@ class Supervisor {
   }
 
   const agent::AgentSettings& job_;
+  std::size_t first_;  // The index of this machine's first node.
   const NodeRunner& run_node_;
   agent::FlushSocket next_flush_;  // To whoever of ours reads this process's output.
   std::vector<SupervisedAgent> children_;

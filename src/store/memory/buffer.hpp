@@ -3,16 +3,31 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <span>
 
 #include "base/descriptor.hpp"
+#include "base/error.hpp"
+#include "base/ids.hpp"
 #include "base/mapping.hpp"
+#include "base/time.hpp"
 #include "base/wire.hpp"
 
 namespace tocsin::store {
 
-// A file without a name, in memory or on the node's own disk, that holds a shard or a parity. It is
-// mapped for as long as it lives, and all its pages are allocated, so no access to it can fail.
+// Its text completes "node 3 ...".
+class NoRoom : public Error {
+ public:
+  using Error::Error;
+  [[nodiscard]] std::string on(NodeId node) const {
+    return "node " + std::to_string(index_of(node)) + " " + what();
+  }
+};
+
+// A file without a name, in memory or on a disk, that holds a shard or a parity. It is mapped for
+// as long as it lives, and all its pages are allocated, so no access to it can fail. Its pool may
+// move it to a disk, on another thread, whenever nobody is writing to it.
 //
 // Buffers are reused, so they cannot be sealed. Instead, the process that wrote one has given up
 // its descriptor before anyone reads; a reader gets a descriptor that cannot write, of a file whose
@@ -20,16 +35,19 @@ namespace tocsin::store {
 // reused.
 class Buffer {
  public:
-  // It has no bytes until `follow_file`.
-  Buffer(Descriptor file, bool is_on_disk)
-      : file_(std::make_shared<Descriptor>(std::move(file))), is_on_disk_(is_on_disk) {}
+  enum class Place : std::uint8_t { memory, own_disk, checkpoint_folder };
 
-  [[nodiscard]] ByteView bytes() const { return mapping_.bytes(); }
-  [[nodiscard]] bool is_on_disk() const { return is_on_disk_; }
-  [[nodiscard]] bool is_reusable() const { return !is_lent_ && file_.use_count() == 1; }
+  // It has no bytes until `follow_file`.
+  Buffer(Descriptor file, Place place)
+      : file_(std::make_shared<Descriptor>(std::move(file))), place_(place) {}
+
+  [[nodiscard]] ByteView bytes() const { return mapping_.bytes().first(size_); }
+  [[nodiscard]] Place place() const { return place_; }
+  [[nodiscard]] bool is_on_disk() const { return place_ != Place::memory; }
+  [[nodiscard]] bool is_reusable() const { return loan_ == Loan::none && file_.use_count() == 1; }
   // The buffer is not reused while a copy of this lives, since a socket may still refer to its
   // pages.
-  [[nodiscard]] const std::shared_ptr<const Descriptor>& file() const { return file_; }
+  [[nodiscard]] std::shared_ptr<const Descriptor> file() const;
 
   // Fills the piece that belongs at `offset`.
   using Producer = std::function<void(std::uint64_t offset, std::span<std::byte> piece)>;
@@ -43,19 +61,36 @@ class Buffer {
   [[nodiscard]] Descriptor lend_for_writing();
   [[nodiscard]] Descriptor lend_for_reading();
   // The writer has closed its descriptor.
-  void take_back() { is_lent_ = false; }
+  void take_back() { shorten(size_); }
+  // Nobody may be writing to it. The caller truncates the file.
+  void shorten(std::uint64_t size);
+  // Allocates memory up to `capacity`, in steps and on up to `thread_count` threads. Before each
+  // step, `check` gets the bytes that no thread has begun on, and may throw. Throws NoRoom.
+  void extend(std::uint64_t capacity, std::size_t thread_count,
+              const std::function<void(std::uint64_t wanted)>& check) const;
   // Maps the whole file, which a writer may have extended. Returns false if that fails.
   [[nodiscard]] bool follow_file();
-  // Copies the bytes to `file`, which then takes the place of the one in memory, at the same
-  // address. Nobody may be writing to them. Throws Error, and then changes nothing.
-  void move_to_disk(Descriptor file);
   void touch_if_on_disk() const;
 
+  // Empty while it is lent for writing.
+  [[nodiscard]] std::optional<Instant> last_write() const;
+  // Copies the bytes to `file`, which then takes the place of the one in memory, at the same
+  // address. It asks `goes_on` before each piece. If that says no, or somebody writes meanwhile,
+  // it returns false and changes nothing. So it does when it throws Error.
+  bool move_to_disk(Descriptor file, Place place, const std::function<bool()>& goes_on);
+
  private:
+  enum class Loan : std::uint8_t { none, for_reading, for_writing };
+  class Writing;
+
+  mutable std::mutex mutex_;
   std::shared_ptr<const Descriptor> file_;
   Mapping mapping_;
-  bool is_on_disk_;
-  std::atomic<bool> is_lent_ = false;
+  std::uint64_t size_ = 0;
+  std::atomic<Place> place_;
+  Loan loan_ = Loan::none;
+  int writers_ = 0;
+  Instant last_write_;
 };
 
 // The last one to go returns the buffer to its pool. That may happen on any thread.

@@ -1,39 +1,37 @@
 #include "store/memory/buffer_pool.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <cstring>
-#include <future>
 #include <map>
-#include <mutex>
-#include <utility>
-#include <vector>
 
 #include "base/run_briefly.hpp"
 #include "base/shard_memory.hpp"
 #include "store/files.hpp"
-#include "store/memory/spare_memory.hpp"
+#include "store/memory/errands.hpp"
 #include "store/memory/spill_folder.hpp"
 #include "store/wording.hpp"
 
 namespace tocsin::store {
 namespace {
 
+using Place = Buffer::Place;
+
 constexpr std::uint64_t page_size = 4096;
-// Memory is allocated in steps of this size, and what is spare is read again before each, since
-// ranks and other agents allocate at the same time. A pool of this size is always allowed.
-constexpr std::uint64_t allocation_step = 16 << 20;
-// With --checkpoint-memory auto and a disk, the pool takes one part in this many of spare memory.
+constexpr std::uint64_t small_pool = 16 << 20;  // It is always allowed.
+// Each core may fault this much in a second. It has a reserve of so much time at that rate. Buffers
+// begin to move as the ranks enter the reserve, and the brake is applied halfway through it.
+constexpr std::int64_t fault_rate = std::int64_t{4} << 30;
+constexpr Duration reserve_time = 12ms;
+// Whatever the reserve, the pool may take one part in this many of what the ranks leave spare.
 constexpr std::int64_t spare_parts = 8;
 constexpr int age_max = 2;
 constexpr Duration reading_lifetime = 10ms;
-// For each piece of a trial of the disk. The store does nothing else meanwhile.
-constexpr Duration trial_patience = 3s;
+constexpr Duration rest_before_move = 20ms;
+constexpr Duration rest_after_failed_move = 2s;
+constexpr Duration leisure = 100ms;  // Between looks, for a pool that has nothing to give back.
 constexpr std::uint64_t size_max = std::uint64_t{1} << 47;  // The address space of a process.
 
 // The slack lets a buffer be reused for a shard that has grown a little.
@@ -41,23 +39,17 @@ std::uint64_t capacity_for(std::uint64_t size) {
   return (size + size / 128 + page_size) / page_size * page_size;
 }
 
-bool allocate(int file, std::uint64_t offset, std::uint64_t size) {
-  int result = 0;
-  do {
-    result = ::fallocate(file, 0, static_cast<off_t>(offset), static_cast<off_t>(size));
-  } while (result < 0 && errno == EINTR);
-  return result == 0;
+bool can_move(const RoomSettings& settings) {
+  return !settings.last_resort_folder.empty() || !choose_spill_folder(settings).empty();
 }
 
-// On failure it is empty, and errno says why.
-Descriptor make_nameless_file(const std::string& folder, std::uint64_t capacity) {
-  // Otherwise mmap would write the time of access, and wait for the disk with the address space
-  // held.
-  Descriptor file(
-      ::open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_NOATIME | O_CLOEXEC, 0600));
-  if (!file || !allocate(file.get(), 0, capacity)) return {};
-  ::fchmod(file.get(), S_IRUSR);
-  return file;
+// For the whole machine. It is endless if the race must not be run: without a brake, or where one
+// kill for memory ends the node.
+std::int64_t reserve_of(const RoomSettings& settings) {
+  if (settings.memory_max != UINT64_MAX || !can_move(settings)) return 0;
+  if (!settings.has_brake || dies_together(settings.root)) return size_max;
+  return fault_rate * reserve_time / 1s *
+         static_cast<std::int64_t>(settings.core_count * settings.nodes_on_machine);
 }
 
 void map(Buffer& buffer) {
@@ -65,125 +57,115 @@ void map(Buffer& buffer) {
     throw NoRoom(fmt::format("{} (see `ulimit -v`)", std::strerror(errno)));
 }
 
-std::unique_ptr<Buffer> make_buffer(Descriptor file, bool is_on_disk) {
-  auto buffer = std::make_unique<Buffer>(std::move(file), is_on_disk);
-  map(*buffer);
-  return buffer;
-}
-
-// Calls `action` with each number below `count`, in rising order, on up to `thread_count` threads.
-// Rethrows an exception, after which no more calls begin.
-void run_in_parallel(std::size_t count, std::size_t thread_count,
-                     const std::function<void(std::size_t)>& action) {
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    try {
-      for (std::size_t number = next++; number < count; number = next++) action(number);
-    } catch (...) {
-      next = count;
-      throw;
-    }
-  };
-  std::vector<std::future<void>> helpers;
-  // If no thread can be started, std::async leaves the work to `get`.
-  while (helpers.size() + 1 < std::min(count, thread_count)) helpers.push_back(std::async(work));
-  work();
-  for (std::future<void>& helper : helpers) helper.get();
-}
-
-// Shared with the thread that tries the disk.
-struct Trial {
-  std::atomic<std::uint64_t> obtained = 0;
-  std::atomic<bool> is_enough = false;
-  std::atomic<bool> is_abandoned = false;
-  std::vector<Descriptor> files;
-};
-
 }  // namespace
 
-struct BufferPool::State {
+struct BufferPool::State : std::enable_shared_from_this<State> {
   struct Free {
     std::unique_ptr<Buffer> buffer;
     int age = 0;
   };
+  // A place for buffers. Closing a large file takes long, so it is left to `closings`, and the
+  // bytes count as used until then.
+  struct Account {
+    std::atomic<std::uint64_t> used = 0;
+    Errands closings;
+  };
 
-  std::unique_ptr<Buffer> reuse(std::uint64_t size);
-  std::unique_ptr<Buffer> make(std::uint64_t capacity, std::uint64_t headroom);
-  std::unique_ptr<Buffer> make_in_memory(std::uint64_t capacity, std::uint64_t headroom);
-  std::unique_ptr<Buffer> make_on_disk(std::uint64_t capacity);
+  explicit State(RoomSettings given) : settings(std::move(given)) {}
+
+  BufferPointer take(std::uint64_t size, std::uint64_t headroom);
+  BufferPointer hand_out(std::unique_ptr<Buffer> buffer);
+  std::unique_ptr<Buffer> take_in_memory(std::uint64_t size, std::uint64_t headroom);
+  void extend(Buffer& buffer, std::uint64_t capacity, std::uint64_t headroom);
+  std::unique_ptr<Buffer> adopt(Descriptor file, Place place);
   [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity);
-  [[nodiscard]] std::optional<std::uint64_t> free_on_disk();
-  void try_disk(std::uint64_t wanted, Trial& trial);
-  [[nodiscard]] std::int64_t spare() const {
-    return spare_memory(settings.root, margin) - static_cast<std::int64_t>(set_aside);
+  [[nodiscard]] std::int64_t read_spare(std::uint64_t about_to_take = 0);
+  [[nodiscard]] std::int64_t owed_to_ranks(std::int64_t spare);
+  [[nodiscard]] std::int64_t spare() {
+    const std::int64_t spare = read_spare();
+    return spare - owed_to_ranks(spare);
   }
-  [[nodiscard]] std::int64_t spare_before_taking(std::uint64_t size);
-  [[nodiscard]] bool exceeds_share(std::uint64_t more);
+  [[nodiscard]] std::uint64_t with_ranks(std::uint64_t headroom) {
+    return std::max<std::uint64_t>(headroom, set_aside > 0 ? owed_to_ranks(read_spare()) : 0);
+  }
+  [[nodiscard]] std::int64_t whole_reserve() {
+    return reserve < 0 ? reserve = reserve_of(settings) : reserve.load();
+  }
+  [[nodiscard]] std::int64_t reserve_beside(std::uint64_t held);
   [[nodiscard]] bool has_ample_disk(std::uint64_t more);
-  [[nodiscard]] std::uint64_t memory_limit() const;
-  [[nodiscard]] std::uint64_t memory_within(Margin kept_free, std::uint32_t shares) const;
+  [[nodiscard]] std::uint64_t memory_limit();
+  bool begin_move(bool is_urgent);
+  void move(const BufferPointer& buffer, bool is_urgent);
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
+  void discard(std::unique_ptr<Buffer> buffer);
+  Account& account_of(Place place) {
+    return place == Place::memory ? memory : place == Place::own_disk ? disk : folder;
+  }
 
   const RoomSettings settings;
+  const std::shared_ptr<SpillFolder> spill = std::make_shared<SpillFolder>(settings);
+  Account memory, disk, folder;
+  std::atomic<std::uint64_t> always_allowed = small_pool;  // For small buffers.
+  std::atomic<Margin> margin = Margin::wide;
+  std::atomic<std::int64_t> reserve = -1;   // Until it is first needed.
+  std::atomic<std::int64_t> set_aside = 0;  // For ranks that are about to be restored.
+  std::atomic<std::int64_t> room_peak = 0;  // Since then: the spare memory plus the pool's.
+  Errands moves;
+  std::atomic<Instant> last_progress;
+  std::atomic<bool> was_making_room = false;
+  std::array<std::atomic<Instant>, 2> moves_resume;  // After a failure. The second: urgent ones.
+
   std::mutex mutex;
   std::multimap<std::uint64_t, Free> free;  // By capacity.
-  std::atomic<std::uint64_t> memory_used = 0;
-  std::atomic<std::uint64_t> disk_used = 0;
-  std::atomic<std::uint64_t> set_aside = 0;  // For ranks that are about to be restored.
-  std::atomic<std::uint64_t> always_allowed = allocation_step;  // For small buffers.
-  std::atomic<Margin> margin = Margin::wide;
+  std::map<const Buffer*, std::weak_ptr<Buffer>> in_use;
   struct {
     Instant time;
     std::int64_t spare = 0;
     std::uint64_t memory_used = 0;
   } last_reading;
-  std::string spill_folder;
-  std::shared_ptr<Trial> held_trial;
-  std::atomic<bool> is_trying_disk = false;
 };
 
-std::uint64_t memory_budget(const RoomSettings& settings, std::int64_t spare, std::uint64_t held) {
-  const std::uint64_t unused_by_ranks = std::max<std::int64_t>(
-      static_cast<std::int64_t>(held) + spare / settings.nodes_on_machine, 0);
-  return settings.memory_max == UINT64_MAX ? unused_by_ranks / spare_parts
-                                           : std::min(settings.memory_max, unused_by_ranks);
-}
-
-BufferPool::BufferPool(RoomSettings settings) : state_(new State{std::move(settings)}) {}
+BufferPool::BufferPool(RoomSettings settings)
+    : state_(std::make_shared<State>(std::move(settings))) {}
 
 BufferPointer BufferPool::take(std::uint64_t size, std::uint64_t headroom) const {
-  headroom = std::max(headroom, state_->set_aside.load());
+  headroom = state_->with_ranks(headroom);
   try {
-    return take_leaving(size, headroom);
+    return state_->take(size, headroom);
   } catch (const NoRoom&) {
     if (headroom == 0) throw;
   }
-  return take_leaving(size, 0);
+  return state_->take(size, 0);
 }
 
 BufferPointer BufferPool::take_for_restore(std::uint64_t size, std::uint64_t headroom) const {
   try {
-    return take_leaving(size, std::max(headroom, state_->set_aside.load()));
+    return state_->take(size, state_->with_ranks(headroom));
   } catch (const NoRoom&) {
     if (size > size_max) throw;
-    Descriptor file = make_nameless_file(state_->settings.last_resort_folder, capacity_for(size));
-    return file ? make_buffer(std::move(file), true) : take_leaving(size, 0);
   }
-}
-
-BufferPointer BufferPool::take_leaving(std::uint64_t size, std::uint64_t headroom) const {
-  if (size > size_max) throw NoRoom("has no room for " + describe_size(size));
-  std::unique_ptr<Buffer> buffer = state_->reuse(size);
-  if (!buffer) buffer = state_->make(capacity_for(size), headroom);
-  return {buffer.release(),
-          [state = state_](Buffer* used) { state->give_back(std::unique_ptr<Buffer>(used)); }};
+  Descriptor file = make_last_resort_file(state_->settings, capacity_for(size));
+  return file ? state_->hand_out(state_->adopt(std::move(file), Place::checkpoint_folder))
+              : state_->take(size, 0);
 }
 
 void BufferPool::account_for_growth(Buffer& buffer) const {
   const std::uint64_t before = buffer.bytes().size();
   map(buffer);
-  (buffer.is_on_disk() ? state_->disk_used : state_->memory_used) += buffer.bytes().size() - before;
+  state_->account_of(buffer.place()).used += buffer.bytes().size() - before;
+}
+
+void BufferPool::trim(Buffer& buffer, std::uint64_t size) const {
+  const std::uint64_t before = buffer.bytes().size();
+  if (before <= capacity_for(size + size / 4) + huge_page_size) return;
+  const std::uint64_t kept = capacity_for(size + size / 32);
+  State::Account& account = state_->account_of(buffer.place());
+  account.closings.add([state = state_, &account, file = buffer.file(), before, kept] {
+    std::ignore = ::ftruncate(file->get(), static_cast<off_t>(kept));
+    account.used -= before - kept;
+  });
+  buffer.shorten(kept);
 }
 
 void BufferPool::age() const {
@@ -192,50 +174,25 @@ void BufferPool::age() const {
   for (auto& [capacity, entry] : state_->free) ++entry.age;
 }
 
-std::string BufferPool::spill_folder() const {
-  const std::lock_guard lock(state_->mutex);
-  return state_->spill_folder;
-}
+std::string BufferPool::spill_folder() const { return state_->spill->name_in_use(); }
 
 std::optional<std::uint64_t> BufferPool::tight_limit() const {
   // A spare holds only parity, and needs about twenty times as much once it has ranks.
   constexpr std::uint64_t ample = 32;
-  const std::uint64_t used = state_->memory_used;
+  const std::uint64_t used = state_->memory.used;
   const std::uint64_t limit = state_->memory_limit();
   if (limit / ample > used) return std::nullopt;
-  const std::optional<std::uint64_t> free = state_->free_on_disk();
-  const std::uint64_t spilled = state_->disk_used;
+  const std::optional<std::uint64_t> free = state_->spill->free_room();
+  const std::uint64_t spilled = state_->disk.used;
   if (!free || (limit + *free) / ample > used + spilled) return std::nullopt;
   return limit + spilled + *free;
 }
 
 bool BufferPool::try_room(std::uint64_t total) const {
-  std::unique_lock lock(state_->mutex);
-  std::shared_ptr<Trial> trial = std::move(state_->held_trial);
-  lock.unlock();
-  trial = std::make_shared<Trial>();
-  const std::uint64_t spilled = state_->disk_used;
-  const std::uint64_t beyond_memory = total - std::min(total, state_->memory_limit());
-  if (beyond_memory <= spilled) return true;
-
-  // The job may well do without this disk, so one that has stalled only counts as full.
-  const auto work = [state = state_, trial, wanted = beyond_memory - spilled] {
-    state->try_disk(wanted, *trial);
-    state->is_trying_disk = false;
-  };
-  std::uint64_t seen = 0;
-  const auto has_advanced = [&] {
-    const std::uint64_t before = std::exchange(seen, trial->obtained.load());
-    return seen > before;
-  };
-  if (state_->is_trying_disk.exchange(true) || !run_briefly(trial_patience, work, has_advanced)) {
-    trial->is_abandoned = true;
-    return false;
-  }
-  if (!trial->is_enough) return false;
-  lock.lock();
-  state_->held_trial = std::move(trial);
-  return true;
+  if (const Errands closings = state_->disk.closings; total > 0 && !closings.are_done())
+    run_briefly(1s, [closings] { std::ignore = closings.finish(); });
+  total -= std::min(total, state_->memory_limit());
+  return state_->spill->try_room(total - std::min(total, state_->disk.used.load()));
 }
 
 bool BufferPool::has_memory_for_ranks(const checkpoints::Load& load) const {
@@ -243,277 +200,283 @@ bool BufferPool::has_memory_for_ranks(const checkpoints::Load& load) const {
 }
 
 void BufferPool::set_aside_for_ranks(std::uint64_t bytes) const {
-  state_->set_aside = std::min(bytes, size_max);
+  if (state_->set_aside.exchange(static_cast<std::int64_t>(std::min(bytes, size_max))) != 0) return;
+  state_->room_peak = INT64_MIN;
+  if (bytes > 0) std::ignore = state_->spare();
 }
 
 bool BufferPool::would_crowd_out_ranks(std::uint64_t size) const {
-  return state_->set_aside > 0 && state_->memory_used + size > allocation_step &&
+  return state_->set_aside > 0 && state_->memory.used + size > small_pool &&
          state_->spare() < static_cast<std::int64_t>(size) && !state_->has_ample_disk(size);
 }
 
 bool BufferPool::leaves_ranks_no_room() const {
-  return std::cmp_greater(state_->memory_used + state_->set_aside,
+  return std::cmp_greater(state_->memory.used + state_->set_aside,
                           memory_limit(state_->settings.root));
-}
-
-bool BufferPool::suits_memory(std::uint64_t total) const {
-  const RoomSettings& settings = state_->settings;
-  return total <= std::min(allocation_step, settings.memory_max) ||
-         total <= memory_budget(settings, state_->spare(), state_->memory_used);
-}
-
-bool BufferPool::suits_disk(std::uint64_t total) const {
-  return state_->has_ample_disk(total - std::min(total, state_->disk_used.load()));
 }
 
 // With the narrow margin the alternative is to refuse the job, so nothing is then kept back for the
 // machine's other nodes, which may need less, or for the program's files.
 BufferPool::Capacity BufferPool::capacity(Margin margin) const {
-  const std::uint32_t shares = margin == Margin::wide ? state_->settings.nodes_on_machine : 1;
-  std::uint64_t free = state_->free_on_disk().value_or(size_max) / shares;
-  if (margin == Margin::wide) free -= free / 8;
-  return {std::max(state_->memory_within(margin, shares),
-                   std::min(allocation_step, state_->settings.memory_max)),
-          state_->disk_used + free};
-}
-
-std::uint64_t BufferPool::unused_memory() const {
-  const std::uint64_t total =
-      state_->memory_within(Margin::wide, state_->settings.nodes_on_machine);
-  return total - std::min(total, state_->memory_used.load());
+  const RoomSettings& settings = state_->settings;
+  const std::uint32_t shares = margin == Margin::wide ? settings.nodes_on_machine : 1;
+  std::uint64_t free = state_->spill->free_room().value_or(size_max) / shares;
+  const std::int64_t room = std::max<std::int64_t>(
+      static_cast<std::int64_t>(state_->memory.used) + spare_memory(settings.root, margin) / shares,
+      0);
+  std::uint64_t memory = room;
+  if (margin == Margin::wide) {
+    free -= free / 8;
+    // The reserve is used too, if nothing else could take that much.
+    memory = std::max<std::uint64_t>(
+        std::max(room - state_->whole_reserve() / shares, room / spare_parts),
+        settings.last_resort_folder.empty() ? memory - std::min(memory, free) : 0);
+  }
+  return {std::min(std::max(memory, small_pool), settings.memory_max), state_->disk.used + free};
 }
 
 void BufferPool::narrow_margin() const { state_->margin = Margin::narrow; }
 
 void BufferPool::expect_only_lists() const {
   state_->free_older_than(-1);
-  state_->always_allowed = state_->memory_used + allocation_step;
+  std::ignore = state_->memory.closings.finish();
+  state_->always_allowed = state_->memory.used + small_pool;
 }
 
-bool BufferPool::holds_too_much() const {
-  return is_large() && (state_->spare() < 0 ||
-                        (state_->exceeds_share(0) && state_->has_ample_disk(allocation_step)));
+bool BufferPool::is_large() const { return state_->memory.used > small_pool; }
+
+BufferPool::Pressure BufferPool::make_room() const {
+  State& state = *state_;
+  const RoomSettings& settings = state.settings;
+  if (!is_large()) return {.time_left = leisure};
+  // First, or memory that comes back after the reading would be made up for again.
+  bool is_busy = !state.moves.are_done() || !state.memory.closings.are_done();
+  const std::int64_t spare = state.read_spare();
+  const std::int64_t unowed = spare - state.owed_to_ranks(spare);
+  const std::int64_t reserve = state.reserve_beside(state.memory.used);
+  if (unowed < reserve)
+    is_busy = state.free_older_than(-1) || is_busy || state.begin_move(unowed < 0);
+  // No signal stops a call such as mmap with MAP_POPULATE. Ranks that have come halfway through the
+  // margin in spite of the brake could do so again after each rollback.
+  if (is_busy && reserve > 0 && spare < 0 &&
+      spare + spare_memory(settings.root, Margin::narrow) < 0)
+    state.reserve = size_max;
+  const auto cores = static_cast<std::int64_t>(settings.core_count * settings.nodes_on_machine);
+  const Duration time_left = (spare - reserve / 2) / (cores * fault_rate * 1ms / 1s) * 1ms;
+  const Instant now = Clock::now();
+  const bool is_making_room = is_busy && unowed < reserve;
+  if (!state.was_making_room.exchange(is_making_room)) state.last_progress = now;
+  return {is_making_room && now - state.last_progress.load() < settings.move_patience,
+          is_busy || can_move(settings) ? time_left : std::max(time_left, leisure)};
 }
 
-bool BufferPool::is_large() const { return state_->memory_used > allocation_step; }
-
-bool BufferPool::give_memory_back(std::span<const BufferPointer> finished) const {
-  if (state_->free_older_than(-1)) return true;
-  const auto size_in_memory = [](const BufferPointer& buffer) {
-    return buffer->is_on_disk() ? 0 : buffer->bytes().size();
-  };
-  const auto largest = std::ranges::max_element(finished, {}, size_in_memory);
-  if (largest == finished.end() || (*largest)->is_on_disk()) return false;
-  const std::uint64_t capacity = size_in_memory(*largest);
-  try {
-    (*largest)->move_to_disk(state_->make_spill_file(capacity));
-  } catch (const Error&) {
-    return false;
-  }
-  state_->memory_used -= capacity;
-  state_->disk_used += capacity;
-  return true;
-}
-
-std::unique_ptr<Buffer> BufferPool::State::reuse(std::uint64_t size) {
-  const std::lock_guard lock(mutex);
-  const auto best = free.lower_bound(size);
-  if (best == free.end() || best->first > capacity_for(size + size / 4)) return nullptr;
-  return std::move(free.extract(best).mapped().buffer);
-}
-
-std::unique_ptr<Buffer> BufferPool::State::make(std::uint64_t capacity, std::uint64_t headroom) {
-  {
-    // A shard that has outgrown its buffer would otherwise raise the peak by a whole version.
-    const std::lock_guard lock(mutex);
-    const auto larger = free.lower_bound(capacity);
-    if (larger != free.begin() && std::prev(larger)->first > capacity / 2) {
-      memory_used -= free.extract(std::prev(larger)).key();
-    }
-  }
-  if (exceeds_share(capacity) && has_ample_disk(capacity)) {
+BufferPointer BufferPool::State::take(std::uint64_t size, std::uint64_t headroom) {
+  if (size > size_max) throw NoRoom("has no room for " + describe_size(size));
+  const std::uint64_t capacity = capacity_for(size);
+  // The reserve is used if the disk is short of room, or refuses, as under a quota.
+  for (std::int64_t kept_free = reserve_beside(memory.used + capacity);; kept_free = 0) {
+    std::string memory_problem;
     try {
-      return make_on_disk(capacity);
-    } catch (const NoRoom&) {
-      // A quota, perhaps. Memory is still better than no checkpoint.
-    }
-  }
-  std::string memory_problem;
-  do {
-    try {
-      return make_in_memory(capacity, headroom);
+      return hand_out(take_in_memory(size, headroom + kept_free));
     } catch (const NoRoom& problem) {
       memory_problem = problem.what();
     }
-  } while (free_older_than(-1));
-  try {
-    return make_on_disk(capacity);
-  } catch (const NoRoom& disk_problem) {
-    throw NoRoom(fmt::format(
-        "has no room for {} more, beside the {} that it holds. In memory: {}. "
-        "On disk: {}",
-        describe_size(capacity), describe_size(memory_used), memory_problem, disk_problem.what()));
-  }
-}
-
-std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity,
-                                                          std::uint64_t headroom) {
-  if (capacity > settings.memory_max - std::min(settings.memory_max, memory_used.load())) {
-    throw NoRoom("--checkpoint-memory is " + describe_size(settings.memory_max));
-  }
-  Descriptor file = make_memory_file();
-  const auto require_spare = [&](std::uint64_t wanted, std::uint64_t obtained) {
-    if (memory_used + capacity <=
-        (capacity < allocation_step ? always_allowed.load() : allocation_step))
-      return;
-    const auto unused =
-        static_cast<std::uint64_t>(std::max<std::int64_t>(spare_before_taking(capacity), 0));
-    if (unused < wanted + std::min(headroom, size_max))
-      throw NoRoom(fmt::format("only {} can be spared", describe_size(unused + obtained)));
-  };
-  // The later checks leave out the steps that other threads have begun.
-  require_spare(capacity, 0);
-  std::atomic<std::uint64_t> not_begun = capacity;
-  const auto allocate_step = [&](std::size_t step) {
-    const std::uint64_t offset = step * allocation_step;
-    const std::uint64_t size = std::min(allocation_step, capacity - offset);
-    not_begun -= size;
-    if (step > 0) require_spare(size + not_begun, offset);
-    allocate_huge_pages(file.get(), offset, size);
-    if (!allocate(file.get(), offset, size)) {
-      throw NoRoom(fmt::format("{} (see `ulimit -f`)", std::strerror(errno)));
+    try {
+      if (kept_free == 0 || has_ample_disk(capacity))
+        return hand_out(adopt(make_spill_file(capacity), Place::own_disk));
+    } catch (const NoRoom& disk_problem) {
+      if (kept_free > 0) continue;
+      throw NoRoom(fmt::format(
+          "has no room for {} more, beside the {} that it holds. In memory: {}. On disk: {}",
+          describe_size(capacity), describe_size(memory.used), memory_problem,
+          disk_problem.what()));
     }
-  };
-  // The kernel clears each page as it is allocated, which takes longer than filling it will.
-  run_in_parallel((capacity + allocation_step - 1) / allocation_step, settings.core_count,
-                  allocate_step);
-  checked(::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_SEAL), "seal a checkpoint");
-  ::fchmod(file.get(), S_IRUSR);
-  auto buffer = make_buffer(std::move(file), false);
-  memory_used += capacity;
+  }
+}
+
+BufferPointer BufferPool::State::hand_out(std::unique_ptr<Buffer> buffer) {
+  BufferPointer shared(buffer.release(), [state = shared_from_this()](Buffer* used) {
+    state->give_back(std::unique_ptr<Buffer>(used));
+  });
+  const std::lock_guard lock(mutex);
+  in_use.emplace(shared.get(), shared);
+  return shared;
+}
+
+// With the wide margin, a free buffer that is a little too small is extended, so a shard that grows
+// takes fresh pages only for the difference. The other free ones make way before it fails.
+std::unique_ptr<Buffer> BufferPool::State::take_in_memory(std::uint64_t size,
+                                                          std::uint64_t headroom) {
+  for (bool is_last_try = false;;) {
+    std::unique_lock lock(mutex);
+    const auto larger = free.lower_bound(size);
+    if (larger != free.end() && larger->first <= capacity_for(size + size / 4))
+      return std::move(free.extract(larger).mapped().buffer);
+    std::unique_ptr<Buffer> buffer;
+    if (margin == Margin::wide && larger != free.begin() && std::prev(larger)->first > size / 2)
+      buffer = std::move(free.extract(std::prev(larger)).mapped().buffer);
+    lock.unlock();
+    if (!buffer) buffer = std::make_unique<Buffer>(make_memory_file(), Place::memory);
+    try {
+      extend(*buffer, capacity_for(size), headroom);
+    } catch (const NoRoom&) {
+      discard(std::move(buffer));
+      if (std::exchange(is_last_try, true)) throw;
+      free_older_than(-1);
+      std::ignore = memory.closings.finish();
+      continue;
+    }
+    return buffer;
+  }
+}
+
+void BufferPool::State::extend(Buffer& buffer, std::uint64_t capacity, std::uint64_t headroom) {
+  const std::uint64_t more = capacity - buffer.bytes().size();
+  if (more > settings.memory_max - std::min(settings.memory_max, memory.used.load()))
+    throw NoRoom("--checkpoint-memory is " + describe_size(settings.memory_max));
+  // What is spare is read again for each step, since ranks and other agents allocate meanwhile.
+  buffer.extend(capacity, settings.core_count, [&](std::uint64_t wanted) {
+    if (memory.used + more <= (capacity < small_pool ? always_allowed.load() : small_pool)) return;
+    const auto unused = static_cast<std::uint64_t>(std::max<std::int64_t>(read_spare(more), 0));
+    if (unused < wanted + std::min(headroom, size_max))
+      throw NoRoom(fmt::format("only {} can be spared", describe_size(unused + more - wanted)));
+  });
+  map(buffer);
+  memory.used += more;
+}
+
+std::unique_ptr<Buffer> BufferPool::State::adopt(Descriptor file, Place place) {
+  auto buffer = std::make_unique<Buffer>(std::move(file), place);
+  map(*buffer);
+  account_of(place).used += buffer->bytes().size();
   return buffer;
 }
 
-std::unique_ptr<Buffer> BufferPool::State::make_on_disk(std::uint64_t capacity) {
-  auto buffer = make_buffer(make_spill_file(capacity), true);
-  disk_used += capacity;
-  return buffer;
+Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
+  const bool may_get_room = !disk.closings.are_done();
+  try {
+    return spill->make_file(capacity);
+  } catch (const NoRoom&) {
+    if (!disk.closings.finish() && !may_get_room) throw;
+  }
+  return spill->make_file(capacity);
 }
 
 // A node asks for all its ranks' buffers at once, and to read /proc and /sys takes longer than to
 // make a small one. So a reading serves again for a moment, as long as the pool has since taken
 // only a sliver of it.
-std::int64_t BufferPool::State::spare_before_taking(std::uint64_t size) {
-  const std::lock_guard lock(mutex);
+std::int64_t BufferPool::State::read_spare(std::uint64_t about_to_take) {
+  std::unique_lock lock(mutex);
   const Instant now = Clock::now();
-  const std::uint64_t taken = memory_used - std::min(memory_used.load(), last_reading.memory_used);
-  if (size > 0 && now - last_reading.time < reading_lifetime &&
-      std::cmp_less(taken + size, last_reading.spare / 64))
+  const std::uint64_t used = memory.used;
+  const std::uint64_t taken = used - std::min(used, last_reading.memory_used);
+  if (about_to_take > 0 && now - last_reading.time < reading_lifetime &&
+      std::cmp_less(taken + about_to_take, last_reading.spare / 64))
     return last_reading.spare - static_cast<std::int64_t>(taken);
-  last_reading = {now, spare_memory(settings.root, margin), memory_used};
-  return last_reading.spare;
+  lock.unlock();
+  const std::int64_t spare = spare_memory(settings.root, margin);
+  lock.lock();
+  last_reading = {now, spare, used};
+  return spare;
 }
 
-// Whether the pool, with `more` bytes, would hold more than its share of the spare memory.
-bool BufferPool::State::exceeds_share(std::uint64_t more) {
-  const std::uint64_t wanted = memory_used + more;
-  if (settings.memory_max != UINT64_MAX || wanted <= allocation_step) return false;
-  const std::int64_t left = spare_before_taking(more) - static_cast<std::int64_t>(set_aside + more);
-  return left / (spare_parts - 1) / settings.nodes_on_machine < static_cast<std::int64_t>(wanted);
+// What is set aside, less what the ranks have taken of it so far.
+std::int64_t BufferPool::State::owed_to_ranks(std::int64_t spare) {
+  const std::int64_t room = spare + static_cast<std::int64_t>(memory.used);
+  room_peak = std::max(room_peak.load(), room);
+  return std::max<std::int64_t>(set_aside - (room_peak - room), 0);
+}
+
+// What a pool of that size leaves spare, if it has the choice.
+std::int64_t BufferPool::State::reserve_beside(std::uint64_t held) {
+  if (held <= small_pool) return 0;
+  return std::min<std::int64_t>(whole_reserve(), static_cast<std::int64_t>(held) *
+                                                     (spare_parts - 1) * settings.nodes_on_machine);
 }
 
 // The program may need that disk too. So while memory would do, the pool takes at most half of it.
 bool BufferPool::State::has_ample_disk(std::uint64_t more) {
-  return free_on_disk().value_or(size_max) / settings.nodes_on_machine >= disk_used + 2 * more;
+  return spill->free_room().value_or(size_max) / settings.nodes_on_machine >= disk.used + 2 * more;
 }
 
-Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
-  const std::string folder = choose_spill_folder(settings);
-  if (folder.empty()) throw NoRoom("there is none for it (see --checkpoint-spill)");
-  {
-    const std::lock_guard lock(mutex);
-    spill_folder = folder;
-  }
-  Descriptor file = make_nameless_file(folder, capacity);
-  if (!file) throw NoRoom(fmt::format("{} in {}", std::strerror(errno), folder));
-  return file;
-}
-
-// Empty if the file system does not say.
-std::optional<std::uint64_t> BufferPool::State::free_on_disk() {
-  const std::string folder = choose_spill_folder(settings);
-  if (folder.empty()) return 0;
-  // The agent watches for a stalled disk only while `spill_folder` names one.
-  std::unique_lock lock(mutex);
-  std::string in_use = std::exchange(spill_folder, folder);
-  lock.unlock();
-  struct statvfs disk {};
-  const bool is_there = ::statvfs(folder.c_str(), &disk) == 0;
-  lock.lock();
-  if (disk_used == 0) spill_folder = std::move(in_use);
-  if (is_there && disk.f_blocks == 0) return std::nullopt;
-  return disk.f_frsize * disk.f_bavail;
-}
-
-// In pieces, to show progress, and since `ulimit -f` is for each file.
-void BufferPool::State::try_disk(std::uint64_t wanted, Trial& trial) {
-  constexpr std::uint64_t piece_count = 32;
-  if (free_on_disk().value_or(size_max) < wanted) return;
-  const std::uint64_t piece = capacity_for(wanted / piece_count);
-  std::unique_lock lock(mutex);
-  std::string in_use = spill_folder;
-  lock.unlock();
-  try {
-    for (; trial.obtained < wanted && !trial.is_abandoned; trial.obtained += piece)
-      trial.files.push_back(make_spill_file(std::min(piece, wanted - trial.obtained)));
-    trial.is_enough = true;
-  } catch (const NoRoom&) {
-    trial.files.clear();
-  }
-  lock.lock();
-  if (disk_used == 0) spill_folder = std::move(in_use);
-}
-
-std::uint64_t BufferPool::State::memory_limit() const {
-  const std::uint64_t used = memory_used;
-  if (used <= allocation_step) return settings.memory_max;
+std::uint64_t BufferPool::State::memory_limit() {
+  const std::uint64_t used = memory.used;
+  if (used <= small_pool) return settings.memory_max;
   return std::min(settings.memory_max,
                   used + std::max<std::int64_t>(spare(), 0) / settings.nodes_on_machine);
 }
 
-// The most memory that the pool could hold, if it gets one of so many shares of what is spare.
-std::uint64_t BufferPool::State::memory_within(Margin kept_free, std::uint32_t shares) const {
-  const std::int64_t more = spare_memory(settings.root, kept_free) / shares;
-  return std::min<std::uint64_t>(
-      settings.memory_max,
-      std::max<std::int64_t>(static_cast<std::int64_t>(memory_used) + more, 0));
+// The buffer that has rested longest goes first, which is a still segment if there is one. Small
+// ones go last. Returns whether any can move, now or once the store has done writing to it.
+bool BufferPool::State::begin_move(bool is_urgent) {
+  if (!can_move(settings) || Clock::now() < moves_resume[is_urgent ? 1 : 0].load()) return false;
+  std::unique_lock lock(mutex);
+  std::map<std::tuple<bool, bool, Instant>, std::weak_ptr<Buffer>> movable;
+  for (const auto& [buffer, owner] : in_use) {
+    const std::optional<Instant> written = buffer->last_write();
+    if (!written || buffer->is_on_disk()) continue;
+    const bool is_in_work = Clock::now() - *written < rest_before_move;
+    movable[{is_in_work, buffer->bytes().size() < huge_page_size, *written}] = owner;
+  }
+  lock.unlock();
+  if (movable.empty() || std::get<0>(movable.begin()->first)) return !movable.empty();
+  moves.add([state = shared_from_this(), first = movable.begin()->second, is_urgent] {
+    if (const BufferPointer buffer = first.lock(); buffer && !buffer->is_on_disk())
+      state->move(buffer, is_urgent);
+  });
+  return true;
 }
 
-// Returns whether any memory was freed.
+void BufferPool::State::move(const BufferPointer& buffer, bool is_urgent) {
+  const std::uint64_t size = buffer->bytes().size();
+  const auto is_still_used = [&] {
+    last_progress = Clock::now();
+    return buffer.use_count() > 1;
+  };
+  for (const Place place : {Place::own_disk, Place::checkpoint_folder}) {
+    try {
+      if (place == Place::own_disk && !is_urgent && !has_ample_disk(size)) continue;
+      Descriptor file =
+          place == Place::own_disk ? make_spill_file(size) : make_last_resort_file(settings, size);
+      if (!file) continue;
+      if (!buffer->move_to_disk(std::move(file), place, is_still_used)) return;
+      memory.used -= buffer->bytes().size();
+      account_of(place).used += buffer->bytes().size();
+      return;
+    } catch (const Error&) {
+      // The next place may do.
+    }
+  }
+  moves_resume[is_urgent ? 1 : 0] = Clock::now() + rest_after_failed_move;
+}
+
+// Returns whether there were any.
 bool BufferPool::State::free_older_than(int age) {
   const std::lock_guard lock(mutex);
-  const std::uint64_t before = memory_used;
-  std::erase_if(free, [&](const auto& entry) {
-    if (entry.second.age <= age) return false;
-    memory_used -= entry.first;
-    return true;
-  });
-  return memory_used < before;
+  for (auto& [capacity, entry] : free) {
+    if (entry.age > age) discard(std::move(entry.buffer));
+  }
+  return std::erase_if(free, [](const auto& entry) { return !entry.second.buffer; }) > 0;
 }
 
 void BufferPool::State::give_back(std::unique_ptr<Buffer> buffer) {
-  const std::uint64_t capacity = buffer->bytes().size();
-  // The old contents of a buffer on disk would be read in, only to be overwritten.
-  if (buffer->is_on_disk()) {
-    disk_used -= capacity;
-    return;
-  }
   const std::lock_guard lock(mutex);
-  if (buffer->is_reusable()) {
-    free.emplace(capacity, Free{std::move(buffer)});
-  } else {
-    memory_used -= capacity;
-  }
+  in_use.erase(buffer.get());
+  // The old contents of a buffer on disk would be read in, only to be overwritten.
+  if (buffer->is_on_disk() || !buffer->is_reusable()) return discard(std::move(buffer));
+  const std::uint64_t capacity = buffer->bytes().size();
+  free.emplace(capacity, Free{std::move(buffer)});
+}
+
+void BufferPool::State::discard(std::unique_ptr<Buffer> buffer) {
+  Account& account = account_of(buffer->place());
+  const std::uint64_t size = buffer->bytes().size();
+  if (!buffer->is_on_disk() && size < huge_page_size) return void(account.used -= size);
+  account.closings.add([state = shared_from_this(), &account, size,
+                        doomed = BufferPointer(std::move(buffer))]() mutable {
+    doomed = nullptr;
+    account.used -= size;
+  });
 }
 
 }  // namespace tocsin::store

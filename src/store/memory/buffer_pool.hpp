@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 
-#include "base/error.hpp"
 #include "protocol/checkpoints/crowding.hpp"
 #include "store/memory/buffer.hpp"
 #include "store/memory/spare_memory.hpp"
@@ -11,28 +10,13 @@
 
 namespace tocsin::store {
 
-// Its text completes "node 3 ...".
-class NoRoom : public Error {
- public:
-  using Error::Error;
-  [[nodiscard]] std::string on(NodeId node) const {
-    return "node " + std::to_string(index_of(node)) + " " + what();
-  }
-};
-
-// The most that a node keeps in memory if it has the choice, when it holds `held` bytes already and
-// its machine has `spare` more (spare_memory.hpp).
-[[nodiscard]] std::uint64_t memory_budget(const RoomSettings& settings, std::int64_t spare,
-                                          std::uint64_t held = 0);
-
 // Hands out buffers, and keeps them for the next version, since fresh pages cost several times as
 // much as copying into used ones. A copy of a pool is the same pool, and all calls are thread-safe.
 //
-// The kernel cannot take back a buffer in memory, and ranks can grow faster than the pool could
-// move one. It can take back the cached pages of a buffer on disk at any time. So a node with a
-// disk keeps in memory only an eighth of what its ranks leave spare, unless --checkpoint-memory
-// says otherwise. Of 64 GiB, ranks that use 20 leave 40 beyond the margin: the pool holds 5 in
-// memory, and the ranks can grow to 59 at any speed (journal/memory-limits.md).
+// The kernel cannot take back a buffer in memory, so when ranks grow the pool has to: it frees the
+// unused buffers, and then moves others to the node's own disk, or else to the checkpoint folder.
+// The brake stops the ranks meanwhile (pressure_watch.hpp). A pool that can move leaves a reserve
+// beyond the margin, for what the cores can fault until they stop (journal/memory-limits.md).
 class BufferPool {
  public:
   explicit BufferPool(RoomSettings settings = {});
@@ -46,6 +30,8 @@ class BufferPool {
                                                std::uint64_t headroom = 0) const;
   // For a buffer that its writer has extended. Throws NoRoom.
   void account_for_growth(Buffer& buffer) const;
+  // Gives back what a buffer that has just been written has far beyond `size`.
+  void trim(Buffer& buffer, std::uint64_t size) const;
   // Call it once for each version. Frees the buffers that the last two had no use for.
   void age() const;
 
@@ -56,18 +42,13 @@ class BufferPool {
   // Whether those ranks and the pool together exceed all the memory that there is.
   [[nodiscard]] bool leaves_ranks_no_room() const;
 
-  // Whether the pool could hold `total` bytes in memory, and still leave the ranks room to grow;
-  // and whether it could with the help of the node's own disk.
-  [[nodiscard]] bool suits_memory(std::uint64_t total) const;
-  [[nodiscard]] bool suits_disk(std::uint64_t total) const;
-  // The most that the pool could hold, in memory and on the node's own disk.
+  // The most that the pool could hold, in memory and on the node's own disk. With the wide margin,
+  // that is the memory from which it need move nothing unless the ranks grow.
   struct Capacity {
     std::uint64_t memory = 0;
     std::uint64_t disk = 0;
   };
   [[nodiscard]] Capacity capacity(Margin margin) const;
-  // How much more memory the node may use for checkpoints.
-  [[nodiscard]] std::uint64_t unused_memory() const;
   // From now on, new buffers leave only the narrow margin free.
   void narrow_margin() const;
   // The next version's images go elsewhere. This frees the unused buffers, and allows the few small
@@ -76,11 +57,13 @@ class BufferPool {
 
   // Whether the pool holds enough memory to be worth giving back if the node runs short.
   [[nodiscard]] bool is_large() const;
-  // Whether the pool holds more memory than it should, now that the ranks have grown.
-  [[nodiscard]] bool holds_too_much() const;
-  // Frees the unused buffers. If there are none, moves one of `finished`, to which nobody writes
-  // any more, to disk. Returns false if it can do neither.
-  bool give_memory_back(std::span<const BufferPointer> finished) const;
+  struct Pressure {
+    bool is_making_room = false;  // False again once that has stalled.
+    Duration time_left{};  // Until the ranks must be stopped, if they grow as fast as they can.
+  };
+  // Begins to give memory back if the pool holds more than it should. It never waits for a disk.
+  [[nodiscard]] Pressure make_room() const;
+  [[nodiscard]] bool holds_too_much() const { return make_room().is_making_room; }
   // The most that the pool could hold, its spill folder included. Empty if that is far more than it
   // uses.
   [[nodiscard]] std::optional<std::uint64_t> tight_limit() const;
@@ -96,8 +79,6 @@ class BufferPool {
 
  private:
   struct State;
-
-  [[nodiscard]] BufferPointer take_leaving(std::uint64_t size, std::uint64_t headroom) const;
 
   std::shared_ptr<State> state_;
 };

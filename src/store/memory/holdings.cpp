@@ -306,19 +306,6 @@ std::uint64_t Holdings::estimate_memory_of(const Version& version, std::size_t r
   return count == 0 ? 0 : std::max(bytes, bytes / count * rank_count);
 }
 
-std::vector<BufferPointer> Holdings::buffers() const {
-  std::vector<BufferPointer> all;
-  all.reserve(shards_.size());
-  for (const auto& [key, shard] : shards_) {
-    if (shard.buffer) all.push_back(shard.buffer);
-    if (shard.original) all.push_back(shard.original);
-  }
-  for (const auto& [layout, seat] : seats_) {
-    for (const Parity& parity : seat.parity) all.push_back(parity.buffer);
-  }
-  return all;
-}
-
 bool Holdings::has_abandoned(const Watermarks& watermarks) const {
   return std::ranges::any_of(
       shards_, [&](const auto& entry) { return watermarks.is_abandoned(entry.first.version); });

@@ -46,7 +46,7 @@ struct Seat {
 // All that one node keeps of checkpoints: shards, and its seats in layouts.
 //
 // Workers may use the const methods while they are inside `gate()`. The other methods are for the
-// server's thread, and close the gate. So must whoever moves or overwrites a buffer that is held.
+// server's thread, and close the gate. So must whoever overwrites a buffer that is held.
 class Holdings {
  public:
   // Called, on any thread, when a read has found that the disk gives a spilled shard other bytes.
@@ -116,7 +116,6 @@ class Holdings {
   // it are among theirs, and the rest are like those.
   [[nodiscard]] std::uint64_t estimate_memory_of(const Version& version,
                                                  std::size_t rank_count) const;
-  [[nodiscard]] std::vector<BufferPointer> buffers() const;
   [[nodiscard]] bool has_abandoned(const Watermarks& watermarks) const;
 
  private:

@@ -24,6 +24,7 @@ void hash_lent(Shard& shard) {
 
 void Intake::add(Shard shard) {
   if (!shard.block_checksums.empty()) return finish(std::move(shard));
+  if (shard.buffer) context_.buffers.trim(*shard.buffer, shard.info.size);
   if (!shard.loan && shard.info.size <= block_size) {
     shard.info.checksum = shard.block_checksums.record_all(shard.bytes());
     return finish(std::move(shard));

@@ -1,8 +1,8 @@
 #include "store/memory/spare_memory.hpp"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
-#include <limits>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,13 +29,18 @@ std::optional<std::int64_t> read_number(const fs::path& path) {
   return std::ifstream(path) >> number ? std::optional(number) : std::nullopt;
 }
 
-std::int64_t read_field(const fs::path& path, const std::string& name) {
+// Zero for one that is missing.
+template <std::size_t count>
+std::array<std::int64_t, count> read_fields(const fs::path& path,
+                                            const std::array<std::string, count>& names) {
+  std::array<std::int64_t, count> numbers{};
   std::ifstream file(path);
-  std::int64_t number = 0;
-  for (std::string key; file >> key >> number && key != name; number = 0) {
-    file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  for (std::string line; std::getline(file, line);) {
+    for (std::size_t index = 0; index < count; ++index) {
+      if (line.starts_with(names[index])) numbers[index] = std::atoll(&line[names[index].size()]);
+    }
   }
-  return number;
+  return numbers;
 }
 
 struct CgroupFiles {
@@ -55,41 +60,41 @@ struct Bound {
   std::int64_t swap = 0;  // Only for the machine: as much of its swap as the cgroups allow.
 };
 
-void add_cgroup(const fs::path& root, const CgroupFiles& files, fs::path group,
-                std::vector<Bound>& bounds) {
-  for (;; group = group.parent_path()) {
-    const fs::path folder = root / files.mount / group.relative_path();
-    auto limit = read_number(folder / files.limit);
-    // Above this the kernel throttles the group until it has reclaimed enough, which may be never.
-    if (const auto high = read_number(folder / "memory.high"))
-      limit = std::min(*high, limit.value_or(*high));
-    const std::int64_t swap_max = read_number(folder / "memory.swap.max").value_or(INT64_MAX);
-    bounds.front().swap = std::min(bounds.front().swap, swap_max);
-    const auto usage = read_number(folder / files.usage);
-    if (limit && usage) {
-      // The kernel reclaims the page cache before it kills.
-      const std::string prefix = files.stat_prefix;
-      const std::int64_t cache = read_field(folder / "memory.stat", prefix + "active_file") +
-                                 read_field(folder / "memory.stat", prefix + "inactive_file");
-      bounds.push_back({*limit, *limit - std::max(*usage - cache, 0L)});
-    }
-    if (!group.has_relative_path()) return;
-  }
-}
-
-std::vector<Bound> read_bounds(const fs::path& root) {
-  const fs::path machine = root / "proc/meminfo";
-  std::vector<Bound> bounds{{read_field(machine, "MemTotal:") << 10,
-                             read_field(machine, "MemAvailable:") << 10,
-                             read_field(machine, "SwapTotal:") << 10}};
+// This process's own, and all above it.
+void for_each_cgroup(const fs::path& root, const auto& visit) {
   // Each line is "number:controllers:path". Version 2 names no controller.
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string number, controllers, path; std::getline(groups, number, ':') &&
                                               std::getline(groups, controllers, ':') &&
                                               std::getline(groups, path);) {
     if (!controllers.empty() && controllers.find("memory") == std::string::npos) continue;
-    add_cgroup(root, controllers.empty() ? cgroup_v2 : cgroup_v1, path, bounds);
+    const CgroupFiles& files = controllers.empty() ? cgroup_v2 : cgroup_v1;
+    for (fs::path group = path;; group = group.parent_path()) {
+      visit(files, root / files.mount / group.relative_path());
+      if (!group.has_relative_path()) break;
+    }
   }
+}
+
+std::vector<Bound> read_bounds(const fs::path& root) {
+  const auto machine =
+      read_fields<3>(root / "proc/meminfo", {"MemTotal:", "MemAvailable:", "SwapTotal:"});
+  std::vector<Bound> bounds{{machine[0] << 10, machine[1] << 10, machine[2] << 10}};
+  for_each_cgroup(root, [&](const CgroupFiles& files, const fs::path& folder) {
+    // Above memory.high the kernel throttles the group until it has reclaimed enough, which may be
+    // never.
+    const std::int64_t limit = std::min(read_number(folder / files.limit).value_or(INT64_MAX),
+                                        read_number(folder / "memory.high").value_or(INT64_MAX));
+    if (std::int64_t& swap = bounds.front().swap; swap > 0)
+      swap = std::min(swap, read_number(folder / "memory.swap.max").value_or(swap));
+    if (limit > INT64_MAX / 2) return;  // So version 1 says that there is none.
+    const auto usage = read_number(folder / files.usage);
+    // The kernel reclaims the page cache before it kills.
+    const std::string prefix = files.stat_prefix;
+    const auto [active, inactive] = read_fields<2>(
+        folder / "memory.stat", {prefix + "active_file ", prefix + "inactive_file "});
+    if (usage) bounds.push_back({limit, limit - std::max(*usage - active - inactive, 0L)});
+  });
   return bounds;
 }
 
@@ -105,6 +110,14 @@ std::int64_t spare_memory(const fs::path& root, Margin margin) {
 std::int64_t memory_limit(const fs::path& root) {
   const std::vector<Bound> bounds = read_bounds(root);
   return std::ranges::min(bounds, {}, &Bound::limit).limit + bounds.front().swap;
+}
+
+bool dies_together(const fs::path& root) {
+  bool is_set = false;
+  for_each_cgroup(root, [&](const CgroupFiles&, const fs::path& folder) {
+    is_set |= read_number(folder / "memory.oom.group") == 1;
+  });
+  return is_set;
 }
 
 }  // namespace tocsin::store

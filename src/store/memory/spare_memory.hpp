@@ -17,4 +17,7 @@ enum class Margin : std::uint8_t { wide, narrow };
 // The most that this process and its children could ever have together, swap included.
 [[nodiscard]] std::int64_t memory_limit(const std::filesystem::path& root = "/");
 
+// Whether the kernel kills all processes of the cgroup once it has to kill one.
+[[nodiscard]] bool dies_together(const std::filesystem::path& root = "/");
+
 }  // namespace tocsin::store

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/logical_node.hpp"
+#include "board/brake.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/family/shifted_vdso.hpp"
@@ -333,7 +334,10 @@ void Families::on_returned(pid_t thread, user_regs_struct& call) {
 
 std::optional<int> Families::on_signal(pid_t thread, int signal) {
   Family* family = find(thread);
-  return family != nullptr ? family->on_signal(thread, signal) : signal;
+  const bool is_brake = signal == SIGSTOP && board::brake::has_sent_signal_of(thread);
+  const std::optional<int> passed_on =
+      family != nullptr ? family->on_signal(thread, signal) : signal;
+  return is_brake ? 0 : passed_on;
 }
 
 pid_t Families::first_of(pid_t thread) const {
