@@ -244,6 +244,7 @@ void counts_aloud() {
 void holds_much() {
   static std::vector<std::uint64_t> state(2 << 20);
   std::ranges::generate(state, std::mt19937_64(world_rank));
+  MPI_Barrier(MPI_COMM_WORLD);  // So the first step shows that all ranks have their size.
   counts_aloud();
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 using Kind = PlannedShard::Kind;
 
+constexpr std::uint64_t trifle = 16 << 20;
+
 // What a node needs at the peak of a checkpoint: that of this one, or of those that will follow.
 struct Needs {
   const NodeRoom& room;
@@ -126,9 +128,12 @@ ShardPlan plan_shards(const NextVersion& next, const NodeRoom& room) {
 
   const Needs needs = needs_of(next, room, plan, column_max);
   const std::uint64_t beside = needs.if_beside();
-  // To hold the ranks gains little if much of the one copy would be on the node's disk too.
+  // To hold the ranks gains little if much of the one copy would be on the node's disk too, or if
+  // it keeps next to nothing off that disk.
+  const bool spares_disk =
+      needs.if_lent() <= room.memory + room.memory / 2 && needs.column - needs.kept > trifle;
   plan.lends = room.can_lend && beside > room.memory && needs.column > needs.kept &&
-               (beside > limit || needs.if_lent() <= room.memory + room.memory / 2);
+               (beside > limit || spares_disk);
   if (plan.lends) std::ranges::replace(plan.places, Place::beside_old, Place::lent);
   plan.is_roomy = plan.in_folder == 0 && beside <= room.memory;
   plan.column = needs.column;

@@ -46,6 +46,13 @@ TEST(ShardPlan, ALoanComesBeforeTheFolderAndTheDisk) {
   EXPECT_THAT(plan_shards(version_of({{200}, {200}}), room).places, Each(lent));
 }
 
+TEST(ShardPlan, TheRanksAreNotHeldToKeepATrifleOffTheirDisk) {
+  NodeRoom room = room_of(20, false);
+  EXPECT_TRUE(plan_shards(version_of({{10}}), room).lends);
+  room.disk = 10'000 * mebibyte;
+  EXPECT_THAT(plan_shards(version_of({{10}}), room).places, Each(beside_old));
+}
+
 TEST(ShardPlan, AFolderThatHasProvedFarQuickerComesBeforeALoan) {
   NodeRoom room = room_of(600);
   room.loan_rate = 10 * mebibyte;
