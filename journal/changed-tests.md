@@ -898,3 +898,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_the_store_keeps_in_memory_only_an_eighth_of_what_the_ranks_could_grow_into`, `WithADiskItLeavesTheRanksRoomToGrowAndGivesWayAsTheyDo` | The eighth is [no longer the default](memory-limits.md#the-brake). They are now `test_the_store_gives_way_as_the_ranks_grow` and `WithoutABrakeItKeepsOnlyAnEighth` | Yes, with the same assertions, and new tests under real limits |
 | `MemoryIsGivenBackFromFreeBuffersFirstAndThenByMovingToDisk` | Replaced by `ItFreesWhatIsUnusedAndThenMovesWhatHasRestedLongest`, since the pool now picks the buffer | Yes: it checks their order too |
 | `test_the_store_makes_room_before_the_ranks_come_back` | It shows 10 MiB spare at the rollback, not 40. Its made-up memory does not rise as buffers move, which now looks like ranks that have come back | Yes: the same bound, and what is spare would still do without a rollback |
+| `test_old_bytes_that_it_writes_late_miss_the_jobs_file` | It denies the undoer a lease by holding the file open to append, and not to read. A reader of an overwritten file now keeps its inode | Yes: the same late write, and the same checks |

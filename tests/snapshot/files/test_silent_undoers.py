@@ -95,7 +95,7 @@ def test_old_bytes_that_it_writes_late_miss_the_jobs_file(new_node, folder, tmp_
     cluster[0].shell(f"echo first try 1<> data; {then}")
     cluster.quiesce(0)
     (tmp_path / "armed").touch()
-    with next(folder.glob("moved"), folder / "data").open():  # So that the undoer gets no lease, as on a file server.
+    with next(folder.glob("moved"), folder / "data").open("a"):  # So that the undoer gets no lease, as on a file server.
         undoer.send("undo", **cluster.undo_request(0))
         wait_until(lambda: not (tmp_path / "armed").exists())
     try:

@@ -7,6 +7,7 @@
 
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/undo/renewals.hpp"
+#include "snapshot/files/undo/taken_files.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -64,8 +65,13 @@ void HeldInodes::find_again(std::span<const NodeRecord> records, std::uint64_t v
       if (record.present_disks.differ_at(path, disks) || journals_.is_ignored(path) ||
           exemptions_.is_vouched_for(path) || places_.contains(path))
         continue;
-      const std::optional<HeldInode> present = inode_at(path, journals_.home().writer());
       const HeldInode& old = restored_.contains(path) ? restored_.at(path) : saved;
+      std::optional<HeldInode> present = inode_at(path, journals_.home().writer());
+      if (!present && !old.is_folder) {
+        for (const Journal& journal : journals_.opened() | std::views::values)
+          put_back_unchanged(journal, path, old.inode, old.stamp);
+        present = inode_at(path, journals_.home().writer());
+      }
       if (old.writer.starts_with(job_name(job_))) find_again(old, present, version);
       if (present && !places_.contains(path)) restored_[path] = *present;
     }

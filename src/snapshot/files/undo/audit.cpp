@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "snapshot/files/undo/place.hpp"
+#include "snapshot/files/undo/taken_files.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -116,7 +117,8 @@ class Audit {
     if (status.is_folder() && !file.has_new_attributes) return has_known_owner;
     return has_known_owner &&
            (now.inode == file.last.inode || file.is_untracked || history_.is_networked ||
-            file.is_of_earlier_job || version_of(file.folder_of_logs) < newest_version_);
+            file.is_of_earlier_job || version_of(file.folder_of_logs) < newest_version_ ||
+            is_put_back(journal_, now.inode));
   }
 
   // False if the contents at `path` show that somebody else has changed `file`.

@@ -73,7 +73,8 @@ void Division::add_keys(const Step& step, bool is_lock_held) {
                  [&](const Locked& locked) {
                    // No step of a share may name a folder that the common pass renames.
                    add_name(parent_of(locked.path), KeyUse::passes);
-                   if (is_lock_held) change(locked.path, {.inode = locked.inode});
+                   if (is_lock_held || !locked.is_shared)
+                     change(locked.path, {.inode = locked.inode});
                  },
                  [&](const Created& created) {
                    add_name(created.path, KeyUse::makes);

@@ -86,14 +86,6 @@ bool is_open_for_writing(const std::string& path) {
   return file && !try_to_lease(file.get(), F_RDLCK) && errno == EAGAIN;
 }
 
-bool has_mapped(const std::string& process, std::uint64_t inode) {
-  std::ifstream maps("/proc/" + process + "/maps");
-  for (std::string line; std::getline(maps, line);) {
-    if (line.find(' ' + std::to_string(inode) + ' ') != std::string::npos) return true;
-  }
-  return false;
-}
-
 // As by a lost node that is only frozen.
 bool is_held_by_job(FileId id, const std::vector<std::string>& writers) {
   const auto is_it = [&](const std::string& descriptor) {
@@ -107,6 +99,14 @@ bool is_held_by_job(FileId id, const std::vector<std::string>& writers) {
 }
 
 }  // namespace
+
+bool has_mapped(const std::string& process, std::uint64_t inode) {
+  std::ifstream maps("/proc/" + process + "/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find(' ' + std::to_string(inode) + ' ') != std::string::npos) return true;
+  }
+  return false;
+}
 
 bool LateWriters::have_open(const std::string& link, const std::string& old_path) {
   const std::optional<Status> status = cached_status_of(link);
@@ -143,14 +143,14 @@ bool kill_writer_of(const std::string& log) {
 }
 
 // No file is examined, since it may be on a server that has stalled.
-std::multimap<std::string, OtherWriter> find_other_writers(
-    const std::vector<std::string>& writers) {
+std::multimap<std::string, OtherWriter> find_other_writers(const std::vector<std::string>& writers,
+                                                           bool for_writing) {
   std::multimap<std::string, OtherWriter> found;
   for (const std::string& name : list_folder("/proc")) {
     const pid_t process = std::atoi(name.c_str());
     if (process <= 0 || !is_outsider(process, writers)) continue;
     for (const std::string& descriptor : descriptors_of(process)) {
-      if (!is_for_writing(descriptor)) continue;
+      if (is_for_writing(descriptor) != for_writing) continue;
       if (const auto path = read_link(descriptor))
         found.emplace(*path, OtherWriter{process, descriptor});
     }

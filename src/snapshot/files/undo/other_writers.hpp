@@ -18,8 +18,10 @@ struct OtherWriter {
 
 // The processes outside the jobs of these `writers` that have a file open for writing, by the path
 // that it has in their own mount namespace. Only this host's can be seen, and only this user's.
+// Without `for_writing`, it finds those that have one open only to read.
 [[nodiscard]] std::multimap<std::string, OtherWriter> find_other_writers(
-    const std::vector<std::string>& writers);
+    const std::vector<std::string>& writers, bool for_writing = true);
+[[nodiscard]] bool has_mapped(const std::string& process, std::uint64_t inode);
 
 // The working folders of the same processes.
 [[nodiscard]] std::set<std::string> find_others_working_folders(

@@ -443,6 +443,7 @@ void Pass::undo_contents(const Step& newest) {
   // The job will make a new file, so nothing would ever fill this one again.
   if (kept_by_others_.contains(status->id))
     with_room(path, [&] { replacer_.replace(newest, path, size_needed); });
+  replacer_.leave_to_readers(newest, path, size_needed);
   const bool undoer_may_wake =
       std::ranges::any_of(predecessors_, std::bind_front(&Pass::may_wake, this));
   for (const Step* step = &newest; step != nullptr; step = step->older_in_run) {

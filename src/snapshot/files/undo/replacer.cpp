@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -10,6 +9,7 @@
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/undo/reverse.hpp"
+#include "snapshot/files/undo/taken_files.hpp"
 #include "snapshot/files/undo/transit_folder.hpp"
 
 namespace tocsin::snapshot::files {
@@ -17,16 +17,6 @@ namespace tocsin::snapshot::files {
 using Step = History::Step;
 
 namespace {
-
-// The job's live nodes have no processes now, so they hold none.
-bool is_locked(int handle) {
-  const Descriptor file(::open(path_through(handle).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
-  struct flock whole {
-    .l_type = F_WRLCK
-  };
-  return (::fcntl(file.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK) ||
-         (::flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK);
-}
 
 // Whether a new folder can take the place of `folder`, and all of its entries, without stranding a
 // process that is known to work in it.
@@ -82,24 +72,49 @@ void Replacer::replace_at_all_names(const Step& step, const std::string& path,
   }
 }
 
+void Replacer::leave_to_readers(const Step& newest, const std::string& path,
+                                std::uint64_t size_needed) {
+  const Status status = cached_status_of(path).value_or(Status());
+  if (status.id.inode != newest.seen.inode && is_put_back(journal_, status.id.inode))
+    renewals_.on_replaced(path, newest.seen.inode);
+  const Step* step = &newest;
+  while (step != nullptr && !std::holds_alternative<OldBytes>(step->entry))
+    step = step->older_in_run;
+  if (status.links == 1 && !is_copy(status.id) && !is_at_or_under(path, journal_.path()) &&
+      readers_.need(path, status, step == nullptr))
+    replace_if_possible(newest, path, size_needed);
+}
+
+// The job's live nodes have no processes now, so they hold no lock.
 void Replacer::free_lock(const Step& step, const Locked& locked) {
   const std::string& path = locked.path;
-  if (!may_wake_.contains(history_.writer_of(step)) || is_copy(path)) return;
-  const std::optional<Status> status = Place(path).status();
-  if (status && status->is_pipe()) return free_pipe(locked, *status);
+  const bool may_wake = may_wake_.contains(history_.writer_of(step));
+  if ((!may_wake && locked.is_shared) || is_copy(path)) return;
+  const std::optional<Status> status = may_wake ? Place(path).status() : status_of(path);
+  if (status && status->is_pipe() && may_wake) return free_pipe(locked, *status);
   if (!status || !status->is_regular()) return;
-  const Descriptor original = hold(step, path);
-  if (!locked.is_shared) return with_room(path, [&] { replace(step, path, UINT64_MAX); });
+  if (may_wake && !locked.is_shared)
+    return with_room(path, [&] { replace(step, path, UINT64_MAX); });
 
   // Most such files are inputs that nobody will lock exclusively. So one is copied only if it must
   // be, and the job goes on if it cannot be.
   const bool is_same = history_.is_networked || status->id.inode == locked.inode;
-  if (!is_same || status->links > 1 || status->attributes.owner != history_.user ||
-      !is_locked(original.get())) {
+  if (!is_same || status->links > 1 || status->attributes.owner != history_.user) return;
+  Descriptor file(open_undelegated(path_through(hold(step, path).get()), O_RDONLY | O_NONBLOCK));
+  // Somebody's exclusive lock, or any on an empty file, is for taking turns with the job.
+  if (!is_locked_against(file.get(), true) ||
+      (!may_wake && (status->stamp.size == 0 || is_locked_against(file.get(), false))))
     return;
-  }
+  file.reset();
+  if (!other_writers_) other_writers_ = find_other_writers(journal_.writers());
+  if (!other_writers_->contains(path)) replace_if_possible(step, path, UINT64_MAX);
+}
+
+void Replacer::replace_if_possible(const Step& step, const std::string& path,
+                                   std::uint64_t size_needed) {
+  check_as_audited(path);
   try {
-    replace(step, path, UINT64_MAX);
+    replace_despite_writers(step, path, size_needed);
   } catch (const Error&) {
     journal_.check_fence();
   }
@@ -133,6 +148,12 @@ Descriptor Replacer::hold(const Step& step, const std::string& path) const {
 
 void Replacer::replace(const Step& step, const std::string& path, std::uint64_t size_needed) {
   check_no_other_writer(path);
+  replace_despite_writers(step, path, size_needed);
+}
+
+// What those write to the original is kept.
+void Replacer::replace_despite_writers(const Step& step, const std::string& path,
+                                       std::uint64_t size_needed) {
   const Descriptor original = hold(step, path);
   const Status before = status_through(original.get(), path);
   check_as_audited(before, path);

@@ -1,12 +1,14 @@
 // A lost node may still change the files that it was in the midst of writing, or had mapped, when
 // it wakes or from its cache. Each of those is replaced by a copy, which leaves the node writing to
 // a file in the kept folder. So is each that it had locked exclusively, or still has a shared lock
-// on. A named pipe that it had open is made anew.
+// on. A named pipe that it had open is made anew. A file is also replaced for the sake of somebody
+// who reads it (readers.hpp).
 #pragma once
 
 #include "snapshot/files/undo/other_writers.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/progress_log.hpp"
+#include "snapshot/files/undo/readers.hpp"
 #include "snapshot/files/undo/renewals.hpp"
 #include "snapshot/files/undo/rescue.hpp"
 
@@ -31,6 +33,9 @@ class Replacer {
   // For a step whose burst has no end, or that an interrupted undo may have been in.
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed, bool undoer_may_wake);
+  // For the newest step of a run that changes the file. It stays in place if it cannot be copied.
+  void leave_to_readers(const History::Step& newest, const std::string& path,
+                        std::uint64_t size_needed);
   void free_lock(const History::Step& step, const Locked& locked);
   void replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
   // Moves the folder's entries into a new one, which takes its place.
@@ -48,6 +53,10 @@ class Replacer {
   [[nodiscard]] Descriptor hold(const History::Step& step, const std::string& path) const;
 
  private:
+  void replace_if_possible(const History::Step& step, const std::string& path,
+                           std::uint64_t size_needed);
+  void replace_despite_writers(const History::Step& step, const std::string& path,
+                               std::uint64_t size_needed);
   void replace_at_all_names(const History::Step& step, const std::string& path,
                             std::uint64_t size_needed);
   void relink_in_other_versions(const std::string& path, FileId replaced);
@@ -64,6 +73,7 @@ class Replacer {
   Rescue& rescue_;
   ProgressLog& progress_;
   Renewals& renewals_;
+  Readers readers_{journal_};
   std::set<FileId> copies_;
   std::optional<std::multimap<std::string, OtherWriter>> other_writers_;
 };

@@ -19,6 +19,7 @@
 #include "snapshot/files/undo/pass.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/reverse.hpp"
+#include "snapshot/files/undo/taken_files.hpp"
 #include "snapshot/files/undo/transit_folder.hpp"
 
 namespace tocsin::snapshot::files {
@@ -139,7 +140,10 @@ std::map<FileId, Stamp> audit(const Journal& journal, const History& history,
                               const Lineage& lineage, const Authorship& authorship,
                               std::uint64_t version, bool has_strangers) {
   std::map<FileId, Stamp> stamps;
-  const auto change = find_foreign_change(journal, history, lineage, authorship, stamps);
+  put_back_folders(journal, history, lineage);
+  auto change = find_foreign_change(journal, history, lineage, authorship, stamps);
+  if (change && !has_strangers && put_back_files(journal, history, lineage, authorship))
+    change = find_foreign_change(journal, history, lineage, authorship, stamps);
   if (!change) return stamps;
   if (!has_strangers) throw_changed_by_others(change->path, change->sign);
   throw Error(fmt::format("{} is not as the job's last run left it{}", change->path,

@@ -1,0 +1,49 @@
+#include "snapshot/files/undo/readers.hpp"
+
+#include <sys/file.h>
+
+#include <ranges>
+
+#include "snapshot/files/tracee.hpp"
+#include "snapshot/files/undo/lease.hpp"
+#include "snapshot/files/undo/place.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+// On a file server `tail` polls, and so may be behind.
+bool is_under_way(const OtherWriter& reader, const Status& file) {
+  const std::string info = "fdinfo" + reader.descriptor.substr(reader.descriptor.rfind('/'));
+  const auto position = std::strtoull(proc_field(reader.process, info, "pos").c_str(), nullptr, 10);
+  return has_mapped(std::to_string(reader.process), file.id.inode) ||
+         (position > 0 && position < file.stamp.size &&
+          proc_field(reader.process, "status", "Name") != "tail");
+}
+
+}  // namespace
+
+bool is_locked_against(int file, bool is_exclusive) {
+  struct flock whole {};
+  whole.l_type = is_exclusive ? F_WRLCK : F_RDLCK;
+  if (::fcntl(file, F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK) return true;
+  if (::flock(file, (is_exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0) return errno == EWOULDBLOCK;
+  ::flock(file, LOCK_UN);
+  return false;
+}
+
+bool Readers::need(const std::string& path, const Status& status, bool is_only_cut) {
+  const Descriptor file(open_undelegated(Place(path).c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
+  const bool is_local = !journal_.is_networked();
+  if (!file || (is_local && try_to_lease(file.get()))) return false;
+  if (is_locked_against(file.get(), true)) return true;
+  if (is_local && !try_to_lease(file.get(), F_RDLCK)) return false;
+  ::fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  if (!seen_) seen_ = find_other_writers(journal_.writers(), false);
+  const auto [first, last] = seen_->equal_range(path);
+  if (first == last) return is_local && !try_to_lease(file.get());
+  return !is_only_cut || std::any_of(first, last, [&](const auto& each) {
+    return is_under_way(each.second, status);
+  });
+}
+
+}  // namespace tocsin::snapshot::files

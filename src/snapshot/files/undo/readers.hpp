@@ -1,0 +1,35 @@
+// An undo must not change a file under somebody who is reading it, and their lock must not keep the
+// job from taking its own again. So they keep the inode, and the job goes on in a copy. But a copy
+// would strand `tail -f`, and whoever appends to a log, so those files stay in place:
+//
+//   Outside the job, somebody has the file                               It is
+//   locked                                                               replaced
+//   open for writing                                                     left in place
+//   mapped, partly read, or open in a process that cannot be seen        replaced
+//   open otherwise, and the undo does more than cut off what was added   replaced
+//   open otherwise                                                       left in place
+//
+// Of a file server's other clients only the locks show. See journal/readers-and-archivers.md.
+#pragma once
+
+#include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/undo/other_writers.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Whether another open file has a lock that conflicts with an exclusive one, or with a shared one.
+[[nodiscard]] bool is_locked_against(int file, bool is_exclusive);
+
+class Readers {
+ public:
+  explicit Readers(const Journal& journal) : journal_(journal) {}
+
+  // Whether the regular file at `path` should be replaced. It must not be open in this process.
+  [[nodiscard]] bool need(const std::string& path, const Status& status, bool is_only_cut);
+
+ private:
+  const Journal& journal_;
+  std::optional<std::multimap<std::string, OtherWriter>> seen_;
+};
+
+}  // namespace tocsin::snapshot::files
