@@ -26,6 +26,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <map>
 #include <sstream>
 #include <string>
@@ -171,7 +172,11 @@ int run(MPI_Comm comm) {
 
 // tocsin_checkpoint closes the buffer after its allreduce and its copy, and then publishes it.
 extern "C" [[gnu::visibility("default")]] int close(int file) {
-  if (is_saving && ::fcntl(file, F_GET_SEALS) == (F_SEAL_SHRINK | F_SEAL_SEAL)) reach("publish");
+  std::error_code is_closed;
+  if (is_saving && std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), is_closed)
+                       .string()
+                       .starts_with("/memfd:tocsin-checkpoint"))
+    reach("publish");
   return reinterpret_cast<int (*)(int)>(::dlsym(RTLD_NEXT, "close"))(file);
 }
 

@@ -134,14 +134,17 @@ mpi.MPI_Finalize()""", ranks=1, nodes=1, flags=["--protect", "--checkpoint-every
             (job.folder / gate).unlink()
             open_gate(job, "keep")
             kill_rank(job, 0)
-            os.close(held)
+            return held
 
-        lose_old("a", 1)
+        held = lose_old("a", 1)
+        job.freeze_nodes(0)  # Or a file of the tracer's could take the number.
+        os.close(held)
         for index in range(40):
             (tree / str(index)).mkdir()
+        job.thaw_nodes(0)
         assert first in {path.stat().st_ino for path in tree.iterdir()}
         open_gate(job, "a")
-        lose_old("b", 2)
+        os.close(lose_old("b", 2))
         open_gate(job, "b")
         assert job.wait() == 0
 
