@@ -1,4 +1,5 @@
 #include "snapshot/image/covered_writes.hpp"
+#include "snapshot/image/diversion.hpp"
 
 #include <fcntl.h>
 #include <pthread.h>
@@ -35,6 +36,11 @@ constexpr std::size_t write_size_max = 56 << 20;
 // stopped, or by fewer that add up to 512 KiB.
 constexpr std::uint32_t credit_for_query = 32;
 constexpr std::size_t bytes_per_credit = 16 << 10;
+
+// The kernel would put a lane into a hole that the program has left, and may yet map again.
+constexpr std::uint64_t lanes_address = Mailbox::address + (1UL << 33);
+constexpr std::uint64_t lane_stride = 1 << 20;
+static_assert(sizeof(WriteLane) <= lane_stride);
 
 struct MappedLane {
   WriteLane* lane = nullptr;
@@ -143,15 +149,16 @@ void map_lane(const GrantQuery& answer) {
       static_cast<int>(system_call(SYS_open, path, O_RDWR | O_CLOEXEC, 0, 0, path, unwatched_mark));
   if (file < 0) return;
   struct statx status {};
-  const long address =
-      get_cached_status(file, status) && status.stx_ino == answer.lane_inode
-          ? system_call(SYS_mmap, 0, sizeof(WriteLane), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)
-          : -1;
+  MappedLane& oldest = *std::ranges::min_element(state->lanes, {}, &MappedLane::number);
+  const bool is_that_lane = get_cached_status(file, status) && status.stx_ino == answer.lane_inode;
+  if (is_that_lane) unmap(oldest);
+  const std::uint64_t place = lanes_address + (&oldest - state->lanes.data()) * lane_stride;
+  const long address = is_that_lane ? system_call(SYS_mmap, place, sizeof(WriteLane),
+                                                  PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)
+                                    : -1;
   system_call(SYS_close, file);
   if (address < 0) return;
   system_call(SYS_madvise, address, sizeof(WriteLane), MADV_DONTFORK);
-  MappedLane& oldest = *std::ranges::min_element(state->lanes, {}, &MappedLane::number);
-  unmap(oldest);
   oldest = {reinterpret_cast<WriteLane*>(address), answer.lane_number};
   state->has_lane = true;
 }

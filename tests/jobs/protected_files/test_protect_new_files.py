@@ -2,10 +2,11 @@
 
 import os
 import re
+from pathlib import Path
 
 import pytest
 from harness import program
-from protecting import await_fresh_checkpoint, kill_nodes, kill_rank, needs_images
+from protecting import await_fresh_checkpoint, kill_nodes, kill_rank, needs_images, pid_of
 
 pytestmark = needs_images
 
@@ -63,3 +64,10 @@ def test_an_edit_that_the_next_write_goes_over_is_not_lost(job):
     job.wait_until(lambda: last.stat().st_size == 2 * 8192, "the second half")
     job.kill_rank(0)
     assert job.wait() != 0 and "somebody else has changed" in job.stderr
+
+
+def test_the_lanes_lie_where_the_program_cannot_have_left_a_hole(job):
+    job.start(NEW_FILES, 2, "edited", flags=NEVER)
+    job.wait_for_output("^half")
+    maps = Path(f"/proc/{pid_of(job, 0)}/maps").read_text()
+    assert set(re.findall(r"^(\w{4}).*lane", maps, re.MULTILINE)) == {"3a7e"}
