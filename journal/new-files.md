@@ -41,7 +41,7 @@ So the tracer sees an edit between two writes as it did when all stopped. Only a
 **Pipes.** A covered write blocks all signals, so it must not wait. `RWF_NOWAIT` says so, from Linux 6.4 on. To `poll` first would work everywhere, but another writer can fill the pipe in between, and its reader may be parked.
 `vmsplice` takes only pipes, and so would need no grant, but it lends the pages.
 
-**One record for a new folder** (`recording/new_folders.hpp`). The records of what is made there are still written before each call, and only their sync is left out. So a kill loses nothing, and its undo is as exact as before.
+**One record for a new folder: built in e7f809ab, and taken out.** The records of what was made there were still written before each call, and only their sync was left out. The counts and times on this page that have a folder were taken with it.
 
 | Option | Verdict |
 |---|---|
@@ -49,9 +49,10 @@ So the tracer sees an edit between two writes as it did when all stopped. Only a
 | No records under a new folder, whose undo takes all that is there | Moves the files of another task of an array, which made the same `results` |
 | Look for files without a record after every crash | The same after a kill, while that task is still running |
 | Cover old folders too | A step of the clock could then make a checkpoint's file look new. They keep one sync for each turn |
-| **Look only if the disk has been mounted anew**, for the user's files that were born within 4 s of the last sync | Chosen. Whatever else was writing on that host has lost its power too |
+| **Look only if the disk has been mounted anew**, for the user's files that were born within 4 s of the last sync | Built. We reasoned that whatever else was writing on that host had lost its power too |
 
-The boot's id does not show that a disk has failed and been mounted again, and a mount's id differs in each namespace. The inode of `/sys/fs/ext4/DISK` does neither. Where there is none, each turn syncs.
+That was wrong. Another protected task may have confirmed a checkpoint in those seconds, and a kill may be followed by a reboot. The first task's resume then moved the second's results to its kept folder, and the second ended with status 0 without them.
+A time of birth proves nothing about who made a file. So each turn syncs its records again. A record that is itself metadata, such as a name in the journal's folder, would be ordered with the creation by ext4's own log, and was not tried.
 
 **Folders are synced when it matters.** A lost entry of a new file misleads only the undo of a later call on it: after `mv new old` in a folder that has lost `new`, the undo would take `old` for the new file, and empty it.
 So the folders that have only grown are synced before the next rename or removal. With other hosts that call may be another node's, so they sync as before.
@@ -87,6 +88,5 @@ Runs this short also count the start, at which each library's `open` stops, the 
 
 ## Wrong guesses
 
-- **That a commit which finds the fence may take back all since the last.** Records that were only written have changes behind them, so `LogWriter::release` keeps them.
 - **That a test loses a record by writing a file and cutting the power.** A quiet process's first write stops, and syncs it. The tests now repeat until the record is gone.
 - **That equal trees show a missed file.** With the search for lost records taken out, the random jobs still passed: the file lay in a folder that the rollback had hidden. They now list those too.

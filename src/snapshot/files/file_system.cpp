@@ -16,7 +16,6 @@
 #include <climits>
 #include <cstring>
 #include <filesystem>
-#include <fstream>
 #include <map>
 #include <random>
 
@@ -282,19 +281,6 @@ Caching caching_of(const std::string& path, std::uint64_t device) {
 }
 
 bool is_networked(const std::string& path) { return caching_of(path) != Caching::none; }
-
-// A mounted disk has a folder in sysfs, whose inode numbers are not used again before a reboot.
-std::uint64_t mount_instance_of(std::uint64_t device) {
-  const std::string disk =
-      read_link(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device))).value_or("");
-  std::string boot;
-  if (disk.empty() || !(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) return 0;
-  for (const char* kind : {"/sys/fs/ext4", "/sys/fs/xfs"}) {
-    if (const auto folder = cached_status_of(kind + disk.substr(disk.rfind('/'))))
-      return checksum(std::as_bytes(std::span(boot))) + folder->id.inode;
-  }
-  return 0;
-}
 
 std::string resolve_path(const std::string& path) {
   std::error_code error;

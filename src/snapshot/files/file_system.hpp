@@ -155,10 +155,6 @@ enum class Caching : std::uint8_t {
 // Whether other hosts may have the file system of `path` too, each with a cache of its own.
 [[nodiscard]] bool is_networked(const std::string& path);
 
-// Differs for each time that the disk with that device is mounted, on any host. Zero if the kernel
-// does not say, as for all but ext4 and XFS.
-[[nodiscard]] std::uint64_t mount_instance_of(std::uint64_t device);
-
 // Absolute, with no link in the part that exists, and no slash at its end.
 [[nodiscard]] std::string resolve_path(const std::string& path);
 [[nodiscard]] std::string parent_of(std::string_view path);

@@ -34,7 +34,6 @@ class NodeFiles {
 
   [[nodiscard]] Tracer& tracer() { return tracer_; }
   [[nodiscard]] Contents& contents() { return recorder_.contents(); }
-  [[nodiscard]] NewFolders& new_folders() { return recorder_.new_folders(); }
   // False while the request has to wait for a call that is under way. Throws Error.
   [[nodiscard]] bool can_serve(const Request& request);
   // Empty if the home journal can be used.

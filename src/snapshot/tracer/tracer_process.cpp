@@ -62,8 +62,7 @@ class TracerProcess {
       } else {
         channel_watch_.set_events(channel_.has_backlog() ? EPOLLIN | EPOLLOUT : EPOLLIN);
       }
-      if (files_ && (files_->contents().has_bursts() || files_->new_folders().has_covers()) &&
-          !burst_timer_.running()) {
+      if (files_ && files_->contents().has_bursts() && !burst_timer_.running()) {
         burst_timer_.start(Contents::idle_time);
       }
       if (files_ && !files_->contents().removed().is_empty() && !removal_timer_.running())
@@ -148,10 +147,7 @@ class TracerProcess {
   }
 
   void end_idle_bursts() {
-    refuse_on_error([this] {
-      files_->contents().end_idle_bursts(Clock::now());
-      files_->new_folders().end_covers();
-    });
+    refuse_on_error([this] { files_->contents().end_idle_bursts(Clock::now()); });
   }
 
   void watch_for_edits() {

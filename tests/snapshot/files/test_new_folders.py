@@ -1,4 +1,4 @@
-"""What a job's only host makes in a new folder needs no sync, and goes back after a loss of power too."""
+"""What a job's only host makes costs few syncs, and goes back after a loss of power too."""
 
 import contextlib
 import itertools
@@ -68,86 +68,50 @@ def new_host(tmp_path):
         yield start
 
 
-@pytest.mark.parametrize("is_new, syncs_max", [(True, 50), (False, 250)])
-def test_a_new_file_costs_one_sync_at_most_and_none_in_a_new_folder(new_host, tmp_path, is_new, syncs_max):
+def test_a_new_file_costs_one_sync_at_most(new_host, tmp_path):
     syncs = tmp_path / "syncs"
     host = new_host(*preloading(COUNTER % syncs, tmp_path / "counter.so"))
     worker = host.node.worker()
     worker("os.mkdir('out')")
-    if not is_new:
-        host.cluster.cut(1)
     before = syncs.stat().st_size
     assert worker("for step in range(100): os.mkdir(f'out/{step}'), open(f'out/file{step}', 'x').close()") is None
-    assert syncs.stat().st_size - before < syncs_max
-
-
-def lose_records(host, script, name):
-    """Returns the tree at the checkpoint. The tracer may sync at any moment, so the job runs until the record is lost."""
-    for version in range(1, 20):
-        host.cluster.cut(version)
-        at_cut = host.tree()
-        host.node.worker()(script)
-        (host.view / name).write_text("unproven")  # A write of the worker's would stop, and sync the record.
-        host.sync(name)
-        host.crash(cuts_power=True)
-        if not host.has_record_of(name):
-            assert (host.view / name).exists()
-            return version, at_cut
-        host.cluster.roll_back(version)
-        host.cluster.end_run()
-        host.crash(cuts_power=False)
-    raise AssertionError("the record is always synced")
+    assert syncs.stat().st_size - before < 250
 
 
 @pytest.mark.parametrize("script, name", [
     ("os.mkdir('new')", "new/late"),
+    ("os.mkdir('new'); os.rename('old', 'new')", "new/late"),
     ("os.makedirs('new/deep/deeper')", "new/deep/deeper/late"),
     ("os.mkdir('new'); os.rename('old', 'new/old'); os.mkdir('new/b')", "new/old/late"),
     ("os.mkdir('new'); open('new/a', 'x').close(); os.rename('new/a', 'old/data')", "new/a/late"),
     ("os.mkdir('new'); os.mkdir('new/b'); os.rename('new/b', 'b'); os.mkdir('new/c')", "new/c/late"),
 ])
-def test_a_file_whose_record_is_lost_goes_and_its_bytes_are_kept(new_host, script, name):
-    host = new_host()
-    host.node.shell("mkdir old; echo results > old/data")
-    create = f"os.makedirs(os.path.dirname({name!r}), exist_ok=True); open({name!r}, 'x').close()"
-    version, at_cut = lose_records(host, f"{script}; {create}", name)
-    host.cluster.roll_back(version)
-    assert host.tree() == at_cut and b"unproven" in host.kept()
-
-
-def test_a_folder_from_the_checkpoint_is_not_covered_under_a_new_ones_name(new_host):
+def test_a_new_file_that_outlasts_the_power_has_its_record(new_host, script, name):
     host = new_host()
     host.node.shell("mkdir old; echo results > old/data")
     host.cluster.cut(1)
     at_cut = host.tree()
-    host.node.worker()("os.mkdir('new'); os.rename('old', 'new'); open('new/late', 'x').close()")
-    host.sync("new/late")
+    host.node.worker()(f"{script}; os.makedirs(os.path.dirname({name!r}), exist_ok=True); open({name!r}, 'x').close()")
+    host.sync(name)
     host.crash(cuts_power=True)
-    assert host.has_record_of("new/late")
+    assert (host.view / name).exists() and host.has_record_of(name)
     host.cluster.roll_back(1)
     assert host.tree() == at_cut
 
 
-def test_somebody_elses_file_stays_in_place_after_a_kill(new_host):
+@pytest.mark.parametrize("cuts_power", [False, True], ids=["a kill", "a loss of power"])
+def test_another_jobs_file_in_a_new_folder_stays_in_place(new_host, cuts_power):
     host = new_host()
     host.node.worker()("os.mkdir('new'); open('new/own', 'x').close()")
-    (host.view / "new/theirs").write_text("notes")
-    host.crash(cuts_power=False)
+    (host.view / "new/theirs").write_text("results")
+    host.sync("new/theirs")
+    host.crash(cuts_power)
     host.cluster.roll_back(0)
     assert os.listdir(host.view / "new") == ["theirs"]
 
 
-def test_another_users_file_stays_in_place_after_a_loss_of_power(new_host):
-    host = new_host()
-    version, _ = lose_records(host, "os.mkdir('new'); open('new/late', 'x').close(); open('new/theirs', 'x').close()", "new/late")
-    os.chown(host.view / "new/theirs", 1, 1)
-    host.cluster.roll_back(version)
-    assert os.listdir(host.view / "new") == ["theirs"]
-
-
 def run_job(host, dice, has_outsider):
-    """Returns how many of its crashes have lost the record of a file that is there."""
-    trees, version, losses = {0: host.tree()}, 0, 0
+    trees, version = {0: host.tree()}, 0
     for life in range(4):
         worker, theirs, last = host.node.worker(), {}, None
         worker(operations.SETUP)
@@ -178,7 +142,6 @@ def run_job(host, dice, has_outsider):
             host.sync(last)
         cuts_power = dice.random() < 0.8
         host.crash(cuts_power)
-        losses += last is not None and os.path.exists(host.view / last) and not host.has_record_of(last)
         target = dice.choice(list(trees))
         try:
             host.cluster.roll_back(target)
@@ -191,11 +154,10 @@ def run_job(host, dice, has_outsider):
             break
         assert host.tree() == trees[target]
         trees = {number: state for number, state in trees.items() if number <= target}
-    return losses
 
 
 @pytest.mark.parametrize("part", range(2))
-def test_random_jobs_lose_their_power_and_an_outsider_no_byte(tmp_path, full, record_property, part):
+def test_random_jobs_lose_their_power_and_an_outsider_no_byte(tmp_path, full, part):
     first = int(os.environ.get("FIRST_SEED", 0))
     for seed in range(first + part, first + (100 if full else 6), 2):
         folder = tmp_path / f"seed-{seed}"
@@ -205,7 +167,7 @@ def test_random_jobs_lose_their_power_and_an_outsider_no_byte(tmp_path, full, re
             subprocess.run(["sync", "--file-system", disk.view], check=True)
             host = Host(disk)
             try:
-                record_property(folder.name, run_job(host, random.Random(seed), has_outsider=seed % 3 == 2))
+                run_job(host, random.Random(seed), has_outsider=seed % 3 == 2)
             finally:
                 host.node.close()
         shutil.rmtree(folder)

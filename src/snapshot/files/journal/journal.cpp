@@ -50,7 +50,6 @@ Journal::Journal(JournalFolder folder, std::string writer, bool durable)
     sign_of_life_ = std::move(fence);
   }
   if (!durable_) return;
-  mount_ = mount_instance_of(cached_status_of(path()).value_or(Status()).id.device);
   // A full disk must not stop an undo. This is missed only if the folder is then moved.
   const Descriptor note(
       ::open(path("place." + writer_).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -137,26 +136,6 @@ void Journal::sync_folders() {
 
 void Journal::on_synced(std::uint64_t version) {
   std::erase_if(unsynced_, [&](const auto& folder) { return folder.second < version; });
-}
-
-void Journal::commit_covered() {
-  const auto is_covered = [](const Record& record) {
-    return std::holds_alternative<CallStart>(record.entry) ||
-           std::holds_alternative<Created>(record.entry) ||
-           std::holds_alternative<OldNames>(record.entry);
-  };
-  if (must_sync_folders_ || !std::ranges::all_of(pending_, is_covered)) return commit();
-  write_pending();
-  if (is_fenced(writer_)) return commit();
-  log_.value().release();
-  awaits_commit_ = false;
-}
-
-// No change waits for this, so the fence does not matter.
-void Journal::end_covers() {
-  if (!log_) return;
-  append_outcome(CoversEnd{});
-  if (!awaits_commit_) log_->commit();
 }
 
 void Journal::commit() {

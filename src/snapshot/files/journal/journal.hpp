@@ -72,8 +72,6 @@ class Journal {
   [[nodiscard]] bool is_synchronous() const { return is_networked() || durable_; }
   // While it is true that the job has no other host, most ticks leave the clock's file alone.
   void set_alone(bool is_alone) { is_alone_ = is_alone; }
-  // Of a durable journal on a local disk, its `mount_instance_of`. Otherwise zero.
-  [[nodiscard]] std::uint64_t mount() const { return mount_; }
 
   // Commits and closes the log. Later records come after `version`.
   void start_log(std::uint64_t version);
@@ -92,9 +90,6 @@ class Journal {
   // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
-  // The same for creations that a CoveredFolder stands for. It syncs only if more is pending.
-  void commit_covered();
-  void end_covers();
   // After this a write may go ahead whose hashes are in `writes()`. Most need no sync.
   void commit_write();
   // Lets other hosts read the outcomes. No change waits for those, so the fence does not matter.
@@ -196,7 +191,6 @@ class Journal {
   Instant size_noted_at_;
   Descriptor sign_of_life_;
   bool is_alone_ = false;
-  std::uint64_t mount_ = 0;
   std::uint64_t clock_lease_end_ = 0;  // Until this time, the clock needs no further sync.
   std::map<std::string, std::uint64_t>
       unsynced_;  // Folders, with the version of their last change.

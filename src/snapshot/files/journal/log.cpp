@@ -68,7 +68,7 @@ void LogWriter::commit() {
 }
 
 void LogWriter::retract() {
-  size_ = committed_ = std::max(committed_before_, released_);
+  size_ = committed_ = committed_before_;
   unsynced_.clear();
   checked(::ftruncate(file_.get(), size_), "shorten " + shown(path_));
 }

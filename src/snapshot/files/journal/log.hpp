@@ -26,9 +26,7 @@ class LogWriter {
   void buffer(std::uint64_t time, std::uint64_t call, Entry entry);
   void flush();
   void commit();
-  // The changes that the records so far describe go ahead without a commit.
-  void release() { released_ = size_; }
-  // Takes back the records that were committed last, unless they have been released.
+  // Takes back the records that were committed last.
   void retract();
 
  private:
@@ -42,7 +40,6 @@ class LogWriter {
   std::uint64_t size_ = 0;
   std::uint64_t committed_ = 0;
   std::uint64_t committed_before_ = 0;
-  std::uint64_t released_ = 0;
 };
 
 // A log cannot show that its own end has been lost, so a second file notes how much of it has been

@@ -275,22 +275,6 @@ struct Created {
   static auto fields(auto& self) { return std::tie(self.path, self.folder); }
 };
 
-// Until the next CoversEnd, a loss of power may take the records of what the node makes in this new
-// folder. It covers entries that are born within its span. See recording/new_folders.hpp.
-struct CoveredFolder {
-  static constexpr std::int64_t span_ns = 4'000'000'000;
-
-  std::string path;
-  std::int64_t since_ns = 0;
-  std::uint64_t mount = 0;  // See `mount_instance_of`.
-
-  static auto fields(auto& self) { return std::tie(self.path, self.since_ns, self.mount); }
-};
-
-struct CoversEnd {
-  static auto fields(auto&) { return std::tie(); }
-};
-
 // Follows the Created of a hard link to a local or large file. See undo/masked_changes.hpp.
 struct LinkSource {
   Sighting file;
@@ -462,12 +446,11 @@ struct Share {
   static auto fields(auto& self) { return std::tie(self.left, self.is_undone); }
 };
 
-using Entry =
-    std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute, Created,
-                 Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying, Restoring,
-                 OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden, Transit, Resetting,
-                 Share, OldHole, MadeIgnored, LeftIgnored, SavedAt, MovedByCopy, RemovedIgnored,
-                 BurstLeft, OldChecksum, LinkSource, CoveredFolder, CoversEnd>;
+using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
+                           Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
+                           Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden,
+                           Transit, Resetting, Share, OldHole, MadeIgnored, LeftIgnored, SavedAt,
+                           MovedByCopy, RemovedIgnored, BurstLeft, OldChecksum, LinkSource>;
 
 // A node runs its calls by path in turns (tracer/turns.hpp). The calls of one turn have no name in
 // common and run at once, so a crash may leave any of them undone. Their numbers share a prefix.

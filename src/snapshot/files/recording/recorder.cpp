@@ -93,16 +93,9 @@ Recorder::Call Recorder::before(const change::Change& change) {
 }
 
 void Recorder::commit(std::span<const Call* const> calls) try {
-  const auto is_covered = [&](const Call* call) {
-    return call->is_covered && call->journal == calls.front()->journal;
-  };
-  if (std::ranges::all_of(calls, is_covered)) return calls.front()->journal->commit_covered();
   std::map<Journal*, bool> has_writes;
   for (const Call* call : calls) {
-    if (call->journal != nullptr && !call->only_creates) {
-      new_folders_.end_covers();
-      call->journal->sync_folders();
-    }
+    if (call->journal != nullptr && !call->only_creates) call->journal->sync_folders();
     if (call->journal != nullptr) has_writes.try_emplace(call->journal);
     if (call->written) has_writes[&contents_.journal_of(*call->written)] = true;
   }
@@ -128,7 +121,6 @@ void Recorder::after(const Call& call, std::optional<long> result) {
   const bool failed = result ? *result < 0 : !has_happened(call);
   const std::optional<Sighting> made =
       call.may_create && !failed ? after_creation(call) : std::nullopt;
-  if (made && made->type() == S_IFDIR) new_folders_.on_made(*call.may_create, *made);
   if (call.arrival && !failed) contents_.on_arrived(*call.arrival);
   const bool has_subject = call.subject && !failed && is_worth_a_look(*call.subject, *call.journal);
   const std::optional<Status> left = has_subject ? status_of(*call.subject) : std::nullopt;
@@ -218,7 +210,6 @@ void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock); }
 
 std::set<FileId> Recorder::end_version() {
   log_ignored_files();
-  new_folders_.end_version();
   links_made_.clear();
   own_ignored_.clear();
   copies_ = {};
@@ -291,15 +282,13 @@ void Recorder::record(const change::Open& open, Call& call) {
     call.found = found->id;
   } else {
     call.journal->append(Created{open.file, folder_of(open.file, *call.journal)}, call.number);
-    note_plain_creation(open.file, false, call);
+    note_plain_creation(open.file, call);
   }
 }
 
-// To reveal a hidden folder changes its note, which no time of birth shows.
-void Recorder::note_plain_creation(const std::string& path, bool is_folder, Call& call) {
+// To reveal a hidden folder changes its note too.
+void Recorder::note_plain_creation(const std::string& path, Call& call) {
   call.only_creates = journals_.is_only_host() && !left_folders().has_any_at_or_under(path);
-  call.is_covered = call.only_creates &&
-                    new_folders_.before_creation(*call.journal, path, is_folder, call.number);
 }
 
 void Recorder::record(const change::Create& create, Call& call) {
@@ -321,7 +310,7 @@ void Recorder::record(const change::Create& create, Call& call) {
   call.link_source = create.source;
   call.arrival = create.path;
   call.journal->append(Created{create.path, folder_of(create.path, *call.journal)}, call.number);
-  if (create.folder_mode) note_plain_creation(create.path, true, call);
+  if (create.folder_mode) note_plain_creation(create.path, call);
   if (create.source.empty() || !is_worth_a_look(create.source, *call.journal)) return;
   if (const std::optional<Status> source = status_of(create.source))
     call.journal->append(LinkSource{sighting_of(*source)}, call.number);
@@ -336,7 +325,6 @@ void Recorder::record(const change::Remove& remove, Call& call) {
 }
 
 void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
-  new_folders_.forget(path);
   const std::optional<Target> target = find_target(path, journals_);
   if (!target || target->is_removed) return;
   record_order(path, *call.journal);

@@ -5,7 +5,6 @@
 #include "snapshot/files/recording/contents.hpp"
 #include "snapshot/files/recording/copies.hpp"
 #include "snapshot/files/recording/held_file.hpp"
-#include "snapshot/files/recording/new_folders.hpp"
 #include "snapshot/files/recording/own_ignored_files.hpp"
 #include "snapshot/files/recording/vacancies.hpp"
 #include "snapshot/files/undo/folder_orders.hpp"
@@ -29,7 +28,6 @@ class Recorder {
     std::string link_source;      // If it makes a hard link.
     bool opens = false;
     bool only_creates = false;  // A file or a folder, and on the job's only host.
-    bool is_covered = false;    // See NewFolders.
     std::optional<std::pair<std::string, FileId>> takes;  // A name, from the file that has it.
     std::optional<std::string> subject;  // Where the file that it renames or changes is afterwards.
     std::optional<std::string> kept;     // A link in the journal that no other call's record needs.
@@ -67,7 +65,6 @@ class Recorder {
   [[nodiscard]] FolderOrders& orders() { return orders_; }
   [[nodiscard]] Vacancies& vacancies() { return vacancies_; }
   [[nodiscard]] Contents& contents() { return contents_; }
-  [[nodiscard]] NewFolders& new_folders() { return new_folders_; }
 
  private:
   // How a removed file is kept. A copy is also made where a link cannot be.
@@ -93,7 +90,7 @@ class Recorder {
   bool start_call(const std::string& path, Call& call);
   void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);
-  void note_plain_creation(const std::string& path, bool is_folder, Call& call);
+  void note_plain_creation(const std::string& path, Call& call);
   void record_removal(const std::string& path, Call& call, Keep keep);
   void before_ignored_creation(const std::string& path, Call& call);
   void after_ignored_creation(const std::string& path);
@@ -120,7 +117,6 @@ class Recorder {
   Journals& journals_;
   std::function<void(Journal&, const std::string&)> on_change_;
   Contents contents_;
-  NewFolders new_folders_;
   FolderOrders orders_;
   Vacancies vacancies_{journals_};
   std::set<FileId> locked_;

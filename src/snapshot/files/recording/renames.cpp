@@ -21,8 +21,6 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   const std::optional<Status> replaced = look_up(rename.to);
   if (!moved || (replaced ? replaced->id == moved->id : rename.exchanges)) return;
   if (replaced) contents_.before_losing_name(rename.to);
-  new_folders_.forget(rename.path);
-  new_folders_.forget(rename.to);
   for (const auto& [folder, journal] : journals_.opened()) {
     if (!is_at_or_under(folder, rename.path) || !journal.is_at(folder)) continue;
     throw Error(fmt::format("it is renaming {}, which holds the job's undo records", rename.path));

@@ -7,7 +7,6 @@
 
 #include "base/overloaded.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
-#include "snapshot/files/undo/lost_creations.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -80,24 +79,15 @@ void read_progress(const std::string& log, std::uint64_t version, History& histo
   history.interruptions.push_back(std::move(interruption));
 }
 
-void read_log(const Journal& journal, const std::string& log, std::uint64_t remainder,
-              History& history) {
+void read_log(const std::string& log, std::uint64_t remainder, History& history) {
   std::vector<History::Step>& steps = history.steps;
   // The steps that wait for an end, by call and by inode.
   std::multimap<std::uint64_t, std::size_t> in_calls;
   std::multimap<std::uint64_t, std::size_t> in_bursts;
-  const std::size_t first_step = steps.size();
-  std::size_t first_untimed = first_step;
-  std::multimap<std::uint64_t, CoveredFolder> covers;  // By call.
-  std::uint64_t last_offset = 0;
+  std::size_t first_untimed = steps.size();
   const std::uint64_t committed = read_log_size(Journal::sibling_of(log, "size"));
   const auto on_record = [&](Record record, std::uint64_t offset) {
-    last_offset = offset;
-    if (const auto* cover = std::get_if<CoveredFolder>(&record.entry))
-      return void(covers.emplace(record.call, *cover));
-    if (std::holds_alternative<CoversEnd>(record.entry)) return covers.clear();
     if (const auto* end = std::get_if<CallEnd>(&record.entry)) {
-      if (end->failed) covers.erase(record.call);
       while (const auto found = in_calls.extract(record.call)) {
         steps[found.mapped()].outcome = end->failed ? Outcome::failed : Outcome::succeeded;
         steps[found.mapped()].made = end->made;
@@ -171,9 +161,6 @@ void read_log(const Journal& journal, const std::string& log, std::uint64_t rema
     steps.push_back(std::move(step));
   };
   LogReader(log).for_each(on_record, committed);
-  // Once an undo has gone on to the log's own steps, it is done with these.
-  if (remainder > last_offset)
-    add_lost_creations(journal, covers, first_step, last_offset + 1, history);
   history.logs.push_back(log);
 }
 
@@ -191,7 +178,7 @@ void add_logs(const Journal& journal, const std::vector<std::string>& logs, Undo
   for (const std::string& log : logs) {
     const Undone& state = undone[key_of_log(log)];
     const std::size_t first = steps.size();
-    read_log(journal, log, state.from, history);
+    read_log(log, state.from, history);
     const std::string place = journal.folder_as_named_by(Journal::writer_of(log));
     for (History::Step& step : steps | std::views::drop(first)) {
       follow_move(step.entry, place, journal.folder());
