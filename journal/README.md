@@ -101,6 +101,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [run-identity](run-identity.md) | Which commands are the same run, and why a finished one is an error |
 | [undo-records-beside-files](undo-records-beside-files.md) | Why undo records left `--checkpoint-dir`, and how a resume knows that they fit its checkpoint |
 | [upgrades](upgrades.md) | Resuming a run after an upgrade, by handing over to a copy of the build that began it |
+| [kept-code](kept-code.md) | Resuming a run after its libraries have been updated, from copies in its folder |
 | [folder-locks](folder-locks.md) | One job in a checkpoint folder, by a lock that does not outlast it |
 | [client-caches](client-caches.md) | Why the tracer neither trusts nor fills an NFS client's caches |
 | [nfs-delegations](nfs-delegations.md) | Why a rollback on NFS 4 waits for a dead client's lease |

@@ -214,7 +214,10 @@ void LocalProcesses::on_plan(std::uint32_t serial_limit, const StartPlan& plan) 
   if (terminated_) return;
   program_.code().set_removed(plan.removed);
   program_.code().set_folder_changes(plan.folders);
-  if (!plan.refusal.empty())
+  const auto is_restoring = [](const Start& start) { return start.process->is_restoring(); };
+  const bool has_copies = plan.lacks_only_libraries && program_.keeper().is_on() &&
+                          std::ranges::all_of(unstarted_, is_restoring);
+  if (!plan.refusal.empty() && !has_copies)
     return on_start_failure_({plan.refusal, changed_code_in_words(plan.refusal)});
   for (Start& start : unstarted_) {
     if (!start.plan && start.process->id().serial < serial_limit) start.plan = plan;
@@ -389,6 +392,8 @@ void LocalProcesses::execute(Start& start) {
     request.executable = "/proc/self/exe";
     request.folder.clear();
     request.arguments = {"tocsin", snapshot::family::restorer_command};
+    if (has_checkpoint_folder(context_.settings))
+      request.environment.push_back(kept_code_variable(context_.settings));
   }
   request.streams = streams;
   if (const cpu_set_t* share = take_share(process.id())) request.cores = *share;

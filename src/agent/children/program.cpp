@@ -87,6 +87,7 @@ Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFil
       files_(std::make_shared<PinnedFiles>(value_of("LD_AUDIT=", environment_),
                                            value_of("GLIBC_TUNABLES=", environment_))),
       thread_(context.loop, "program"),
+      keeper_(context),
       code_(context, std::bind_front(&Program::on_code_added, this)),
       scripts_(context, thread_, files_),
       wrappers_(context, thread_),
@@ -117,6 +118,7 @@ const std::vector<std::string>& Program::command(std::uint32_t appnum) const {
 void Program::on_code_added(const board::CodeFile& file) {
   if (!time_to_init_) time_to_init_ = Clock::now() - started_;
   wrappers_.stop();
+  keeper_.on_loaded(file);
   thread_.submit("open a file", [files = files_, file](const TaskContext&) { files->add(file); });
 }
 

@@ -10,6 +10,7 @@
 #include "agent/children/async_exec.hpp"
 #include "agent/children/inherited_files.hpp"
 #include "agent/children/refused_writes.hpp"
+#include "agent/code/code_keeper.hpp"
 #include "agent/code/code_registry.hpp"
 #include "agent/code/pinned_files.hpp"
 #include "agent/code/script_record.hpp"
@@ -28,6 +29,7 @@ class Program {
   ~Program();
 
   [[nodiscard]] CodeRegistry& code() { return code_; }
+  [[nodiscard]] CodeKeeper& keeper() { return keeper_; }
   [[nodiscard]] ScriptRecord& scripts() { return scripts_; }
   [[nodiscard]] WrapperWatch& wrappers() { return wrappers_; }
   [[nodiscard]] RefusedWrites& refused_writes() { return refused_writes_; }
@@ -74,6 +76,7 @@ class Program {
   Descriptor placeholder_;
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.
   store::DiskThread thread_;
+  CodeKeeper keeper_;
   CodeRegistry code_;
   ScriptRecord scripts_;
   WrapperWatch wrappers_;

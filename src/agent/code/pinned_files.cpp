@@ -192,7 +192,11 @@ StartPlan PinnedFiles::plan_start() {
       // If the file here never matched, the processes may see another file at this path, as in a
       // container. What a new process loads is checked in any case, but not what it reads.
       if (verify(path, entry) || (!entry.status && entry.kind != Kind::script)) continue;
-      return {.refusal = path + " is not what it was when the job loaded it"};
+      plan.refusal = path + " is not what it was when the job loaded it";
+      // A file that was written in place may have changed under the processes that ran it.
+      if (entry.kind == Kind::script || has_same_inode(path)) return {.refusal = plan.refusal};
+      plan.lacks_only_libraries = true;
+      continue;
     }
     const std::string fault = check_pinned(entry);
     if (!fault.empty()) return {.refusal = fmt::format("{} {}", path, fault)};

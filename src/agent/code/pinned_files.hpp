@@ -27,6 +27,8 @@ struct StartPlan {
   std::vector<std::string> executables;  // One for each call of `add_command`.
   std::vector<std::string> variables;    // NAME=VALUE.
   std::string refusal;                   // Why that is impossible. Empty if it is possible.
+  // The refusal is only for libraries that have been replaced. A restore can map copies of those.
+  bool lacks_only_libraries = false;
   std::set<std::string> removed;  // The paths of plugins and the like, at which there is no file.
   FolderChanges folders;
 };

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
 #include "snapshot/files/journal/names.hpp"
+#include "snapshot/image/kept_code.hpp"
 #include "store/files.hpp"
 
 namespace tocsin::agent {
@@ -49,7 +50,8 @@ void keep_all_young(const std::string& folder) {
     if (name.starts_with(".tocsin-") && !name.starts_with(".tocsin-lock."))
       keep_young(fs::path(folder) / name);
   }
-  for (const char* name : {runtime_copy_name, snapshot::files::list_copy_name}) {
+  for (const char* name :
+       {runtime_copy_name, image::kept_code_name, snapshot::files::list_copy_name}) {
     std::error_code error;
     for (fs::recursive_directory_iterator entry(fs::path(folder) / name, error), end;
          !error && entry != end; entry.increment(error))

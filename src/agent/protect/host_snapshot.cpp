@@ -1,5 +1,6 @@
 #include "agent/protect/host_snapshot.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -282,6 +283,13 @@ void HostSnapshot::publish(const store::Version& version, const Roster& roster, 
   begin_step(1, std::move(done));
   if (placement().block_of_rank(0)->host == services_.context.settings.self)
     publish_bytes({version, roster.own_shard()}, wire::encode(roster));
+  if (CodeKeeper& keeper = services_.attempt.local_processes().program().keeper(); keeper.is_on()) {
+    std::vector<Descriptor> images;
+    for (const Part& part : parts_ | std::views::values)
+      images.emplace_back(::fcntl(part.buffers->image_file(), F_DUPFD_CLOEXEC, 0));
+    ++unfinished_;
+    keeper.keep_code_of(std::move(images), lifetime_.guard([this] { count_down(); }));
+  }
   services_.files.complete_cut(lifetime_, [=, this](const snapshot::files::Answer& answer) {
     if (!answer.error.empty()) return count_down_or_fail(answer.error);
     publish_notes(version, roster, answer.records);

@@ -7,15 +7,16 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <regex>
 #include <set>
 
+#include "agent/code/code_keeper.hpp"
 #include "base/build_id.hpp"
 #include "base/checksum.hpp"
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "launch/files.hpp"
+#include "snapshot/image/kept_code.hpp"
 #include "store/files.hpp"
 
 namespace tocsin::launch {
@@ -85,13 +86,6 @@ void copy_runtime(const fs::path& installation, const fs::path& copy) {
   }
   for (const fs::path& folder : folders)
     checked(::fsync(open_to_read(folder).get()), "sync " + folder.string());
-}
-
-// The copy takes about 20 MB and 35 ms (journal/upgrades.md). Turn it off for thousands of small
-// runs, or short ones. Such a run can be resumed only while its installation stays in place.
-bool is_copy_wanted() {
-  const char* setting = std::getenv("TOCSIN_KEEP_RUNTIME");
-  return setting == nullptr || std::string_view(setting) != "0";
 }
 
 }  // namespace
@@ -165,7 +159,7 @@ void keep_runtime_in(const fs::path& folder) {
   const fs::path copy = folder / runtime_copy_name;
   std::error_code ignored;
   const bool was_there = fs::exists(copy, ignored);
-  if (!is_copy_wanted() || build_of(copy) == own.build ||
+  if (!agent::are_copies_wanted() || build_of(copy) == own.build ||
       !has_room_for_copy(own.installation, folder)) {
     return;
   }
@@ -186,6 +180,7 @@ void keep_runtime_in(const fs::path& folder) {
 
 void remove_runtime_from(const fs::path& folder) {
   std::error_code ignored;
+  fs::remove_all(folder / image::kept_code_name, ignored);
   if (fs::equivalent(folder / runtime_copy_name, RuntimeLabel::own().installation, ignored)) return;
   // A host that was killed while it copied has left a draft.
   for (const std::string& name : store::names_in(open_to_read(folder).get())) {

@@ -193,6 +193,18 @@ Description Description::read(int file, std::uint64_t offset) {
   return image;
 }
 
+Description Description::read_mapped_files(int file, std::uint64_t offset) {
+  Cursor cursor(file, offset);
+  Description image{.header = cursor.read<Header>(1)[0]};
+  const Header& header = image.header;
+  cursor.skip(header.region_count * sizeof(Region) + header.run_count * sizeof(Range));
+  image.mapped_files = cursor.read<MappedFile>(header.mapped_file_count);
+  cursor.skip(header.open_file_count * sizeof(OpenFile));
+  image.blob = cursor.read<std::byte>(header.blob_size);
+  for (const MappedFile& mapped : image.mapped_files) check_slice(image, mapped.path);
+  return image;
+}
+
 const OpenFile* Description::find_open_file(std::int64_t number) const {
   const auto found = std::ranges::lower_bound(open_files, number, {}, &OpenFile::number);
   return found != open_files.end() && found->number == number ? &*found : nullptr;

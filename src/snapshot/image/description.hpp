@@ -14,6 +14,8 @@ namespace tocsin::image {
 struct Description {
   // Throws Error unless the file holds a whole, well-formed image at `offset`.
   [[nodiscard]] static Description read(int file, std::uint64_t offset);
+  // Fills in only `header`, `mapped_files` and `blob`, so the pages need not be there yet.
+  [[nodiscard]] static Description read_mapped_files(int file, std::uint64_t offset);
 
   [[nodiscard]] ByteView bytes(Slice slice) const {
     return ByteView(blob).subspan(slice.offset, slice.size);

@@ -131,10 +131,11 @@ std::optional<FileEdition> FileEdition::of(int file) {
   return edition;
 }
 
-std::optional<FileEdition> FileEdition::of_code(int file) {
+std::optional<FileEdition> FileEdition::of_code(int file, bool may_be_data) {
   std::optional<FileEdition> edition = of(file);
-  const std::optional<std::uint64_t> end =
-      edition ? end_of_code(file, edition->size) : std::nullopt;
+  if (!edition) return std::nullopt;
+  std::optional<std::uint64_t> end = end_of_code(file, edition->size);
+  if (!end && may_be_data) end = edition->size;
   if (!end) return std::nullopt;
   edition->covered = *end;
   const std::uint64_t stamp = (edition->handle ^ hash_of(edition->changed_ns)) | 1;

@@ -40,8 +40,9 @@ struct FileEdition {
   // Without a checksum. Empty unless it is a regular file. The descriptor may have O_PATH.
   [[nodiscard]] static std::optional<FileEdition> of(int file);
   // For a program or a library that is mapped. The checksum covers the segments that are loaded,
-  // and is computed once for each process. Empty unless `file` is an ELF file.
-  [[nodiscard]] static std::optional<FileEdition> of_code(int file);
+  // and is computed once for each process. Empty unless `file` is an ELF file, or may be data, of
+  // which the checksum covers all.
+  [[nodiscard]] static std::optional<FileEdition> of_code(int file, bool may_be_data = false);
 
   // Whether the handle, the times and the size are equal. That proves nothing unless `is_settled`.
   [[nodiscard]] bool has_stamp_of(const FileEdition& other) const {

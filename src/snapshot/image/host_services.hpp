@@ -2,6 +2,7 @@
 // many clusters any program that calls getpwuid() has these, and knows nothing of them.
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 namespace tocsin::image {
@@ -16,6 +17,15 @@ namespace tocsin::image {
 [[nodiscard]] inline bool is_cache_of_host_service(std::string_view path) {
   return path.find("/sss/mc/") != std::string_view::npos ||
          path.find("/nscd/") != std::string_view::npos;
+}
+
+// Locales, messages and the list of character sets are updated together with the C library, so a
+// mapping of one counts as code. Each process reads its code whole once, which would take too long
+// for an archive of all locales.
+[[nodiscard]] inline bool is_table_of_c_library(std::string_view path, std::uint64_t size) {
+  return size <= (16 << 20) &&
+         (path.find("/lib/locale/") != path.npos || path.find("/share/locale/") != path.npos ||
+          path.ends_with("/gconv-modules.cache"));
 }
 
 }  // namespace tocsin::image

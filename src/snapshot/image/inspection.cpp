@@ -56,7 +56,7 @@ void check_processor(const Description& image, const Processor& present) {
   }
 }
 
-void inspect(const Description& image) {
+void inspect(const Description& image, const std::string& program) {
   check_processor(image, this_processor());
   const std::vector<bool> is_written = find_written_mappings(image);
   for (std::size_t index = 0; index < image.mapped_files.size(); ++index) {
@@ -68,6 +68,7 @@ void inspect(const Description& image) {
         check_open_file(path);
       } else {
         std::ignore = open_unchanged(path, file.code);
+        if (path == program) check_not_rebuilt(path, file.code);
       }
     });
   }

@@ -23,6 +23,7 @@ struct ChangeQuery {
 void check_processor(const Description& image, const Processor& present);
 
 // Throws as restore() would, but only for what the coming undo cannot cure. It changes nothing.
-void inspect(const Description& image);
+// `program` is the path of the process's executable if it is a rank, and otherwise empty.
+void inspect(const Description& image, const std::string& program);
 
 }  // namespace tocsin::image

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/redirection.hpp"
+#include "snapshot/image/kept_code.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/shared_memory.hpp"
@@ -59,6 +60,30 @@ Descriptor open_in_own_runtime(const std::string& path, const FileEdition& code)
   return {};
 }
 
+// A copy is never opened by its path, since others may be able to rename a folder on that.
+Descriptor open_outside_folder(const std::string& path, const FileEdition& code) {
+  if (is_path_of_copy(path, code)) return {};
+  Descriptor file = open_if_same(path, code);
+  if (!file && code.size != 0) file = open_original(code);
+  return file ? std::move(file) : open_in_own_runtime(path, code);
+}
+
+Descriptor open_copy_or_throw(const std::string& path, const FileEdition& code) {
+  std::string fault;
+  if (Descriptor file = code.size != 0 ? open_copy(code, fault) : Descriptor()) return file;
+  throw HostMismatch(fmt::format(
+      "{}, which the saved process had mapped, {}; put the original back{}", path,
+      ::access(path.c_str(), R_OK) == 0 ? "is not the same file any more" : "cannot be read",
+      fault));
+}
+
+Descriptor open_and_tell(const std::string& path, const FileEdition& code) {
+  if (Descriptor file = open_outside_folder(path, code)) return file;
+  Descriptor copy = open_copy_or_throw(path, code);
+  if (!is_path_of_copy(path, code)) tell_of_copy(path, code);
+  return copy;
+}
+
 int open_nameless(const Description& image, std::size_t index, DescriptorTable& table) {
   const MappedFile& file = image.mapped_files[index];
   if (const OpenFile* open = find_descriptor_of(image, file.nameless, image.text(file.path)))
@@ -73,18 +98,25 @@ int open_nameless(const Description& image, std::size_t index, DescriptorTable& 
 }  // namespace
 
 Descriptor open_unchanged(const std::string& path, const FileEdition& code) {
-  Descriptor file = open_if_same(path, code);
-  if (!file && code.size != 0) file = open_original(code);
-  if (!file) file = open_in_own_runtime(path, code);
-  if (file) return file;
-  throw HostMismatch(fmt::format(
-      "{}, which the saved process had mapped, {}; put the original back", path,
-      ::access(path.c_str(), R_OK) == 0 ? "is not the same file any more" : "cannot be read"));
+  Descriptor file = open_outside_folder(path, code);
+  return file ? std::move(file) : open_copy_or_throw(path, code);
+}
+
+void check_not_rebuilt(const std::string& path, const FileEdition& code) {
+  struct stat status {};
+  if (open_outside_folder(path, code) || is_path_of_copy(path, code) ||
+      raw::stat(path.c_str(), &status) != 0 || status.st_uid != ::geteuid() || is_vouched_for(path))
+    return;
+  throw HostMismatch(
+      fmt::format("its program {0} is not the same file any more. "
+                  "To run the new one, start afresh. To go on with the old one, which the "
+                  "--checkpoint-dir has kept, add `--same-files {0}`",
+                  path));
 }
 
 Descriptor open_mapped_file(const Description& image, const MappedFile& file, int access) {
   const std::string path = image.text(file.path);
-  if (access == O_RDONLY) return open_unchanged(path, file.code);
+  if (access == O_RDONLY) return open_and_tell(path, file.code);
   return Descriptor(checked(open_again(path, O_RDWR | O_CLOEXEC, file.owner),
                             fmt::format("open {} again", path)));
 }

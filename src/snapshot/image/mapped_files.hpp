@@ -8,8 +8,12 @@
 
 namespace tocsin::image {
 
-// The file at `path`, or else the original that the agent has pinned. Throws HostMismatch.
+// The file at `path`, or else the original that the agent has pinned, or else the copy in the
+// checkpoint folder. Throws HostMismatch.
 [[nodiscard]] Descriptor open_unchanged(const std::string& path, const FileEdition& code);
+// Throws HostMismatch if only that copy is left of a rank's program, because the user has built it
+// again. That was probably done in order to run the new one.
+void check_not_rebuilt(const std::string& path, const FileEdition& code);
 
 // One that has a name, with O_RDONLY or O_RDWR. Throws Error.
 [[nodiscard]] Descriptor open_mapped_file(const Description& image, const MappedFile& file,

@@ -234,7 +234,8 @@ class MemoryLister {
     const raw::File opened(is_open ? -1 : raw::open(name_.data(), flags));
     const int file =
         is_open ? draft_.open_files[open - draft_.open_inodes.begin()].number : opened.get();
-    return FileEdition::of_code(file).value_or(FileEdition{});
+    const bool may_be_data = is_table_of_c_library(mapping_.name, status.st_size);
+    return FileEdition::of_code(file, may_be_data).value_or(FileEdition{});
   }
 
   // For a mapping of a removed file. This very code may run from such a library, and write to its

@@ -49,7 +49,8 @@ void inspect_family(const board::CheckpointChannel& orders, const Order& order) 
       if (member.wait_status) continue;
       preface = preface_for(manifest, member);
       const image::Description description = image::Description::read(shard, member.offset);
-      image::inspect(description);
+      const bool is_rank = &member == &manifest.members[manifest.rank];
+      image::inspect(description, is_rank ? member.executable : "");
       InheritedFiles::check_can_share(description, order.message);
     }
   } catch (const Error&) {

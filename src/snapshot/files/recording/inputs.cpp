@@ -393,6 +393,8 @@ void Inputs::note_held(const HeldFile& held) {
   }
   const std::optional<FileEdition> edition = edition_at(path);
   if (!edition) return;
+  if (use == Use::mapped && !held.may_write && image::is_table_of_c_library(path, edition->size))
+    return void(entries_.erase({path, held.node}));  // The image compares it, as it does code.
   Entry& entry = entries_[{path, held.node}];
   const FileEdition& old = entry.input.edition;
   if (use == Use::updated && entry.input.is_touched) entry.before_update = entry.input;
