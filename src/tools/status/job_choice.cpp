@@ -73,10 +73,10 @@ void repeat_in_build_of_job(const std::string& id, const std::string& name, laun
 void repeat_in_allocation(const std::string& slurm_job, const std::string& name,
                           launch::Words words) {
   std::vector<std::string> command{
-      "srun",        "--jobid=" + slurm_job, "--overlap",
-      "--nodes=1",   "--ntasks=1",           "--mem=0",
-      "--gres=none", "--mpi=none",           std::filesystem::read_symlink("/proc/self/exe"),
-      name};
+      "srun", "--jobid=" + slurm_job, "--overlap",
+      // On Slingshot, the hosts' steps may have taken all of the job's virtual networks.
+      "--network=no_vni", "--nodes=1", "--ntasks=1", "--mem=0", "--gres=none", "--mpi=none",
+      std::filesystem::read_symlink("/proc/self/exe"), name};
   command.insert(command.end(), words.begin(), words.end());
   command.insert(command.end(), {"--job", slurm_job});
   execute("srun", command);
