@@ -37,6 +37,29 @@ program's own use of verbs. The time alone would hide a GPU that another thread 
 - **The test in emulated machines is not sure on an overloaded host.** With about two busy processes for each core it passed three times, in 116 to 128 s. With three or four, a guest
   stalled for over 3 s in one run of three, and was evicted. So it runs only with `--full`, and a stand-in provider covers the restore in every run.
 
+## Leaving the endpoint open, on a second look
+
+**Not built.** Each checkpoint used to free and pin up to 256 MiB of completion queue. That is [now 0.5 MiB](fabric-queue-size.md). What a checkpoint still pays is to register
+about 25 MiB of buffers again, and to reconnect each pair while TCP carries its messages.
+
+The design that we would build:
+
+1. At the safe point, wait for this rank's reads to end, withdraw the keys of its send buffers, and empty the cache of registrations, so that no page of the program is pinned.
+   If a read does not end, close the endpoint as today.
+2. Give libfabric, libibverbs and their drivers a heap of their own, and record the descriptors that they open. Leave both out of the image.
+3. A process that was saved goes on with its endpoint. A restored one drops its pointers without a call, loads the libraries afresh, and sends each peer a new hello, as today.
+
+Step 1 and the hello exist in all but name. These stand in the way of the rest:
+
+| Obstacle | Why it matters |
+|---|---|
+| The card goes on writing to RxM's receive buffers and to the completion queue while the threads are parked, since peers stop at different moments | Those are ordinary heap blocks. Pages that are lent to the store must not change until it has summed and encoded them, so a write could spoil a confirmed checkpoint |
+| No interface lists a provider's blocks | A heap of their own means replacing `malloc` for a set of libraries that differs on each site, and that also free blocks which the C library has allocated for them |
+| A restored rank must unload libfabric to see its new host's card, and unloading runs destructors that walk that heap | With the heap left out they crash. With the heap saved, they run on a domain that is still open, on a card that is gone |
+| Not unloading needs `dlmopen`, or a copy under another name | A process has 16 namespaces, and each restore that a checkpoint builds on would leak a copy of the libraries. Memory must stay bounded however often a fault repeats |
+
+Soft-RoCE could not show such a change to be safe either: its driver has no doorbell pages, and keeps its queues in the kernel's memory.
+
 ## What it costs
 
 - Each restore that a later checkpoint builds on leaks librdmacm's contexts, and leaves the old doorbell pages reserved.

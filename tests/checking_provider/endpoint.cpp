@@ -238,6 +238,8 @@ ssize_t read_error(fid_cq* handle, fi_cq_err_entry* entry, std::uint64_t /*flags
 
 int open_queue(fid_domain* domain, fi_cq_attr* wanted, fid_cq** made, void* /*context*/) {
   static fi_ops_cq calls{.read = read_queue, .readerr = read_error};
+  require(profile().name != "efa" || wanted->wait_obj == FI_WAIT_NONE,
+          "a queue has no wait object, which would turn off the direct data path");
   if (wanted->wait_obj != FI_WAIT_NONE || wanted->format != FI_CQ_FORMAT_MSG) return -FI_ENOSYS;
   *made = make_child<Queue>(domain);
   (*made)->fid.fclass = FI_CLASS_CQ;

@@ -26,6 +26,21 @@ void AddressTable::forget(Address peer) {
 
 void AddressTable::reconnect(Address peer) { to_remove_.insert(peer); }
 
+void AddressTable::on_completed(const Transmit& posted) {
+  --entries_.at(posted.peer).operations;
+  --operations_;
+  injects_ -= posted.injects_before;
+}
+
+std::vector<AddressTable::Address> AddressTable::peers_to_flush() const {
+  std::vector<Address> peers;
+  if (injects_ < transmits_max_ / 2) return peers;
+  for (const auto& [peer, entry] : entries_) {
+    if (entry.last_injects > 0 && entry.links > 0) peers.push_back(peer);
+  }
+  return peers;
+}
+
 bool AddressTable::insert(Entry& entry) {
   if (entry.index != FI_ADDR_NOTAVAIL) return true;
   // The provider reads a name of its own length, even if the peer's provider sent a shorter one.
@@ -45,6 +60,7 @@ void AddressTable::remove_idle() {
       entry.index = FI_ADDR_NOTAVAIL;
     }
     if (entry.links == 0) {
+      injects_ -= entry.last_injects;
       by_name_.erase(entry.name);
       entries_.erase(peer);
     }

@@ -24,6 +24,8 @@ constexpr std::size_t inject_max = 4096;
 // Ample for a working fabric to finish the reads that a link has in flight.
 constexpr Duration read_wait_max = 2ms;
 constexpr int port_tries_max = 100;
+// The address vector grows by this many peers at a time.
+constexpr std::size_t addresses_per_step = 64;
 
 // Calls one of libfabric's constructors, whose last two parameters are the result and a context.
 template <typename Object>
@@ -87,9 +89,10 @@ void FabricEndpoint::shut_down() {
 }
 
 int FabricEndpoint::open_endpoint() {
-  fi_av_attr attributes{.type = provider_->domain_attr->av_type};
+  fi_av_attr attributes{.type = provider_->domain_attr->av_type, .count = addresses_per_step};
   addresses_ = std::make_unique<AddressTable>(
-      create<fid_av>("make an address table", fi_av_open, domain_.get(), &attributes));
+      create<fid_av>("make an address table", fi_av_open, domain_.get(), &attributes),
+      traits_.transmits_max);
   open_queue();
   endpoint_ = create<fid_ep>("make an endpoint", fi_endpoint, domain_.get(), provider_.get());
   check_fabric(fi_ep_bind(endpoint_.get(), addresses_->handle(), 0), "bind its address table");
@@ -100,7 +103,8 @@ int FabricEndpoint::open_endpoint() {
 void FabricEndpoint::open_queue() {
   fi_cq_attr attributes{.format = FI_CQ_FORMAT_MSG, .wait_obj = FI_WAIT_FD};
   fid_cq* queue = nullptr;
-  if (fi_cq_open(domain_.get(), &attributes, &queue, nullptr) != 0) {
+  if (traits_.is_slowed_by_descriptor ||
+      fi_cq_open(domain_.get(), &attributes, &queue, nullptr) != 0) {
     attributes.wait_obj = FI_WAIT_NONE;
     check_fabric(fi_cq_open(domain_.get(), &attributes, &queue, nullptr), "make a queue");
   } else if (fi_control(&queue->fid, FI_GETWAIT, &descriptor_) != 0) {
@@ -164,11 +168,11 @@ Datagrams::SendResult FabricEndpoint::send(Address peer, ByteView head, ByteView
   if (free_to_send_.empty() && add_slab(free_to_send_, Operation::Kind::send) != 0)
     return SendResult::refused;
   Operation& send = *free_to_send_.back();
-  send.peer = peer;
   send.send_id = send_id;
   const std::size_t size = head.size() + payload.size();
-  const bool injects = may_inject && size <= std::min(inject_max, provider_->tx_attr->inject_size);
-  const ssize_t result = addresses_->post(peer, [&](fi_addr_t address) -> ssize_t {
+  const bool injects = may_inject && addresses_->may_inject() &&
+                       size <= std::min(inject_max, provider_->tx_attr->inject_size);
+  const auto transmit = [&](fi_addr_t address) -> ssize_t {
     if (size > size_max())
       return -FI_EMSGSIZE;  // It was cut before a restore, for another provider.
     copy_bytes(head, send.buffer);
@@ -176,12 +180,21 @@ Datagrams::SendResult FabricEndpoint::send(Address peer, ByteView head, ByteView
     return injects ? fi_inject(endpoint_.get(), send.buffer, size, address)
                    : fi_send(endpoint_.get(), send.buffer, size, send.descriptor, address,
                              &send.context);
-  });
-  if (injects && result == 0) {
-    addresses_->on_completed(peer);
-    return SendResult::injected;
-  }
+  };
+  const ssize_t result = injects ? addresses_->inject(peer, transmit)
+                                 : addresses_->post(peer, send.transmit, transmit);
+  if (injects && result == 0) return SendResult::injected;
   return on_posted(free_to_send_, result) ? SendResult::posted : SendResult::refused;
+}
+
+// Sends a datagram that is too short to be a packet, for the sake of its completion. Otherwise idle
+// peers could hold all the injects that are allowed, and busy peers would get none.
+void FabricEndpoint::flush_injects() {
+  constexpr std::array<std::byte, 1> filler{};
+  for (const Address peer : addresses_->peers_to_flush()) {
+    if (free_to_send_.empty()) return;  // The rest can wait, rather than make the pool grow.
+    std::ignore = send(peer, filler, {}, {}, false);
+  }
 }
 
 bool FabricEndpoint::on_posted(std::vector<Operation*>& pool, ssize_t result) {
@@ -216,9 +229,8 @@ bool FabricEndpoint::read(Address peer, RemoteAddress from, std::span<std::byte>
                           const MemoryRegion& destination, ReadId read_id) {
   if (free_to_read_.empty()) free_to_read_.push_back(&operations_.emplace_back());
   Operation& read = *free_to_read_.back();
-  read.peer = peer;
   read.read_id = read_id;
-  const ssize_t result = addresses_->post(peer, [&](fi_addr_t address) {
+  const ssize_t result = addresses_->post(peer, read.transmit, [&](fi_addr_t address) {
     return fi_read(endpoint_.get(), to.data(), to.size(), destination.descriptor, address,
                    from.address, from.key, &read.context);
   });
@@ -255,8 +267,9 @@ void FabricEndpoint::on_completed(void* context, std::size_t size, bool succeede
   operation.is_in_flight = false;
   completions_.push_back({&operation, size, succeeded});
   if (operation.kind == Operation::Kind::receive) return;
-  addresses_->on_completed(operation.peer);
-  if (!succeeded && traits_.keeps_broken_connections) addresses_->reconnect(operation.peer);
+  addresses_->on_completed(operation.transmit);
+  if (!succeeded && traits_.keeps_broken_connections)
+    addresses_->reconnect(operation.transmit.peer);
 }
 
 bool FabricEndpoint::poll(Handler& handler) {
@@ -292,6 +305,7 @@ void FabricEndpoint::report(const Completion& completion, Handler& handler) {
 void FabricEndpoint::on_tick() {
   if (!endpoint_) return;
   addresses_->remove_idle();
+  flush_injects();
   regions_.release_unmapped();
 }
 

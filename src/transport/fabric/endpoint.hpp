@@ -55,7 +55,7 @@ class FabricEndpoint final : public Datagrams, private Rdma {
 
     fi_context2 context{};  // The provider's scratch space. A completion points here.
     Kind kind = Kind::read;
-    Address peer = 0;
+    AddressTable::Transmit transmit;  // Of a send or a read.
     // Of a send or a receive.
     std::byte* buffer = nullptr;
     void* descriptor = nullptr;
@@ -92,6 +92,7 @@ class FabricEndpoint final : public Datagrams, private Rdma {
   int register_memory(ByteView bytes, std::uint64_t access, FabricPointer<fid_mr>& region);
   [[nodiscard]] int add_slab(std::vector<Operation*>& pool, Operation::Kind kind);
   void post_receives();
+  void flush_injects();
   // Takes the last operation of `pool`, unless `result` says that the provider is full.
   bool on_posted(std::vector<Operation*>& pool, ssize_t result);
   // Moves one batch from the provider's queue to `completions_`.

@@ -1,5 +1,6 @@
 #include "transport/fabric/provider.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
@@ -22,9 +23,40 @@ namespace tocsin::transport {
 namespace {
 
 constexpr std::uint32_t interface_version = FI_VERSION(1, 9);
-// RxM's completion queue has 128 entries for each peer, and a Mellanox card allows 4 million.
-constexpr std::size_t universe_size_max = 16'384;
+// RxM's own limit on an endpoint's sends and reads, by default.
+constexpr std::size_t verbs_transmits_max = 2048;
 constexpr std::uint64_t read_capabilities = FI_RMA | FI_READ | FI_REMOTE_READ;
+
+// As libfabric reads a setting.
+bool is_true(const char* text) {
+  return std::ranges::any_of(std::array{"1", "true", "yes", "on"},
+                             [&](const char* word) { return ::strcasecmp(text, word) == 0; });
+}
+
+bool may_choose_cxi() {
+  const char* const wanted = std::getenv("FI_PROVIDER");
+  if (wanted == nullptr || *wanted == '\0' || *wanted == '^')
+    return ::access("/sys/class/cxi/cxi0", F_OK) == 0;
+  return std::strstr(wanted, "cxi") != nullptr;
+}
+
+// FI_UNIVERSE_SIZE limits no provider's peers, but sizes queues, and libfabric reads it before a
+// provider is chosen. On verbs, the card's completion queue gets one connection's send queue for
+// each of that many peers, all of it pinned. AddressTable bounds what is outstanding, so a fixed
+// size serves any number of peers. See journal/fabric-queue-size.md.
+std::size_t universe_size_for(std::size_t rank_count) {
+  // Any peer may add an event of 64 bytes to a queue whose overflow aborts the process.
+  if (may_choose_cxi()) return rank_count;
+  // Without a shared receive queue, each peer may also complete 128 receives, and we cannot bound
+  // those. A Mellanox card allows one entry less than 16,384 such peers would take.
+  const char* const shares_receives = std::getenv("FI_OFI_RXM_USE_SRX");
+  if (shares_receives != nullptr && !is_true(shares_receives))
+    return std::min<std::size_t>(rank_count, 16'383);
+  const char* const setting = std::getenv("FI_OFI_RXM_MSG_TX_SIZE");
+  const std::size_t depth = setting != nullptr ? std::strtoul(setting, nullptr, 0) : 0;
+  // One part is for sends and reads, one for injects, and one is slack.
+  return std::min(rank_count, 3 * verbs_transmits_max / (depth > 0 ? depth : 128) + 1);
+}
 
 // Providers are configured only through the environment. The user's own settings take precedence.
 void set_provider_defaults(std::size_t rank_count) {
@@ -37,11 +69,14 @@ void set_provider_defaults(std::size_t rank_count) {
       // Otherwise a connection outlives its address, even one that an error has broken for good.
       std::pair{"FI_AV_REMOVE_CLEANUP", "1"},
       // These caches would keep a region's key valid after it has been closed.
-      std::pair{"FI_MR_CACHE_MONITOR", "disabled"}, std::pair{"FI_CXI_PROV_KEY_CACHE", "0"}};
+      std::pair{"FI_MR_CACHE_MONITOR", "disabled"}, std::pair{"FI_CXI_PROV_KEY_CACHE", "0"},
+      // An optimized region's key is an index in a short table, so a stale key may fit a new
+      // region.
+      std::pair{"FI_CXI_OPTIMIZED_MRS", "0"},
+      // The ranks of a host share a card's list entries. By default, running out aborts a rank.
+      std::pair{"FI_CXI_RX_MATCH_MODE", "hybrid"}};
   for (const auto& [name, value] : settings) setenv(name, value, 0);
-  // Completion queues are sized for 1,024 peers otherwise. That wastes 12 MiB in a small job, and
-  // in a large one an overrun disables the endpoint.
-  setenv("FI_UNIVERSE_SIZE", std::to_string(std::min(rank_count, universe_size_max)).c_str(), 0);
+  setenv("FI_UNIVERSE_SIZE", std::to_string(universe_size_for(rank_count)).c_str(), 0);
   // When RxM closes a connection, it posts the buffers of unread messages to that connection again,
   // and crashes. A receive queue that all connections share outlives each of them. At its default
   // size that queue would take 68 MiB.
@@ -110,9 +145,21 @@ bool is_set_to(const char* variable, std::string_view value) {
   return text != nullptr && text == value;
 }
 
+// The versions of libcxi that lack this function never rely on the kernel.
+bool cxi_relies_on_copy_on_fork() {
+  void* const library = ::dlopen("libcxi.so.1", RTLD_LAZY | RTLD_NOLOAD);
+  if (library == nullptr) return false;
+  const auto ask = reinterpret_cast<bool (*)()>(::dlsym(library, "cxil_is_copy_on_fork"));
+  const bool relies = ask != nullptr && ask();
+  ::dlclose(library);
+  return relies;
+}
+
 // Before Linux 5.13, libibverbs makes a fork safe by withholding registered pages from the child.
 // A buffer shares its first and last page with other data, without which the child may crash.
 bool withholds_pages_from_children(const fi_info& provider) {
+  if (is_one_of(provider, {"cxi"}))
+    return std::getenv("CXI_FORK_SAFE") != nullptr && !cxi_relies_on_copy_on_fork();
   const bool is_safe_for_forks =
       std::getenv("RDMAV_FORK_SAFE") != nullptr || std::getenv("IBV_FORK_SAFE") != nullptr ||
       (is_one_of(provider, {"efa"}) && std::getenv("FI_EFA_FORK_SAFE") != nullptr &&
@@ -142,8 +189,8 @@ std::string_view obstacle_to_rdma(const fi_info& provider) {
   }
   if (withholds_pages_from_children(provider)) {
     return "would withhold their pages from a child process, on this kernel\n"
-           "  If the program never forks, set FI_EFA_FORK_SAFE=0, and unset RDMAV_FORK_SAFE and "
-           "IBV_FORK_SAFE.";
+           "  If the program never forks, set FI_EFA_FORK_SAFE=0, and unset RDMAV_FORK_SAFE, "
+           "IBV_FORK_SAFE and CXI_FORK_SAFE.";
   }
   return {};
 }
@@ -232,8 +279,10 @@ ProviderTraits traits_of(const fi_info& provider) {
           .withdrawal = withdrawal_of(provider),
           .card_serves_reads = is_one_of(provider, {"cxi", "efa", "verbs"}),
           .datagram_max = is_one_of(provider, {"net", "tcp"}) ? datagram_max : common_datagram_max,
+          .is_slowed_by_descriptor = is_one_of(provider, {"efa"}),
           .signals_arrivals = is_one_of(provider, {"net", "tcp", "verbs"}),
-          .keeps_broken_connections = is_one_of(provider, {"verbs"})};
+          .keeps_broken_connections = is_one_of(provider, {"verbs"}),
+          .transmits_max = is_one_of(provider, {"verbs"}) ? verbs_transmits_max : SIZE_MAX};
 }
 
 }  // namespace tocsin::transport

@@ -36,11 +36,17 @@ struct ProviderTraits {
   Withdrawal withdrawal = Withdrawal::by_closing_endpoint;
   bool card_serves_reads = false;
   std::size_t datagram_max = common_datagram_max;
+  // A queue with a wait descriptor takes a slower path for every completion, even while it is
+  // polled.
+  bool is_slowed_by_descriptor = false;
   // An arriving message makes the wait descriptor readable while nobody calls the provider. PSM3
   // offers a descriptor that does not, so only providers that were seen to are trusted.
   bool signals_arrivals = false;
   // After an error, every operation for that peer fails until its address has been removed.
   bool keeps_broken_connections = false;
+  // How many sends and reads may be outstanding, and how many injects besides, on a provider that
+  // does not itself keep its completion queue from overflowing.
+  std::size_t transmits_max = SIZE_MAX;
 };
 [[nodiscard]] ProviderTraits traits_of(const fi_info& provider);
 

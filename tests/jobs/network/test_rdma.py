@@ -79,7 +79,8 @@ def test_puts_and_gets_go_by_rdma(job, checksums):
 @pytest.mark.parametrize("provider, settings, reason", [
     ("psm3", {}, "`psm3` cannot take a buffer back"), ("verbs", {"pinned": 2 << 20}, "ulimit -l"),
     ("verbs", {"env": {"FI_MR_CACHE_MONITOR": "memhooks"}}, "may keep a buffer readable"),
-    ("cxi", {"env": {"FI_CXI_PROV_KEY_CACHE": "1"}}, "may keep a buffer readable")])
+    ("cxi", {"env": {"FI_CXI_PROV_KEY_CACHE": "1"}}, "may keep a buffer readable"),
+    ("cxi", {"env": {"CXI_FORK_SAFE": "1"}}, "would withhold their pages")])
 def test_mpiexec_says_so_when_long_messages_are_copied(job, provider, settings, reason):
     start(job, provider, "reused_buffers", ROUNDS, **settings)
     finish(job)
