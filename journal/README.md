@@ -50,6 +50,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [checksums](checksums.md) | Catching corruption that TCP misses, and telling when it is a bad port |
 | [libfabric](libfabric.md) | Running on a fabric without trusting it to report faults |
 | [fabric-zero-copy](fabric-zero-copy.md) | Long messages by RDMA, and taking a buffer back from a card |
+| [fabric-queue-size](fabric-queue-size.md) | A completion queue of one size for any job, which no number of peers overflows |
 | [fabric-checkpoints](fabric-checkpoints.md) | Saving and restoring a rank whose libraries keep an RDMA device open |
 | [flow-control](flow-control.md) | Eager and rendezvous sends, and bounding the unexpected queue |
 | [waiting](waiting.md) | When to spin, yield and sleep |

@@ -852,6 +852,7 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 
 | Test | Change | As strict? |
 |---|---|---|
+| `FabricProvider.IsToldTheSizeOfALargeJob` | It asked for [a queue that grows with the job](fabric-queue-size.md). Replaced by `HasQueuesOfOneSizeInEveryLargeJob` and `IsToldTheSizeOfALargeJobIfEachPeerCanFillAQueue` | Yes: exact values, for eight cases and not two |
 | `test_a_staged_image_that_the_kernel_takes_back_is_written_straight_instead`, `test_ranks_that_grow_take_the_memory_of_a_staged_checkpoint` | Removed with the staged copies. `test_protect_overflow.py` covers what took their place, and the power cuts' `staged` case now mixes loans and files | The code that they tested is gone |
 | `test_a_node_with_small_ranks_asks_no_parity_of_full_ones` | The small rank now stays in memory | Yes: it also asks that no node has refused parity |
 | `test_nodes_that_share_a_spill_disk_do_not_all_count_on_it` | 36 MiB of each node's room has moved from memory to the disk, since one copy fitted in the memory and needed no disk | Yes: the room is the same |
