@@ -7,7 +7,7 @@ That can be computed only in order, and by one thread, so nobody who had a block
 
 | Pass | Over | Now |
 |---|---|---|
-| The intake, for the whole and for each unit | Every new image. A lent one was packed again for it | Still made. The rank hashes while it writes, but the intake does not take its checksums yet |
+| The intake, for the whole and for each unit | Every new image. A lent one was packed again for it | The rank hashes while it writes |
 | The search for changed blocks | A lent image was packed once more | Units whose checksums differ have changed, and are not read |
 | The same search | Every still segment, just after it was verified to be kept | The same buffer is the same bytes |
 | The sender of a block that was not aligned to units | A quarter of what was sent | Images and still segments are whole units, and come first in a column |
@@ -26,10 +26,10 @@ It is now the XXH3 of the checksums of the shard's 64 KiB units (`base/shard_che
 
 ## From the rank to the store
 
-The rank hashes its packed blocks as it writes them, and ends the image with those checksums. The store is to hash only the rest: the tables, the plain pages, and the images of relatives.
+The rank hashes its packed blocks as it writes them, and ends the image with those checksums. The store hashes only the rest: the tables, the plain pages, and the images of relatives.
 A table in the image needs no message and no second file, and is the same for a loan. One that is damaged is ignored (`BlockChecksums::adopt_table`).
 
-An image would then be protected from the moment that it is written. Today, damage before the intake is taken for the program's data.
+So an image is protected from the moment that it is written. Before, damage ahead of the intake was taken for the program's data.
 
 Equal checksums of 63 bits are not taken for equal bytes: such blocks are still compared.
 

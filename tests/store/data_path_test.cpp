@@ -160,6 +160,15 @@ TEST_F(DataPathTest, AShardThatTheSpillDiskHasDamagedDoesNotReplaceTheVersionBef
   }
 }
 
+TEST_F(DataPathTest, DamageToAnImageIsNoticedFromTheMomentThatItsWriterHasHashedIt) {
+  start(6);
+  add_unit_tables();
+  change(1, 7);
+  save();
+  EXPECT_TRUE(gives_intact_shard(0, 0));
+  EXPECT_FALSE(gives_intact_shard(1, 1));
+}
+
 TEST_F(DataPathTest, AUnitTableThatIsDamagedOrMalformedIsNotUsed) {
   start(6);
   add_unit_tables();

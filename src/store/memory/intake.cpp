@@ -1,40 +1,21 @@
 #include "store/memory/intake.hpp"
 
 #include "store/memory/compression.hpp"
-#include "store/memory/loan.hpp"
 
 namespace tocsin::store {
-namespace {
-
-// A shard that cannot be read is left with no loan, and no buffer.
-void hash_lent(Shard& shard) {
-  shard.block_checksums = BlockChecksums(shard.info.size);
-  RunningChecksum whole;
-  Bytes block;
-  for (std::uint64_t offset = 0; shard.loan && offset < shard.info.size; offset += block.size()) {
-    block.resize(std::min(block_size, shard.info.size - offset));
-    if (!shard.loan->read(offset, block)) shard.loan = nullptr;
-    shard.block_checksums.record(offset, block);
-    whole.add(block);
-  }
-  shard.info.checksum = whole.finish();
-}
-
-}  // namespace
 
 void Intake::add(Shard shard) {
   if (!shard.block_checksums.empty()) return finish(std::move(shard));
   if (shard.buffer) context_.buffers.trim(*shard.buffer, shard.info.size);
   if (!shard.loan && shard.info.size <= block_size) {
-    shard.info.checksum = shard.block_checksums.record_all(shard.bytes());
+    shard.hash();
     return finish(std::move(shard));
   }
   ++unfinished_;
   const auto shared = std::make_shared<Shard>(std::move(shard));
   const auto prepare = [shared, buffers = context_.buffers] {
-    if (shared->loan) return hash_lent(*shared);
-    shared->info.checksum = shared->block_checksums.record_all(shared->bytes());
-    compress_if_worthwhile(*shared, buffers);
+    shared->hash();
+    if (shared->buffer) compress_if_worthwhile(*shared, buffers);
   };
   context_.workers.run(prepare, [this, shared] {
     hashed_.push_back(std::move(*shared));

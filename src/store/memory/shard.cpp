@@ -4,6 +4,25 @@
 
 namespace tocsin::store {
 
+void Shard::hash() {
+  const auto read_at = [this](std::uint64_t offset, std::span<std::byte> piece) {
+    if (loan) return loan->read(offset, piece);
+    copy_bytes(bytes().subspan(offset, piece.size()), piece.data());
+    return true;
+  };
+  block_checksums = BlockChecksums(info.size);
+  if (const ImageSummary image = info.image(); image.memory != 0 || image.still_id != 0)
+    block_checksums.adopt_table(info.size, read_at);
+  Bytes unit;
+  for (std::uint64_t offset = 0; loan && offset < info.size; offset += checksum_unit) {
+    if (block_checksums.at(offset) != 0) continue;
+    unit.resize(std::min(checksum_unit, info.size - offset));
+    if (!loan->read(offset, unit)) loan = nullptr;
+    block_checksums.record(offset, unit);
+  }
+  info.checksum = buffer ? block_checksums.record_rest(bytes()) : block_checksums.whole();
+}
+
 bool Shard::check_arrival() {
   return block_checksums.record_rest(bytes()) == info.checksum || is_intact();
 }

@@ -27,7 +27,7 @@ struct ShardInfo {
   std::optional<Digest> original;  // Set if the store has compressed the shard.
 
   [[nodiscard]] ImageSummary image() const { return ImageSummary::from(summary); }
-  // Then `original` describes a file in the checkpoint folder instead (folder_tier.hpp).
+  // Then `original` describes a file in the checkpoint folder instead (placement/folder_shards.hpp).
   [[nodiscard]] bool is_in_folder() const { return original && size == 0; }
 
   static auto fields(auto& self) {
@@ -42,13 +42,16 @@ struct Shard {
   BufferPointer buffer;    // Null while the shard is lent.
   BufferPointer original;  // Of a compressed shard, where it was saved or has been read.
   BlockChecksums block_checksums;
-  std::shared_ptr<Loan> loan;  // Set while its bytes are in a parked rank (one_copy_tier.hpp).
+  std::shared_ptr<Loan> loan;  // Set while its bytes are in a parked rank (placement/lent_shards.hpp).
 
   [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(info.size); }
   // A lent shard is verified whenever it is read instead.
   [[nodiscard]] bool is_intact() const {
     return loan || has_shard_checksum(bytes(), info.checksum);
   }
+  // For a shard that has just been published: gives it its checksums. If it is lent and cannot be
+  // read, it is left with no loan and no buffer.
+  void hash();
   // For bytes that have just arrived: completes `block_checksums`, and returns whether all is
   // right.
   [[nodiscard]] bool check_arrival();
