@@ -66,6 +66,7 @@ void RequestHandler::advance() {
   pace_.observe(Clock::now(), watermarks);
   folder_.advance();
   lent_.advance();
+  placer_.advance();
   waiting_.remove_if([this](const Pending& pending) {
     // The shard may still be lent, and a restored rank needs the memory that a keeper holds.
     if (std::holds_alternative<Fetch>(pending.operation) && lent_.is_any_memory_lent())

@@ -81,7 +81,7 @@ TEST(Buffer, AMoveIsGivenUpIfSomebodyWritesMeanwhile) {
   int pieces = 0;
   const auto write_to_first_piece = [&] { return ++pieces != 2 || !was_used(buffer); };
   EXPECT_FALSE(
-      buffer->move_to_disk(make_memory_file(), Buffer::Place::own_disk, write_to_first_piece));
+      buffer->copy_to_disk(make_memory_file(), Buffer::Place::own_disk, write_to_first_piece));
   EXPECT_FALSE(buffer->is_on_disk());
   EXPECT_TRUE(was_used(buffer));
 }

@@ -30,6 +30,11 @@ struct Needs {
         room_for_two_copies({column, 0, longest}, room.node_count, room.machines);
     return std::max(two - kept, room.old_column + room.old_parity + two / 2 - kept);
   }
+  // Shards are planned with a little slack, and the pool adds its own.
+  [[nodiscard]] std::uint64_t if_written_behind() const {
+    return room.old_column - room.written_behind + room.old_parity + parity() + column +
+           column / 128 - kept;
+  }
   // The survivors of a loss compute new parity beside the old, and each has a larger share.
   [[nodiscard]] std::uint64_t to_mend() const {
     return column + column / 128 + parity() + std::max(parity(1), parity(2));
@@ -129,10 +134,18 @@ ShardPlan plan_shards(const NextVersion& next, const NodeRoom& room) {
   // To hold the ranks gains little if much of the one copy would be on the node's disk too.
   plan.lends = room.can_lend && beside > room.memory && needs.column > needs.kept &&
                (beside > limit || needs.if_lent() <= room.memory + room.memory / 2);
+  if (plan.lends) {
+    const std::uint64_t two = 2 * (needs.column + needs.parity()) + needs.column / 8 - needs.kept;
+    plan.to_write_behind = two - std::min(two, room.memory);
+    plan.gives_up_old = room.written_behind > 0 && needs.if_written_behind() <= room.memory;
+    plan.lends = !plan.gives_up_old;
+  }
   if (plan.lends) std::ranges::replace(plan.places, Place::beside_old, Place::lent);
   plan.is_roomy = plan.in_folder == 0 && beside <= room.memory;
   plan.column = needs.column;
-  plan.needed = plan.lends ? needs.if_lent() : beside;
+  plan.needed = plan.lends          ? needs.if_lent()
+                : plan.gives_up_old ? needs.if_written_behind()
+                                    : beside;
   const std::uint64_t most = room.has_folder ? limit : std::max(limit, room.last_resort);
   plan.fits = room.has_folder || needs.column == 0 || plan.needed <= most;
   // A byte more in the column needs up to six more of room.

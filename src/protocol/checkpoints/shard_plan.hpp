@@ -6,6 +6,9 @@
 //   less                                the same, but some overflow: to the node's own disk, with
 //                                       parity, or else to the shared folder, without
 //
+// What of the old version has been written behind, to a disk, need not stay in memory. If the new
+// version then fits, it is written beside the old after all.
+//
 // If the folder has proved far quicker than a loan, all goes there in place of one.
 //
 // The shards that stay on a node are its column, and every node holds parity for the longest column
@@ -48,6 +51,7 @@ struct NodeRoom {
   // What the old version takes of that.
   std::uint64_t old_column = 0;
   std::uint64_t old_parity = 0;
+  std::uint64_t written_behind = 0;  // The part of `old_column` that has a copy on a disk.
   std::size_t node_count = 1;
   Machines machines;
   bool can_lend = true;
@@ -64,6 +68,9 @@ struct ShardPlan {
   bool fits = true;
   bool is_roomy = false;  // Memory holds both versions whole.
   bool lends = false;
+  bool gives_up_old = false;  // It would lend, but takes the memory of what is written behind.
+  // So much of this version must be written behind, if the next is not to be lent.
+  std::uint64_t to_write_behind = 0;
   std::uint64_t column = 0;
   std::uint64_t in_folder = 0;
   std::uint64_t needed = 0;               // At the peak, in memory and on the node's disk.

@@ -145,14 +145,11 @@ std::optional<Instant> Buffer::last_write() const {
   return writers_ > 0 ? Clock::now() : last_write_;
 }
 
-bool Buffer::move_to_disk(Descriptor file, Place place, const std::function<bool()>& goes_on) {
+bool Buffer::copy_to_disk(Descriptor file, Place place, const std::function<bool()>& goes_on) {
   constexpr std::string_view action = "move a checkpoint to disk";
   std::unique_lock lock(mutex_);
-  const ByteView whole = bytes();
-  const auto is_unchanged = [this, before = last_write_] {
-    return last_write_ == before && writers_ == 0 && loan_ != Loan::for_writing;
-  };
-  for (ByteView rest = whole; is_unchanged() && !rest.empty(); lock.lock()) {
+  const Instant written = last_write_;
+  for (ByteView rest = bytes(); is_unchanged_since(written) && !rest.empty(); lock.lock()) {
     lock.unlock();
     if (!goes_on()) return false;
     append(file.get(), take_front(rest, step_size), action);
@@ -160,16 +157,34 @@ bool Buffer::move_to_disk(Descriptor file, Place place, const std::function<bool
     // The kernel can reclaim only those pages that the disk, or the file server, has made safe.
     if (rest.size() / step_size % steps_per_sync == 0) checked(::fdatasync(file.get()), action);
   }
-  if (!is_unchanged()) return false;
-  // The pages are freed as this is closed, once the lock is free.
-  const auto in_memory = std::exchange(file_, std::make_shared<Descriptor>(std::move(file)));
-  void* const address = mapping_.bytes().data();
-  const void* mapped = ::mmap(address, size_, PROT_READ, MAP_SHARED | MAP_FIXED, file_->get(), 0);
-  TOCSIN_ASSERT(mapped == address);
-  ::madvise(address, size_, MADV_DONTDUMP);
-  place_ = place;
+  if (!is_unchanged_since(written)) return false;
+  const Copy outdated = std::exchange(copy_, {std::move(file), place, written});
   lock.unlock();
   return true;
+}
+
+bool Buffer::has_copy() const {
+  const std::lock_guard lock(mutex_);
+  return copy_.file && is_unchanged_since(copy_.last_write);
+}
+
+// A buffer that was shortened is mapped beyond its end, and that part too would keep the memory.
+std::shared_ptr<const Descriptor> Buffer::switch_to_copy() {
+  const std::lock_guard lock(mutex_);
+  if (!copy_.file || !is_unchanged_since(copy_.last_write)) return nullptr;
+  auto in_memory = std::exchange(file_, std::make_shared<Descriptor>(std::move(copy_.file)));
+  const std::span<std::byte> whole = mapping_.bytes();
+  const void* mapped =
+      ::mmap(whole.data(), whole.size(), PROT_READ, MAP_SHARED | MAP_FIXED, file_->get(), 0);
+  TOCSIN_ASSERT(mapped == whole.data());
+  ::madvise(whole.data(), whole.size(), MADV_DONTDUMP);
+  place_ = copy_.place;
+  return in_memory;
+}
+
+Descriptor Buffer::forget_copy() {
+  const std::lock_guard lock(mutex_);
+  return std::move(copy_.file);
 }
 
 }  // namespace tocsin::store

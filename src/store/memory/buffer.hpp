@@ -44,7 +44,8 @@ class Buffer {
   [[nodiscard]] ByteView bytes() const { return mapping_.bytes().first(size_); }
   [[nodiscard]] Place place() const { return place_; }
   [[nodiscard]] bool is_on_disk() const { return place_ != Place::memory; }
-  [[nodiscard]] bool is_reusable() const { return loan_ == Loan::none && file_.use_count() == 1; }
+  [[nodiscard]] bool was_lent() const { return loan_ != Loan::none; }
+  [[nodiscard]] bool is_reusable() const { return !was_lent() && file_.use_count() == 1; }
   // The buffer is not reused while a copy of this lives, since a socket may still refer to its
   // pages.
   [[nodiscard]] std::shared_ptr<const Descriptor> file() const;
@@ -74,14 +75,32 @@ class Buffer {
 
   // Empty while it is lent for writing.
   [[nodiscard]] std::optional<Instant> last_write() const;
-  // Copies the bytes to `file`, which then takes the place of the one in memory, at the same
-  // address. It asks `goes_on` before each piece. If that says no, or somebody writes meanwhile,
-  // it returns false and changes nothing. So it does when it throws Error.
-  bool move_to_disk(Descriptor file, Place place, const std::function<bool()>& goes_on);
+  // A move to a disk has two steps. This one copies the bytes to `file`, and asks `goes_on` before
+  // each piece. If that says no, or somebody writes meanwhile, it returns false and changes
+  // nothing. So it does when it throws Error.
+  bool copy_to_disk(Descriptor file, Place place, const std::function<bool()>& goes_on);
+  // Whether there is such a copy, and nobody has written since.
+  [[nodiscard]] bool has_copy() const;
+  // The copy takes the place of the file in memory, at the same address. Returns that file, or null
+  // if there is no copy.
+  [[nodiscard]] std::shared_ptr<const Descriptor> switch_to_copy();
+  [[nodiscard]] Descriptor forget_copy();
+  // Whether its memory has gone to the next version (placement/write_behind.hpp).
+  [[nodiscard]] bool is_written_behind() const { return is_written_behind_; }
+  void set_written_behind() { is_written_behind_ = true; }
 
  private:
   enum class Loan : std::uint8_t { none, for_reading, for_writing };
   class Writing;
+  struct Copy {
+    Descriptor file;
+    Place place = Place::memory;
+    Instant last_write;
+  };
+
+  [[nodiscard]] bool is_unchanged_since(Instant write) const {
+    return !is_on_disk() && last_write_ == write && writers_ == 0 && loan_ != Loan::for_writing;
+  }
 
   mutable std::mutex mutex_;
   std::shared_ptr<const Descriptor> file_;
@@ -91,6 +110,8 @@ class Buffer {
   Loan loan_ = Loan::none;
   int writers_ = 0;
   Instant last_write_;
+  Copy copy_;
+  std::atomic<bool> is_written_behind_ = false;
 };
 
 // The last one to go returns the buffer to its pool. That may happen on any thread.

@@ -1,5 +1,6 @@
 #include "store/memory/buffer_pool.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -96,6 +97,7 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
   [[nodiscard]] std::uint64_t memory_limit();
   bool begin_move(bool is_urgent);
   void move(const BufferPointer& buffer, bool is_urgent);
+  bool copy(Buffer& buffer, std::uint64_t room, const std::function<bool()>& goes_on);
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
   void discard(std::unique_ptr<Buffer> buffer);
@@ -172,6 +174,29 @@ void BufferPool::age() const {
   state_->free_older_than(age_max - 1);
   const std::lock_guard lock(state_->mutex);
   for (auto& [capacity, entry] : state_->free) ++entry.age;
+}
+
+void BufferPool::write_behind(Buffer& buffer, std::uint64_t room,
+                              const std::function<bool()>& goes_on) const {
+  if (can_move(state_->settings)) state_->copy(buffer, room, goes_on);
+}
+
+void BufferPool::give_up_memory(Buffer& buffer) const {
+  std::shared_ptr<const Descriptor> file = buffer.switch_to_copy();
+  if (!file) return;
+  buffer.set_written_behind();
+  const std::uint64_t size = buffer.bytes().size();
+  state_->account_of(buffer.place()).used += size;
+  if (!buffer.was_lent() && file.use_count() == 1) {
+    auto unused = std::make_unique<Buffer>(Descriptor(::fcntl(file->get(), F_DUPFD_CLOEXEC, 0)),
+                                           Place::memory);
+    if (*unused->file() && unused->follow_file() && unused->bytes().size() == size)
+      return state_->give_back(std::move(unused));
+  }
+  state_->memory.closings.add([state = state_, size, doomed = std::move(file)]() mutable {
+    doomed = nullptr;
+    state->memory.used -= size;
+  });
 }
 
 std::string BufferPool::spill_folder() const { return state_->spill->name_in_use(); }
@@ -433,21 +458,30 @@ void BufferPool::State::move(const BufferPointer& buffer, bool is_urgent) {
     last_progress = Clock::now();
     return buffer.use_count() > 1;
   };
+  if (!buffer->has_copy() && !copy(*buffer, is_urgent ? 0 : size, is_still_used))
+    moves_resume[is_urgent ? 1 : 0] = Clock::now() + rest_after_failed_move;
+  if (!buffer->switch_to_copy()) return;
+  memory.used -= size;
+  account_of(buffer->place()).used += size;
+}
+
+// The own disk must be ample for `room`, unless that is 0. Returns false if no disk will do.
+bool BufferPool::State::copy(Buffer& buffer, std::uint64_t room,
+                             const std::function<bool()>& goes_on) {
+  const std::uint64_t size = buffer.bytes().size();
   for (const Place place : {Place::own_disk, Place::checkpoint_folder}) {
     try {
-      if (place == Place::own_disk && !is_urgent && !has_ample_disk(size)) continue;
-      Descriptor file =
-          place == Place::own_disk ? make_spill_file(size) : make_last_resort_file(settings, size);
+      if (place == Place::own_disk && room > 0 && !has_ample_disk(room)) continue;
+      Descriptor file = place == Place::own_disk ? make_spill_file(size)
+                                                 : make_last_resort_file(settings, size, room);
       if (!file) continue;
-      if (!buffer->move_to_disk(std::move(file), place, is_still_used)) return;
-      memory.used -= buffer->bytes().size();
-      account_of(place).used += buffer->bytes().size();
-      return;
+      buffer.copy_to_disk(std::move(file), place, goes_on);
+      return true;
     } catch (const Error&) {
       // The next place may do.
     }
   }
-  moves_resume[is_urgent ? 1 : 0] = Clock::now() + rest_after_failed_move;
+  return false;
 }
 
 // Returns whether there were any.
@@ -462,6 +496,8 @@ bool BufferPool::State::free_older_than(int age) {
 void BufferPool::State::give_back(std::unique_ptr<Buffer> buffer) {
   const std::lock_guard lock(mutex);
   in_use.erase(buffer.get());
+  if (Descriptor outdated = buffer->forget_copy())
+    folder.closings.add([doomed = std::make_shared<Descriptor>(std::move(outdated))] {});
   // The old contents of a buffer on disk would be read in, only to be overwritten.
   if (buffer->is_on_disk() || !buffer->is_reusable()) return discard(std::move(buffer));
   const std::uint64_t capacity = buffer->bytes().size();

@@ -35,6 +35,12 @@ class BufferPool {
   // Call it once for each version. Frees the buffers that the last two had no use for.
   void age() const;
 
+  // Gives a buffer a copy on the node's own disk or in the folder, if that has `room` to spare. It
+  // blocks, and asks `goes_on` now and then.
+  void write_behind(Buffer& buffer, std::uint64_t room, const std::function<bool()>& goes_on) const;
+  // Has the copy stand in for a buffer that nobody is reading, and keeps the memory for another.
+  void give_up_memory(Buffer& buffer) const;
+
   // Ranks that are gone for a rollback will take this much again, though it now looks free.
   void set_aside_for_ranks(std::uint64_t bytes) const;
   // Whether a new buffer of this size could only come out of that.

@@ -82,11 +82,12 @@ bool allocate(int file, std::uint64_t offset, std::uint64_t size) {
 // NFS has no O_TMPFILE. Its client keeps a removed file under a hidden name until the last close,
 // and a host that dies leaves that name behind. So the file goes among this node's drafts, which
 // others remove once the node or the job is gone.
-Descriptor make_last_resort_file(const RoomSettings& settings, std::uint64_t size) {
+Descriptor make_last_resort_file(const RoomSettings& settings, std::uint64_t size,
+                                 std::uint64_t room) {
   const char* const folder = settings.last_resort_folder.c_str();
   struct statfs disk {};
   if (::statfs(folder, &disk) != 0 || disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC ||
-      (disk.f_blocks > 0 && disk.f_bsize * disk.f_bavail < size))
+      (disk.f_blocks > 0 && disk.f_bsize * disk.f_bavail < std::max(size, room)))
     return {};
   if (Descriptor file = make_nameless_file(folder, size); file || errno != EOPNOTSUPP) return file;
 

@@ -18,9 +18,10 @@ namespace tocsin::store {
 // Returns false, and sets errno, if the room cannot be had.
 [[nodiscard]] bool allocate(int file, std::uint64_t offset, std::uint64_t size);
 
-// A file without a name in RoomSettings::last_resort_folder. Empty if that has no room, or is in
-// memory itself.
-[[nodiscard]] Descriptor make_last_resort_file(const RoomSettings& settings, std::uint64_t size);
+// A file without a name in RoomSettings::last_resort_folder. Empty if that has no room for it or
+// for `room`, or is in memory itself.
+[[nodiscard]] Descriptor make_last_resort_file(const RoomSettings& settings, std::uint64_t size,
+                                               std::uint64_t room = 0);
 
 // The node's own disk. Calls are thread-safe, and all but `name_in_use` may wait for the disk.
 class SpillFolder : public std::enable_shared_from_this<SpillFolder> {

@@ -86,7 +86,11 @@ bool is_unchanged(const Holdings& holdings, const Survey& survey, std::uint64_t 
 
 void compare_with_base(const ServerContext& context, const std::shared_ptr<Survey>& survey,
                        const Manifest& base) {
-  const auto is_gone = [&](const ShardInfo& info) { return !context.holdings.find(info.key); };
+  // To send a difference is to read the old bytes, which is slower from a disk than to send all.
+  const auto is_gone = [&](const ShardInfo& info) {
+    const Shard* old = context.holdings.find(info.key);
+    return old == nullptr || (old->buffer && old->buffer->is_written_behind());
+  };
   if (std::ranges::any_of(base.shards, is_gone)) return;
   survey->base = base;
   const auto [shorter, longer] = std::minmax({base.column_size(), survey->manifest.column_size()});

@@ -75,7 +75,8 @@ void LentShards::advance() {
   if (!due.empty() && due.size() == lent.size() && !room_wait_) {
     double bytes = 0;
     for (const Shard& shard : due) bytes += static_cast<double>(shard.info.size);
-    rate_max_ = std::max<double>(rate_max_, bytes / ((Clock::now() - published_at_) / 1.0s));
+    last_hold_ = Clock::now() - published_at_;
+    rate_max_ = std::max<double>(rate_max_, bytes / (last_hold_ / 1.0s));
     ++timed_count_;
   }
   copy_all(std::move(due));

@@ -32,6 +32,8 @@ class LentShards {
   [[nodiscard]] bool is_reliable() const;
   // As NodeRoom::loan_rate.
   [[nodiscard]] double rate() const { return timed_count_ >= 3 ? rate_max_ : 0; }
+  // How long the last loan has waited for its parity.
+  [[nodiscard]] Duration last_hold() const { return last_hold_; }
   // The next version's lent shards may together be so much larger than their reservations.
   void allow(std::uint64_t growth) { slack_ = static_cast<std::int64_t>(growth); }
   // These carry out the requests of the same names.
@@ -72,6 +74,7 @@ class LentShards {
   bool is_forbidden_ = false;
   std::int64_t slack_ = 0;
   Instant published_at_;  // Of the last lent shard.
+  Duration last_hold_{};
   double rate_max_ = 0;
   std::uint64_t timed_count_ = 0;
   std::map<std::uint64_t, Reservation> reservations_;

@@ -32,6 +32,7 @@ NodeRoom Placer::measure_room() const {
   NodeRoom room{.memory = memory,
                 .disk = disk,
                 .last_resort = most_memory + most_disk,
+                .written_behind = behind_.bytes_written(),
                 .node_count = context_.view.live().size(),
                 .machines = known.committed.machines,
                 .can_lend = lent_.is_reliable(),
@@ -101,7 +102,8 @@ void Placer::conclude(const PlanShards& request, bool is_folder_shared, const Re
   if (in_the_way > 0 && plan_.needed + in_the_way > room_.memory + room_.disk && request.can_wait)
     return respond({{.plan = plan_, .hindrance = Hindrance::flush}});
 
-  if (plan_.lends || (plan_.in_folder > 0 && plan_.column > 0)) {
+  behind_.on_planned(plan_);
+  if (plan_.lends || plan_.gives_up_old || (plan_.in_folder > 0 && plan_.column > 0)) {
     context_.commit.merge({.is_short_of_memory = true});
     context_.buffers.narrow_margin();
   }
@@ -134,15 +136,19 @@ void Placer::announce() {
   if (plan_.places.empty()) return;
   const char* const place = plan_.in_folder > 0                             ? "folder"
                             : plan_.lends                                   ? "one_copy"
+                            : plan_.gives_up_old                            ? "written_behind"
                             : plan_.needed > room_.memory && room_.disk > 0 ? "own_disk"
                                                                             : "memory";
   const bool is_trifle = announced_.empty() && plan_.in_folder == 0 && !plan_.lends &&
                          plan_.needed < announced_memory_min;
   if (std::exchange(announced_, place) == place) return;
+  const bool is_repeat = has_written_behind_ && (plan_.lends || plan_.gives_up_old);
+  has_written_behind_ |= plan_.gives_up_old;
 
   std::string text = describe();
   context_.agent.log({"checkpoint_tier", text, {{"tier", place}}});
-  if (!is_trifle && !context_.view.parent(context_.self)) context_.agent.print(std::move(text));
+  if (!is_trifle && !is_repeat && !context_.view.parent(context_.self))
+    context_.agent.print(std::move(text));
 }
 
 std::string Placer::describe() const {
@@ -160,6 +166,10 @@ std::string Placer::describe() const {
       uses_disk ? " and on the nodes' own disks" : "", self, saved, describe_size(plan_.needed));
   if (plan_.lends)
     text += ". It has room for only one copy, so it pauses until it has sent what has changed";
+  if (plan_.gives_up_old)
+    text +=
+        ". It writes the last one to disk meanwhile, so it no longer pauses until it has sent the "
+        "next";
   if (plan_.in_folder > 0)
     text += fmt::format(". {} overflow to {}", describe_size(plan_.in_folder), disk_.folder());
   if (plan_.lends && !room_.has_folder && !uses_disk)

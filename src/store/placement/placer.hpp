@@ -8,6 +8,7 @@
 #include "store/disk/flusher.hpp"
 #include "store/placement/folder_shards.hpp"
 #include "store/placement/lent_shards.hpp"
+#include "store/placement/write_behind.hpp"
 
 namespace tocsin::store {
 
@@ -22,6 +23,8 @@ class Placer {
       : context_(context), disk_(disk), flusher_(flusher), folder_(folder), lent_(lent) {}
 
   void plan(PlanShards request, const Responder& respond);
+  // Call it after any change.
+  void advance() { behind_.advance(lent_.last_hold()); }
   // Whether a shard that the last plan has not foreseen is to go to the folder, if that can be
   // used.
   [[nodiscard]] bool must_overflow(std::uint64_t size) const {
@@ -44,12 +47,14 @@ class Placer {
   const Flusher& flusher_;
   FolderShards& folder_;
   LentShards& lent_;
+  WriteBehind behind_{context_};
   NodeRoom room_;
   ShardPlan plan_;
   std::string folder_problem_;  // Why the last plan could not count on the folder.
   // Other nodes have had no room for a version's parity: which, and in which view.
   std::pair<Version, std::uint32_t> parity_failure_;
   std::string announced_;
+  bool has_written_behind_ = false;  // From then on, a loan now and then is not worth a line.
 };
 
 }  // namespace tocsin::store

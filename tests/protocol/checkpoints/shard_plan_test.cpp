@@ -40,6 +40,23 @@ TEST(ShardPlan, AKeptSegmentCountsOnce) {
   EXPECT_TRUE(plan_shards(version_of({{50}, {250, new_still}}), room_of(600)).lends);
 }
 
+TEST(ShardPlan, WhatItAsksToHaveWrittenBehindSparesTheNextVersionItsLoan) {
+  const NextVersion next = version_of({{300}, {100, kept_on_node}});
+  NodeRoom room = room_of(600);
+  room.old_column = 400 * mebibyte;
+  room.old_parity = room.old_column / 9;
+  const ShardPlan first = plan_shards(next, room);
+  EXPECT_TRUE(first.lends);
+  EXPECT_LT(first.to_write_behind, 300 * mebibyte);
+  room.written_behind = first.to_write_behind / 2;
+  EXPECT_TRUE(plan_shards(next, room).lends);
+  room.written_behind = first.to_write_behind;
+  const ShardPlan second = plan_shards(next, room);
+  EXPECT_TRUE(second.gives_up_old && !second.lends && second.needed <= room.memory);
+  EXPECT_THAT(second.places, Each(beside_old));
+  EXPECT_EQ(second.to_write_behind, first.to_write_behind);
+}
+
 TEST(ShardPlan, ALoanComesBeforeTheFolderAndTheDisk) {
   NodeRoom room = room_of(600);
   room.disk = 10'000 * mebibyte;
