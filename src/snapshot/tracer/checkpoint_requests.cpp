@@ -85,8 +85,11 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   adopt_empty_folders(held);
   owned_.prune();
   // A job of one host learns only from a newcomer which of its disks are its own.
-  if (staged_.has_no_survey() && residents_.knows_other_host())
+  if (const std::size_t count = staged_.has_no_survey() ? residents_.read_lists() : 0;
+      count > surveyed_host_count_) {
+    surveyed_host_count_ = count;
     staged_.survey(std::bind_front(&Residents::is_disk_per_host, &residents_));
+  }
   records_.clear();
   for (const auto& [node, disks] : residents_.first_disks())
     records_.push_back({node, disks, residents_.disks()});

@@ -132,6 +132,7 @@ class NodeFiles {
   // By first process. They began from the job's start.
   std::map<pid_t, std::optional<NodeId>> new_families_;
   std::optional<std::uint64_t> last_cut_;  // Its version.
+  std::size_t surveyed_host_count_ = 1;
   bool has_quiesced_ = false;
   bool may_have_run_ = false;  // Whether any rank of the job has, on any host.
   bool has_refreshed_ = false;

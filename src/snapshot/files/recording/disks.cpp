@@ -110,6 +110,7 @@ bool Disks::differ_at(const std::string& path, const Disks& other) const {
 }
 
 bool Disks::differ_anywhere(const Disks& other) const {
+  if (mounts_ == other.mounts_) return false;
   const auto differs = [&](const Mount& mount) { return differ_at(mount.point, other); };
   return std::ranges::any_of(mounts_, differs) || std::ranges::any_of(other.mounts_, differs);
 }

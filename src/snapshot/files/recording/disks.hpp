@@ -38,6 +38,7 @@ class Disks {
     std::uint64_t by_kernel = 0;
     std::uint64_t by_host_name = 0;
 
+    bool operator==(const Mount&) const = default;
     static auto fields(auto& self) {
       return std::tie(self.point, self.by_kernel, self.by_host_name);
     }

@@ -8,11 +8,14 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-constexpr std::size_t list_size_max = 1 << 20;
+constexpr std::uint64_t list_size_max = 1 << 20;
 
 std::optional<Disks> read_list(const std::string& path) {
   const Descriptor file(open_undelegated(path, O_RDONLY));
-  return file ? wire::decode<Disks>(read_at(file.get(), 0, list_size_max, path)) : std::nullopt;
+  struct stat status {};
+  if (::fstat(file.get(), &status) != 0) return std::nullopt;
+  const std::uint64_t size = std::min<std::uint64_t>(status.st_size, list_size_max);
+  return wire::decode<Disks>(read_at(file.get(), 0, size, path));
 }
 
 }  // namespace
@@ -41,17 +44,30 @@ const SurveySummary* Residents::summary_of(NodeId host) const {
   return found != summaries_.end() ? &found->second : nullptr;
 }
 
-std::optional<Disks> Residents::disks_of(NodeId host) const { return read_list(list_of(host)); }
-
-bool Residents::is_disk_per_host(const std::string& path) const {
-  return std::ranges::any_of(Journal::files_in(home_.path(), "disks."),
-                             [&](const std::string& list) {
-                               return read_list(list).value_or(disks_).differ_at(path, disks_);
-                             });
+// A list never changes once it is whole. Otherwise each host would read all at every checkpoint.
+const Disks* Residents::listed_in(const std::string& list) const {
+  auto found = lists_.find(list);
+  if (found != lists_.end()) return &found->second;
+  std::optional<Disks> disks = read_list(list);
+  return disks ? &lists_.emplace(list, std::move(*disks)).first->second : nullptr;
 }
 
-bool Residents::knows_other_host() const {
-  return Journal::files_in(home_.path(), "disks.").size() > 1;
+std::optional<Disks> Residents::disks_of(NodeId host) const {
+  const Disks* disks = listed_in(list_of(host));
+  return disks != nullptr ? std::optional(*disks) : std::nullopt;
+}
+
+std::size_t Residents::read_lists() const {
+  for (const std::string& list : Journal::files_in(home_.path(), "disks."))
+    std::ignore = listed_in(list);
+  return lists_.size();
+}
+
+bool Residents::is_disk_per_host(const std::string& path) const {
+  const auto differs = [&](const auto& list) { return list.second.differ_at(path, disks_); };
+  if (std::ranges::any_of(lists_, differs)) return true;
+  const std::size_t known_count = lists_.size();
+  return read_lists() > known_count && std::ranges::any_of(lists_, differs);
 }
 
 void Residents::reset(std::span<const NodeRecord> records) {

@@ -28,8 +28,8 @@ class Residents {
   [[nodiscard]] std::optional<Disks> disks_of(NodeId host) const;
   // Whether any host that the job has ever had is known to have another disk at `path`.
   [[nodiscard]] bool is_disk_per_host(const std::string& path) const;
-  // Whether another host has left its list, as one does that joins.
-  [[nodiscard]] bool knows_other_host() const;
+  // Returns how many hosts have left their lists, as one does that joins.
+  [[nodiscard]] std::size_t read_lists() const;
   void reset(std::span<const NodeRecord> records);
 
   [[nodiscard]] const Disks& disks() const { return disks_; }
@@ -46,10 +46,12 @@ class Residents {
 
  private:
   [[nodiscard]] std::string list_of(NodeId host) const;
+  [[nodiscard]] const Disks* listed_in(const std::string& list) const;
 
   const Journal& home_;
   JobId job_;
   Disks disks_ = Disks::of_this_host();
+  mutable std::map<std::string, Disks> lists_;  // Those that have been read, by their paths.
   std::set<NodeId> begun_here_;
   std::map<NodeId, SurveySummary> summaries_;
   std::map<NodeId, Disks> first_disks_;
