@@ -122,6 +122,8 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [proving-whose-bytes](proving-whose-bytes.md) | Hashing each write, so that an undo destroys only the job's own bytes |
 | [cutting-without-a-lease](cutting-without-a-lease.md) | Moving a file aside while an undo cuts it, so that no line is lost and `tail -f` goes on |
 | [covered-writes](covered-writes.md) | Writes that destroy nothing, and so need not stop for the tracer |
+| [write-behind](write-behind.md) | Sparing a full node's ranks the wait for their parity |
+| [fixed-cost](fixed-cost.md) | Why a checkpoint of 512 nodes took longer for each |
 | [new-files](new-files.md) | Making many small files with few stops and syncs |
 | [shared-turns](shared-turns.md) | Creating, renaming and removing files with few calls to a file server |
 | [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |
