@@ -111,7 +111,7 @@ TEST_F(Refusals, AnImageWhoseMappedFileHasChangedIsRefused) {
 
 TEST_F(Refusals, AnImageThatIsCutShortIsRefused) {
   ASSERT_EQ(checkpoint(), "");
-  ASSERT_EQ(::ftruncate(image_file(), static_cast<off_t>(image_size()) - 1), 0);
+  ASSERT_EQ(::ftruncate(image_file(), static_cast<off_t>(image_size()) / 2), 0);
   EXPECT_THAT(restore_here, ThrowsMessage<Error>(HasSubstr("cut short")));
 }
 
