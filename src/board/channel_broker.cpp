@@ -98,6 +98,11 @@ Descriptor claim_channel(const std::string& locator) {
   // If a wrapper closed the descriptor, its number may now belong to one of the program's own
   // files.
   if (inode != 0 && inode_of_socket(number) == inode) {
+    if (::fcntl(number, F_GETSIG) == 0) {
+      throw Error(
+          "another program of this rank has already called MPI_Init\n"
+          "  Only one process of each rank may. Give each MPI program an mpiexec of its own.");
+    }
     ::fcntl(number, F_SETFD, FD_CLOEXEC);
     mark_channel(number, false);
     return Descriptor(number);

@@ -51,11 +51,15 @@ std::string variables_prefix_of(const RunOptions& options) {
 }
 
 // The program is named as it was given, since that is what "the same command" means to the user.
-std::string describe(const RunOptions& options) {
-  std::string text = describe_layout(options.job, options.node_count()) + ":";
+std::string describe_command(const RunOptions& options) {
+  std::string text = ":";
   for (const std::string& variable : options.job.environment) text += " -x " + shell_word(variable);
   for (const std::string& word : words_of_programs(options.job)) text += " " + shell_word(word);
   return text + "\n";
+}
+
+std::string describe(const RunOptions& options) {
+  return describe_layout(options.job, options.node_count()) + describe_command(options);
 }
 
 struct JobRecord {
@@ -230,6 +234,13 @@ class CheckedFolder {
     if (!record_.label.has_own_formats() && !has(agent::finished_mark))
       throw Error(describe_other_release(name_, record_.label));
     if (record_.description == describe(options_)) return;
+    const std::string& held = record_.description;
+    if (const unsigned long ranks = std::strtoul(held.c_str(), nullptr, 10);
+        ranks != options_.job.rank_count && options_.job.app_contexts.empty() &&
+        held.ends_with(describe_command(options_))) {
+      throw another_job(name_,
+                        fmt::format("had {0} ranks\n  To go on with it, give `-n {0}`.", ranks));
+    }
     throw Error(
         fmt::format("the --checkpoint-dir {} belongs to another job\n"
                     "  It holds    {}  and this is {}  To start afresh, {}.",

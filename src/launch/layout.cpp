@@ -111,7 +111,6 @@ class Planner {
       while (blocks_.back() == 0) blocks_.pop_back();
       layout_.block_sizes = blocks_;
     }
-    layout_.may_resume_elsewhere = !layout_.hosts.empty();
     // A batch script runs on its job's first host. If that is the only one, its name does not
     // matter.
     if (layout_.hosts.size() == 1 && !request_.programs.front().hosts && !layout_.through_slurm)

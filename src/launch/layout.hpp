@@ -49,8 +49,6 @@ struct ListedHost {
 struct Layout {
   std::vector<std::string> hosts;  // Empty means this machine alone.
   bool through_slurm = false;
-  bool may_resume_elsewhere =
-      false;  // The hosts are a list's or the scheduler's, so a resume may get others.
   std::uint32_t spare_nodes = 0;
   std::vector<std::uint32_t> block_sizes;  // See protocol::JobShape.
   std::vector<std::uint32_t> ranks_of_program;
@@ -58,8 +56,8 @@ struct Layout {
       listed_hosts;  // As `hosts`, but no host that fails to start is taken out.
 
   static auto fields(auto& self) {
-    return std::tie(self.hosts, self.through_slurm, self.may_resume_elsewhere, self.spare_nodes,
-                    self.block_sizes, self.ranks_of_program, self.listed_hosts);
+    return std::tie(self.hosts, self.through_slurm, self.spare_nodes, self.block_sizes,
+                    self.ranks_of_program, self.listed_hosts);
   }
 };
 

@@ -145,6 +145,14 @@ std::vector<Flag> flags_for(Given& given) {
        given.needs_folder = "--requeue";
        options.requeues = true;
      }},
+    {{"--step"}, {"FOLDER"}, "One step of a job script: --protect --checkpoint-dir FOLDER --requeue, skipped once it has finished",
+     [&](Words values) {
+       given.protect = options.requeues = options.is_step = true;
+       given.protection.folder = store::resolve_folder(values[0]);
+       if (options.output_folder.empty()) options.output_folder = values[0] + "/output";
+       // A script that is submitted again may have the variables of further modules.
+       if (!given.has_compared_variables && options.run_id.empty()) options.compared_variables = ComparedVariables::old;
+     }},
     {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",
      text_into(options.key_path)},
     {{"--port"}, {"PORT"}, "The first UDP and TCP port; a machine uses one for each node (7470)",
@@ -455,7 +463,6 @@ void take_layout(const Layout& layout, RunOptions& options) {
   options.hosts = layout.hosts;
   options.listed_hosts = layout.listed_hosts;
   options.through_slurm = layout.through_slurm;
-  options.may_resume_elsewhere = layout.may_resume_elsewhere;
   job.spare_nodes = layout.spare_nodes;
   job.block_sizes = layout.block_sizes;
   job.rank_count =
@@ -511,8 +518,7 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
 
 Layout layout_of(const RunOptions& options) {
   const agent::AgentSettings& job = options.job;
-  Layout layout{options.hosts, options.through_slurm, options.may_resume_elsewhere, job.spare_nodes,
-                job.block_sizes};
+  Layout layout{options.hosts, options.through_slurm, job.spare_nodes, job.block_sizes};
   for (const agent::AppContext& context : job.app_contexts)
     layout.ranks_of_program.push_back(context.rank_count);
   if (job.app_contexts.empty()) layout.ranks_of_program = {job.rank_count};

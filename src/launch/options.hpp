@@ -24,8 +24,7 @@ struct RunOptions {
   agent::AgentSettings job;
 
   std::vector<std::string> hosts;        // Empty means this machine alone.
-  bool may_resume_elsewhere = false;     // See Layout.
-  std::vector<ListedHost> listed_hosts;  // Likewise.
+  std::vector<ListedHost> listed_hosts;  // See Layout.
   std::string rack;                      // This host's, by --rack.
   std::uint32_t local_nodes = 1;         // On each host.
   std::optional<std::uint32_t> host_index;
@@ -42,6 +41,7 @@ struct RunOptions {
   // Lets a requeued job succeed if its run has finished. It is off because another case would then
   // pass for done: set it only for the same submission. journal/run-identity.md.
   std::optional<bool> skips_if_finished;  // Empty unless the user has said.
+  bool is_step = false;                   // Of a job script: see steps.hpp.
   InputComparison input_comparison;
   std::string output_folder;
   agent::OutputStyle output_style;  // Its labels are patterns: see line_labels.hpp.

@@ -133,10 +133,6 @@ bool requeue_unfinished(const RunOptions& options, const SlurmJob& job) {
 // The id stays the same when a job is requeued.
 std::string mark_of_batch_job() { return batch_job_prefix + variable("SLURM_JOB_ID"); }
 
-bool is_this_batch_jobs(const std::string& folder) {
-  return ::access((folder + '/' + mark_of_batch_job()).c_str(), F_OK) == 0;
-}
-
 // Passes signals on. Returns the exit status, and whether Slurm has sent any.
 std::pair<int, bool> await_child(pid_t child) {
   const sigset_t signals = agent::watched_signals();
@@ -157,6 +153,10 @@ std::pair<int, bool> await_child(pid_t child) {
 
 }  // namespace
 
+bool is_this_batch_jobs(const std::string& folder) {
+  return ::access((folder + '/' + mark_of_batch_job()).c_str(), F_OK) == 0;
+}
+
 void note_batch_job(const std::string& folder) {
   if (!variable("SLURM_JOB_ID").empty()) std::ignore = leave_mark(folder, mark_of_batch_job());
 }
@@ -166,7 +166,7 @@ int run_and_requeue(RunOptions& options, const std::function<Ending()>& run) {
   std::signal(SIGCHLD, SIG_DFL);
   const SlurmJob at_start;
   const std::string folder = options.job.protect->folder;
-  if (!options.skips_if_finished)
+  if (!options.skips_if_finished && !options.is_step)
     options.skips_if_finished = at_start.number("Restarts") > 0 && is_this_batch_jobs(folder);
   // A site may forbid it by default. Slurm may refuse this change once the job has lost a node.
   if (at_start.field("Requeue") == "0" && at_start.field("BatchFlag") != "0")

@@ -27,6 +27,7 @@ void stand_in_for_batch_host(const RunOptions& options, const agent::NodeExit& o
 // Call it for a run that is not finished. When this batch job is requeued it may skip that run, and
 // none that another has finished.
 void note_batch_job(const std::string& folder);
+[[nodiscard]] bool is_this_batch_jobs(const std::string& folder);
 inline constexpr const char* batch_job_prefix = ".tocsin-batch-job.";
 
 }  // namespace tocsin::launch

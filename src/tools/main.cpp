@@ -13,6 +13,7 @@
 #include "launch/remote/launch_proxy.hpp"
 #include "launch/requeue.hpp"
 #include "launch/run.hpp"
+#include "launch/steps.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/tracer/tracer_process.hpp"
 #include "tools/control.hpp"
@@ -62,13 +63,16 @@ launch::Ending start_or_resume(launch::RunOptions options, launch::Words given) 
   launch::prepare_launcher(options);
   if (has_checkpoint_folder(options.job)) {
     launch::hand_over_to_runtime_of_run(options, given);
-    if (options.may_resume_elsewhere)
-      launch::take_blocks_from(launch::describe_recorded_run(options), options.job);
+    launch::take_blocks_from(launch::describe_recorded_run(options), options.job);
     options.inherited = launch::identify_inherited(options);
     launch::compare_with_recorded_input(options, launch::recorded_input(options));
   }
   if (launch::has_finished(options)) {
     if (launch::needs_other_hosts(options)) launch::confirm_finish_with_hosts(options, words);
+    if (options.is_step && !options.skips_if_finished) {
+      launch::skip_finished_step(options);
+      return {EXIT_SUCCESS};
+    }
     fmt::print(stderr, "{}", launch::as_message(launch::describe_finish(options)));
     return {options.skips_if_finished.value_or(false) ? EXIT_SUCCESS : EXIT_FAILURE};
   }
@@ -98,6 +102,7 @@ int run(std::string_view command, launch::Words given) {
   launch::RunOptions options =
       launch::parse_run_options(command, given, {.allocation = launch::find_allocation()});
   if (!options.answer.empty()) return show(options.answer);
+  launch::check_not_in_protected_job();
   return launch::run_and_requeue(options, [&] { return start_or_resume(options, given); });
 }
 

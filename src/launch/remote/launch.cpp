@@ -377,9 +377,8 @@ JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
     }
     JobSpec job_spec = make_job_spec(options);
     job_spec.is_restart = launcher.input.has_value();
-    job_spec.asks_for_recorded_run = has_checkpoint_folder(options.job) &&
-                                     options.may_resume_elsewhere &&
-                                     describe_recorded_run(options).empty();
+    job_spec.asks_for_recorded_run =
+        has_checkpoint_folder(options.job) && describe_recorded_run(options).empty();
     ProxySet proxies(plan_launch_commands(options, words), job_spec);
     auto [problems, unreachable] = make_hosts_ready(proxies, options, job_spec);
     if (!proxies.signal() && problems.empty()) {

@@ -1,0 +1,18 @@
+# A job script of several steps
+
+**The problem.** A requeued script runs again from its top, and `decomposePar -force` then deletes the first allocation's results. The obvious cure,
+`mpiexec --protect -n 1 ./chain.sh`, ran to its end with status 0 and never took a checkpoint.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| What is saved? | Each step, as a run of its own | The whole script, with the inner jobs joining the outer run. The shell would have to be saved while no rank has called `MPI_Init`, and the job's size would change between steps |
+| How is that typed? | `mpiexec --step DIR` | A shell function of five flags, which the manual had. No default can be right, since only the user knows that the folder is a step's |
+| Which finished steps are skipped? | All, but for those that may be stale | Those of this batch job alone, as under `--requeue`. A script that was submitted again after a `scancel` would fail at its first step |
+| When is one stale? | An earlier batch job has finished it, and this one has run a step beside it before it first came to this one | A list of each step's predecessors, which misses a step that is put in later. Comparing the times of the marks needs that list too |
+| Which inner `mpiexec` is refused? | One that can still claim its rank's channel | Any that sees `TOCSIN_PROTECT`. That is also set in a batch job which a rank has submitted, and for a short tool that a program runs between two checkpoints |
+| Who fails? | The outer job, by an abort on that channel | The inner `mpiexec` alone. OpenFOAM's scripts send its message to a log and go on, so the run would count as finished |
+
+## What is left
+
+Outside Slurm nothing tells one run of a script from the next, so a stale step is skipped there.
+A wrapper that runs a short `mpiexec` and then the rank's program used to be saved from then on, and is now refused: at that moment it looks like any other chain.
