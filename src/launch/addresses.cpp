@@ -17,6 +17,7 @@
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/time.hpp"
+#include "launch/hosts.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -160,6 +161,16 @@ std::string in_numbers(const SocketAddress& address) {
   ::getnameinfo(address.get(), address.length, text.data(), text.size(), nullptr, 0,
                 NI_NUMERICHOST);
   return text.data();
+}
+
+std::string address_in_numbers(const std::string& host) try {
+  return in_numbers(resolve(host));
+} catch (const Error&) {
+  return {};
+}
+
+bool is_name_of_loopback(const std::string& host) {
+  return short_name(host) == "localhost" || host.starts_with("127.") || host == "::1";
 }
 
 }  // namespace tocsin::launch

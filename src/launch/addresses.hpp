@@ -35,5 +35,8 @@ inline constexpr std::uint16_t default_first_port = 7470;
 [[nodiscard]] agent::SocketAddress address_of_interface(const std::string& name);
 
 [[nodiscard]] std::string in_numbers(const agent::SocketAddress& address);
+// These two do not throw. The first is empty for an unknown host, and the second asks no resolver.
+[[nodiscard]] std::string address_in_numbers(const std::string& host);
+[[nodiscard]] bool is_name_of_loopback(const std::string& host);
 
 }  // namespace tocsin::launch

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,11 @@ struct Allocation {
   // with `sbatch -n 10 --ntasks-per-node=4`. May be empty if it is the same.
   std::vector<std::uint32_t> capacity;
   bool has_other_launchers = false;  // srun has started this command several times.
+
+  // The position in `hosts` of each of `names` that is there. Lists also name a host with its
+  // domain, by what Slurm has as its NodeHostname or NodeAddr, by address, or as localhost.
+  [[nodiscard]] std::map<std::string, std::size_t> find_hosts(
+      const std::vector<std::string>& names) const;
 
   [[nodiscard]] std::size_t het_group_count() const {
     return het_group_of_host.empty() ? 0 : het_group_of_host.back() + std::size_t{1};

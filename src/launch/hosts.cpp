@@ -1,11 +1,13 @@
 #include "launch/hosts.hpp"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cctype>
 #include <map>
+#include <regex>
 #include <set>
 #include <utility>
 
@@ -57,6 +59,35 @@ bool fits_in_a_name(unsigned char letter) {
   return std::isalnum(letter) != 0 || std::string_view("-_.:%").find(letter) != std::string::npos;
 }
 
+bool is_count(std::string_view entry) {
+  return entry.find_first_not_of("0123456789") == entry.npos;
+}
+
+// The resolver would take 4, 4.0 and 0x4 for addresses. The others are parts of a count as well.
+void check_not_a_count(const std::string& name) {
+  static const std::regex part(R"([\d.:]*|\d+(\.\d*)?e\d+|0x[\da-f]+|(max[-_])?slots)",
+                               std::regex::icase);
+  if (std::ranges::count(name, '.') == 3 || std::ranges::count(name, ':') > 1 ||
+      !std::regex_match(name, part))
+    return;
+  throw Error(fmt::format(
+      "`{}` is not a host\n  Write a count once, after its host, as in `h0:4` or `h0 slots=4`.",
+      name));
+}
+
+// So that a message can quote the entry as it is.
+void check_printable(std::string_view entry) {
+  const auto is_odd = [](unsigned char letter) { return letter < ' ' || letter > '~'; };
+  if (std::ranges::none_of(entry, is_odd)) return;
+  std::string shown;
+  for (const unsigned char letter : entry.substr(0, name_size_max))
+    shown += is_odd(letter) ? fmt::format("\\x{:02x}", letter)
+                            : std::string(1, static_cast<char>(letter));
+  throw Error(fmt::format("`{}` has a byte that is not printable ASCII\n  {}", shown,
+                          entry.find('\0') != entry.npos ? "Save the file as UTF-8, not as UTF-16."
+                                                         : "Type it again, in a plain editor."));
+}
+
 std::vector<std::string> expand(std::string_view pattern) {
   std::vector<std::string> names(1);
   for (std::string_view rest = pattern; !rest.empty();) {
@@ -80,6 +111,7 @@ std::vector<std::string> expand(std::string_view pattern) {
     }
     names = std::move(longer);
   }
+  check_not_a_count(names.front());
   return names;
 }
 
@@ -92,7 +124,7 @@ std::uint32_t parse_slots(std::string_view text, std::string_view entry) {
 }
 
 void apply_attribute(std::string_view entry, HostSlots& host) {
-  const std::string_view key = entry.substr(0, entry.find('='));
+  const std::string key = in_lower_case(entry.substr(0, entry.find('=')));
   const std::string_view value = entry.substr(key.size() + 1);
   if (key == "slots" || key == "cpu" || key == "count" || key == "np") {
     host.slots = parse_slots(value, entry);
@@ -106,10 +138,18 @@ void apply_attribute(std::string_view entry, HostSlots& host) {
   }
 }
 
-bool names_rack(std::string_view entry) {
-  constexpr std::string_view key = "rack=";
-  return std::ranges::equal(entry.substr(0, key.size()), key, {},
-                            [](unsigned char letter) { return std::tolower(letter); });
+bool names_rack(std::string_view entry) { return in_lower_case(entry).starts_with("rack="); }
+
+HostSlots parse_host(const std::string& entry) {
+  const std::size_t start = entry.rfind('@') + 1;  // Zero if it names no user.
+  // An IPv6 address has several colons.
+  const std::size_t mark = entry.find(std::ranges::count(entry, ':') == 1 ? ':' : '*', start + 1);
+  HostSlots host{.name = entry.substr(start, mark - start),
+                 .user = entry.substr(0, start > 0 ? start - 1 : 0)};
+  if (host.name.empty() || start == 1)
+    throw Error(fmt::format("`{}` is not a host, nor user@host", entry));
+  if (mark != entry.npos) host.slots = parse_slots(entry.substr(mark + 1), entry);
+  return host;
 }
 
 std::string parse_rack(std::string_view entry) {
@@ -135,24 +175,28 @@ std::vector<HostSlots> parse_line(std::string_view line) {
         "  Put rack= after all of its hosts, and a name with spaces or commas in quotes.",
         word, patterns[racked_count - 1].name));
   };
-  for (const std::string& entry : split_entries(line)) {
-    if (follows_count && entry.find('@') != entry.npos) break;  // Grid Engine's queue.
-    follows_count = !patterns.empty() && entry.find_first_not_of("0123456789") == entry.npos;
+  const std::vector<std::string> entries = split_entries(line);
+  for (const std::string& entry : entries) {
+    if (!names_rack(entry)) check_printable(entry);
+    // Grid Engine's queue is on the same host, or at least has no count of its own.
+    if (follows_count && patterns.size() == 1 && entry.find('@') != entry.npos &&
+        (short_name(entry.substr(entry.rfind('@') + 1)) == short_name(patterns[0].name) ||
+         (entries.size() == 4 && entries[3].find_first_of("=@") == entry.npos &&
+          !is_count(entries[3]))))
+      break;
+    follows_count = !patterns.empty() && is_count(entry);
     if (std::exchange(follows_rack, names_rack(entry)) && follows_count) throw misplaced(entry);
     if (follows_rack) {
       const std::string rack = parse_rack(entry);
       if (racked_count == patterns.size())
         throw Error(fmt::format("`{}` must follow its hosts, as in `h[0-7] rack=a`", entry));
       while (racked_count < patterns.size()) patterns[racked_count++].rack = rack;
-    } else if (follows_count) {
+    } else if (follows_count && !patterns.back().slots) {
       patterns.back().slots = parse_slots(entry, patterns.back().name);
     } else if (!patterns.empty() && entry.find('=') != entry.npos) {
       apply_attribute(entry, patterns.back());
     } else {
-      // An IPv6 address has several colons.
-      const std::size_t mark = entry.find(std::ranges::count(entry, ':') == 1 ? ':' : '*', 1);
-      patterns.push_back({entry.substr(0, mark)});
-      if (mark != entry.npos) patterns.back().slots = parse_slots(entry.substr(mark + 1), entry);
+      patterns.push_back(parse_host(entry));
     }
   }
   if (racked_count > 0 && racked_count < patterns.size())
@@ -164,6 +208,7 @@ void add_slots(const HostSlots& repeat, HostSlots& host) {
   host.slots = host.slots.value_or(1) + repeat.slots.value_or(1);
   if (host.slots > rank_count_max) throw Error(fmt::format("{} has too many slots", host.name));
   host.slots_max = std::max(host.slots_max, repeat.slots_max);
+  if (host.user.empty()) host.user = repeat.user;
 }
 
 std::vector<std::string> names_of(const std::vector<HostSlots>& hosts) {
@@ -173,6 +218,19 @@ std::vector<std::string> names_of(const std::vector<HostSlots>& hosts) {
 }
 
 }  // namespace
+
+std::string in_lower_case(std::string_view name) {
+  std::string lower(name);
+  for (char& letter : lower)
+    letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  return lower;
+}
+
+std::string short_name(const std::string& name) {
+  in_addr address{};
+  return in_lower_case(::inet_aton(name.c_str(), &address) != 0 ? name
+                                                                : name.substr(0, name.find('.')));
+}
 
 std::string checked_rack_name(std::string_view name) {
   if (name.empty()) throw Error("a rack needs a name, as in `rack=a`");
@@ -207,24 +265,28 @@ std::vector<std::string> expand_numbers(std::string_view list) {
 
 std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) {
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
   std::vector<HostSlots> hosts;
+  // The keys are in lower case. A host or a rack keeps the spelling that it has first.
   std::map<std::string, std::size_t> positions;
   std::set<std::string> excluded;
   std::map<std::string, std::string> racks;
+  std::map<std::string, std::string> spellings_of_racks;
   while (!text.empty()) {
+    if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
     const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
     for (HostSlots host : parse_line(line)) {
       if (!host.slots) host.slots = host.slots_max;
+      host.rack = spellings_of_racks.try_emplace(in_lower_case(host.rack), host.rack).first->second;
       for (const std::string& name : expand(host.name)) {
-        if (host.slots == 0) excluded.insert(name);
-        if (!host.rack.empty() && racks.try_emplace(name, host.rack).first->second != host.rack) {
-          throw Error(fmt::format("{} cannot be in both rack `{}` and rack `{}`", name, racks[name],
+        const std::string key = in_lower_case(name);
+        if (host.slots == 0) excluded.insert(key);
+        if (!host.rack.empty() && racks.try_emplace(key, host.rack).first->second != host.rack) {
+          throw Error(fmt::format("{} cannot be in both rack `{}` and rack `{}`", name, racks[key],
                                   host.rack));
         }
         host.name = name;
-        const auto [position, is_new] = positions.try_emplace(name, hosts.size());
+        const auto [position, is_new] = positions.try_emplace(key, hosts.size());
         if (is_new || repeats == Repeats::are_nodes) {
           hosts.push_back(host);
         } else {
@@ -234,9 +296,10 @@ std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats) 
       check_count(hosts.size());
     }
   }
-  std::erase_if(hosts, [&](const HostSlots& host) { return excluded.contains(host.name); });
+  std::erase_if(hosts,
+                [&](const HostSlots& host) { return excluded.contains(in_lower_case(host.name)); });
   if (hosts.empty()) throw Error("the list names no host");
-  for (HostSlots& host : hosts) host.rack = racks[host.name];
+  for (HostSlots& host : hosts) host.rack = racks[in_lower_case(host.name)];
   return hosts;
 }
 
@@ -256,11 +319,14 @@ std::vector<HostSlots> HostFlags::read(Repeats repeats) const {
   if (lists.empty()) return known;
   std::vector<HostSlots> chosen = parse_host_slots(listed, repeats);
   for (HostSlots& host : chosen) {
-    const auto found = std::ranges::find(known, host.name, &HostSlots::name);
+    const auto found =
+        std::ranges::find(known, in_lower_case(host.name),
+                          [](const HostSlots& each) { return in_lower_case(each.name); });
     if (found == known.end()) continue;  // The file may have another name for it.
     if (!host.slots) host.slots = found->slots;
     if (!host.slots_max) host.slots_max = found->slots_max;
     if (host.rack.empty()) host.rack = found->rack;
+    if (host.user.empty()) host.user = found->user;
   }
   return chosen;
 }

@@ -18,6 +18,7 @@ struct HostSlots {
   std::optional<std::uint32_t> slots;      // How many ranks it is meant for, if the list says.
   std::optional<std::uint32_t> slots_max;  // It may not be oversubscribed beyond this.
   std::string rack;                        // Empty unless the list names one.
+  std::string user;                        // For ssh, as in user@host. Likewise.
 };
 
 // What a host that is named more than once stands for.
@@ -34,7 +35,7 @@ enum class Repeats { are_slots, are_nodes };
 //   h h h h                    PBS and LSF, on four lines
 //
 // A host that is anywhere given no slots is left out. `rack=NAME` goes for the hosts before it on
-// its line, and `rack="Row 7"` may have spaces.
+// its line, and `rack="Row 7"` may have spaces. Letter case makes no difference.
 [[nodiscard]] std::vector<HostSlots> parse_host_slots(std::string_view text, Repeats repeats);
 
 // What the flags before one program say of its hosts. Several lists add up, and so do several
@@ -50,6 +51,10 @@ struct HostFlags {
   // Only the launcher may have the files.
   [[nodiscard]] std::vector<HostSlots> read(Repeats repeats) const;
 };
+
+[[nodiscard]] std::string in_lower_case(std::string_view name);
+// "H0.site.example" is "h0". An address stays whole.
+[[nodiscard]] std::string short_name(const std::string& name);
 
 // Returns `name`, if it is fit to be a rack's and to be shown on a terminal.
 [[nodiscard]] std::string checked_rack_name(std::string_view name);

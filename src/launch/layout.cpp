@@ -155,18 +155,21 @@ class Planner {
       if (!list.empty() && host_lists_.front().empty())
         throw Error("if a later program names its hosts, the first must too");
       for (const HostSlots& host : list) {
-        if (positions_.try_emplace(host.name, layout_.hosts.size()).second || is_first) {
+        if (positions_.try_emplace(in_lower_case(host.name), layout_.hosts.size()).second ||
+            is_first) {
           layout_.hosts.push_back(host.name);
-          layout_.listed_hosts.push_back({host.name, host.rack});
+          layout_.listed_hosts.push_back({host.name, host.rack, host.user});
         }
       }
     }
     if (!uses_allocation()) return;
-    for (std::size_t index = 0; index < allocation_->hosts.size(); ++index)
-      allocated_[allocation_->hosts[index]] = index;
-    const auto is_allocated = [&](const std::string& name) { return allocated_.contains(name); };
-    if (!std::ranges::all_of(layout_.hosts, is_allocated)) allocated_.clear();
-    layout_.through_slurm = allocation_->is_slurm && !layout_.hosts.empty() && !allocated_.empty();
+    const std::map<std::string, std::size_t> found = allocation_->find_hosts(layout_.hosts);
+    for (ListedHost& host : layout_.listed_hosts) {
+      if (found.contains(host.name)) host.node = allocation_->hosts[found.at(host.name)];
+    }
+    if (found.size() < layout_.hosts.size()) return;
+    for (const auto& [name, index] : found) allocated_[in_lower_case(name)] = index;
+    layout_.through_slurm = allocation_->is_slurm && !found.empty();
   }
 
   // `mpiexec a : b` in `salloc -n 2 : -n 6` gives each program the hosts of its own component.
@@ -190,7 +193,8 @@ class Planner {
 
   [[nodiscard]] Counts slots_of_nodes(const HostSlots& host, std::size_t program) const {
     std::optional<std::uint32_t> slots = host.slots;
-    if (const auto found = allocated_.find(host.name); !slots && found != allocated_.end())
+    if (const auto found = allocated_.find(in_lower_case(host.name));
+        !slots && found != allocated_.end())
       slots = allocated_slots()[found->second];
     if (slots && !ranks_per_node(program)) return equal_parts(*slots, local_nodes_);
     Counts same_for_all(local_nodes_, ranks_per_node(program).value_or(1));
@@ -208,7 +212,8 @@ class Planner {
     for (std::size_t index = 0; index < hosts.size(); ++index) {
       if (!has_own && follows_het_groups() && allocation_->het_group_of_host[index] != program)
         continue;
-      std::size_t node = (has_own ? positions_.at(hosts[index].name) : index) * local_nodes_;
+      std::size_t node =
+          (has_own ? positions_.at(in_lower_case(hosts[index].name)) : index) * local_nodes_;
       const std::optional<std::uint32_t> limit = hosts[index].slots_max;
       const Counts limits =
           limit ? equal_parts(*limit, local_nodes_) : Counts(local_nodes_, rank_count_max);
@@ -287,7 +292,7 @@ class Planner {
       on_host[node / local_nodes_] += blocks_[node];
     for (const std::vector<HostSlots>& list : host_lists_) {
       for (const HostSlots& host : list) {
-        const std::uint32_t ranks = on_host[positions_.at(host.name)];
+        const std::uint32_t ranks = on_host[positions_.at(in_lower_case(host.name))];
         if (!host.slots_max || ranks <= *host.slots_max) continue;
         throw Error(fmt::format("{} would get {} ranks, but its max_slots is {}", host.name, ranks,
                                 *host.slots_max));
@@ -311,7 +316,8 @@ class Planner {
   const std::optional<Allocation>& allocation_;
   std::uint32_t local_nodes_;
   std::vector<std::vector<HostSlots>> host_lists_;  // One for each program.
-  std::map<std::string, std::size_t> positions_;    // In `layout_.hosts`.
+  // These two have the names in lower case.
+  std::map<std::string, std::size_t> positions_;  // In `layout_.hosts`.
   std::map<std::string, std::size_t>
       allocated_;                 // Positions in the allocation, if it has them all.
   Counts blocks_;                 // For each node that is no spare.

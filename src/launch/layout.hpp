@@ -41,8 +41,10 @@ struct LayoutRequest {
 struct ListedHost {
   std::string name;
   std::string rack;  // Empty unless the list names one.
+  std::string user;  // Likewise.
+  std::string node;  // The scheduler's name for it. Empty unless it is in the allocation.
 
-  static auto fields(auto& self) { return std::tie(self.name, self.rack); }
+  static auto fields(auto& self) { return std::tie(self.name, self.rack, self.user, self.node); }
 };
 
 // The launcher works this out once, and sends it to every host.

@@ -1,6 +1,7 @@
 // The command line of `tocsin run`, which is also that of mpiexec and mpirun.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -76,6 +77,11 @@ struct RunOptions {
   [[nodiscard]] bool is_started_alone() const { return host_index || joins; }
   // Of hosts that are started one by one, only the first is sure to be given the job's input.
   [[nodiscard]] bool is_first_host() const { return !joins && host_index.value_or(0) == 0; }
+  // A host that has joined later may not be listed.
+  [[nodiscard]] ListedHost listed(const std::string& name) const {
+    const auto host = std::ranges::find(listed_hosts, name, &ListedHost::name);
+    return host != listed_hosts.end() ? *host : ListedHost{.name = name, .node = name};
+  }
   [[nodiscard]] std::size_t node_count() const {
     return std::max<std::size_t>(hosts.size(), 1) * local_nodes;
   }

@@ -65,18 +65,23 @@ Allocation component_of_allocation(const std::string& suffix) {
   return component;
 }
 
+std::string output_of(const std::string& command) {
+  // NOLINTNEXTLINE(cert-env33-c): the commands are fixed.
+  std::FILE* output = ::popen(command.c_str(), "re");
+  if (output == nullptr) return {};
+  std::string text;
+  for (int letter = 0; (letter = std::fgetc(output)) != EOF;) text += static_cast<char>(letter);
+  ::pclose(output);
+  return text;
+}
+
 // Empty if squeue fails three times.
 std::string ask_squeue(std::string_view field, std::string_view suffix = "") {
   const std::string command = squeue_command(field, suffix);
   std::string answer;
   for (int tries = 0; tries < 3 && answer.empty(); ++tries) {
     if (tries > 0) std::this_thread::sleep_for(1s);
-    // NOLINTNEXTLINE(cert-env33-c): the command is fixed.
-    std::FILE* output = ::popen(command.c_str(), "re");
-    if (output == nullptr) break;
-    for (int letter = 0; (letter = std::fgetc(output)) != EOF && letter != '\n';)
-      answer += static_cast<char>(letter);
-    ::pclose(output);
+    std::getline(std::istringstream(output_of(command)), answer);
   }
   return answer;
 }
@@ -115,6 +120,17 @@ std::optional<Allocation> slurm_allocation() {
   }
   if (allocation.hosts.empty()) return std::nullopt;
   return allocation;
+}
+
+std::multimap<std::string, std::string> other_names_of_nodes() {
+  std::multimap<std::string, std::string> names;
+  if (const char* own = std::getenv("SLURMD_NODENAME")) names.emplace(own, "localhost");
+  std::istringstream table(
+      output_of(R"(unset $(env | grep -o '^SINFO_[A-Z_]*'); )"
+                "sinfo --all --Node --noheader --format='%N %n %o' 2>/dev/null"));
+  for (std::string node, host, address; table >> node >> host >> address;)
+    names.insert({{node, host}, {node, address}});
+  return names;
 }
 
 // The address "top.leaf.h7.example" has the pattern "switch.switch.node". A host's name may have

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,6 +14,9 @@ namespace tocsin::launch {
 
 // Empty outside sbatch and salloc. Throws Error.
 [[nodiscard]] std::optional<Allocation> slurm_allocation();
+
+// Each node's NodeHostname and NodeAddr, as far as sinfo tells them, and this one's `localhost`.
+[[nodiscard]] std::multimap<std::string, std::string> other_names_of_nodes();
 
 // The lowest switch, or the block, that Slurm's topology gives for the host of this task. Empty if
 // it gives none.

@@ -44,6 +44,39 @@ TEST(Hosts, EachLaunchersWayToGiveSlotsIsUnderstood) {
   }
 }
 
+TEST(Hosts, LetterCaseMakesNoDifference) {
+  EXPECT_EQ(slots_in("Ab SLOTS=2\naB\nC Slots=1 MAX_SLOTS=4\nd\nD slots=0"), "Ab:3 C:1 ");
+  EXPECT_EQ(parse_host_slots("a rack=Top\nb rack=TOP\nA rack=top", Repeats::are_slots)[1].rack,
+            "Top");
+  EXPECT_EQ(blocks("-H a -n 1 one : -H A:1,b:4 two"), "2 4");
+}
+
+TEST(Hosts, AUserMayComeBeforeAHost) {
+  for (const char* text : {"me@a:3\nb", "a\nme@a slots=2\nb", "me@a 3 you@b 1", "me@a 3 you@b"}) {
+    EXPECT_EQ(slots_in(text), "a:3 b:1 ") << text;
+    EXPECT_EQ(parse_host_slots(text, Repeats::are_slots)[0].user, "me") << text;
+  }
+}
+
+TEST(Hosts, ACountIsNeverTakenForAHost) {
+  for (const char* text : {"4", "a\n4", "      4 a", "a 4.0", "a 4,0", "a:2 4", "a :4", "a 0x4",
+                           "a 1e3", "a slots 4", "a Slots:4", "[1-4]"}) {
+    EXPECT_THAT([&] { return slots_in(text); }, ThrowsMessage<Error>(HasSubstr("after its host")))
+        << text;
+  }
+  EXPECT_EQ(slots_in("10.0.0.4 2\n4a\n::1\n7.rack"), "10.0.0.4:2 4a:1 ::1:1 7.rack:1 ");
+}
+
+TEST(Hosts, ABadByteIsShownInAReadableForm) {
+  using namespace std::string_literals;
+  for (const auto& [text, shown] : {std::pair{"a\u00a0slots=2"s, R"(`a\xc2\xa0slots=2`)"},
+                                    {"a slots=\x1b[2J", R"(`slots=\x1b[2J`)"},
+                                    {"\xff\xfeh\0"s, R"(`\xff\xfeh\x00`)"}}) {
+    EXPECT_THAT([&list = text] { return slots_in(list); }, ThrowsMessage<Error>(HasSubstr(shown)));
+  }
+  EXPECT_EQ(slots_in("a # gr\u00f6\u00dfer \xff"), "a:1 ");
+}
+
 TEST(Layout, RanksFollowTheSlots) {
   EXPECT_EQ(blocks("-H a:4,b:4,c:2 model"), "4 4 2");
   EXPECT_EQ(blocks("-H a:4,b:4,c:2 -n 20 model"), "8 8 4");

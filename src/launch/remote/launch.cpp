@@ -243,7 +243,8 @@ std::vector<HostIndex> hosts_lost_from_allocation(const RunOptions& options) {
   const std::vector<std::string> left = hosts_left_in_allocation();
   std::vector<HostIndex> lost;
   for (HostIndex host = 0; host < options.hosts.size(); ++host) {
-    if (std::ranges::count(left, options.hosts[host]) == 0) lost.push_back(host);
+    if (std::ranges::count(left, options.listed(options.hosts[host]).node) == 0)
+      lost.push_back(host);
   }
   return lost;
 }
@@ -406,6 +407,14 @@ JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
 
 Ending launch_job(RunOptions options, Words words) {
   prepare_process();
+  const auto outsider = std::ranges::find(options.listed_hosts, "", &ListedHost::node);
+  if (std::getenv("SLURM_JOB_ID") != nullptr && outsider != options.listed_hosts.end()) {
+    fmt::print(
+        stderr, "{}",
+        as_message(
+            outsider->name +
+            " is no node of this Slurm job, so all hosts are started by ssh, outside Slurm"));
+  }
   leave_out(hosts_lost_from_allocation(options), options);
   Launcher launcher{.time_limit = end_of_allocation(options)};
   ::sigprocmask(SIG_BLOCK, nullptr, &launcher.first_mask);

@@ -22,25 +22,17 @@ constexpr auto variables_of_the_login = std::to_array<std::string_view>(
     {"XDG_RUNTIME_DIR=", "XDG_SESSION_", "DBUS_SESSION_",
      "DISPLAY=", "HOST=", "HOSTNAME=", "KRB5CCNAME=", "XAUTHORITY=", "_="});
 
-// srun would read these as options. They are meant for the ranks, whereas srun starts one launch
-// proxy per node.
-constexpr std::array<std::string_view, 17> variables_hidden_from_srun{"SLURM_CPUS_PER_TASK",
-                                                                      "SRUN_CPUS_PER_TASK",
-                                                                      "SLURM_TRES_PER_TASK",
-                                                                      "SLURM_NTASKS_PER_CORE",
-                                                                      "SLURM_NTASKS_PER_SOCKET",
-                                                                      "SLURM_NTASKS_PER_GPU",
-                                                                      "SLURM_NTASKS_PER_NODE",
-                                                                      "SLURM_GPUS_PER_TASK",
-                                                                      "SLURM_GPUS",
-                                                                      "SLURM_DISTRIBUTION",
-                                                                      "SLURM_HINT",
-                                                                      "SLURM_EXACT",
-                                                                      "SLURM_EXCLUSIVE",
-                                                                      "SLURM_LABELIO",
-                                                                      "SLURM_UNBUFFEREDIO",
-                                                                      "SLURM_STDOUTMODE",
-                                                                      "SLURM_STDERRMODE"};
+// srun reads most of Slurm's variables as options, and each release has more. They are meant for
+// the ranks, whereas srun starts one launch proxy per node. So it sees only those that begin with:
+constexpr auto variables_for_srun = std::to_array<std::string_view>(
+    {// Which job this is, and how to reach its controller.
+     "SLURM_JOB", "SLURM_HET_", "SLURM_PACK_", "SLURM_NODELIST", "SLURM_NODE_ALIASES", "SLURM_CONF",
+     "SLURM_CLUSTER", "SLURM_WORKING_CLUSTER", "SLURM_STEPMGR", "SLURM_JWT", "SLURM_SACK_",
+     // What holds for all of a node.
+     "SLURM_NETWORK", "SLURM_SPANK_", "SLURM_CONTAINER", "SLURM_CPU_FREQ_REQ", "SLURM_GPU_FREQ",
+     "SLURM_GRES=", "SLURM_GPUS_PER_NODE=", "SLURM_MEM_PER_", "SLURM_MEM_BIND",
+     "SLURM_THREADS_PER_CORE", "SLURM_PROFILE", "SLURM_ACCTG_FREQ", "SLURM_TASK_PROLOG",
+     "SLURM_TASK_EPILOG", "SLURM_UMASK"});
 
 // Where srun finds this variable, it lets its step run on when their connection breaks.
 constexpr const char* keeps_step_variable = "SLURM_PTY_PORT";
@@ -106,6 +98,8 @@ LaunchCommand by_ssh(const RunOptions& options, HostIndex host, const std::strin
   const auto keepalives =
       (options.job.outage_timeout + retransmission_timeout_max) / keepalive_interval;
   // ssh uses the first value of an option, so the user's options come before these.
+  if (const std::string user = options.listed(host_name).user; !user.empty())
+    append(launch.command, {{"-l", user}});
   append(launch.command,
          {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5",
            fmt::format("-oServerAliveInterval={}", keepalive_interval / 1s),
@@ -133,19 +127,22 @@ bool can_do_without_launcher(const RunOptions& options) {
 LaunchCommand by_srun(const RunOptions& options, HostIndex host, const std::string& host_name,
                       Words words) {
   LaunchCommand launch{LaunchCommand::Kind::srun, {"env"}, host};
-  for (const std::string_view name : variables_hidden_from_srun) {
-    launch.command.push_back(fmt::format("--unset={}", name));
-  }
+  for (const std::string& setting : variables_hidden_from_srun(options))
+    launch.command.push_back("--unset=" + setting.substr(0, setting.find('=')));
+  // These are variables because an srun that lacks the options ignores those. The first gives the
+  // task all of the job's GPUs on its node, and the second lets the node outlive a rank's OOM kill.
+  append(launch.command, {{"SLURM_EXTERNAL_LAUNCHER=1", "SLURM_OOM_KILL_STEP=0"}});
+  const std::string node = options.listed(host_name).node;
   if (can_do_without_launcher(options))
     launch.command.push_back(fmt::format("{}=0", keeps_step_variable));
   append(launch.command,
-         {{"srun", "--nodelist=" + host_name, "--nodes=1", "--ntasks=1", "--ntasks-per-node=1",
+         {{"srun", "--nodelist=" + node, "--nodes=1", "--ntasks=1", "--ntasks-per-node=1",
            // Whether a node is dead is for the job to decide.
            "--no-kill", "--kill-on-bad-exit=0", "--wait=0",
            // The one task gets all that the job has on its node, to share among the ranks.
            "--whole", "--overlap", "--cpu-bind=none",  //
            "--mpi=none", "--input=all", "--export=ALL"}});
-  if (const auto group = options.het_groups.find(host_name); group != options.het_groups.end())
+  if (const auto group = options.het_groups.find(node); group != options.het_groups.end())
     launch.command.push_back(fmt::format("--het-group={}", group->second));
   append(launch.command, proxy_command(host, words));
   return launch;
@@ -182,11 +179,22 @@ std::vector<std::string> variables_to_send(const RunOptions& options) {
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view variable = *entry;
     const std::string_view name = variable.substr(0, variable.find('='));
-    const bool is_wanted = options.through_slurm
-                               ? std::ranges::count(variables_hidden_from_srun, name) > 0
-                               : !is_of_the_login(name, variable);
+    const bool is_wanted = !options.through_slurm && !is_of_the_login(name, variable);
     if (is_wanted || std::ranges::count(options.passed_variables, name) > 0)
       variables.emplace_back(variable);
+  }
+  return variables;
+}
+
+std::vector<std::string> variables_hidden_from_srun(const RunOptions& options) {
+  std::vector<std::string> variables;
+  for (char** entry = environ; options.through_slurm && *entry != nullptr; ++entry) {
+    const auto begins_it = [&](std::string_view start) {
+      return std::string_view(*entry).starts_with(start);
+    };
+    if ((begins_it("SLURM_") || begins_it("SRUN_")) &&
+        std::ranges::none_of(variables_for_srun, begins_it))
+      variables.emplace_back(*entry);
   }
   return variables;
 }
@@ -204,7 +212,9 @@ std::vector<std::string> unescape_words(Words words) {
 }
 
 void describe_all_steps(HostIndex host, const std::vector<std::string>& hosts) {
-  ::unsetenv(keeps_step_variable);
+  for (const char* name : {keeps_step_variable, "SLURM_EXTERNAL_LAUNCHER", "SLURM_OOM_KILL_STEP",
+                           "SLURM_NTASKS_PER_NODE", "SLURM_CPUS_PER_TASK", "SLURM_DISTRIBUTION"})
+    ::unsetenv(name);
   for (const char* name : {"SLURM_NODEID", "SLURM_PROCID"})
     ::setenv(name, std::to_string(host).c_str(), 1);
   for (const char* name : {"SLURM_NNODES", "SLURM_NTASKS", "SLURM_NPROCS"})

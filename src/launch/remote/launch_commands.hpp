@@ -30,6 +30,8 @@ struct LaunchCommand {
 
 // The environment variables that ranks should inherit, but that ssh or srun would not pass on.
 [[nodiscard]] std::vector<std::string> variables_to_send(const RunOptions& options);
+// Slurm's own, but for the few that srun needs.
+[[nodiscard]] std::vector<std::string> variables_hidden_from_srun(const RunOptions& options);
 
 // Under Slurm each host has a step of its own, whose variables speak of one task. This makes them
 // describe all the hosts, for the ranks that inherit them.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ranges>
 
 #include "agent/network/abstract_socket.hpp"
 #include "base/error.hpp"
@@ -31,10 +32,13 @@ constexpr Duration job_spec_timeout = 1min;
 
 // The environment is set first, because it holds the default of --transport.
 RunOptions adopt_options(const JobSpec& job_spec, Words words) {
-  for (const std::string& variable : job_spec.environment) {
-    const std::size_t equals = variable.find('=');
-    if (equals == std::string::npos) continue;
-    ::setenv(variable.substr(0, equals).c_str(), &variable[equals + 1], 1);
+  for (const auto* variables : {&job_spec.slurm_variables, &job_spec.environment}) {
+    for (const std::string& variable : *variables) {
+      const std::size_t equals = variable.find('=');
+      if (equals == std::string::npos) continue;
+      ::setenv(variable.substr(0, equals).c_str(), &variable[equals + 1],
+               variables == &job_spec.environment ? 1 : 0);
+    }
   }
   ::umask(job_spec.umask);
   rlimit stack{};
@@ -174,10 +178,42 @@ class LaunchProxy {
                     folder));
   }
 
+  // The address from which this host reaches srun, or else another host. Empty if it knows of none.
+  [[nodiscard]] std::string outward_address() const {
+    std::vector<std::string> peers = start_.hosts;
+    const char* launcher = std::getenv("SLURM_LAUNCH_NODE_IPADDR");
+    if (options_.through_slurm && launcher != nullptr) {
+      peers.insert(peers.begin(), launcher);
+      // srun runs on this host, and Slurm's names for the others may be only labels.
+      if (is_name_of_loopback(launcher))
+        std::ranges::copy(other_names_of_nodes() | std::views::values, std::back_inserter(peers));
+    }
+    for (const std::string& peer : peers) {
+      const std::string address = address_in_numbers(peer);
+      if (address.empty() || is_name_of_loopback(address)) continue;
+      if (const auto source = source_address_towards(locate_nodes({address}, 1, 0).front()))
+        return in_numbers(*source);
+    }
+    return {};
+  }
+
+  [[nodiscard]] agent::SocketAddress own_address() const {
+    if (!options_.interface.empty()) return address_of_interface(options_.interface);
+    // Slurm's name for a node is only a label, which no resolver need know.
+    const bool is_label = options_.through_slurm && address_in_numbers(host_name()).empty();
+    const std::string outward = is_label ? outward_address() : "";
+    return locate_nodes({!is_label         ? host_name()
+                         : outward.empty() ? "127.0.0.1"
+                                           : outward},
+                        1, 0)
+        .front()
+        .address;
+  }
+
   std::vector<ListenAddress> open_ports() {
-    const agent::SocketAddress own = options_.interface.empty()
-                                         ? locate_nodes({host_name()}, 1, 0).front().address
-                                         : address_of_interface(options_.interface);
+    const agent::SocketAddress own = own_address();
+    const bool is_guess = is_loopback({host_name(), own});
+    const std::string address = is_guess ? outward_address() : in_numbers(own);
     PortRange ports = ports_for(options_.first_port, options_.local_nodes);
     std::vector<ListenAddress> endpoints;
     while (sockets_.size() < options_.local_nodes) {
@@ -185,7 +221,7 @@ class LaunchProxy {
       if (!start_.old_nodes.empty())
         ports.first = ports.last = start_.old_nodes.at(sockets_.size()).port;
       sockets_.push_back(listen_in_range(node, ports));
-      endpoints.push_back({is_loopback(node) ? "" : in_numbers(own), node.address.port()});
+      endpoints.push_back({address, node.address.port(), is_guess});
     }
     return endpoints;
   }
@@ -193,9 +229,13 @@ class LaunchProxy {
   void locate(const AddressTable& table) {
     std::vector<std::string> addresses;
     for (std::size_t host = 0; host < start_.hosts.size(); ++host) {
-      const ListenAddress& first = table.nodes.at(host * options_.local_nodes);
-      const std::size_t named = first.port == 0 ? control_.host() : host;
-      addresses.push_back(first.address.empty() ? start_.hosts[named] : first.address);
+      const bool is_ready = table.nodes.at(host * options_.local_nodes).port != 0;
+      const std::size_t named = is_ready ? host : control_.host();
+      const ListenAddress& first = table.nodes.at(named * options_.local_nodes);
+      const std::string known = first.is_guess ? address_in_numbers(start_.hosts[named]) : "";
+      addresses.push_back(!known.empty() && !is_name_of_loopback(known) ? known
+                          : first.address.empty()                       ? start_.hosts[named]
+                                                                        : first.address);
     }
     std::vector<agent::NodeAddress>& nodes = options_.job.nodes;
     nodes = locate_nodes(addresses, options_.local_nodes, 0);

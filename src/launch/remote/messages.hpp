@@ -29,8 +29,11 @@ using HostIndex = std::uint32_t;
 struct ListenAddress {
   std::string address;  // Numeric. Empty if the host's name has to be resolved.
   std::uint16_t port = 0;
+  // On that host its name leads to loopback, as `localhost` does, so it listens everywhere. Where
+  // the name leads to a real address, that one is better.
+  bool is_guess = false;
 
-  static auto fields(auto& self) { return std::tie(self.address, self.port); }
+  static auto fields(auto& self) { return std::tie(self.address, self.port, self.is_guess); }
 };
 
 // For a host that is started while the job runs.
@@ -51,6 +54,8 @@ struct JobSpec {
   Layout layout;
   std::string folder;
   std::vector<std::string> environment;
+  // Those that srun was not shown. What Slurm has set for a host, such as its topology, prevails.
+  std::vector<std::string> slurm_variables;
   std::string checkpoint_folder;  // Absolute, as the launcher resolved it.
   Inherited inherited;
   bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
@@ -67,9 +72,9 @@ struct JobSpec {
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.layout, self.folder, self.environment,
-                    self.checkpoint_folder, self.inherited, self.is_check_only, self.finished_runs,
-                    self.late_start, self.umask, self.stack_limit, self.asks_for_recorded_run,
-                    self.is_probe, self.is_restart);
+                    self.slurm_variables, self.checkpoint_folder, self.inherited,
+                    self.is_check_only, self.finished_runs, self.late_start, self.umask,
+                    self.stack_limit, self.asks_for_recorded_run, self.is_probe, self.is_restart);
   }
 };
 

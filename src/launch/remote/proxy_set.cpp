@@ -40,6 +40,7 @@ JobSpec make_job_spec(const RunOptions& options) {
           .layout = layout_of(options),
           .folder = working_folder(),
           .environment = variables_to_send(options),
+          .slurm_variables = variables_hidden_from_srun(options),
           .checkpoint_folder = options.job.protect ? options.job.protect->folder : "",
           .inherited = options.inherited,
           .umask = mask,

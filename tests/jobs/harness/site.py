@@ -5,6 +5,7 @@ keys, are mounted over this machine's in a private mount namespace.
 """
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -131,11 +132,20 @@ class Site:
         execute("chown", "-R", f"{ORDINARY}:{ORDINARY}", *map(str, [self.home, job.folder, *self.folder.glob("disk*")]))
         return ["setpriv", f"--reuid={ORDINARY}", f"--regid={ORDINARY}", "--clear-groups"]
 
-    def start_slurm(self, topology=None):
-        """`topology` is the text of a topology.conf."""
+    def add_names(self, *lines):
+        """To /etc/hosts, before any daemon has started."""
+        with (self.folder / "etc/hosts").open("a") as file:
+            print(*lines, sep="\n", file=file)
+
+    def start_slurm(self, topology=None, nodes=None, settings=""):
+        """`topology` is the text of a topology.conf. `nodes` replaces the NodeName line of slurm.conf, and `settings` is added."""
+        config = self.folder / "etc/slurm/slurm.conf"
+        if nodes:
+            config.write_text(re.sub("^NodeName=.*", nodes, config.read_text(), flags=re.MULTILINE))
         if topology:
             self._write("etc/slurm/topology.conf", topology)
-            self._write("etc/slurm/slurm.conf", SLURM_CONFIG.format(last=self.hosts[-1]) + "TopologyPlugin=topology/tree\n")
+            settings += "\nTopologyPlugin=topology/tree"
+        config.write_text(f"{config.read_text()}{settings}\n")
         self.on_login("/usr/sbin/mungekey", "--keyfile=/run/munge/key")
         self._start(self.login, "/usr/sbin/munged", "--foreground", "--force", "--key-file=/run/munge/key",
                     "--seed-file=/run/munge/seed")
