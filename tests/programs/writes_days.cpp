@@ -5,18 +5,21 @@
 //
 // The first argument says what becomes of day 0 after `a`: it is `written`, closed `unchanged`,
 // `reopened`, or `renamed` from a draft. The second is the kind of lock: `flock`, `posix` or `ofd`.
+// A third names the folder of the gates.
 #include <fcntl.h>
 #include <mpi.h>
 #include <sys/file.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <string>
 #include <string_view>
 
 namespace {
 
 int rank = 0;
 std::string_view lock_kind;
+std::string gates;
 
 void require(bool has_succeeded) {
   if (!has_succeeded) MPI_Abort(MPI_COMM_WORLD, 3);
@@ -24,7 +27,7 @@ void require(bool has_succeeded) {
 
 void pass_gate(const char* name) {
   if (rank == 0) dprintf(STDOUT_FILENO, "at %s\n", name);
-  while (rank == 0 && access(name, F_OK) != 0) usleep(5000);
+  while (rank == 0 && access((gates + name).c_str(), F_OK) != 0) usleep(5000);
   MPI_Barrier(MPI_COMM_WORLD);
 }
 
@@ -56,6 +59,7 @@ int main(int count, char** arguments) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const std::string_view fate = arguments[1];
   lock_kind = arguments[2];
+  if (count > 3) gates = std::string(arguments[3]) + '/';
   int file = -1;
   if (rank == 0) {
     file = begin_day(fate == "renamed" ? "out/draft" : "out/day0");

@@ -22,18 +22,22 @@ bool is_under_way(const OtherWriter& reader, const Status& file) {
 
 }  // namespace
 
-bool is_locked_against(int file, bool is_exclusive) {
+// An NFS 4 client with a delegation tells the server of no lock, until somebody opens it to write.
+bool is_locked_against(int handle, bool is_exclusive) {
+  const std::string way = path_through(handle);
+  const Descriptor opened(
+      open_undelegated(way, is_networked(way) ? O_WRONLY : O_RDONLY | O_NONBLOCK));
+  const int file = opened.get();
   struct flock whole {};
   whole.l_type = is_exclusive ? F_WRLCK : F_RDLCK;
   if (::fcntl(file, F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK) return true;
-  if (::flock(file, (is_exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0) return errno == EWOULDBLOCK;
-  ::flock(file, LOCK_UN);
-  return false;
+  return ::flock(file, (is_exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 bool Readers::need(const std::string& path, const Status& status, bool is_only_cut) {
-  const Descriptor file(open_undelegated(Place(path).c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
   const bool is_local = !journal_.is_networked();
+  const int access = is_local ? O_RDONLY | O_NONBLOCK : O_PATH;
+  const Descriptor file(::open(Place(path).c_str(), access | O_NOFOLLOW | O_CLOEXEC));
   if (!file || (is_local && try_to_lease(file.get()))) return false;
   if (is_locked_against(file.get(), true)) return true;
   if (is_local && !try_to_lease(file.get(), F_RDLCK)) return false;

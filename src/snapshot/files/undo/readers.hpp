@@ -17,8 +17,8 @@
 
 namespace tocsin::snapshot::files {
 
-// Whether another open file has a lock that conflicts with an exclusive one, or with a shared one.
-[[nodiscard]] bool is_locked_against(int file, bool is_exclusive);
+// Whether the file behind `handle` has a lock that conflicts with an exclusive or a shared one.
+[[nodiscard]] bool is_locked_against(int handle, bool is_exclusive);
 
 class Readers {
  public:

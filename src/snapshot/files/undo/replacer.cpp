@@ -100,12 +100,11 @@ void Replacer::free_lock(const Step& step, const Locked& locked) {
   // be, and the job goes on if it cannot be.
   const bool is_same = history_.is_networked || status->id.inode == locked.inode;
   if (!is_same || status->links > 1 || status->attributes.owner != history_.user) return;
-  Descriptor file(open_undelegated(path_through(hold(step, path).get()), O_RDONLY | O_NONBLOCK));
+  const Descriptor file = hold(step, path);
   // Somebody's exclusive lock, or any on an empty file, is for taking turns with the job.
   if (!is_locked_against(file.get(), true) ||
       (!may_wake && (status->stamp.size == 0 || is_locked_against(file.get(), false))))
     return;
-  file.reset();
   if (!other_writers_) other_writers_ = find_other_writers(journal_.writers());
   if (!other_writers_->contains(path)) replace_if_possible(step, path, UINT64_MAX);
 }
