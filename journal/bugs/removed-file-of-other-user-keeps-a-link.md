@@ -16,4 +16,4 @@ Another node cannot be told in time, so there the trap comes as another user's f
 
 **Cost.** That look, once for each turn, unless a lease has shown that nobody has the file open. One stop for each later `fstat` of a process that has the trap.
 
-**Left.** Another node still counts the link of the user's own file, until the next checkpoint is confirmed, if that file is large and on a server, is on FUSE, or has a name in an ignored folder ([test](../../tests/known_bugs/files/other-node-counts-the-journals-link)).
+**Since.** Another node still counted the link of [the user's own file](other-node-counts-the-journals-link.md).

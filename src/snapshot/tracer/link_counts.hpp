@@ -5,8 +5,8 @@
 //
 //   Who removes the file   When a process that has it open gets the filter
 //   This node              Before the removal returns
-//   Another node           As it opens another user's file that the job may remove, since no copy
-//                          can stand for that. Not on NFS, whose clients show old counts anyway
+//   Another node           As it opens a file that such a node may remove and link: one on a file
+//                          server, another user's, or one that may get a name in an ignored folder
 #pragma once
 
 #include <sys/types.h>
@@ -23,7 +23,8 @@ namespace tocsin::snapshot::files {
 // Members throw Error.
 class LinkCounts {
  public:
-  LinkCounts(Journals& journals, AddedFilters& filters) : journals_(journals), filters_(filters) {}
+  LinkCounts(Journals& journals, AddedFilters& filters, bool ignores_paths)
+      : journals_(journals), filters_(filters), ignores_paths_(ignores_paths) {}
 
   // Finds those of `processes` that have a file open which a journal has linked since the last
   // call.
@@ -37,8 +38,13 @@ class LinkCounts {
   void on_gone(pid_t thread) { callers_.erase(thread); }
 
  private:
+  // Once the call has returned, for a file on a server whose removal this host has not seen.
+  [[nodiscard]] bool may_be_linked_elsewhere(const std::string& link, const Status& status) const;
+
   Journals& journals_;
   AddedFilters& filters_;
+  bool ignores_paths_;
+  std::int64_t started_ns_ = wall_clock_ns();
   std::set<FileId> held_;  // The linked files that some process has had open.
   std::set<pid_t> callers_;
 };

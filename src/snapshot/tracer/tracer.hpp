@@ -55,6 +55,7 @@ class Tracer {
       : recorder_(recorder),
         drops_sigterm_(settings.drops_sigterm),
         handlers_(std::move(handlers)),
+        link_counts_(recorder.journals(), added_filters_, !settings.ignored.empty()),
         offsets_(std::move(offsets), settings.inherited),
         families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
                                     : Duration::max()),
@@ -157,7 +158,7 @@ class Tracer {
   ReservedWrites reserved_;
   AddedFilters added_filters_;
   EndlessReads endless_reads_{added_filters_};
-  LinkCounts link_counts_{recorder_.journals(), added_filters_};
+  LinkCounts link_counts_;
   WriterSyncs writer_syncs_{added_filters_};
   RoomWaits room_waits_;
   InheritedOffsets offsets_;

@@ -1,1 +1,0 @@
-../../support/common.sh
