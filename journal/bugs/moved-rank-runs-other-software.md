@@ -16,4 +16,6 @@ A difference in the noted part of a Python installation makes the rest unknown. 
 **What cannot be had.** A rank may first run any program of its host after that host is lost. Only a reading of all its disks at each start could tell what that was, and to refuse would end every job that runs a command after a move.
 So software of which nothing was noted is trusted, and so is a file of equal size that has neither a checksum nor a build ID.
 
+**Since.** [What a rank has run is noted by its checksum](moved-rank-runs-other-cached-program.md), in a cache too.
+
 **Tests.** `test_protect_moved_answers.py`, from "another program" on.

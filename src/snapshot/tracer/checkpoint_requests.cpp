@@ -52,7 +52,7 @@ std::vector<std::string> paths_to_find(std::span<const HeldFile> held) {
 
 NodeFiles::Work NodeFiles::on(const Cut& cut) {
   views_.check();
-  last_cut_ = cut.version;
+  last_cut_ = version_ = cut.version;
   if (outputs_.is_durable()) outputs_.states().before_save(contents().changed_ranges());
   const std::multimap<std::uint64_t, Contents::Mapped> mapped = contents().end_all();
   // A burst that the last cut has carried over began before that cut had read its file.
@@ -98,6 +98,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
     views_.adopt_staged_folders(record.node);
     owned_.save(record);
     links_.save(record);
+    software_.save(record);
   }
   std::vector<CarriedSize> carried = carried_.pack(records_);
   ledger_.on_cut(cut.version, records_);

@@ -1,9 +1,12 @@
 #include "snapshot/tracer/node_files.hpp"
 
+#include <elf.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 #include <ranges>
 
 #include "base/logical_node.hpp"
@@ -61,7 +64,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                },
            .place_of = [this](const std::string& path) { return held_inodes_.place_of(path); },
            .on_lookup = std::bind_front(&NodeFiles::on_lookup, this),
-           .on_executed = [this](const std::string& program) { staged_.add_code(program); }}) {
+           .on_executed = std::bind_front(&NodeFiles::on_executed, this)}) {
   start_afresh({});
 }
 
@@ -83,6 +86,9 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
     links_.before(change, *node);
     owned_.before(change, *node);
     inputs_.before(change, *node);
+    const auto* open = std::get_if<change::Open>(&change);
+    if (notes_software_ && open != nullptr && (open->flags & O_ACCMODE) == O_RDONLY)
+      software_.before_use(open->file, open->as_given, *node, version_);
     views_.before(change, *node);
     if (const auto* move = std::get_if<change::Rename>(&change)) {
       ledger_.before_rename(move->path, move->to, *node);
@@ -148,6 +154,23 @@ void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
   // Only a resume compares what was missing or listed.
   if (outputs_.is_durable())
     inputs_.note_outcome(lookup, *node, tracer_.families().first_of(thread));
+}
+
+// The `execve` need not have stopped, but the kernel tells the new program which path it was given.
+void NodeFiles::on_executed(pid_t process) {
+  const std::string program = read_link(fmt::format("/proc/{}/exe", process)).value_or("");
+  staged_.add_code(program);
+  const auto as_given = [&] {
+    std::ifstream vector(fmt::format("/proc/{}/auxv", process));
+    Elf64_auxv_t entry{};
+    while (entry.a_type != AT_EXECFN && vector.read(reinterpret_cast<char*>(&entry), sizeof entry))
+      continue;
+    const std::string path = Tracee(process, {entry.a_un.a_val}).path_as_given(AT_FDCWD, 0);
+    const std::string interpreter = is_kernel_interface(path) ? "" : interpreter_of(path);
+    return interpreter.empty() ? path : interpreter;
+  };
+  if (const std::optional<NodeId> node = notes_software_ ? node_of(process) : std::nullopt)
+    software_.before_use(program, as_given, *node, version_);
 }
 
 void NodeFiles::on_change(const Journal& journal, const std::string& path) {
@@ -219,7 +242,9 @@ void NodeFiles::take_up(std::span<const NodeRecord> records) {
   owned_.restore(records);
   staged_.restore(records);
   links_.restore(records);
-  inputs_.restore(quiesced_version_, records);
+  version_ = quiesced_version_;
+  inputs_.restore(version_, records);
+  for (const NodeRecord& record : records) software_.restore(record);
 }
 
 bool NodeFiles::can_serve(const Request& request) {
@@ -306,7 +331,9 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   }
   for (const Quiesce::Block& block : blocks) {
     if (!may_have_run_) residents_.on_first_placed(block.node);
-    inputs_.adopt(read_log_.read_foreign(block.node, quiesce.version), block.node);
+    const std::vector<ReadLog::Note> notes = read_log_.read_foreign(block.node, quiesce.version);
+    inputs_.adopt(notes, block.node);
+    software_.adopt(notes, block.node);
     read_log_.remove_after(block.node, quiesce.version);
     for (const Reread& reread : quiesce.rereads) {
       const auto* input = std::get_if<Input>(&reread.subject);
@@ -405,6 +432,11 @@ void NodeFiles::survey_disks() {
     return is_any_due || exemptions_.may_be_cleaned(top) ||
            (journals_.has_other_hosts() && residents_.is_disk_per_host(top));
   });
+  notes_software_ |=
+      is_any_due || residents_.has_guests() ||
+      (journals_.has_other_hosts() &&
+       std::ranges::any_of(residents_.disks().local_points(),
+                           std::bind_front(&Residents::is_disk_per_host, &residents_)));
   if (is_first && is_any_due && journals_.has_other_hosts())
     report_(Reread{.host = host_, .subject = staged_.summary()});
   may_have_run_ = true;

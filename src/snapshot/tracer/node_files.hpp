@@ -10,6 +10,7 @@
 #include "snapshot/files/recording/own_views.hpp"
 #include "snapshot/files/recording/parted_nodes.hpp"
 #include "snapshot/files/recording/reconciler.hpp"
+#include "snapshot/files/recording/software.hpp"
 #include "snapshot/files/undo/forecast.hpp"
 #include "snapshot/files/undo/sharing.hpp"
 #include "snapshot/tracer/nameless_files.hpp"
@@ -75,6 +76,7 @@ class NodeFiles {
   void before_recording(const change::Change& change, pid_t thread);
   void adopt_empty_folders(std::span<const HeldFile> held);
   void survey_disks();
+  void on_executed(pid_t process);
   void adopt_contents(const std::string& folder, NodeId node);
   [[nodiscard]] bool stands_in_for(const change::Change& change, pid_t thread);
   [[nodiscard]] Tracer::Views views_for(std::span<const NodeRecord> records);
@@ -114,6 +116,7 @@ class NodeFiles {
   Reconciler reconciler_{journals_, ledger_, exemptions_, job_};
   ReadLog read_log_;
   Inputs inputs_;
+  Software software_{residents_, exemptions_, owned_, staged_, read_log_};
   Outputs outputs_;
   Recorder recorder_;
   NameLocks name_locks_;
@@ -135,6 +138,8 @@ class NodeFiles {
   bool has_quiesced_ = false;
   bool may_have_run_ = false;  // Whether any rank of the job has, on any host.
   bool has_refreshed_ = false;
+  bool notes_software_ = false;  // A node that moves may find other local disks.
+  std::uint64_t version_ = 0;    // Of the last cut or restore.
   std::uint64_t quiesced_version_ = 0;
   std::uint64_t undo_round_ = 0;
   Unsynced unsynced_;                                        // Changed before the last cut.

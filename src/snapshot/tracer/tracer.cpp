@@ -148,8 +148,7 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     on_gone(thread);
     processes_.insert(thread);
     families_.on_executed(thread);
-    if (const auto program = read_link("/proc/" + std::to_string(thread) + "/exe"))
-      handlers_.on_executed(*program);
+    if (!attempt(thread, [&] { handlers_.on_executed(thread); })) return;
   } else if (event == PTRACE_EVENT_EXIT) {
     families_.on_exiting(thread);
   } else if (const std::optional<unsigned long> child = event_data_of(thread)) {

@@ -41,7 +41,7 @@ class Tracer {
     std::function<bool(const std::string& path)> may_be_undone;
     std::function<std::string(const std::string& path)> place_of;
     std::function<void(const Lookup&, pid_t thread)> on_lookup;
-    std::function<void(const std::string& program)> on_executed;
+    std::function<void(pid_t process)> on_executed;
   };
 
   // Both are empty unless threads see different entries (recording/own_views.hpp).

@@ -303,7 +303,13 @@ HUGE = "truncate -s 65M t"  # Too large for the first survey's checksums.
     pytest.param(f"{packages(1)}; {COMPILE}", f"{packages(2)}; {COMPILE}", IMPORT, ["1"], True, id="another compiled module"),
     pytest.param(f"{packages(1)}; {COMPILE}", f"{packages(1)}; {COMPILE}", IMPORT, ["1"], False, id="the same compiled module"),
     pytest.param("mkdir .cache; cp /bin/echo .cache/t", "mkdir .cache; cp /bin/basename .cache/t", ".cache/t a/b", ["a/b"], True,
-                 id="another program in a cache", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")),
+                 id="another program in a cache"),
+    pytest.param("mkdir .cache; cp /bin/echo .cache/t", "mkdir .cache; cp /bin/echo .cache/t", ".cache/t a/b", ["a/b"], False,
+                 id="the same program in a cache"),
+    pytest.param("mkdir .cache; cp /bin/echo .cache/t", "true", "test -e .cache/t || (mkdir .cache; cp /bin/basename .cache/t); .cache/t a/b", ["b"], False,
+                 id="a cache that is filled again"),
+    pytest.param(f"mkdir .cache; cd .cache; {packages(1)}", f"mkdir .cache; cd .cache; {packages(2)}", f"cd .cache; {IMPORT}", ["1"], True,
+                 id="another module in a cache"),
     pytest.param(packages(1, 2045), packages(2, 2045), IMPORT, ["1"], True, id="another module in a large installation"),
     pytest.param(packages(1, 2045), f"{packages(1, 2045)}; mkdir lib/python3/__pycache__", IMPORT, ["1"], False, id="the same large installation"),
 ])
@@ -346,6 +352,55 @@ def test_code_that_a_rank_has_run_is_compared_outside_the_surveyed_places(next_r
     start(job, hosts, f"2:{command} -o > result", "@a", f"2:{command} -o >> result", spares=1)
     lose_node_2(job)
     assert result_after(job, "a") == ["left"] * 2 if build_id == "01" else "here is not as it was" in refusal_after(job, "a")
+
+
+def hosts_with_homes(job, disks):
+    """A survey leaves out $HOME, but for the software in its `.cache`."""
+    for disk in disks:
+        shell(disk, "mkdir own/tmp own/.local own/.cache")
+    return [[*disk, "env", f"HOME={job.folder}/own", f"TMPDIR={job.folder}/own/tmp"] for disk in disks]
+
+
+BOTH = f"{program('left')}; mv t left; {program('west')}; mv t west"
+
+
+@pytest.mark.parametrize("differs", [True, False], ids=["another", "the same"])
+@pytest.mark.parametrize("has_checkpoint", [True, False], ids=["from a checkpoint", "from the start"])
+@pytest.mark.parametrize("install, command", [
+    pytest.param(program, "./t -o", id="program"),
+    pytest.param(lambda word: f"{program(word)}; mv t t.so.1; chmod -x t.so.1", "/lib64/ld-linux-x86-64.so.2 ./t.so.1 -o", id="library"),
+    pytest.param(lambda word: f"{BOTH}; ln -s {word} t", "./t -o", id="link to a program"),
+    pytest.param(lambda word: f"{BOTH}; ln -s {word} t; echo \"#!$PWD/t -o\" > s; chmod +x s", "./s 2>/dev/null; echo left", id="link to an interpreter"),
+    pytest.param(lambda word: f"echo 'echo {word}' > t.sh", ". ./t.sh", id="script"),
+    pytest.param(lambda word: packages(f'"{word}"').replace(f'p-"{word}"', "p-1") + f"; {COMPILE}", IMPORT, id="compiled module"),
+])
+def test_what_a_rank_has_run_is_the_same_on_its_new_host(next_run, disks, install, command, has_checkpoint, differs):
+    hosts = hosts_with_homes(job := next_run(), disks)
+    shell(disks[2], f"cd own/.local; {install('left')}")
+    shell(disks[3], f"cd own/.local; {install('west' if differs else 'left')}")
+    step = f"2:(cd own/.local; {command}) >> result"
+    start(job, hosts, step, "@a", step, spares=1)
+    lose_node_2(job, has_checkpoint)
+    assert "here is not as it was" in refusal_after(job, "a") if differs else result_after(job, "a") == ["left"] * 2
+
+
+@pytest.mark.parametrize("has_checkpoint", [True, False], ids=["from a checkpoint", "from the start"])
+def test_a_program_in_the_users_cache_is_compared_before_any_rank_has_run_it(next_run, disks, has_checkpoint):
+    hosts = hosts_with_homes(job := next_run(), disks)
+    shell(disks[2], f"cd own/.cache; {program('left')}")
+    shell(disks[3], f"cd own/.cache; {program('west')}")
+    start(job, hosts, "@a", "2:own/.cache/t -o > result", spares=1)
+    lose_node_2(job, has_checkpoint)
+    assert "own/.cache/t here is not as it was" in refusal_after(job, "a")
+
+
+@pytest.mark.parametrize("has_checkpoint", [True, False], ids=["from a checkpoint", "from the start"])
+def test_a_cache_that_the_job_fills_may_differ_between_hosts(next_run, disks, has_checkpoint):
+    hosts = hosts_with_homes(job := next_run(), disks)
+    steps = [f"{rank}:cd own/.cache; test -e t || {{ {program('left', f'0{rank}')}; }}; ./t -o >> ../../result" for rank in range(3)]
+    start(job, hosts, *steps, "@a", *steps, spares=1)
+    lose_node_2(job, has_checkpoint)
+    assert result_after(job, "a") == ["left"] * 6
 
 
 def test_same_files_lets_a_moved_rank_run_its_new_hosts_program(next_run, disks):

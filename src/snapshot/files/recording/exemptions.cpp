@@ -71,6 +71,10 @@ bool Exemptions::covers(const std::string& path) const {
          image::is_system_file(path);
 }
 
+bool Exemptions::covers_software(const std::string& path) const {
+  return is_vouched_for(path) || journals_.is_ignored(path);
+}
+
 // The slash is for a folder such as __pycache__, all of whose entries are exempt.
 bool Exemptions::covers_folder(const std::string& path) const {
   return path == checkpoint_folder_ || covers(path + '/');

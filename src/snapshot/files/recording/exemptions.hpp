@@ -17,6 +17,9 @@ class Exemptions {
   // and credentials that tools keep for the user, and the files that mpiexec was started with as
   // its output or its list of hosts.
   [[nodiscard]] bool covers(const std::string& path) const;
+  // Whether a program, a library or a module at `path` may differ between hosts: only if it is
+  // vouched for or ignored.
+  [[nodiscard]] bool covers_software(const std::string& path) const;
   // Whether a checkpoint may hold a copy of a file that the job has written there.
   [[nodiscard]] bool may_be_carried(const std::string& path) const;
   // Whether the job may resume, and a scheduler may have cleaned that place by then: it is $TMPDIR,

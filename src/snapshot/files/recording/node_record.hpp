@@ -164,6 +164,18 @@ struct KnownLink {
   static auto fields(auto& self) { return std::tie(self.path, self.target, self.is_displaced); }
 };
 
+// A program, a library, a script or a module that a node has run from a local disk (software.hpp).
+struct UsedSoftware {
+  std::string path;            // As the node gave it, which may lead through symbolic links.
+  std::uint64_t checksum = 0;  // Of what is loaded. Zero if `build_id` stands for it.
+  std::string build_id;
+  std::int64_t as_of_ns = INT64_MAX;  // A file that came later may replace it.
+
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.checksum, self.build_id, self.as_of_ns);
+  }
+};
+
 struct NodeRecord {
   NodeId node{};
   Disks first_disks;    // Of the host on which the node began.
@@ -177,11 +189,12 @@ struct NodeRecord {
   std::vector<MadeName> made_names;
   std::vector<HeldInode> held;
   std::vector<StagedEntry> staged;  // On its first host.
+  std::vector<UsedSoftware> software;
 
   static auto fields(auto& self) {
     return std::tie(self.node, self.first_disks, self.present_disks, self.inputs, self.listings,
                     self.aliases, self.absences, self.local, self.links, self.made_names, self.held,
-                    self.staged);
+                    self.staged, self.software);
   }
 };
 

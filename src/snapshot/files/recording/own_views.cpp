@@ -33,7 +33,8 @@ bool needs_real_entry(const Lookup& lookup, const StagedEntry& missing) {
          (status_of(parent_of(missing.path)).value_or(Status{}).attributes.mode & S_ISVTX) == 0;
 }
 
-// The absolute path after a script's #!, which the kernel opens with no call. Otherwise empty.
+}  // namespace
+
 std::string interpreter_of(const std::string& path) {
   constexpr std::size_t line_size_max = 256;
   const Descriptor file = open_to_read(path);
@@ -43,8 +44,6 @@ std::string interpreter_of(const std::string& path) {
   if (!line.starts_with("#!") || start == line.npos || line[start] != '/') return "";
   return std::string(line.substr(start, line.find_first_of(" \t\n", start) - start));
 }
-
-}  // namespace
 
 bool OwnViews::begin(std::span<const NodeRecord> records, bool has_cleaned_files) {
   staged_view_.begin(records);

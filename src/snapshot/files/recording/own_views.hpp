@@ -76,4 +76,7 @@ class OwnViews {
   std::set<std::string> denied_;  // A look-up of each has been failed.
 };
 
+// The absolute path after a script's #!, which the kernel opens with no call. Otherwise empty.
+[[nodiscard]] std::string interpreter_of(const std::string& path);
+
 }  // namespace tocsin::snapshot::files

@@ -40,8 +40,7 @@ std::map<std::uint64_t, std::string> ReadLog::files_of(NodeId node) const {
   return files;
 }
 
-void ReadLog::append(NodeId node, std::uint64_t version, std::variant<Input, Alias> subject,
-                     bool is_own) {
+void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool is_own) {
   Descriptor& file = files_[node];
   if (!file) {
     ::mkdir(folder_of(node).c_str(), S_IRWXU);

@@ -15,9 +15,11 @@ namespace tocsin::snapshot::files {
 // full disk. A rollback that lacks a note ends as if the host had been lost just before that open.
 class ReadLog {
  public:
+  using Subject = std::variant<Input, Alias, UsedSoftware>;
+
   struct Note {
     NodeId host{};  // On whose disks the path was looked up.
-    std::variant<Input, Alias> subject;
+    Subject subject;
     bool is_own = false;  // The node has made that file, on a local disk.
 
     static auto fields(auto& self) { return std::tie(self.host, self.subject, self.is_own); }
@@ -25,8 +27,7 @@ class ReadLog {
 
   ReadLog(const Journal& home, JobId job, NodeId host) : home_(home), job_(job), host_(host) {}
 
-  void append(NodeId node, std::uint64_t version, std::variant<Input, Alias> subject,
-              bool is_own = false);
+  void append(NodeId node, std::uint64_t version, Subject subject, bool is_own = false);
   // At the end of each version. A file server cannot remove a file that is open.
   void close() { files_.clear(); }
 

@@ -113,6 +113,30 @@ Survey StagedEntries::look_at_disks() const {
            }});
 }
 
+// Some tools install into a `.cache` folder, whose other files need not be alike on two hosts.
+void StagedEntries::look_into_caches(const std::function<bool(const std::string&)>& is_wanted) {
+  std::set<std::string> caches;
+  const char* home = std::getenv("HOME");
+  if (home != nullptr && residents_.disks().is_local(home) && is_wanted(home))
+    caches.insert(resolve_path(join(home, ".cache")));
+  for (const std::string& path : at_start_ | std::views::keys) {
+    if (path.ends_with("/.cache")) caches.insert(path);
+  }
+  const auto is_left_out = [this](const std::string& path, bool) {
+    return !residents_.disks().is_local(path) || exemptions_.covers_software(path);
+  };
+  in_caches_ = take_survey(caches, {is_left_out, [](const std::string&) { return false; }});
+  std::erase_if(in_caches_, [](const auto& each) { return !may_be_software(each.second); });
+  read_newest_files(in_caches_, {}, first_read_size / 2);
+  std::erase_if(in_caches_, [](const auto& each) {
+    return each.second.checksum == 0 && each.second.build_id.empty();
+  });
+  for (StagedEntry& entry : in_caches_ | std::views::values) {
+    entry.contents.reset();
+    entry.as_of_ns = time_of_day_ns();
+  }
+}
+
 // A full disk must not stop the job here, so the list may be missing.
 void StagedEntries::survey(const std::function<bool(const std::string&)>& is_wanted) {
   const bool is_first = !unsurveyed_tops_;
@@ -125,7 +149,10 @@ void StagedEntries::survey(const std::function<bool(const std::string&)>& is_wan
   read_newest_files(at_start_, latest_, first_read_size);
   latest_ = at_start_;
   if (!is_first) return;
-  const Bytes list = wire::encode(entries_of(at_start_));
+  look_into_caches(is_wanted);
+  Survey all = in_caches_;
+  all.insert(at_start_.begin(), at_start_.end());
+  const Bytes list = wire::encode(entries_of(all));
   const std::string path = home_.path(std::string(list_prefix) + home_.writer());
   const Descriptor out(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   std::ignore = ::write(out.get(), list.data(), list.size());
@@ -215,6 +242,9 @@ Survey StagedEntries::renewed(NodeId node) const {
   Survey survey;
   for (const auto& [path, entry] : latest_) {
     if (!residents_.is_guest(node, path)) survey.emplace_hint(survey.end(), path, entry);
+  }
+  for (const auto& [path, entry] : in_caches_) {
+    if (!residents_.is_guest(node, path)) survey.emplace(path, entry);
   }
   for (StagedEntry old : of(node) | std::views::values) {
     const std::string path = old.path;
@@ -307,7 +337,9 @@ void StagedEntries::mark_cleaned(NodeRecord& record) const {
   const Survey survey = survey_of(record.staged);
   std::map<const StagedEntry*, bool> is_cleaned;  // By top.
   for (StagedEntry& entry : record.staged) {
-    if (entry.is_away || !exemptions_.may_be_cleaned(entry.path) || status_of(entry.path)) continue;
+    if (entry.is_away || !exemptions_.may_be_cleaned(entry.path) || status_of(entry.path) ||
+        exemptions_.covers(entry.path))
+      continue;
     const StagedEntry* top = top_above(survey, entry.path);
     if (!is_cleaned.contains(top)) is_cleaned[top] = has_been_cleaned(*top, record, exemptions_);
     if (!is_cleaned[top]) continue;

@@ -67,6 +67,7 @@ class StagedEntries {
 
  private:
   [[nodiscard]] Survey look_at_disks() const;
+  void look_into_caches(const std::function<bool(const std::string&)>& is_wanted);
   [[nodiscard]] std::string list_of(NodeId host) const;
   [[nodiscard]] const std::vector<Survey>& surveys_of_peers() const;
   [[nodiscard]] Survey renewed(NodeId node) const;
@@ -82,6 +83,7 @@ class StagedEntries {
   std::set<std::string> code_;
   Survey at_start_;
   Survey latest_;
+  Survey in_caches_;  // Only software, and as it was at the start.
   std::int64_t started_ns_ = time_of_day_ns();
   std::int64_t restored_ns_ = 0;
   mutable std::optional<std::vector<Survey>> of_peers_;

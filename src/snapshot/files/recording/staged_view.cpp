@@ -273,13 +273,17 @@ void StagedView::require_same_software(const std::string& path, NodeId node) {
     return require_same_software(source, node);
   const StagedEntry* there = staged_.find(node, path);
   if (there == nullptr || !there->is_shown() || !there->is_regular() ||
-      !residents_.is_guest(node, path) || exemptions_.covers(path) || owned_.belongs_to(path, node))
+      !residents_.is_guest(node, path) || exemptions_.covers_software(path))
     return;
+  // The nodes of a host share a cache, whichever of them has filled it.
+  const bool is_in_cache = exemptions_.covers(path);
+  if (is_in_cache ? owned_.has_owner(path) : owned_.belongs_to(path, node)) return;
   const std::optional<StagedEntry> here = describe_staged(path);
   std::int64_t& compared_ns = same_software_[{path, node}];
   if (!here || compared_ns == here->came_ns) return;
-  if (is_code_or_module(path) &&
-      staged_.is_leftover(*here, look_up_in(staged_.of(node), path).as_of_ns) &&
+  const std::int64_t noted_ns =
+      is_in_cache ? there->as_of_ns : look_up_in(staged_.of(node), path).as_of_ns;
+  if ((is_in_cache || is_code_or_module(path)) && staged_.is_leftover(*here, noted_ns) &&
       is_known_to_differ(*there, *here))
     refuse_missing(*there);
   compared_ns = here->came_ns;

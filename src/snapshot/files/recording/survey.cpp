@@ -203,6 +203,11 @@ std::uint64_t fingerprint_of(const Survey& survey, const StagedEntry& top) {
 
 std::int64_t time_of_day_ns() { return std::chrono::system_clock::now().time_since_epoch() / 1ns; }
 
+bool may_be_software(const StagedEntry& entry) {
+  return entry.is_regular() &&
+         (may_be_code(entry) || entry.path.ends_with(".py") || entry.path.ends_with(".sh"));
+}
+
 std::uint64_t hash_of_name(const std::string& path) {
   const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
   return checksum(std::as_bytes(std::span(name))) >> (64 - hash_bits);

@@ -59,6 +59,8 @@ void read_newest_files(Survey& survey, const Survey& earlier, std::uint64_t budg
   return std::ranges::subrange(survey.lower_bound(folder + '/'),
                                survey.lower_bound(folder + after_slash));
 }
+// By its name and mode: a program, a library, a script or a module.
+[[nodiscard]] bool may_be_software(const StagedEntry& entry);
 // For StagedEntry::name_hashes.
 [[nodiscard]] std::uint64_t hash_of_name(const std::string& path);
 // As it is now. Empty for a socket or a device, which belong to their host.
