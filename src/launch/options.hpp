@@ -1,6 +1,7 @@
 // The command line of `tocsin run`, which is also that of mpiexec and mpirun.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -24,8 +25,7 @@ struct RunOptions {
   agent::AgentSettings job;
 
   std::vector<std::string> hosts;        // Empty means this machine alone.
-  bool may_resume_elsewhere = false;     // See Layout.
-  std::vector<ListedHost> listed_hosts;  // Likewise.
+  std::vector<ListedHost> listed_hosts;  // See Layout.
   std::string rack;                      // This host's, by --rack.
   std::uint32_t local_nodes = 1;         // On each host.
   std::optional<std::uint32_t> host_index;
@@ -42,6 +42,7 @@ struct RunOptions {
   // Lets a requeued job succeed if its run has finished. It is off because another case would then
   // pass for done: set it only for the same submission. journal/run-identity.md.
   std::optional<bool> skips_if_finished;  // Empty unless the user has said.
+  bool is_step = false;                   // Of a job script: see steps.hpp.
   InputComparison input_comparison;
   std::string output_folder;
   agent::OutputStyle output_style;  // Its labels are patterns: see line_labels.hpp.
@@ -76,6 +77,11 @@ struct RunOptions {
   [[nodiscard]] bool is_started_alone() const { return host_index || joins; }
   // Of hosts that are started one by one, only the first is sure to be given the job's input.
   [[nodiscard]] bool is_first_host() const { return !joins && host_index.value_or(0) == 0; }
+  // A host that has joined later may not be listed.
+  [[nodiscard]] ListedHost listed(const std::string& name) const {
+    const auto host = std::ranges::find(listed_hosts, name, &ListedHost::name);
+    return host != listed_hosts.end() ? *host : ListedHost{.name = name, .node = name};
+  }
   [[nodiscard]] std::size_t node_count() const {
     return std::max<std::size_t>(hosts.size(), 1) * local_nodes;
   }

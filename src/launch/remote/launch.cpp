@@ -243,7 +243,8 @@ std::vector<HostIndex> hosts_lost_from_allocation(const RunOptions& options) {
   const std::vector<std::string> left = hosts_left_in_allocation();
   std::vector<HostIndex> lost;
   for (HostIndex host = 0; host < options.hosts.size(); ++host) {
-    if (std::ranges::count(left, options.hosts[host]) == 0) lost.push_back(host);
+    if (std::ranges::count(left, options.listed(options.hosts[host]).node) == 0)
+      lost.push_back(host);
   }
   return lost;
 }
@@ -377,9 +378,8 @@ JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
     }
     JobSpec job_spec = make_job_spec(options);
     job_spec.is_restart = launcher.input.has_value();
-    job_spec.asks_for_recorded_run = has_checkpoint_folder(options.job) &&
-                                     options.may_resume_elsewhere &&
-                                     describe_recorded_run(options).empty();
+    job_spec.asks_for_recorded_run =
+        has_checkpoint_folder(options.job) && describe_recorded_run(options).empty();
     ProxySet proxies(plan_launch_commands(options, words), job_spec);
     auto [problems, unreachable] = make_hosts_ready(proxies, options, job_spec);
     if (!proxies.signal() && problems.empty()) {
@@ -407,6 +407,14 @@ JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
 
 Ending launch_job(RunOptions options, Words words) {
   prepare_process();
+  const auto outsider = std::ranges::find(options.listed_hosts, "", &ListedHost::node);
+  if (std::getenv("SLURM_JOB_ID") != nullptr && outsider != options.listed_hosts.end()) {
+    fmt::print(
+        stderr, "{}",
+        as_message(
+            outsider->name +
+            " is no node of this Slurm job, so all hosts are started by ssh, outside Slurm"));
+  }
   leave_out(hosts_lost_from_allocation(options), options);
   Launcher launcher{.time_limit = end_of_allocation(options)};
   ::sigprocmask(SIG_BLOCK, nullptr, &launcher.first_mask);

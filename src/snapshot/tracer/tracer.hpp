@@ -41,7 +41,7 @@ class Tracer {
     std::function<bool(const std::string& path)> may_be_undone;
     std::function<std::string(const std::string& path)> place_of;
     std::function<void(const Lookup&, pid_t thread)> on_lookup;
-    std::function<void(const std::string& program)> on_executed;
+    std::function<void(pid_t process)> on_executed;
   };
 
   // Both are empty unless threads see different entries (recording/own_views.hpp).
@@ -55,6 +55,7 @@ class Tracer {
       : recorder_(recorder),
         drops_sigterm_(settings.drops_sigterm),
         handlers_(std::move(handlers)),
+        link_counts_(recorder.journals(), added_filters_, !settings.ignored.empty()),
         offsets_(std::move(offsets), settings.inherited),
         families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
                                     : Duration::max()),
@@ -157,7 +158,7 @@ class Tracer {
   ReservedWrites reserved_;
   AddedFilters added_filters_;
   EndlessReads endless_reads_{added_filters_};
-  LinkCounts link_counts_{recorder_.journals(), added_filters_};
+  LinkCounts link_counts_;
   WriterSyncs writer_syncs_{added_filters_};
   RoomWaits room_waits_;
   InheritedOffsets offsets_;
