@@ -17,5 +17,7 @@ The save [seeks and then reads the cache](file-with-another-name-loses-writes.md
 
 **Cost.** On FUSE only: two stops for the tracer for each open file in a checkpoint, and one more request for a file that has moved.
 
-**Left.** Other processes on that host, such as a loop of `stat` or the saves of other ranks, can still spoil all three tries (case `always`). The kernel has no call that returns an open file's own attributes.
-A cure has to note the inode when the file is opened.
+**Then.** Other processes on that host, such as a loop of `stat` or the saves of other ranks, could still spoil all three tries (case `always`). The kernel has no call that returns an open file's own attributes.
+So the tracer now notes the inode as each open on FUSE returns (`opened_inodes.hpp`). If a save or a write sees the name's inode where another was noted, the note holds. A checkpoint that then finds no name for the file is put off.
+The note goes by the client's handle, so it follows `dup`, `fork` and a rename. A note by path was rejected: a file that the job renames to that path would get it.
+Each open on FUSE costs one more stop and two more requests, and each open file one more stop in a checkpoint.

@@ -48,7 +48,12 @@ int true_status(int descriptor, struct stat& status) {
     status.st_size = static_cast<off_t>(cached.stx_size);
     break;
   }
-  return 0;
+  // If every try was overtaken, the tracer knows what the descriptor was opened on.
+  NameQuery query{.descriptor = descriptor, .inode = status.st_ino, .links = status.st_nlink};
+  std::ignore = raw::write(NameQuery::address, &query, sizeof query);
+  if (query.inode == status.st_ino) return 0;
+  errno = ESTALE;
+  return query.answer == NameQuery::Answer::found ? raw::stat(query.path.data(), &status) : -1;
 }
 
 NameQuery::Answer find_true_name(int descriptor, const struct stat& status, std::string_view& path,

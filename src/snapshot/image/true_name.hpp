@@ -27,7 +27,8 @@ struct NameQuery {
 
   int descriptor = 0;  // Negative for a mapping. `path` then holds its name in /proc.
   Answer answer = Answer::unchanged;
-  std::uint64_t inode = 0;
+  std::uint64_t inode =
+      0;  // The tracer corrects it, if FUSE has given that of the name's new file.
   std::uint64_t links = 0;
   std::array<char, PATH_MAX> path{};
 };

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "snapshot/family/remote.hpp"
+#include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/image/proc.hpp"
@@ -35,6 +36,10 @@ void answer_for_descriptor(pid_t thread, image::NameQuery& query, Journals& jour
   const std::optional<std::string> path = read_link(descriptor);
   const std::optional<Status> status = cached_status_of(descriptor);
   if (!path || !status || !path->starts_with('/')) return;
+  if (const auto opened = opened_inodes().correct(thread, query.descriptor, query.inode)) {
+    query.inode = *opened;
+    return answer_with(find_other_name({status->id.device, *opened}, *path, Search::again), query);
+  }
   const FileId id{status->id.device, query.inode};
   if (is_true_name(thread, *path, descriptor, id)) return;
   if (has_own_name(id, query.links, *path, journals))

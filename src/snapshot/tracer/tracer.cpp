@@ -131,6 +131,7 @@ bool Tracer::add_to_round(idtype_t kind, pid_t thread) {
 void Tracer::on_stop(pid_t thread, int signal, int event) {
   swaps_.forget(thread);
   copying_.erase(thread);
+  if (signal != call_returned) opened_inodes().on_returned(thread, -1);
   using enum AddedFilters::Stop;
   const AddedFilters::Stop stop = event == PTRACE_EVENT_SECCOMP ? trap
                                   : event == PTRACE_EVENT_STOP  ? job_control
@@ -185,6 +186,9 @@ void Tracer::on_trap(pid_t thread) {
   attempt(thread, [&] { syncs_first = writer_syncs_.on_call(thread, *registers); });
   if (syncs_first || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
+  if (duplicates(r))
+    opened_inodes().before_duplication(
+        thread, r.orig_rax == SYS_dup2 || r.orig_rax == SYS_dup3 ? static_cast<int>(r.rsi) : -1);
   if (r.orig_rax == SYS_sendfile || r.orig_rax == SYS_copy_file_range) copying_.insert(thread);
   if (*data != foreign_call && !passes_swaps(thread, r, *data == plain_swap)) return;
   if (*data != foreign_call && !attempt(thread, [&] { note_use_of_inherited(thread, r); })) return;
@@ -401,6 +405,8 @@ void Tracer::on_call_returned(pid_t thread) {
     return void(attempt(thread, [&] { writer_syncs_.on_returned(thread); }));
   if (reserved_.leads(thread) && !ends_reserved_write(thread)) return;
   if (in_plain_swap_.erase(thread) > 0) return resume(thread);
+  if (const auto call = opened_inodes().awaits(thread) ? registers_of(thread) : std::nullopt)
+    attempt(thread, [&] { opened_inodes().on_returned(thread, static_cast<long>(call->rax)); });
   if (turns_.on_reopened(thread)) return;
   if (signal_reads_.on_returned(thread)) return resume(thread);
   if (ordered_listings_.on_returned(thread)) {
@@ -581,6 +587,7 @@ void Tracer::on_gone(pid_t thread) {
   added_filters_.on_gone(thread);
   endless_reads_.on_gone(thread);
   link_counts_.on_gone(thread);
+  opened_inodes().on_returned(thread, -1);
   writer_syncs_.on_gone(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   turns_.on_gone(thread);

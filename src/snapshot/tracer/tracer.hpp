@@ -8,6 +8,7 @@
 
 #include "snapshot/files/missing_names.hpp"
 #include "snapshot/files/recording/lookup.hpp"
+#include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/renewals.hpp"
@@ -64,6 +65,7 @@ class Tracer {
                 std::bind_front(&Tracer::on_trap, this), std::bind_front(&Tracer::on_created, this),
                 std::bind_front(&Tracer::attempt, this)}) {
     recorder.contents().removed().look_in(processes_);
+    opened_inodes().look_in(processes_);
   }
 
   void set_views(Views views);

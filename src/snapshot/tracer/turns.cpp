@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/tracer/detours.hpp"
 #include "snapshot/tracer/stops.hpp"
@@ -64,6 +65,7 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
     if (open != nullptr && host_.endless_reads.on_open(thread, *open))
       return resume_until_return(thread);
     if (open != nullptr && host_.link_counts.on_open(thread, *open)) return;
+    if (open != nullptr) opened_inodes().before_open(thread, open->file);
     // The recorder looks afresh at the file of any other open.
     if (open != nullptr && (open->flags & (O_ACCMODE | O_TRUNC | O_EXCL)) == O_RDONLY &&
         cached_status_of(open->file))
@@ -286,7 +288,8 @@ Turns::Recorded Turns::record(pid_t thread, change::Change change) {
 }
 
 void Turns::run_unrecorded(pid_t thread, bool may_need_room) const {
-  may_need_room || host_.swaps.is_in_call(thread) || host_.reserved.leads(thread)
+  may_need_room || host_.swaps.is_in_call(thread) || host_.reserved.leads(thread) ||
+          opened_inodes().awaits(thread)
       ? resume_until_return(thread)
       : resume(thread);
 }

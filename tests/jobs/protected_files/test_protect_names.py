@@ -74,9 +74,9 @@ def test_a_frozen_node_does_not_count_as_sharing_an_unlinked_file(job):
     assert job.wait() == 0
 
 
-@pytest.mark.parametrize("overtaken", [
-    "never", "once", pytest.param("always", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))])
-def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job, overtaken):
+@pytest.mark.parametrize("meanwhile", [[], ["1:cat mounted/log > /dev/null"]], ids=["undisturbed", "the new file is read"])
+@pytest.mark.parametrize("overtaken", ["never", "once", "always"])
+def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job, overtaken, meanwhile):
     """On FUSE, a look-up of the old name can overtake the save's question about the open file."""
     server = new_job().folder
     marker = server.with_name(server.name + ".overtaken")
@@ -84,7 +84,7 @@ def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job, ove
     with contextlib.ExitStack() as stack:
         mounts = [stack.enter_context(Mount(server, folder)) for _ in range(2)]
         stack.callback(job.close)
-        job.plan(STEPS, "1>mounted/log", "0:cd mounted; mv log log.1; echo new > log", *WRITES[1:], ranks=2, nodes=2,
+        job.plan(STEPS, "1>mounted/log", "0:cd mounted; mv log log.1; echo new > log", *meanwhile, *WRITES[1:], ranks=2, nodes=2,
                  flags=ON_DEMAND)
         for node, mount in enumerate(mounts):
             job.start_node(node, prefix=mount.enter(job.folder))

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracee.hpp"
 
@@ -17,27 +18,9 @@ constexpr long fuse_magic = 0x65735546;
 constexpr long pidfd_open_number = 434;
 constexpr long pidfd_getfd_number = 438;
 
-bool is_on_fuse(const std::string& file) {
-  const std::optional<Status> status = cached_status_of(file);
-  if (!status) return false;
-  static std::map<std::uint64_t, bool> by_device;
-  if (const auto known = by_device.find(status->id.device); known != by_device.end())
-    return known->second;
-  struct statfs disk {};
-  if (::statfs(file.c_str(), &disk) != 0) return errno == ENOENT;  // That went by the old name too.
-  return by_device[status->id.device] = disk.f_type == fuse_magic;
-}
-
-// A seek from the end asks about the open file itself. This one fails, so it moves nothing, but
-// leaves the answer in the cache.
-std::optional<Status> status_of_open_file(const std::string& descriptor) {
-  const pid_t thread = std::atoi(descriptor.c_str() + std::string_view("/proc/").size());
-  const int number = std::atoi(descriptor.c_str() + descriptor.rfind('/') + 1);
-  const Descriptor process(static_cast<int>(::syscall(pidfd_open_number, process_of(thread), 0)));
-  const Descriptor file(static_cast<int>(::syscall(pidfd_getfd_number, process.get(), number, 0)));
-  if (!file) return std::nullopt;
-  ::lseek(file.get(), -INT64_MAX, SEEK_END);
-  return cached_status_of(file.get());
+std::pair<pid_t, int> parts_of(const std::string& descriptor) {
+  return {std::atoi(descriptor.c_str() + std::string_view("/proc/").size()),
+          std::atoi(descriptor.c_str() + descriptor.rfind('/') + 1)};
 }
 
 bool leads_to(int handle, FileId id) {
@@ -83,13 +66,39 @@ std::optional<Target> find_moved(int handle, FileId id, bool may_have_name, Jour
 
 }  // namespace
 
+bool is_on_fuse(const std::string& file) {
+  const std::optional<Status> status = cached_status_of(file);
+  if (!status) return false;
+  static std::map<std::uint64_t, bool> by_device;
+  if (const auto known = by_device.find(status->id.device); known != by_device.end())
+    return known->second;
+  struct statfs disk {};
+  if (::statfs(file.c_str(), &disk) != 0) return errno == ENOENT;  // That went by the old name too.
+  return by_device[status->id.device] = disk.f_type == fuse_magic;
+}
+
+// A seek from the end asks about the open file itself. This one fails, so it moves nothing, but
+// leaves the answer in the cache.
+std::optional<Status> status_of_open_file(const std::string& descriptor) {
+  const auto [thread, number] = parts_of(descriptor);
+  const Descriptor process(static_cast<int>(::syscall(pidfd_open_number, process_of(thread), 0)));
+  const Descriptor file(static_cast<int>(::syscall(pidfd_getfd_number, process.get(), number, 0)));
+  if (!file) return std::nullopt;
+  ::lseek(file.get(), -INT64_MAX, SEEK_END);
+  return cached_status_of(file.get());
+}
+
 bool may_reach_another(const std::string& file) {
   return file.starts_with("/proc/") && is_on_fuse(file);
 }
 
 std::optional<Target> find_written(const std::string& file, Journals& journals) {
-  const std::optional<Status> opened =
-      may_reach_another(file) ? status_of_open_file(file) : std::nullopt;
+  std::optional<Status> opened = may_reach_another(file) ? status_of_open_file(file) : std::nullopt;
+  if (opened) {
+    const auto [thread, number] = parts_of(file);
+    opened->id.inode =
+        opened_inodes().correct(thread, number, opened->id.inode).value_or(opened->id.inode);
+  }
   const Descriptor handle(opened ? ::open(file.c_str(), O_PATH | O_CLOEXEC) : -1);
   if (!handle || leads_to(handle.get(), opened->id)) return find_target(file, journals);
   const std::string old_path = read_link(file).value_or("");

@@ -6,6 +6,11 @@
 
 namespace tocsin::snapshot::files {
 
+[[nodiscard]] bool is_on_fuse(const std::string& file);
+// For a `descriptor` on FUSE, as /proc/THREAD/fd/NUMBER. A look-up of its name can spoil the
+// result.
+[[nodiscard]] std::optional<Status> status_of_open_file(const std::string& descriptor);
+
 // Whether a write to `file` may reach another file than the one that its status is of.
 [[nodiscard]] bool may_reach_another(const std::string& file);
 
