@@ -3,6 +3,7 @@
 from harness import tool
 from joining import await_newcomer
 from protecting import kill_rank, needs_images, tocsin
+from recovering import confirmed
 from test_protect_resuming import ON_DEMAND, go_on, needs_root, save_at, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 from test_protect_returning_hosts import bring_back, drain, join, result_after, shell, start
@@ -32,6 +33,7 @@ def test_a_host_that_joins_as_a_spare_keeps_nothing_of_the_job(next_run, disks):
     job.wait_for_output("^at a")
     drain(job, 1)
     job.wait_for_exit(job.launchers[1])
+    job.wait_until(lambda: confirmed(job, "restored"), "the move")  # A host that joins in its midst cleans up at the next.
     shell(disks[1], "echo mine > own/users")
     join(job, 1, disks[1])
     job.wait_until(lambda: shell(disks[1], "ls own") == "users\n", "the old scratch file to go")

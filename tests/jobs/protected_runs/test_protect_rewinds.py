@@ -52,9 +52,9 @@ def test_a_rewind_can_be_taken_back_if_the_older_checkpoint_does_not_resume(star
     for gate in "ab":
         stop_at(job := start(), gate)
     advice = re.search("`(rm .*)`", rewind(job).stdout)[1]
-    shell(job, "mv log away")
+    shell(job, "mv log away; mkdir log")
     assert start().wait() == 1
-    shell(job, f"mv away log; {advice}")
+    shell(job, f"rmdir log; mv away log; {advice}")
     assert ends_right(job := start()) and "resuming from checkpoint 2 " in job.stderr
 
 
