@@ -1,6 +1,7 @@
 #include "snapshot/tracer/calls.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/aio_abi.h>
 #include <linux/fs.h>
 #include <sys/file.h>
@@ -14,6 +15,7 @@
 
 #include <climits>
 #include <cstdio>
+#include <set>
 #include <vector>
 
 #include "snapshot/files/file_system.hpp"
@@ -35,11 +37,16 @@ using enum WatchedCall::When;
 // Calls that are newer than the oldest headers that we build with.
 constexpr long io_uring_setup = 425;
 constexpr long fsopen = 430;
+constexpr long memfd_secret = 447;
 constexpr long fchmodat2 = 452;
 constexpr long setxattrat = 463;
 constexpr long removexattrat = 466;
 constexpr int append_flag = 0x10;     // RWF_APPEND
 constexpr int no_append_flag = 0x20;  // RWF_NOAPPEND
+
+std::function<void(const std::string&)> notice_handler = [](const std::string& text) {
+  fmt::print(stderr, "tocsin: {}\n", text);
+};
 
 // The path in argument `index`.
 Path path(const Tracee& t, std::size_t index, Tracee::LastLink last, int folder = AT_FDCWD) {
@@ -258,7 +265,25 @@ Decoded refuse_fuse(const Tracee& t, std::size_t type_index) {
   return std::nullopt;
 }
 
-Decoded refuse_io_uring(const Tracee&) { throw Error("it uses io_uring"); }
+// For a facility that no checkpoint can hold, and that many kernels lack or forbid. Programs that
+// ask for one can usually do without.
+Decoded withhold(std::string_view facility, bool is_news = true) {
+  static std::set<std::string_view> withheld;
+  if (is_news && withheld.insert(facility).second) {
+    notice_handler(
+        fmt::format("--protect cannot save {}, so the program is told that this kernel "
+                    "has none (ENOSYS)",
+                    facility));
+  }
+  throw LookupError(facility, ENOSYS);
+}
+
+// Those of another process are a tool's, which ends the job or is soon gone.
+Decoded open_counter(const Tracee& t) {
+  check_perf_event_open(t);
+  const pid_t target = t.integer(1);
+  return target == 0 || t.is_thread_of(target) ? withhold("performance counters") : Decoded();
+}
 
 Decoded refuse_semaphore(const Tracee&) {
   throw Error("it uses a System V semaphore, which no checkpoint holds; use MPI instead");
@@ -359,9 +384,12 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_mount, DECODE(refuse_fuse(t, 2))},
     {fsopen, DECODE(refuse_fuse(t, 0))},
     {SYS_ptrace, DECODE((check_ptrace(t), std::nullopt))},
-    {SYS_perf_event_open, DECODE((check_perf_event_open(t), std::nullopt))},
+    {SYS_perf_event_open, open_counter},
     {SYS_io_submit, submit},
-    {io_uring_setup, refuse_io_uring},
+    {io_uring_setup, [](const Tracee&) { return withhold("io_uring"); }},
+    {memfd_secret, [](const Tracee&) { return withhold("memfd_secret"); }},
+    // libfabric asks for it in ordinary jobs, and most kernels refuse it to an ordinary user.
+    {SYS_userfaultfd, [](const Tracee&) { return withhold("userfaultfd", false); }, unless_marked},
     // These have no descriptor or mapping by which a checkpoint would notice them, or not for long.
     {SYS_shmat, refuse_foreign_segment},
     {SYS_mq_open, refuse_posix_queue},
@@ -375,6 +403,10 @@ constexpr auto calls = std::to_array<WatchedCall>({
 #undef DECODE
 
 }  // namespace
+
+void set_notice_handler(std::function<void(const std::string&)> handler) {
+  notice_handler = std::move(handler);
+}
 
 std::span<const WatchedCall> watched_calls() { return calls; }
 

@@ -1,6 +1,7 @@
 // The system calls that can change a file, and what each one means.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "snapshot/files/recording/changes.hpp"
@@ -28,5 +29,7 @@ struct WatchedCall {
 };
 
 [[nodiscard]] std::span<const WatchedCall> watched_calls();
+// It is told, once for each, of the facilities that the program has been denied.
+void set_notice_handler(std::function<void(const std::string& text)> handler);
 
 }  // namespace tocsin::snapshot::files

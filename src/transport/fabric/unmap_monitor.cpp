@@ -89,8 +89,9 @@ void UnmapMonitor::Shared::run() {
 }
 
 std::unique_ptr<UnmapMonitor> UnmapMonitor::start() try {
+  const int flags = O_CLOEXEC | O_NONBLOCK | user_mode_only;
   Descriptor events(
-      static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | user_mode_only)));
+      static_cast<int>(::syscall(SYS_userfaultfd, flags, 0, 0, 0, flags, unwatched_mark)));
   uffdio_api request{.api = UFFD_API,
                      .features = UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMOVE |
                                  UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_PAGEFAULT_FLAG_WP};

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from harness import program, tool
 from harness.shared_folder import Mount
 from protecting import (ORDINARY, PROTECT, await_checkpoint, await_fresh_checkpoint, await_rollback, check_files, finish,
@@ -113,11 +114,20 @@ def test_a_node_whose_tracer_is_killed_leaves_the_job(job):
     check_files(job, 3, finish(job, 3))
 
 
-def test_io_uring_is_refused_by_name(run):
-    uses_it = "import ctypes; ctypes.CDLL(None).syscall(425, 8, ctypes.create_string_buffer(120))"
-    ended = run("/usr/bin/python3", "-c", uses_it, flags=PROTECT)
-    assert ended.status == 1
-    assert "rank 0" in ended.stderr and "io_uring" in ended.stderr
+@pytest.mark.parametrize("call, named", [
+    ("425, 8, ctypes.create_string_buffer(120)", "io_uring"),
+    ("447, 0", "memfd_secret"),
+    ("298, ctypes.create_string_buffer(b'\\1', 128), 0, -1, -1, 0", "performance counters"),
+    ("323, 1", None),
+], ids=["io_uring", "memfd_secret", "perf_event_open", "userfaultfd"])
+def test_a_facility_that_cannot_be_saved_is_missing_and_the_job_says_so_once(job, call, named):
+    asks = f"""import ctypes, errno, os, sys
+for _ in range(2): assert ctypes.CDLL(None, use_errno=True).syscall({call}) == -1 and ctypes.get_errno() == errno.ENOSYS
+os.execv(sys.argv[1], sys.argv[1:])"""
+    job.start("/usr/bin/python3", "-c", asks, ORDINARY, "files", ranks=4, nodes=2, flags=PROTECT)
+    kill_after_checkpoints(job, [1])
+    check_files(job, 4, finish(job, 4))
+    assert job.stderr.count("ENOSYS") == job.stderr.count(f"cannot save {named}") == 2 * bool(named)
 
 
 @contextlib.contextmanager

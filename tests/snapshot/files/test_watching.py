@@ -104,7 +104,6 @@ def test_a_file_on_another_file_system_has_its_own_journal(new_cluster, folder):
 
 
 @pytest.mark.parametrize("statements, named", [
-    ("libc.syscall(425, 8, ctypes.create_string_buffer(120))", "io_uring"),
     ("libc.semop(-1, None, 0)", "System V semaphore"),
     ("libc.semctl(-1, 0, 16, 1)", "System V semaphore"),
     ("libc.shmat(-1, None, 0)", "System V shared memory"),
