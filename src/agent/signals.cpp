@@ -1,17 +1,54 @@
 #include "agent/signals.hpp"
 
+#include <fmt/format.h>
 #include <sys/signalfd.h>
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 
 #include "agent/agent.hpp"
+#include "agent/children/process_table.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::agent {
 namespace {
 
 constinit std::atomic<bool> sigterm_came = false;
+constinit std::atomic<bool> sigint_came = false;
+constinit std::atomic<bool> schedulers_sigterm_came = false;
+
+IoWatcher watch(EventLoop& loop, const sigset_t& signals,
+                std::function<void(const signalfd_siginfo&)> handler) {
+  Descriptor source(
+      checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch for signals"));
+  const int number = source.get();
+  return {loop, std::move(source), EPOLLIN, [number, handler = std::move(handler)](std::uint32_t) {
+            signalfd_siginfo info{};
+            if (::read(number, &info, sizeof info) > 0) handler(info);
+          }};
+}
+
+std::string name_of_sender(const signalfd_siginfo& info) {
+  std::string name;
+  std::ifstream(fmt::format("/proc/{}/comm", info.ssi_pid)) >> name;
+  return name;
+}
+
+// Only root's daemons signal an agent itself. In a job of root's, the name has to tell.
+bool is_from_scheduler(const signalfd_siginfo& info) {
+  return info.ssi_pid != 0 && info.ssi_uid == 0 &&
+         (::getuid() != 0 || name_of_sender(info).starts_with("slurmstepd"));
+}
+
+// mpiexec's process group holds its agents, and not the ranks. timeout(1) signals that group, and
+// so does a shell with job control, which has made mpiexec its leader.
+bool is_sent_to_group(const signalfd_siginfo& info) {
+  const auto sender = static_cast<pid_t>(info.ssi_pid);
+  if (sender == ::getpgrp()) return name_of_sender(info) == "timeout";
+  return ::getpgrp() == ::getppid() && sender == parent_of(::getppid()) &&
+         ::getsid(sender) == ::getsid(0);
+}
 
 }  // namespace
 
@@ -38,18 +75,35 @@ void block_signals() {
 }
 
 IoWatcher watch_signals(EventLoop& loop, std::function<void(int signal)> handler) {
-  const sigset_t signals = watched_signals();
-  Descriptor source(
-      checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch for signals"));
-  const int number = source.get();
-  return {loop, std::move(source), EPOLLIN, [number, handler = std::move(handler)](std::uint32_t) {
-            signalfd_siginfo info{};
-            if (::read(number, &info, sizeof info) <= 0) return;
-            if (info.ssi_signo == SIGTERM) sigterm_came = true;
-            handler(static_cast<int>(info.ssi_signo));
-          }};
+  return watch(loop, watched_signals(), [handler = std::move(handler)](const auto& info) {
+    if (info.ssi_signo == SIGINT) sigint_came = true;
+    if (info.ssi_signo == SIGTERM) sigterm_came = true;
+    if (info.ssi_signo == SIGTERM && is_from_scheduler(info)) schedulers_sigterm_came = true;
+    handler(static_cast<int>(info.ssi_signo));
+  });
 }
 
 bool has_had_sigterm() { return sigterm_came; }
+
+bool has_had_sigint() { return sigint_came; }
+
+bool has_had_schedulers_sigterm() { return schedulers_sigterm_came; }
+
+IoWatcher watch_program_signals(EventLoop& loop, std::function<void(int, bool)> handler) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal : {SIGUSR1, SIGUSR2, SIGRTMAX}) ::sigaddset(&signals, signal);
+  return watch(loop, signals, [handler = std::move(handler)](const auto& info) {
+    if (const auto signal = static_cast<int>(info.ssi_signo); signal != SIGRTMAX) {
+      handler(signal, !is_sent_to_group(info));
+    } else if (info.ssi_code == SI_QUEUE && (info.ssi_int == SIGUSR1 || info.ssi_int == SIGUSR2)) {
+      handler(info.ssi_int, false);
+    }
+  });
+}
+
+void relay_program_signal(pid_t agent, int signal) {
+  ::sigqueue(agent, SIGRTMAX, {.sival_int = signal});
+}
 
 }  // namespace tocsin::agent

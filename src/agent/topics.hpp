@@ -22,6 +22,7 @@ enum class Topic : std::uint8_t {
   blamed_death,
   lost_output,
   input,
+  sigterm_grace,
 
   told_of_death,       // job/death_ledger.hpp
   residents,           // job/death_ledger.hpp

@@ -135,18 +135,20 @@ std::string mark_of_batch_job() { return batch_job_prefix + variable("SLURM_JOB_
 
 // Passes signals on. Returns the exit status, and whether Slurm has sent any.
 std::pair<int, bool> await_child(pid_t child) {
-  const sigset_t signals = agent::watched_signals();
+  sigset_t signals = agent::watched_signals();
+  for (const int signal : {SIGUSR1, SIGUSR2}) ::sigaddset(&signals, signal);
   bool was_signalled = false;
   int status = 0;
   while (::waitpid(child, &status, WNOHANG) == 0) {
     siginfo_t info{};
     const int signal = ::sigwaitinfo(&signals, &info);
     if (signal <= 0 || signal == SIGCHLD) continue;
+    ::kill(child, signal);
+    if (signal == SIGUSR1 || signal == SIGUSR2) continue;
     std::string sender;
     std::ifstream(fmt::format("/proc/{}/comm", info.si_pid)) >> sender;
     // A site may hide root's processes.
     was_signalled |= sender.empty() || sender.starts_with("slurmstepd");
-    ::kill(child, signal);
   }
   return {WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status), was_signalled};
 }

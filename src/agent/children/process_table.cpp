@@ -55,6 +55,7 @@ struct ProcStatus {
   std::uint64_t pending_signals = 0;  // Those sent to the whole process.
   std::uint64_t ignored_signals = 0;
   std::uint64_t caught_signals = 0;
+  std::uint64_t blocked_signals = 0;
   std::uint64_t context_switches = 0;
   std::uint64_t private_kib = 0;
 };
@@ -72,6 +73,7 @@ ProcStatus read_status(pid_t pid) {
     if (name == "ShdPnd:") status.pending_signals = std::strtoull(value.c_str(), nullptr, 16);
     if (name == "SigIgn:") status.ignored_signals = std::strtoull(value.c_str(), nullptr, 16);
     if (name == "SigCgt:") status.caught_signals = std::strtoull(value.c_str(), nullptr, 16);
+    if (name == "SigBlk:") status.blocked_signals = std::strtoull(value.c_str(), nullptr, 16);
     if (name == "CoreDumping:") status.is_dumping_core = value == "1";
     if (name == "RssAnon:" || name == "VmSwap:") status.private_kib += std::atoll(value.c_str());
     if (name.ends_with("ctxt_switches:")) status.context_switches += std::atoll(value.c_str());
@@ -195,6 +197,14 @@ bool ignores(pid_t pid, int signal) {
   const bool by_default =
       signal == SIGCHLD || signal == SIGWINCH || signal == SIGURG || signal == SIGCONT;
   return ((by_default ? ~status.caught_signals : status.ignored_signals) >> (signal - 1) & 1) != 0;
+}
+
+bool handles(pid_t pid, int signal) {
+  const ProcStatus status = read_status(pid);
+  // A process that blocks SIGSEGV too is taken to have blocked them all for a moment.
+  const bool blocks_all = (status.blocked_signals >> (SIGSEGV - 1) & 1) != 0;
+  return ((status.caught_signals | (blocks_all ? 0 : status.blocked_signals)) >> (signal - 1) &
+          1) != 0;
 }
 
 bool has_other_threads() { return list_ids("/proc/self/task").size() > 1; }

@@ -117,6 +117,8 @@ struct Activity {
 [[nodiscard]] bool is_dumping_core(pid_t pid);
 // By its own choice or by default.
 [[nodiscard]] bool ignores(pid_t pid, int signal);
+// It has a handler, or blocks the signal, as it would for sigwait or a signalfd.
+[[nodiscard]] bool handles(pid_t pid, int signal);
 // To any file or pipe. This may block while the process is in execve.
 [[nodiscard]] std::uint64_t bytes_written_by(pid_t pid);
 // Of the process and its descendants. Those that have ended may be left out at times.

@@ -167,6 +167,11 @@ StatusFlags FailureAttribution::status_flags() const {
   return flags;
 }
 
+bool FailureAttribution::is_stopped_by_sigterm() const {
+  const FailureReport* stop = known(Topic::stop);
+  return stop != nullptr && stop->status == 128 + SIGTERM;
+}
+
 bool FailureAttribution::has_abort_with_grace() const {
   const FailureReport* abort = known(Topic::abort);
   return abort != nullptr && abort->has_grace && known(Topic::stop) == nullptr;

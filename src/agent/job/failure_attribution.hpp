@@ -41,6 +41,10 @@ class FailureAttribution {
   // Local events.
   void on_exit_record(const ExitRecord& exit_record);
   void on_handles_errors();
+  // Ranks here have been given time to save themselves.
+  void on_sigterm_grace() { publish(key_of(Topic::sigterm_grace), {}); }
+  [[nodiscard]] bool has_sigterm_grace() const { return known(Topic::sigterm_grace) != nullptr; }
+  [[nodiscard]] bool is_stopped_by_sigterm() const;
   // Lost output fails the job, whichever attempt printed it.
   void on_flushed(const FlushReply& reply);
   // See InputFeed.

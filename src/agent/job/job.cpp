@@ -55,10 +55,26 @@ void Job::advance() {
         "a process that it has killed has not exited within --outage-timeout\n  One of its file "
         "systems may not be answering.");
   }
+  advance_sigterm_grace();
   recovery_.advance();
   if (recovery_.is_orphaned()) throw Error("all older nodes were lost before it had caught up");
   attempt_->early_exits().advance();
   attempt_->termination().advance();
+}
+
+void Job::advance_sigterm_grace() {
+  Termination& termination = attempt_->termination();
+  if (attempt_->attribution().is_stopped_by_sigterm()) termination.sigterm_grace().begin(true);
+  if (termination.awaits_sigterm_grace() && services_.resources.note_saving)
+    services_.resources.note_saving();
+  if (recovery_.phase() == Phase::kill && !termination.sigterm_grace().is_running() &&
+      !attempt_->local_processes().is_terminated())
+    attempt_->kill();
+}
+
+const LocalProcesses* Job::running_processes() const {
+  const LocalProcesses& processes = attempt_->local_processes();
+  return has_run_ && !processes.is_terminated() ? &processes : nullptr;
 }
 
 void Job::close() {
@@ -119,8 +135,10 @@ protocol::Recovery::HostState Job::state() {
   const bool may_succeed = rollback_ != nullptr && recovery_.phase() >= Phase::run &&
                            recovery_.phase() <= Phase::finalize;
   const bool is_gone = processes.is_gone() && (!may_succeed || rollback_->secure_results());
+  const bool has_grace = attempt_->attribution().has_abort_with_grace() ||
+                         attempt_->termination().sigterm_grace().is_running();
   return {.flags = attempt_->attribution().status_flags(),
-          .has_grace = attempt_->attribution().has_abort_with_grace() && !processes.is_terminated(),
+          .has_grace = has_grace && !processes.is_terminated(),
           .is_spawning = attempt_->spawner().is_waiting(),
           .is_finalizing = processes.all_finalizing_or_ended(),
           .is_gone = is_gone && !attempt_->is_judging_exits() && attempt_->has_delivered_output()};
@@ -175,7 +193,8 @@ void Job::enter(Phase phase) {
       if (!processes.is_terminated()) processes.release();
       return;
     case Phase::kill:
-      attempt_->kill();
+      // Ranks that have saved themselves are to return from MPI_Finalize.
+      attempt_->termination().sigterm_grace().is_running() ? processes.release() : attempt_->kill();
       return serve_early_spawns();
     case Phase::freeze:
       return freeze();

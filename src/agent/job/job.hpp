@@ -53,6 +53,8 @@ class Job final : protocol::Recovery::Host {
   void brief(NodeId newcomer, const protocol::Recovery::Briefing& briefing) override;
   void adopt_plan() override { make_attempt(); }
 
+  [[nodiscard]] const LocalProcesses* running_processes() const;
+  void advance_sigterm_grace();
   void serve_early_spawns();
   void replace_attempt();
   void make_attempt();
@@ -71,6 +73,7 @@ class Job final : protocol::Recovery::Host {
   std::optional<RollbackMark> first_mark_;
   bool is_closed_ = false;
   bool has_run_ = false;  // The newest attempt.
+  SignalRelay signal_relay_{context_.loop, [this] { return running_processes(); }};
 
   // What a new Attempt must be told, besides the facts that the protocols keep.
   std::vector<protocol::Eviction> evictions_;

@@ -1,5 +1,6 @@
 #include "agent/job/termination.hpp"
 
+#include "agent/signals.hpp"
 #include "board/advice.hpp"
 
 namespace tocsin::agent {
@@ -23,6 +24,7 @@ Termination::Termination(const AgentContext& context, const protocol::Recovery& 
       local_processes_(local_processes),
       attribution_(attribution),
       abort_grace_(context.loop, local_processes),
+      sigterm_grace_(context, local_processes, [this] { attribution_.on_sigterm_grace(); }),
       explanation_timer_(context.loop, [this] { explanation_timed_out_ = true; }),
       backstop_(context.loop, [this] { check_backstop(); }),
       notice_timer_(context.loop, [this] { write_notice(); }) {}
@@ -30,9 +32,11 @@ Termination::Termination(const AgentContext& context, const protocol::Recovery& 
 void Termination::advance() {
   if (job_result_) return;
   const StatusFlags flags = attribution_.status_flags();
+  if (flags.cut_short() && !cut_short_at_) cut_short_at_ = Clock::now();
   if (!local_processes_.is_terminated()) {
     if (attribution_.has_abort_with_grace()) abort_grace_.start();
   } else if (recovery_.is_final(flags) && !final_flags_) {
+    if (explanation_timed_out_ && awaits_sigterm_grace()) return;
     if (explanation_timed_out_) {
       const NodeId origin = *attribution_.abort_origin();
       on_end(flags, context_.node.is_evicted(origin) ? context_.settings.self : origin);
@@ -43,6 +47,12 @@ void Termination::advance() {
     }
   }
   if (final_flags_) conclude();
+}
+
+bool Termination::awaits_sigterm_grace() const {
+  return sigterm_grace_.is_running() ||
+         (attribution_.has_sigterm_grace() && cut_short_at_ && !has_had_sigint() &&
+          Clock::now() - *cut_short_at_ < sigterm_grace_.longest());
 }
 
 void Termination::on_end(StatusFlags flags, NodeId reporter) {

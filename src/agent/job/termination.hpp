@@ -7,6 +7,7 @@
 #include "agent/children/local_processes.hpp"
 #include "agent/job/abort_grace.hpp"
 #include "agent/job/failure_attribution.hpp"
+#include "agent/job/program_signals.hpp"
 #include "agent/messages.hpp"
 #include "protocol/recovery/recovery.hpp"
 
@@ -17,7 +18,8 @@ namespace tocsin::agent {
 // not wait long for a silent node.
 //
 // A fatal error kills the ranks at once. MPI_Abort counts as MPI_Finalize for the vote, and kills
-// them when that round ends or after a grace period.
+// them when that round ends or after a grace period. SIGTERM spares them for as long as one that
+// handles it is alive, up to a limit.
 class Termination {
  public:
   Termination(const AgentContext& context, const protocol::Recovery& recovery,
@@ -29,6 +31,10 @@ class Termination {
   void on_end(StatusFlags flags, NodeId reporter);
   // A process, or a node with ranks, was lost.
   void on_loss(ProcessId victim);
+
+  [[nodiscard]] SigtermGrace& sigterm_grace() { return sigterm_grace_; }
+  // Whether the ranks of this node, or of any if the job is ending, may still be saving themselves.
+  [[nodiscard]] bool awaits_sigterm_grace() const;
 
   [[nodiscard]] const std::optional<JobResult>& job_result() const { return job_result_; }
   // A message for the user that cannot wait for the job's result.
@@ -48,6 +54,8 @@ class Termination {
   NodeId reporter_{};
   std::optional<JobResult> job_result_;
   AbortGrace abort_grace_;
+  SigtermGrace sigterm_grace_;
+  std::optional<Instant> cut_short_at_;
   Timer explanation_timer_;
   bool explanation_timed_out_ = false;
 

@@ -162,6 +162,8 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
   PipeReader input(proxies.loop(),
                    Descriptor(::fcntl(source.copied.pipe.get(), F_DUPFD_CLOEXEC, 0)),
                    [&](std::string_view text) { proxies.send_input(text, is_all_kept); });
+  const IoWatcher program_signals = agent::watch_program_signals(
+      proxies.loop(), [&](int signal, bool) { proxies.send(ProgramSignal{signal}); });
   bool is_ending = false;
   std::optional<Instant> stopped;
   bool is_saving = false;

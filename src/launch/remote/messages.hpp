@@ -115,6 +115,12 @@ struct Stop {
   static auto fields(auto& self) { return std::tie(self.saves); }
 };
 
+// SIGUSR1 or SIGUSR2, for the ranks.
+struct ProgramSignal {
+  int number = 0;
+  static auto fields(auto& self) { return std::tie(self.number); }
+};
+
 // Input for rank 0. Each is sent only after the previous one's StdinAck, so that a Stop never
 // queues behind input. Every host gets what an InputSpool would keep, since rank 0 may move there.
 struct StdinData {
@@ -135,7 +141,7 @@ struct FlushAck {
 };
 
 using LauncherMessage = std::variant<JobSpec, AddressTable, Go, LauncherHeartbeat, Stop, StdinData,
-                                     Released, FlushAck, RecordedRun, TimeLeft>;
+                                     Released, FlushAck, RecordedRun, TimeLeft, ProgramSignal>;
 
 struct Ready {
   std::vector<ListenAddress> nodes;

@@ -111,6 +111,7 @@ class StdioRelay {
   void handle(const LauncherMessage& message) {
     if (const auto* stop = std::get_if<Stop>(&message))
       ::kill(child_, stop->saves ? agent::save_signal : SIGINT);
+    if (const auto* signal = std::get_if<ProgramSignal>(&message)) ::kill(child_, signal->number);
     if (const auto* ack = std::get_if<FlushAck>(&message)) {
       arrived_count_ = ack->number;
       reply_ = ack->reply;

@@ -96,6 +96,7 @@ class Supervisor {
     const pid_t pid = checked(::fork(), "start a node");
     if (pid == 0) {
       die_with(supervisor);
+      ::prctl(PR_SET_NAME, "tocsin-agent");  // So that `pkill -USR1 mpiexec` passes it over.
       if (merges_output) {
         ::dup2(std::exchange(printed, {}).writing.get(), STDOUT_FILENO);
         ::dup2(std::exchange(errors, {}).writing.get(), STDERR_FILENO);
@@ -177,6 +178,9 @@ class Supervisor {
         deadline.start(job_.pause_tolerance + 2s);
       }
       for (const auto& [pid, child] : agents_) ::kill(pid, number);
+    });
+    const IoWatcher program_signals = agent::watch_program_signals(loop, [&](int number, bool) {
+      for (const auto& [pid, child] : agents_) agent::relay_program_signal(pid, number);
     });
     Timer straggler_timer(loop, [&] {
       if (!extend_for_saving(straggler_timer)) kill_stragglers();
