@@ -907,3 +907,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `MemoryIsGivenBackFromFreeBuffersFirstAndThenByMovingToDisk` | Replaced by `ItFreesWhatIsUnusedAndThenMovesWhatHasRestedLongest`, since the pool now picks the buffer | Yes: it checks their order too |
 | `test_the_store_makes_room_before_the_ranks_come_back` | It shows 10 MiB spare at the rollback, not 40. Its made-up memory does not rise as buffers move, which now looks like ranks that have come back | Yes: the same bound, and what is spare would still do without a rollback |
 | `test_old_bytes_that_it_writes_late_miss_the_jobs_file` | It denies the undoer a lease by holding the file open to append, and not to read. A reader of an overwritten file now keeps its inode | Yes: the same late write, and the same checks |
+| `test_io_uring_is_refused_by_name`, and the io_uring case of `test_a_change_that_could_not_be_undone_is_refused_by_name` | The call now fails, and the job goes on. `test_a_facility_that_cannot_be_saved_is_missing_and_the_job_says_so_once` replaces both | Yes: no ring is ever made, and the notice names it |

@@ -25,6 +25,9 @@ Only the chosen ones were built. The others fail on a case that needed no measur
 
 A node lists the folder once for each checkpoint, so a purged copy is made again. One node of each job checks all the copies.
 
+Two ranks of Julia map 534 MB of code. In three alternate runs on a busy machine, their first pause took 103 to 192 ms without copies and 130 to 211 ms with them,
+though no copy begins before it ends. Later ones took 51 to 98 ms and 43 to 76 ms.
+
 ## A rebuild is not maintenance
 
 Somebody who has mended a bug and runs the same command wants the new program. A notice in a batch log would be read after the allocation is spent. So a rank's own executable
