@@ -26,6 +26,14 @@ std::span<Byte> slice(std::span<Byte> bytes, std::size_t offset, std::size_t siz
   return bytes.subspan(offset, std::min(size_max, bytes.size() - offset));
 }
 
+// Reading a page of shared memory allocates it, and also maps those around it that exist already.
+void touch_pages(const std::byte* begin, const std::byte* end) {
+  constexpr std::size_t page_size = 4096;
+  for (; begin < end; begin += page_size - reinterpret_cast<std::uintptr_t>(begin) % page_size)
+      [[maybe_unused]]
+    const std::byte ignored = *static_cast<const volatile std::byte*>(begin);
+}
+
 // A rank's posts and finishes, numbered in the order in which they happen.
 constexpr std::uint64_t post_of(std::uint64_t round) { return 2 * round; }
 constexpr std::uint64_t finish_of(std::uint64_t round) { return 2 * round + 1; }
@@ -83,6 +91,12 @@ NodeMemory::Slot& NodeMemory::slot(int index, std::uint64_t round) const {
 
 std::byte* NodeMemory::area(int index) const {
   return memory_ + size_ * bytes_per_rank(0) + index * area_size_;
+}
+
+// Each rank starts at another place, so that few meet at one page.
+void NodeMemory::fault_in_slots(const std::byte* memory, int size, int self) {
+  touch_pages(memory + self * bytes_per_rank(0), memory + size * bytes_per_rank(0));
+  touch_pages(memory, memory + self * bytes_per_rank(0));
 }
 
 // How many bytes of each part a round moves, when `left` bytes of the longest part remain.
@@ -167,6 +181,12 @@ bool NodeMemory::post(const NodeExchange& exchange, std::uint32_t collective) {
   position_ = start + size_in_area;
 
   const std::size_t area_offset = start & (area_size_ - 1);
+  // Pages are allocated ahead, so that one fault of a reader maps those of many rounds.
+  if (const std::size_t end = area_offset + size_in_area;
+      size_in_area > 0 && end > area_allocated_) {
+    const std::size_t before = std::exchange(area_allocated_, std::min(4 * end, used_max));
+    touch_pages(area(self_) + before, area(self_) + area_allocated_);
+  }
   Slot& own = slot(self_, round_);
   std::byte* to = size_in_area == 0 ? own.bytes.data() : area(self_) + area_offset;
   store_policy_.write(size, [&](auto copy) {

@@ -68,6 +68,10 @@ class NodeMemory {
     return 256 + slot_count * 64 + area_size;
   }
 
+  // Takes the page faults for the slots now. Otherwise all ranks meet each new page at once, and
+  // sleep in turn on its lock, for as long as a hundred rounds take.
+  static void fault_in_slots(const std::byte* memory, int size, int self);
+
   // `memory` has `bytes_per_rank` zeroes for each of `size` ranks, of which this is number `self`.
   // `area_size` is a power of two. A larger one takes long parts in fewer rounds.
   NodeMemory(std::byte* memory, std::size_t area_size, int size, int self, Doorbells& doorbells);
@@ -115,6 +119,7 @@ class NodeMemory {
   std::uint64_t round_ = 1;
   std::uint64_t finished_by_all_ = 0;  // When this rank last looked.
   std::uint64_t position_ = 0;         // In this rank's area, before wrapping.
+  std::size_t area_allocated_ = 0;     // The bytes at its start that have their pages.
   // The value of `position_` at the start of each recent round.
   std::array<std::uint64_t, slot_count> round_starts_{};
   transport::StorePolicy store_policy_;

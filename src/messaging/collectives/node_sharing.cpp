@@ -110,6 +110,11 @@ bool NodeSharing::map_new_segment() {
   Offer offer{.generation = generation};
   if (maps && node.self == 0) segment_ = SharedSegment::make(segment_size());
   if (maps && segment_) offer.handle = segment_->segment_handle();
+  const auto fault_in = [&] {
+    if (segment_)
+      NodeMemory::fault_in_slots(segment_->memory() + sizeof(Header), node.size(), node.self);
+  };
+  if (node.self == 0) fault_in();
   BlockingCollective announcement(state_);
   if (takes_part) {
     tree_broadcast(announcement.schedule(), state_.by_home().node_tree(0, radix_for(sizeof offer)),
@@ -119,6 +124,7 @@ bool NodeSharing::map_new_segment() {
 
   if (maps && node.self != 0 && offer.generation == generation)
     segment_ = SharedSegment::join(offer.handle, segment_size());
+  if (node.self != 0) fault_in();
   if (maps) segment_ ? void(++header_of(*segment_).ranks_mapped) : release();
   return true;
 }
