@@ -1,6 +1,7 @@
 // Groups, communicators, attributes, info objects and invalid arguments, with no faults.
 #include <algorithm>
 #include <cstring>
+#include <deque>
 #include <thread>
 
 #include "scenario.hpp"
@@ -212,6 +213,54 @@ void invalid_arguments() {
   check_works(world);
 }
 
+// Enough creations from one parent that most take spare context ids. No two that are alive at once
+// may share an id, or a revoke of one would reach the other.
+void many_creations() {
+  std::deque<MPI_Comm> alive;
+  for (int round = 0; round < 300; ++round) {
+    const int colors = round % 50 == 49 ? world_size : 1 + round % 4;
+    const auto color_of = [&](int rank) {
+      return (rank + round) % 7 == 0 ? MPI_UNDEFINED : (rank + round) % colors;
+    };
+    MPI_Comm started = MPI_COMM_NULL;
+    MPI_Request request = MPI_REQUEST_NULL;
+    if (round % 5 == 0) CHECK_OK(MPI_Comm_idup(MPI_COMM_WORLD, &started, &request));
+    MPI_Comm part = split(MPI_COMM_WORLD, color_of(world_rank), -world_rank);
+    alive.push_back(duplicate());
+    CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+    if (started != MPI_COMM_NULL) alive.push_back(started);
+
+    CHECK_EQ(part == MPI_COMM_NULL, color_of(world_rank) == MPI_UNDEFINED);
+    if (color_of(world_rank) == 0) CHECK_OK(MPIX_Comm_revoke(part));
+    if (part != MPI_COMM_NULL) {
+      Ranks alike;
+      for (int rank = world_size - 1; rank >= 0; --rank) {
+        if (color_of(rank) == color_of(world_rank)) alike.push_back(rank);
+      }
+      CHECK(members_of(part) == alike);
+      if (color_of(world_rank) != 0) check_works(part);
+      CHECK_OK(MPI_Comm_free(&part));
+    }
+    for (; alive.size() > 20; alive.pop_front()) {
+      check_works(alive.front());
+      CHECK_OK(MPI_Comm_free(&alive.front()));
+    }
+  }
+}
+
+// Each parent is freed while it has spare ids, and each split releases one unused.
+void short_lived_parents() {
+  for (long round = 0; round < numbers.at(0) && world_rank < 2; ++round) {
+    MPI_Comm parent = MPI_COMM_NULL;
+    CHECK_OK(MPI_Comm_create_group(MPI_COMM_WORLD, group_of({0, 1}), 0, &parent));
+    for (int child = 0; child < 9; ++child) {
+      MPI_Comm own = split(parent, child < 8 ? MPI_UNDEFINED : world_rank);
+      if (own != MPI_COMM_NULL) CHECK_OK(MPI_Comm_free(&own));
+    }
+    CHECK_OK(MPI_Comm_free(&parent));
+  }
+}
+
 void fatal_argument() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
   if (world_rank == 2) MPI_Send(nullptr, 0, MPI_INT, 99, 0, MPI_COMM_WORLD);
@@ -227,7 +276,8 @@ void call_after_finalize() {
 int main(int argc, char** argv) {
   return run_scenario(
       argc, argv,
-      {SCENARIO(groups), SCENARIO(creations), SCENARIO(intercommunicators),
-       SCENARIO(creations_in_threads), SCENARIO(bystanders), SCENARIO(attributes), SCENARIO(hints),
-       SCENARIO(invalid_arguments), SCENARIO(fatal_argument), SCENARIO(call_after_finalize)});
+      {SCENARIO(groups), SCENARIO(creations), SCENARIO(many_creations),
+       SCENARIO(short_lived_parents), SCENARIO(intercommunicators), SCENARIO(creations_in_threads),
+       SCENARIO(bystanders), SCENARIO(attributes), SCENARIO(hints), SCENARIO(invalid_arguments),
+       SCENARIO(fatal_argument), SCENARIO(call_after_finalize)});
 }

@@ -121,11 +121,22 @@ void after_matching_a_wildcard() {
   CHECK_EQ(request, MPI_REQUEST_NULL);
 }
 
+// The scenario's second number says how many creations come first. After eight, the members hold
+// spare context ids, and create in another way.
+void create_some_first(MPI_Comm comm) {
+  for (long count = 0; numbers.size() > 1 && count < numbers[1]; ++count) {
+    MPI_Comm copy = duplicate(comm);
+    CHECK_OK(MPI_Comm_free(&copy));
+  }
+  if (numbers.size() > 1) synchronize(comm);
+}
+
 // A creation that the victim completed before it died succeeds at the slowest rank too.
 void just_after_a_creation() {
   MPI_Comm comm = MPI_COMM_WORLD;
   auto random = shared_random();
   while (size_of(comm) > 2) {
+    create_some_first(comm);
     const MPI_Comm copy = duplicate(comm);
     die_if(rank_in(copy) == static_cast<int>(random() % size_of(copy)));
     CHECK_EQ(MPI_Barrier(copy), MPIX_ERR_PROC_FAILED);
@@ -139,6 +150,7 @@ void during_creations() {
   MPI_Comm comm = MPI_COMM_WORLD;
   auto random = shared_random();
   while (size_of(comm) > 4) {
+    create_some_first(comm);
     const int chosen = static_cast<int>(random() % size_of(comm));
     const long delay = static_cast<long>(random() % 3000);
     if (rank_in(comm) == chosen) die_after(delay);

@@ -182,6 +182,7 @@ class Engine {
   friend class Resender;
   friend class SafePoint;
   friend class Send;
+  friend class SpareContextIds;
   friend class Receive;
   friend bool send_at_once(Context& context, int rank, int tag, ByteView data);
   friend std::unique_ptr<UnexpectedMessage> claim(Context& context, const MatchKey& from);

@@ -12,6 +12,7 @@
 #include "messaging/engine/context.hpp"
 #include "messaging/engine/engine.hpp"
 #include "messaging/groups/group.hpp"
+#include "messaging/groups/spare_context_ids.hpp"
 
 namespace tocsin::messaging {
 
@@ -108,6 +109,7 @@ class Communicator final : public Context,
   [[nodiscard]] std::uint32_t next_creation() { return creations_++; }
 
   [[nodiscard]] collectives::CollectiveState& collectives() { return collectives_; }
+  [[nodiscard]] SpareContextIds& spare_ids() { return spare_ids_; }
 
   std::shared_ptr<const Topology> topology;  // A duplicate shares it.
   // Of an intercommunicator: whether this side comes first in a merge that leaves the order open.
@@ -124,6 +126,7 @@ class Communicator final : public Context,
   GroupRef remote_group_;
   int peer_count_;
   collectives::CollectiveState collectives_{*this};
+  SpareContextIds spare_ids_{engine()};
   FaultPolicy policy_;
   std::size_t failures_before_policy_ = 0;
   // The oldest ancestor that had `revokes_derived` set when this communicator was created. Every

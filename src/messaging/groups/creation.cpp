@@ -2,13 +2,62 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
+
+#include "messaging/groups/plain_collectives.hpp"
 
 namespace tocsin::messaging {
 namespace {
 
 bool lacks_context_id(const Assignment& entry) {
   return entry.choice.color != SplitChoice::no_color && entry.context_id == ContextId{};
+}
+
+// Every member holds every spare id, so they would cost more than they save for more colors.
+constexpr std::size_t spare_colors_max = 8;
+
+// Whether `spec` is for a blocking creation that may use spare ids. All members agree, unless one
+// has seen a fault, which fails the creation at all of them whichever way each goes about it.
+bool suits_spare_ids(Communicator& parent, const CreationSpec& spec) {
+  parent.engine().check_for_faults();
+  return spec.tag < private_creation_tag(0) && !parent.is_inter() && !parent.revoked() &&
+         parent.failed().empty() && parent.spare_ids().count_creation();
+}
+
+// Returns nothing, at every member, if there are too few spare ids.
+std::optional<Status> create_with_spare_ids(Communicator& parent, const CreationSpec& spec,
+                                            CommunicatorRef& result) {
+  CommunicatorRef root = spec.is_revoked_with_parent ? parent.share() : parent.root_for_derived();
+  std::vector<SplitChoice> choices(1);
+  Status status = spec.choice ? allgather_values(parent, *spec.choice, choices) : Status{};
+  if (!status.ok()) return status;
+  std::set<std::int32_t> colors;
+  for (const SplitChoice& choice : choices) colors.insert(choice.color);
+  colors.erase(SplitChoice::no_color);
+
+  SpareContextIds& spares = parent.spare_ids();
+  if (colors.size() > spare_colors_max) return std::nullopt;
+  if (spares.size() < colors.size()) status = spares.refill(parent);
+  if (!status.ok()) return status;
+  if (spares.size() < colors.size()) return std::nullopt;
+
+  const auto own_color = colors.find(spec.choice.value_or(SplitChoice{}).color);
+  const auto id = spares.take(colors.size(), std::distance(colors.begin(), own_color));
+  std::vector<Assignment> table(choices.size());
+  for (std::size_t index = 0; index < table.size(); ++index)
+    table[index] = {choices[index], id.value_or(ContextId{})};  // Only this member's id is read.
+  CommunicatorRef built = build(parent, spec, table);
+  if (built) built->mark_known_to_all();
+
+  status = synchronize(parent);
+  if (built && status.ok()) {
+    parent.adopt(*built, std::move(root));
+    result = std::move(built);
+  } else if (built) {
+    built->revoke();
+  }
+  return status;
 }
 
 }  // namespace
@@ -155,6 +204,13 @@ std::span<std::byte> Creation::choice_bytes() {
 }
 
 Status create(Communicator& parent, CreationSpec spec, CommunicatorRef& result) {
+  if (suits_spare_ids(parent, spec)) {
+    result = nullptr;
+    const CommunicatorRef kept = parent.share();
+    if (const std::optional<Status> status = create_with_spare_ids(parent, spec, result))
+      return *status;
+    parent.spare_ids().start_counting_again();
+  }
   const Creation creation(parent, std::move(spec),
                           [&](CommunicatorRef made) { result = std::move(made); });
   return parent.engine().wait(creation);

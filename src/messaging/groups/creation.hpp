@@ -9,6 +9,10 @@
 // round, a member that succeeded could wait for ever on a live member that never learned of the new
 // communicator. With the second, no member succeeds before all know the context id, and a member
 // that fails after that revokes the communicator.
+//
+// Once many have been made from one intracommunicator, a blocking creation among all its members
+// takes its ids from SpareContextIds. The first round is then an allgather of the choices, or
+// nothing, and the second a barrier.
 #pragma once
 
 #include <cstdint>

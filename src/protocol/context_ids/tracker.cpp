@@ -77,14 +77,17 @@ void ContextIdTracker::end(Creations::iterator creation) {
 
 void ContextIdTracker::review(PendingReclaim pending) {
   const ContextId context_id = pending.request.context_id;
-  for (const ProcessId member : pending.request.members) {
-    for (auto& [key, creation] : creations_of(member)) {
+  std::vector<ProcessId>& members = pending.request.members;
+  for (auto member = members.begin(); member != members.end(); ++member) {
+    for (auto& [key, creation] : creations_of(*member)) {
       if (creation.number >= pending.creations_begun || creation.ruled_out.contains(context_id))
         continue;
+      // The next review goes on from this member, so that all of them together take linear time.
+      std::ranges::rotate(members, member);
       return creation.blocked_reclaims.push_back(std::move(pending));
     }
   }
-  for (const ProcessId member : pending.request.members) {
+  for (const ProcessId member : members) {
     for (auto& [key, creation] : creations_of(member)) creation.ruled_out.erase(context_id);
   }
   awaiting_release_.emplace(context_id, pending.allocator);

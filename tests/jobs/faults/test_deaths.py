@@ -34,9 +34,19 @@ def test_a_death_just_after_a_creation_does_not_fail_it(run_scenario):
     run_scenario("deaths", "just_after_a_creation", 1, ranks=24, nodes=6, deaths=22)
 
 
+def test_a_death_just_after_a_creation_with_a_spare_id_does_not_fail_it(run_scenario):
+    run_scenario("deaths", "just_after_a_creation", 1, 9, ranks=24, nodes=6, deaths=22)
+
+
 def test_a_half_made_communicator_is_revoked(run_scenario, full):
     for seed in range(20 if full else 2):
         run_scenario("deaths", "during_creations", seed, ranks=32, nodes=8, deaths=28)
+
+
+# The first spare ids are fetched by the ninth creation, and a split of two colors fetches more after the sixteenth.
+@pytest.mark.parametrize("earlier_creations", [8, 9, 16])
+def test_a_communicator_half_made_with_a_spare_id_is_revoked(run_scenario, earlier_creations):
+    run_scenario("deaths", "during_creations", 0, earlier_creations, ranks=24, nodes=6, deaths=20)
 
 
 def test_a_fatal_error_names_the_call_the_peer_the_tag_and_the_communicator(run):

@@ -18,6 +18,16 @@ def test_creations(run_scenario, ranks, nodes):
     run_scenario("communicators", "creations", ranks // nodes, ranks=ranks, nodes=nodes)
 
 
+@pytest.mark.parametrize("ranks, nodes", [(1, 1), (4, 1), (12, 3)])
+def test_creations_with_spare_ids(run_scenario, ranks, nodes):
+    run_scenario("communicators", "many_creations", ranks=ranks, nodes=nodes)
+
+
+def test_spare_ids_go_back_with_their_parent(run_scenario):
+    # Each of 32 nodes owns 49,152, and each parent leaves seven unused.
+    run_scenario("communicators", "short_lived_parents", 7_500, ranks=64, nodes=32)
+
+
 def test_a_rank_that_waits_in_a_creation_does_not_use_up_its_neighbours_ids(run_scenario):
     # Each of 32 nodes owns 49,152.
     run_scenario("communicators", "bystanders", 60_000, ranks=64, nodes=32)
