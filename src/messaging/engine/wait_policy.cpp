@@ -5,7 +5,11 @@
 namespace tocsin::messaging {
 namespace {
 
-// A wake-up costs some tens of microseconds, which is negligible after a wait this long.
+// A wake-up usually costs some tens of microseconds. But in a virtual machine it can take
+// milliseconds, and then sends the ranks that wait for this one to sleep too, call after call. So a
+// process with its own core stays awake this far into a wait (journal/corners.md).
+constexpr Duration first_sleep = 200ms;
+// Later in the wait, it spins for this long after any work.
 constexpr Duration spin_max = 5ms;
 constexpr Duration yield_max = 1ms;
 // Other jobs may share the machine, so even a process with its own core yields now and then.
@@ -22,11 +26,12 @@ constexpr Duration after_failure_time = 1ms;
 
 }  // namespace
 
-WaitPolicy::Step WaitPolicy::next_step(Instant now, Duration idle, bool oversubscribed) const {
+WaitPolicy::Step WaitPolicy::next_step(Instant now, Duration idle, bool oversubscribed,
+                                       Duration waited) const {
   const bool may_yield = now >= no_yield_until_ && now >= after_failure_until_;
   if (oversubscribed || core_wanted_)
     return may_yield && idle < yield_max ? Step::yield : Step::sleep;
-  if (idle > spin_max) return Step::sleep;
+  if (idle > spin_max && waited > first_sleep) return Step::sleep;
   const bool due = idle >= spin_between_yields && now - last_yield_ >= spin_between_yields;
   return due ? Step::yield : Step::spin;
 }

@@ -15,8 +15,9 @@ class WaitPolicy {
   enum class Step { spin, yield, sleep };
 
   // `idle` is the time since work was last found. `oversubscribed` says that other processes are
-  // known to need this core.
-  [[nodiscard]] Step next_step(Instant now, Duration idle, bool oversubscribed) const;
+  // known to need this core. `waited` is the time since the wait began.
+  [[nodiscard]] Step next_step(Instant now, Duration idle, bool oversubscribed,
+                               Duration waited = Duration::max()) const;
   void on_yielded(Instant before, Instant after);
   [[nodiscard]] bool is_core_wanted() const { return core_wanted_; }
   // Suspends yielding briefly: other woken ranks need the core, and a revoke is likely to follow.

@@ -20,6 +20,16 @@ void relax_core() {
 #endif
 }
 
+// Consecutive for the ranks of one machine. Two jobs on it are likely to start at different cores.
+std::size_t home_core_number(const board::StartupInfo& job) {
+  std::size_t number = static_cast<std::uint16_t>(job.job) + job.self.serial;
+  for (const board::RankBlock& block : job.world) {
+    if (block.node == job.self.node) break;
+    number += block.count;
+  }
+  return number;
+}
+
 }  // namespace
 
 void Engine::poll() {
@@ -95,7 +105,8 @@ void Engine::block(const std::function<bool()>& condition) {
     const bool is_lock_shared =
         allows_threads_ && (blocked_threads_ > 1 || thread_gate_.is_contended());
     const bool oversubscribed = is_lock_shared || agent_client_->board().oversubscribed();
-    const WaitPolicy::Step step = wait_policy_.next_step(now, now - *idle_since, oversubscribed);
+    const WaitPolicy::Step step =
+        wait_policy_.next_step(now, now - *idle_since, oversubscribed, now - *began);
     if (step != WaitPolicy::Step::sleep) board::wakeups::drop_boost(agent_client_->slot());
     switch (step) {
       case WaitPolicy::Step::spin:
@@ -132,7 +143,13 @@ void Engine::yield_core(Instant now, bool oversubscribed) {
   const long before = oversubscribed ? 0 : involuntary_switches();
   thread_gate_.run_unlocked(sched_yield);
   const bool may_have_switched = oversubscribed || involuntary_switches() != before;
-  wait_policy_.on_yielded(now, may_have_switched ? Clock::now() : now);
+  const Instant after = may_have_switched ? Clock::now() : now;
+  if (!oversubscribed && idle_core_search_.should_go_home(now, after - now) &&
+      move_to_core(home_core_number(agent_client_->startup_info()))) {
+    idle_core_search_.on_went_home(now);
+    return wait_policy_.on_yielded(now, now);  // The yield says nothing of the new core.
+  }
+  wait_policy_.on_yielded(now, after);
   if (!oversubscribed && idle_core_search_.on_yielded(now, wait_policy_.is_core_wanted()))
     move_to_next_core();
 }

@@ -34,11 +34,36 @@ TEST(IdleCoreSearch, SeldomSearchesAMachineThatHasNoIdleCore) {
   EXPECT_LT(lost, 100ms);
 }
 
+TEST(IdleCoreSearch, GoesHomeFromASharedCoreButNotForTheAgentsSake) {
+  IdleCoreSearch search;
+  for (int yield = 0; yield < 1000; ++yield)
+    ASSERT_FALSE(search.should_go_home(start + yield * 20us, yield % 10 < 2 ? 50us : 0us));
+  EXPECT_TRUE(search.should_go_home(start + 1s, 3ms));
+  search.on_went_home(start + 1s);
+
+  EXPECT_FALSE(search.should_go_home(start + 2s, 5us));
+  EXPECT_FALSE(search.should_go_home(start + 2s, 5us));
+  EXPECT_TRUE(search.should_go_home(start + 2s, 5us));
+}
+
+TEST(IdleCoreSearch, SeldomGoesToAHomeCoreThatAnotherProgramUses) {
+  IdleCoreSearch search;
+  int moves = 0;
+  for (Instant now = start; now < start + 100s; now += 100us) {
+    if (!search.should_go_home(now, 5us)) continue;
+    search.on_went_home(now);
+    ++moves;
+  }
+  EXPECT_GT(moves, 1);
+  EXPECT_LT(moves, 12);
+}
+
 TEST(IdleCoreSearch, AMoveLeavesTheAffinityAsItWas) {
   cpu_set_t before;
   cpu_set_t after;
   ASSERT_EQ(sched_getaffinity(0, sizeof before, &before), 0);
   move_to_next_core();
+  for (const std::size_t number : {0, 1, 70000}) std::ignore = move_to_core(number);
   ASSERT_EQ(sched_getaffinity(0, sizeof after, &after), 0);
   EXPECT_TRUE(CPU_EQUAL(&before, &after));
 }

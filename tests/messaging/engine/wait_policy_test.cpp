@@ -25,6 +25,17 @@ TEST(WaitPolicy, EveryLongWaitEndsInSleep) {
   EXPECT_EQ(policy.next_step(start, 1s, true), Step::sleep);
 }
 
+TEST(WaitPolicy, AProcessWithItsOwnCoreStaysAwakeThroughAnotherRanksStall) {
+  const WaitPolicy policy;
+  EXPECT_NE(policy.next_step(start, 50ms, false, 50ms), Step::sleep);
+  EXPECT_EQ(policy.next_step(start, 50ms, true, 50ms), Step::sleep);
+}
+
+// Only a sleeper records what it waits for, and the path tests need that from 500 ms on.
+TEST(WaitPolicy, ALongWaitSleepsBetweenMessagesThatTrickleIn) {
+  EXPECT_EQ(WaitPolicy().next_step(start, 10ms, false, 400ms), Step::sleep);
+}
+
 TEST(WaitPolicy, SeldomYieldsToAProcessThatComputes) {
   WaitPolicy policy;
   Duration lost{};
