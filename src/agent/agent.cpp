@@ -44,7 +44,7 @@ NodeExit run(const AgentSettings& settings, Resources resources) {
   // If the supervisor dies, the agent must clean up. SIGCONT lets it do so even while stopped.
   if (resources.supervisor) ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   reserve_descriptors(std::min<std::size_t>(descriptor_limit(), 4096));
-  board::raise_priority();
+  board::raise_priority_or_shorten_slice();
   return NodeAgent(settings, std::move(resources)).run();
 }
 

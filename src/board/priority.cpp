@@ -1,6 +1,9 @@
 #include "board/priority.hpp"
 
 #include <sched.h>
+#include <sys/resource.h>
+
+#include "board/wakeups.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -21,6 +24,15 @@ bool schedule(pid_t thread, int policy, int priority) {
 void raise_priority() {
   may_boost = schedule(0, SCHED_RR, own_priority);
   if (!may_boost) schedule(0, SCHED_RR, boosted_priority);
+}
+
+void raise_priority_or_shorten_slice() {
+  raise_priority();
+  // SCHED_RESET_ON_FORK keeps the ranks from inheriting the slice. It would take a negative
+  // niceness from them too.
+  if (::sched_getscheduler(0) == SCHED_OTHER && ::getpriority(PRIO_PROCESS, 0) >= 0 &&
+      schedule(0, SCHED_OTHER, 0))
+    wakeups::shorten_slice();
 }
 
 bool boost(pid_t target) {

@@ -3,10 +3,14 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 #include <thread>
+
+#include "board/wakeups.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -69,6 +73,29 @@ TEST_F(Priority, APolicyThatTheProgramChoseIsLeftAlone) {
     end_boost(target_);
   }).join();
   EXPECT_EQ(policy_of(target_), SCHED_BATCH);
+}
+
+std::uint64_t own_slice_ns() {
+  std::array<std::uint64_t, 6> attributes{};  // The kernel's sched_attr.
+  syscall(SYS_sched_getattr, 0, attributes.data(), sizeof attributes, 0);
+  return attributes[3];
+}
+
+TEST(ShortSlice, StandsInForRealTimePriorityAndIsNotInherited) {
+  if (!wakeups::can_shorten_slice()) GTEST_SKIP() << "needs Linux 6.12";
+  const pid_t child = fork();
+  if (child == 0) {
+    const rlimit none{};
+    if (setrlimit(RLIMIT_RTPRIO, &none) != 0 || (geteuid() == 0 && setuid(65534) != 0)) _exit(1);
+    const std::uint64_t usual = own_slice_ns();
+    raise_priority_or_shorten_slice();
+    std::uint64_t inherited = 0;
+    std::jthread([&] { inherited = own_slice_ns(); }).join();
+    _exit(own_slice_ns() >= usual ? 2 : inherited != usual ? 3 : 0);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 
 }  // namespace

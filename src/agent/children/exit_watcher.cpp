@@ -44,7 +44,7 @@ void* ExitWatcher::await_end(void* argument) {
   const std::unique_ptr<std::shared_ptr<Shared>> owned(
       static_cast<std::shared_ptr<Shared>*>(argument));
   const std::shared_ptr<Shared>& shared = *owned;
-  board::raise_priority();
+  board::raise_priority_or_shorten_slice();
   shared->lock->await_end();
 
   const std::lock_guard guard(shared->mutex);
