@@ -20,18 +20,17 @@ bool is_long_copy(const Command& command) {
          command.count > Command::inline_data_max;
 }
 
-bool may_transfer_in_place(Engine& engine, ProcessId origin) {
+// A reply in place holds up the next command until it is acknowledged, which is slow on TCP.
+bool may_transfer_in_place(Engine& engine, ProcessId origin, const Command& command) {
   const board::StartupInfo& job = engine.agent_client().startup_info();
-  return origin.node == engine.self().node || (job.fabric_host && !job.checksums);
+  return origin.node == engine.self().node ||
+         (!job.checksums && (job.fabric_host || !command.fetches));
 }
 
 }  // namespace
 
 CommandServer::CommandServer(Communicator& comm, int origin, ReaderWriterLock& lock)
-    : comm_(comm),
-      origin_(origin),
-      transfers_in_place_(may_transfer_in_place(comm.engine(), comm.members()[origin])),
-      lock_(lock) {}
+    : comm_(comm), origin_(origin), lock_(lock) {}
 
 void CommandServer::accept(std::unique_ptr<UnexpectedMessage> batch) {
   Message<Receive>& message = batches_.emplace_back();
@@ -59,8 +58,10 @@ bool CommandServer::advance() {
 bool CommandServer::execute(const Command& command, ByteView layout, ByteView data) {
   switch (command.kind) {
     case Command::Kind::access:
-      return transfers_in_place_ && is_long_copy(command) ? transfer_in_place(command)
-                                                          : access(command, layout, data);
+      return is_long_copy(command) &&
+                     may_transfer_in_place(comm_.engine(), comm_.members()[origin_], command)
+                 ? transfer_in_place(command)
+                 : access(command, layout, data);
     case Command::Kind::lock:
       if (!lock_request_) lock_request_.emplace(std::span(&lock_, 1), command.lock_mode);
       if (!lock_request_->try_lock()) return false;

@@ -20,8 +20,8 @@ namespace tocsin::messaging::one_sided {
 //
 // A link between nodes writes data before it checks the checksum, so a put is staged until all of
 // it has arrived. A change to a buffer that is being sent would look like corruption, so the reply
-// to a get is a copy. Neither applies within a node, or on a fabric under `--checksums off`. There
-// a long contiguous put or get is transferred in place.
+// to a get is a copy. Neither applies within a node, or under `--checksums off`. There a long
+// contiguous put is transferred in place, and so is a get unless TCP carries it.
 class CommandServer : public ListHook<CommandServer> {
  public:
   // `lock` is this process's lock in the window.
@@ -56,7 +56,6 @@ class CommandServer : public ListHook<CommandServer> {
 
   Communicator& comm_;
   int origin_;
-  bool transfers_in_place_;
   ReaderWriterLock& lock_;
   std::optional<LockRequest> lock_request_;  // Of the next command.
   std::deque<Message<Receive>> batches_;     // The first's `bytes` begin at the next command.

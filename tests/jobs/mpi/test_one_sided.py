@@ -19,6 +19,11 @@ def test_fences_and_groups_complete_accesses_of_every_size(run_scenario, flavor,
     run_scenario("one_sided", "active_target", flavor, ranks=4, nodes=nodes)
 
 
+@pytest.mark.parametrize("scenario", ["active_target", "target_computes"])
+def test_long_puts_go_straight_into_the_window_without_checksums(run_scenario, scenario):
+    run_scenario("one_sided", scenario, CREATED, ranks=4, nodes=2, flags=["--checksums", "off"])
+
+
 @every_kind
 def test_a_target_outside_mpi_holds_up_no_passive_epoch(run_scenario, flavor, nodes):
     run_scenario("one_sided", "target_computes", flavor, ranks=4, nodes=nodes)
