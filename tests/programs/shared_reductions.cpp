@@ -80,8 +80,9 @@ void sleepers_are_woken() {
 }
 
 void their_number_is_bounded() {
-  std::vector<MPI_Comm> comms(40);
-  for (MPI_Comm& comm : comms) comm = warmed(duplicate());
+  // So many creations are a regular use of their parent, so that is among those that are freed.
+  std::vector<MPI_Comm> comms{warmed(duplicate())};
+  while (comms.size() < 40) comms.push_back(warmed(duplicate(comms.front())));
   CHECK_EQ(shared_reductions_mapped(), 32);
   for (MPI_Comm& comm : comms) MPI_Comm_free(&comm);
   CHECK_EQ(shared_reductions_mapped(), 0);
