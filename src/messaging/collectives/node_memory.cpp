@@ -38,6 +38,8 @@ void touch_pages(const std::byte* begin, const std::byte* end) {
 constexpr std::uint64_t post_of(std::uint64_t round) { return 2 * round; }
 constexpr std::uint64_t finish_of(std::uint64_t round) { return 2 * round + 1; }
 
+constexpr std::uint64_t rounds_per_milestone = 16;
+
 // Stands for the size of a post whose data is wrong.
 constexpr std::uint32_t spoiled = UINT32_MAX;
 
@@ -50,6 +52,10 @@ struct NodeMemory::Member {
   alignas(128) std::atomic<std::uint64_t> finished;  // The last round that this rank has finished.
   std::atomic<std::uint64_t> arrivals;  // Of all ranks, in `combine_once`. Only rank 0's is used.
   std::atomic<std::uint64_t> awaited;   // The post or finish for which this rank last slept.
+  // The same as `finished`, rounded down to a multiple of `rounds_per_milestone`. Ranks that are
+  // far ahead poll this. If they polled `finished`, the rank that they wait for would have to take
+  // its cache line back from all of them in every round.
+  alignas(64) std::atomic<std::uint64_t> milestone;
   // A bit for each rank that may be asleep until this one posts or finishes a round.
   alignas(128) std::array<std::atomic<std::uint64_t>, ranks_max / bits_per_word> sleepers;
 };
@@ -215,14 +221,17 @@ bool NodeMemory::await_room(std::uint64_t end) {
   }
   // Each look at the others' counters costs them a cache miss. So a rank that is out of slots waits
   // until half of them are free, and then need not look for many rounds.
-  for (int index = 0; index < size_; ++index) __builtin_prefetch(&member(index).finished);
   std::uint64_t needed = std::max(finished_by_all_ + slot_count / 2, round_) - slot_count / 2;
   while (!fits_after(needed)) ++needed;
+  const bool is_far_ahead = needed + rounds_per_milestone < round_;
+  if (is_far_ahead) needed = round_up(needed, rounds_per_milestone);
+  const auto counter = is_far_ahead ? &Member::milestone : &Member::finished;
+  for (int index = 0; index < size_; ++index) __builtin_prefetch(&(member(index).*counter));
   std::uint64_t least = round_ - 1;
   for (int index = 0; index < size_; ++index) {
     std::uint64_t finished = 0;
     const auto has_made_room = [&] {
-      finished = member(index).finished.load(std::memory_order_acquire);
+      finished = (member(index).*counter).load(std::memory_order_acquire);
       return finished >= needed;
     };
     if (!await(index, finish_of(needed), has_made_room)) return false;
@@ -337,6 +346,8 @@ void NodeMemory::combine_parts(const NodeExchange& exchange, const Reduction& re
 
 void NodeMemory::finish_round() {
   member(self_).finished.store(round_, std::memory_order_release);
+  if (round_ % rounds_per_milestone == 0)
+    member(self_).milestone.store(round_, std::memory_order_release);
   wake_sleepers_of(self_, finish_of(round_));
   round_starts_[++round_ % slot_count] = position_;
   has_posted_ = false;
