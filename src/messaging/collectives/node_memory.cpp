@@ -29,9 +29,9 @@ std::span<Byte> slice(std::span<Byte> bytes, std::size_t offset, std::size_t siz
 // Reading a page of shared memory allocates it, and also maps those around it that exist already.
 void touch_pages(const std::byte* begin, const std::byte* end) {
   constexpr std::size_t page_size = 4096;
-  for (; begin < end; begin += page_size - reinterpret_cast<std::uintptr_t>(begin) % page_size)
-      [[maybe_unused]]
-    const std::byte ignored = *static_cast<const volatile std::byte*>(begin);
+  for (; begin < end; begin += page_size - reinterpret_cast<std::uintptr_t>(begin) % page_size) {
+    [[maybe_unused]] const std::byte ignored = *static_cast<const volatile std::byte*>(begin);
+  }
 }
 
 // A rank's posts and finishes, numbered in the order in which they happen.
