@@ -1,22 +1,25 @@
 """The known issues, each shown by a script that is expected to fail.
 
-A case is a folder with a `run`, whose first comment says what it does. It exits with 0 if the promise held, 1 if
-the bug showed, and 2 if it could not set up, which fails the test. A case that holds three times in a row has been
-cured, which fails the test too, unless races.txt lists it. Whoever fixes a bug replaces its folder with a short and
-sure test in tests/jobs, and adds a page to journal/bugs.
+A case is a folder with a `run`, whose first comments describe the issue and what the script does. It exits with 0 if
+the promise held, 1 if the bug showed, and 2 if it could not set up, which fails the test. A case that holds three
+times in a row has been cured, which fails the test too, unless races.txt lists it. Whoever fixes a bug replaces its
+folder with a short and sure test in tests/jobs, and adds a page to journal/bugs.
 """
 
 import os
 import re
+import runpy
 import shutil
 import subprocess
 import tempfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from harness import tool
 from harness.job import ROOT
 
+known_issues = SimpleNamespace(**runpy.run_path(ROOT / "scripts/known_issues.py"))
 CASES = sorted(run.parent for run in Path(__file__).parent.glob("*/*/run"))
 RACES = Path(__file__).with_name("races.txt").read_text().split()
 HELD, SHOWED = 0, 1
@@ -62,7 +65,12 @@ def test_the_promise_holds(case):
         run_case(case)
 
 
-def test_the_readme_names_each_case_and_no_other():
-    text = (ROOT / "README.md").read_text()
-    assert set(re.findall(r"tests/known_bugs/([\w/-]+)\)", text)) == {f"{case.parent.name}/{case.name}" for case in CASES}
+def test_the_readme_lists_what_the_tests_describe():
+    assert (ROOT / "README.md").read_text() == known_issues.updated_readme(), "run scripts/known_issues.py"
     assert set(RACES) <= {case.name for case in CASES}
+
+
+def test_each_expected_failure_describes_its_issue():
+    for file in set(known_issues.test_files()) - {Path(__file__)}:
+        marks = 1 if file.name == "run" else len(re.findall(r"pytest(?:\.mark)?\.xfail", file.read_text()))
+        assert len(known_issues.issues_in(file)) == marks, file

@@ -79,7 +79,28 @@ def test_ranks_that_leap_in_one_call_cost_at_most_one_rollback(job, new_guests):
     finish(job, 1)
     assert len(job.events("rollback")) <= 1
     if job.events("rollback"):
+        # Known issue (stalls): Ranks that take the store's memory in one system call, as with `MAP_POPULATE`, can be killed for
+        # it, once on each node.
         pytest.xfail("a known issue: the brake cannot stop a rank within a call")
+
+
+class Killed(Exception):
+    pass
+
+
+# Known issue (ends): With neither a local disk nor a `--checkpoint-dir`, ranks that outgrow the store's margin are killed, and if
+# they keep doing so the job ends.
+@pytest.mark.xfail(raises=Killed, strict=True, reason="a known issue")
+def test_ranks_that_leap_are_not_killed_where_nothing_can_overflow(job, new_guests):
+    guests = new_guests(1)
+    start(job, guests, 1, ["--checkpoint-spill", "none"], f"echo {LIMIT}M >memory.max")
+    go_to_stage(job, 0)
+    guests.run(0, f"{tool('tocsin')} checkpoint --timeout {HANG_LIMIT}s")
+    (job.folder / "stage.1").touch()
+    job.wait_until(lambda: "holding stage=1\n" in job.stdout or job.events("death"), "stage 1")
+    if count(guests, "events", "oom_kill"):
+        raise Killed()
+    finish(job)
 
 
 def test_where_one_kill_would_end_the_node_the_store_runs_no_race(job, new_guests):

@@ -58,6 +58,7 @@ def test_nothing_is_killed_for_memory(job, guests, sizes):
     assert job.wait() == 0 and len(job.records("passed")) == 2
     assert oom_kills(guests, [0, 2]) == 0
     if sizes == SIZES["growing"] and "memory" not in chosen:
+        # Known issue (other): On a node of 400 MiB, even a checkpoint of 7 MiB goes to the folder.
         pytest.xfail("a known issue: the first checkpoint goes to the folder, though it is small")
     assert ("memory" in chosen) == (1 in sizes)
 
@@ -87,6 +88,8 @@ def test_a_job_that_fills_two_fifths_is_protected_in_memory_alone(job, new_guest
         save()
     except AssertionError as error:
         if "which one copy and its parity need" in str(error):
+            # Known issue (stalls): A job that fills 40% of its nodes, with no disk or folder, may find no room for a checkpoint
+            # after a rollback.
             pytest.xfail("a known issue: a job that just fits one copy has no room after a rollback")
         raise
     (job.folder / "stop").touch()

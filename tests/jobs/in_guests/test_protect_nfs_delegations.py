@@ -31,6 +31,8 @@ class HoldsDelegation(Exception):
     pass
 
 
+# Known issue (stalls): On NFS 4, a dead host holds up a rollback for 90 s, if the program there had opened a file that goes back
+# just to read it.
 @pytest.mark.parametrize("step", [
     "echo new 1<>table",
     pytest.param("echo new >>table; cat table", marks=pytest.mark.xfail(raises=HoldsDelegation, reason="a known issue"))],

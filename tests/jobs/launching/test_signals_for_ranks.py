@@ -93,6 +93,8 @@ def test_so_does_one_to_mpiexecs_process_group(job, script):
     assert receivers(job, signal.SIGUSR1) == list(range(RANKS)) and len(job.records("ended")) == RANKS
 
 
+# Known issue (other): On one machine, SIGUSR1 or SIGUSR2 to the process group of `mpiexec` reaches no rank, unless `timeout` or a
+# shell's job control sends it.
 @pytest.mark.xfail(strict=True, reason="a known issue")
 def test_so_does_one_that_any_other_program_sends_to_that_group(job):
     launcher = start(job)

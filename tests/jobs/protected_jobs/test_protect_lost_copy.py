@@ -48,6 +48,8 @@ def test_it_ends_if_the_way_to_its_start_would_have_taken_much_room(job):
     assert job.wait() == 1 and "checkpoint 2 is lost" in job.stderr and "begins again" not in job.stderr
 
 
+# Known issue (ends): A job that loses its [one copy](docs/sizing.md#one-copy) ends, and does not begin again, if an earlier
+# checkpoint had two copies or it has taken many.
 @pytest.mark.xfail(strict=True, reason="the records from the start go once a checkpoint has had two copies")
 def test_it_begins_again_though_its_first_checkpoint_had_two_copies(job):
     job.start_nodes(FILLS, job.folder, 4, 24, ranks=RANKS, nodes=NODES,

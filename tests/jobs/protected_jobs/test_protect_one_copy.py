@@ -275,6 +275,8 @@ def test_a_host_that_comes_back_does_not_end_a_job_that_has_no_room_until_the_ne
     finish(job, 4)
 
 
+# Known issue (stalls): If a lost node's heir has no room for checkpoints, the job takes no more of them, even once a host has
+# joined.
 @pytest.mark.xfail(strict=True, reason="ranks move to a newcomer only at a checkpoint, for which their host has no room")
 def test_a_host_that_comes_back_relieves_an_heir_that_has_no_room_for_checkpoints(job):
     job.start_nodes(FILLS, job.folder, 24, ranks=6, nodes=6, flags=[*ON_DEMAND, "--checkpoint-memory", "66M", "--checkpoint-spill", "none"])

@@ -73,6 +73,8 @@ def test_a_resume_that_is_refused_for_damage_names_the_whole_checkpoint_and_give
     check_files(job, 3, finish(job, 3))
 
 
+# Known issue (refuses): One bad bit in each of three files of a parity group loses a stored checkpoint, even in different blocks.
+# The refusal names an older one that is whole.
 @pytest.mark.xfail(raises=Refused, strict=True, reason="a known issue: parity mends whole shards, and not single blocks")
 def test_three_parts_that_are_damaged_in_different_blocks_are_mended(job):
     def start():

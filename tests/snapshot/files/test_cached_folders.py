@@ -109,6 +109,8 @@ def test_random_operations_are_undone(cluster, server, folder, first_seed, full)
                         cluster.cut(version)
                     except Refused as refusal:
                         if seed == 78 and "d/e: Input/output error" in str(refusal):
+                            # Known issue (ends): On FUSE, a checkpoint can end the job with "cannot sync", probably if another
+                            # host has put a folder in the place of a file that this one wrote.
                             pytest.xfail("a known issue: a sync on FUSE gives EIO")
                         raise
                     trees[version] = tree(server, mounted_at=folder)

@@ -148,6 +148,8 @@ def test_and_if_the_server_has_room_again_at_once(disk, folder, tmp_path, ending
         disk.free()
 
 
+# Known issue (loss): Before Linux 5.2, output that a briefly full NFS server refuses is
+# [lost with status 0](journal/bugs/old-kernel-hides-refused-write.md) if a signal then kills a process that has the file open.
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_and_if_a_killed_child_has_used_the_error_up(disk, folder, tmp_path):
     old_kernel = preloading(OLD_KERNEL + HAS_NFS + FINDS_ROOM, tmp_path / "old.so")

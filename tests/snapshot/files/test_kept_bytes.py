@@ -74,6 +74,8 @@ def test_a_copy_that_ends_with_its_source_leaves_the_rest_of_its_last_block_the_
     assert cluster.end_run() == {}
 
 
+# Known issue (other): A rollback can keep up to 4 KiB of the job's own bytes in `tocsin-kept-*` for each short `splice` from a
+# pipe over them.
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_so_does_a_splice_that_ends_with_what_its_pipe_holds(new_cluster):
     cluster = new_cluster()

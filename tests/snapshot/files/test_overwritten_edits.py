@@ -159,6 +159,8 @@ def test_an_edit_of_a_large_file_is_kept_though_the_job_has_rewritten_that(clust
     assert {path: kept[:5] for path, kept in cluster.end_run().items()} == ({folder / "state": b"dt=25"} if is_edited else {})
 
 
+# Known issue (loss): An edit that the job then overwrites is [not kept](journal/limits.md#an-edit-that-the-job-overwrites) by a
+# rollback, if the file is on a file server or has several writing nodes, and is large or the job is busy with it.
 @pytest.mark.parametrize("cluster", [
     "local", pytest.param("served", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))], indirect=True)
 def test_and_so_is_one_of_a_very_large_file(cluster, folder):

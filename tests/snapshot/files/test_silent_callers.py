@@ -90,6 +90,8 @@ def test_on_a_file_server_it_ends_no_job_and_does_no_harm(served, folder, tmp_pa
     lose_a_node_in_each_step(*served, tmp_path, call, mounted_at=folder)
 
 
+# Known issue (ends): On a file server, a host ends the job if it falls silent in `mkdir`, `rmdir`, `link`, `chmod`, the rename of
+# an older file, the removal of an open one, or [a similar call](journal/harmless-calls.md#what-is-left).
 @pytest.mark.xfail(raises=Refused, strict=True, reason="a known issue")
 @pytest.mark.parametrize("call", ["os.chmod('data', 0o600)", "os.rename('data', 'new')", "os.mkdir('new')"])
 def test_nor_should_the_rarer_calls(served, folder, tmp_path, call):

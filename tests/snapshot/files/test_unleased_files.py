@@ -156,6 +156,9 @@ def test_a_job_that_ends_after_its_undoer_has_died_leaves_no_file_aside(new_site
     assert set(tree(cluster.disk)) == {"log"} and (cluster.disk / "log").read_text() == "old\nours\n"
 
 
+# Known issue (other): If a job without `--checkpoint-dir` is killed just as a rollback has
+# [a file aside](journal/cutting-without-a-lease.md), that file stays beside its name as `.tocsin-*/entry`. The next job neither
+# finds nor names it, so move it back yourself.
 @pytest.mark.xfail(raises=FileNotFoundError, strict=True, reason="a known issue")
 def test_the_next_job_finds_a_file_that_a_killed_job_had_aside(new_node, folder, tmp_path):
     (folder / "log").write_text("old\n")
