@@ -43,3 +43,11 @@ If a flush may still be writing on any node, the agent lets no further version b
 A program that finds any disk full during a flush is stopped, even if it would have coped.
 
 **Left.** [A write that goes past the C library](../limits.md#a-write-that-nobody-sees-fail). The new tests hold the flush's answer back; none loses a node.
+
+## A checkpoint that overtakes the report
+
+**Showed.** Once, under load, a checkpoint was confirmed after the program's write had been refused. Had the node been lost in the next 5 s, the job could have gone on from it.
+
+**Cause.** The report goes to the agent's loop, and a checkpoint straight to the store's thread.
+
+**Fix.** The refused call returns only once the agent has judged it, or after a minute. That costs a round trip for each refused or short write. The test now also delays the agent.

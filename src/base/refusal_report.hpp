@@ -1,5 +1,6 @@
 // A process whose write was refused for lack of room sends its agent an empty datagram, by
-// src/preload.
+// src/preload. It waits for an empty answer, so that it takes no checkpoint before the agent has
+// judged the refusal.
 #pragma once
 
 namespace tocsin {

@@ -37,6 +37,18 @@ class AgentSocket {
     ::syscall(SYS_close, socket);
   }
 
+  // Sends an empty datagram, and returns once the agent has answered it, or seems to have gone.
+  void ask() {
+    constexpr timeval patience{.tv_sec = 60, .tv_usec = 0};
+    const long socket = ::syscall(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+    ::syscall(SYS_bind, socket, &address_, sizeof(sa_family_t));  // The kernel picks a name.
+    ::syscall(SYS_setsockopt, socket, SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+    if (::syscall(SYS_connect, socket, &address_, size_) == 0 &&
+        TEMP_FAILURE_RETRY(::syscall(SYS_sendto, socket, "", 0, MSG_NOSIGNAL, nullptr, 0)) == 0)
+      TEMP_FAILURE_RETRY(::syscall(SYS_recvfrom, socket, nullptr, 0, 0, nullptr, nullptr));
+    ::syscall(SYS_close, socket);
+  }
+
  private:
   sockaddr_un address_{.sun_family = AF_UNIX};
   socklen_t size_ = 0;

@@ -19,7 +19,7 @@ StreamClose* next_stream_close = nullptr;
 
 void report() {
   const int saved_errno = errno;
-  agent.send({});
+  agent.ask();
   errno = saved_errno;
 }
 

@@ -33,24 +33,27 @@ std::string RefusedWrites::variable() const {
 bool RefusedWrites::lets_job_succeed() {
   if (socket_) socket_->receive();
   if (grace_.running()) stop_job();
-  return !is_judging_;
+  return unjudged_count_ == 0 && !suspect_;
 }
 
 void RefusedWrites::stop_job() {
   grace_.stop();
-  server_->on_disk_filled(suspect_, "a write of the program was refused");
+  server_->on_disk_filled(*suspect_, "a write of the program was refused");
 }
 
 void RefusedWrites::on_refusal() {
-  if (server_ == nullptr || !server_->confirmed().has_folder || std::exchange(is_judging_, true))
-    return;
-  const auto judge = lifetime_.guard([this](const store::Watermarks& status) {
-    is_judging_ = may_be_writing(status);
-    if (!is_judging_) return;
-    // A job that resumed from a later checkpoint would never repeat that write.
-    server_->stop_committing();
-    suspect_ = status.flushing.flush.version;
-    grace_.start(grace);
+  const auto answer = socket_->answer();
+  if (server_ == nullptr || !server_->confirmed().has_folder || suspect_) return answer();
+  ++unjudged_count_;
+  const auto judge = lifetime_.guard([this, answer](const store::Watermarks& status) {
+    --unjudged_count_;
+    if (!suspect_ && may_be_writing(status)) {
+      // A job that resumed from a later checkpoint would never repeat that write.
+      server_->stop_committing();
+      suspect_ = status.flushing.flush.version;
+      grace_.start(grace);
+    }
+    answer();
   });
   server_->server().submit(store::GetStatus{}, [&loop = loop_, judge](store::Reply reply) {
     loop.post([judge, status = std::move(reply.response.status)] { judge(status); });

@@ -29,8 +29,8 @@ class RefusedWrites {
   EventLoop& loop_;
   std::optional<ReportSocket> socket_;
   CheckpointServerHost* server_ = nullptr;
-  bool is_judging_ = false;
-  store::Version suspect_;  // Of that flush.
+  int unjudged_count_ = 0;
+  std::optional<store::Version> suspect_;  // Of that flush.
   Timer grace_{loop_, [this] { stop_job(); }};
   Lifetime lifetime_;
 };

@@ -6,7 +6,6 @@
 #include <cstring>
 #include <memory>
 
-#include "base/abstract_socket.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::agent {
@@ -39,7 +38,9 @@ void ReportSocket::receive() {
     iovec part{buffer.get(), size_max_};
     // With room for the credentials alone, the kernel drops any descriptors that were sent along.
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(ucred))> control{};
-    msghdr message{.msg_iov = &part,
+    msghdr message{.msg_name = &sender_address_.address,
+                   .msg_namelen = sizeof sender_address_.address,
+                   .msg_iov = &part,
                    .msg_iovlen = 1,
                    .msg_control = control.data(),
                    .msg_controllen = control.size()};
@@ -50,8 +51,15 @@ void ReportSocket::receive() {
     ucred sender{};
     std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
     sender_ = sender.pid;
+    sender_address_.size = message.msg_namelen;
     if (sender.uid == ::getuid()) on_report_({buffer.get(), static_cast<std::size_t>(size)});
   }
+}
+
+std::function<void()> ReportSocket::answer() const {
+  return [this, to = sender_address_] {
+    std::ignore = ::sendto(socket_.get(), "", 0, MSG_NOSIGNAL, to.get(), to.size);
+  };
 }
 
 }  // namespace tocsin::agent

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/abstract_socket.hpp"
 #include "base/event_loop.hpp"
 
 namespace tocsin::agent {
@@ -22,12 +23,15 @@ class ReportSocket {
   void receive();
   // Of the report that is being handled, in the agent's pid namespace.
   [[nodiscard]] pid_t sender() const { return sender_; }
+  // Returns a function that sends an empty datagram to the sender of that report.
+  [[nodiscard]] std::function<void()> answer() const;
 
  private:
   std::size_t size_max_;
   std::function<void(std::string_view)> on_report_;
   std::string name_;
   pid_t sender_ = 0;
+  AbstractAddress sender_address_{""};
   IoWatcher socket_;
 };
 

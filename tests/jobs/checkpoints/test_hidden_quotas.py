@@ -106,9 +106,21 @@ def test_so_does_one_that_never_hears_of_its_refusal(job, way):
     assert job.wait() == 1 and "its output may be short" in job.stderr
 
 
-def test_no_later_checkpoint_is_confirmed_and_the_job_stops_though_its_program_runs_on(job):
+# The agent is slow to read the report of a refusal, which is an empty datagram.
+SLOW_AGENT = r"""
+#include <sys/socket.h>
+ssize_t recvmsg(int socket, struct msghdr* message, int flags) {
+  const ssize_t size = syscall(SYS_recvmsg, socket, message, flags);
+  if (size == 0 && message->msg_controllen > 0) sleep(1);
+  return size;
+}
+"""
+
+
+@pytest.mark.parametrize("delay", ["", SLOW_AGENT], ids=["at once", "slow agent"])
+def test_no_later_checkpoint_is_confirmed_and_the_job_stops_though_its_program_runs_on(job, delay):
     """The flush's node might be lost at any time, and another flush then succeed."""
-    start(job, QUOTA, awaits_flush=False, flags=["--stall-timeout", "1h"], way="goes on")
+    start(job, QUOTA + delay, awaits_flush=False, flags=["--stall-timeout", "1h"], way="goes on")
     job.wait_until((job.folder / "refused").exists, "the flush to fill the disk")
     (job.folder / "go").touch()
     job.wait_until(lambda: job.events("agent_end"), "the job to end")
