@@ -20,7 +20,7 @@ namespace tocsin::launch {
 namespace {
 
 // No pattern may match a name that a user would choose for a case, such as FLUX_SCHEME, JOB_CASE
-// or INPUT_PATH. Keep docs/protect.md in step: a test compares the two.
+// or INPUT_PATH. Keep docs/reference.md in step: a test compares the two.
 // clang-format off
 constexpr auto site_patterns = std::to_array<const char*>({
     // Schedulers and launchers

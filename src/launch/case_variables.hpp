@@ -1,6 +1,6 @@
 // The environment variables that tell one case of a program from another. Nobody can tell which
 // variables a program has read, so all of them count, but for a list of those that a scheduler or a
-// login sets. docs/protect.md publishes that list, and journal/run-identity.md has the reasons.
+// login sets. docs/reference.md publishes that list, and journal/run-identity.md has the reasons.
 #pragma once
 
 #include <cstdint>

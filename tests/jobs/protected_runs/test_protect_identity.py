@@ -117,5 +117,5 @@ def test_these_flags_need_a_folder(run, flags):
 
 def test_the_published_list_of_variables_is_the_one_in_use():
     source = (ROOT / "src/launch/case_variables.cpp").read_text().split("// clang-format")[1]
-    table = (ROOT / "docs/protect.md").read_text().split("| For | Names |")[1].split("\n\n")[0]
+    table = (ROOT / "docs/reference.md").read_text().split("| For | Names |")[1].split("\n\n")[0]
     assert re.findall('"([^"]+)"', source) == re.findall("`([^`]+)`", table)
