@@ -40,8 +40,9 @@ void follow_move(Entry& entry, const std::string& from, const std::string& to) {
   if (removed != nullptr && removed->spare) follow(*removed->spare);
 }
 
-void read_progress(const std::string& log, std::uint64_t version, History& history,
-                   UndoneByLog& undone) {
+// That undo may have been to an older version, if its host was lost and the job has gone on without
+// this disk. An undo that gives up a checkpoint first removes its mark (journal/run_marks.hpp).
+void read_progress(const std::string& log, History& history, UndoneByLog& undone) {
   History::Interruption interruption{.log = log};
   bool is_finished = false;
   const auto on_share = [&](const Share& share) {
@@ -52,10 +53,6 @@ void read_progress(const std::string& log, std::uint64_t version, History& histo
   const auto on_progress = [&](const Progress& progress) {
     interruption.path.reset();
     interruption.resetting.reset();
-    if (progress.version < version) {
-      throw Error(fmt::format("the files have already gone part of the way back to version {}",
-                              progress.version));
-    }
     for (const auto& [path, size] : progress.remainders) {
       Undone& state = undone[key_of_log(path)];
       if (interruption.share != 0) state.share = interruption.share;
@@ -219,7 +216,7 @@ History read_history(const Journal& journal, std::uint64_t version) {
   History history = empty_history(journal);
   UndoneByLog undone;
   for (const std::string& log : Journal::files_in(journal.path(), "progress."))
-    read_progress(log, version, history, undone);
+    read_progress(log, history, undone);
   add_logs(journal, find_logs(journal, version, !history.interruptions.empty()), std::move(undone),
            history);
   return history;
