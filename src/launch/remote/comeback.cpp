@@ -32,7 +32,7 @@ void run_until(ProxySet& proxies, const std::function<bool()>& is_done) {
   while (!proxies.signal() && !is_done()) proxies.run_once();
 }
 
-// Returns the hosts that have answered.
+// Returns the hosts that have answered, and could start.
 std::vector<std::string> call_roll(ProxySet& proxies, Comeback& comeback) {
   const std::vector<Host>& hosts = proxies.hosts();
   run_until(proxies, [&] {
@@ -44,7 +44,7 @@ std::vector<std::string> call_roll(ProxySet& proxies, Comeback& comeback) {
   std::vector<std::string> present;
   std::set<std::string> locks;
   for (const Host& host : hosts) {
-    if (!host.present) continue;
+    if (!host.present || host.present->lacks_ports) continue;
     present.push_back(host.name);
     locks.insert(host.present->first_lock);
   }

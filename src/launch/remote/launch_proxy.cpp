@@ -56,6 +56,20 @@ std::string first_lock_in(const std::string& path) {
   return locks.empty() ? "" : locks.front();
 }
 
+bool lacks_ports(const JobSpec& job_spec, Words words) {
+  const RunOptions options = adopt_options(job_spec, words);
+  std::vector<agent::NodeAddress> nodes = locate_nodes({"127.0.0.1"}, options.local_nodes, 0);
+  std::vector<agent::Resources> sockets;
+  sockets.reserve(nodes.size());
+  try {
+    for (agent::NodeAddress& node : nodes)
+      sockets.push_back(listen_in_range(node, ports_for(options.first_port, nodes.size())));
+  } catch (const Error&) {
+    return true;
+  }
+  return false;
+}
+
 class LaunchProxy {
  public:
   LaunchProxy(EventLoop& loop, ControlChannel& control, const JobSpec& job_spec, Words words)
@@ -296,7 +310,8 @@ int run_launch_proxy(std::string_view index, Words words) {
     if (job_spec->is_probe) {
       if (!agent::find_own_listener(name))
         control.send(Present{first_lock_in(job_spec->checkpoint_folder),
-                             has_record_of_run(job_spec->checkpoint_folder)});
+                             has_record_of_run(job_spec->checkpoint_folder),
+                             lacks_ports(*job_spec, unescape_words(words))});
       control.flush();
       return status;
     }

@@ -204,10 +204,13 @@ struct Ended {
 
 // Answers a probe. Under --readmit it answers each heartbeat too.
 struct Present {
-  std::string first_lock;  // For a probe: in the host's checkpoint folder, if it has any.
-  bool has_run = false;    // Likewise: whether that has the record of a run.
+  std::string first_lock;    // For a probe: in the host's checkpoint folder, if it has any.
+  bool has_run = false;      // Likewise: whether that has the record of a run.
+  bool lacks_ports = false;  // Likewise: whether a job could not start there now.
 
-  static auto fields(auto& self) { return std::tie(self.first_lock, self.has_run); }
+  static auto fields(auto& self) {
+    return std::tie(self.first_lock, self.has_run, self.lacks_ports);
+  }
 };
 
 using ProxyMessage =

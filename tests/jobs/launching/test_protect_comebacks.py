@@ -4,10 +4,13 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
+from types import SimpleNamespace
 
 import pytest
-from harness import FENCED_STATUS, processes
+from harness import FENCED_STATUS, processes, tool
+from joining import await_newcomer
 from protecting import ORDINARY, await_fresh_checkpoint, check_files, finish, needs_images
 
 pytestmark = needs_images
@@ -70,6 +73,20 @@ def test_with_a_shared_folder_a_majority_is_enough_and_the_rest_join_later(new_s
     job.wait_for_output("has joined the job", count=2)
     finish_after_resume(job)
     assert jobs(job) == [HOSTS, 3]
+
+
+def test_a_host_whose_port_is_taken_joins_later_too(new_site, job):
+    site = new_site(HOSTS).start_sshd()
+    start(site, job, "--port", "7000", ORDINARY, "open_files")
+    site.power_off(0, 2, 3)
+    with site.network.socket(3, socket.AF_INET, socket.SOCK_DGRAM) as squatter:
+        squatter.bind(("", 7000))
+        bring_back(site, [0, 2, 3])
+        job.wait_for_output("resuming from checkpoint")
+        job.wait_for_output("--readmit will try again, since on h3, port 7000 is in use")
+    job.wait_for_output("has joined the job")
+    finish_after_resume(job)
+    assert jobs(job) == [HOSTS, HOSTS - 1]
 
 
 def test_with_a_folder_on_each_host_it_waits_for_those_that_may_still_run_the_job(new_site, job):
@@ -221,3 +238,23 @@ def test_without_a_launcher_the_survivors_give_up_the_folder_once_the_others_ask
         job.start_node(host, flags=["--join"])
     assert [job.wait_for_exit(job.launchers[host]) for host in (1, 4)] == [FENCED_STATUS] * 2
     assert "the missing hosts have restarted" in job.stderr
+
+
+# Known issue (stalls): After a lost majority in a job of `--node-index`, a host that is not in the host list waits for
+# `--outage-timeout`, since the hosts that restart ask only listed ones to let them join.
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, strict=True, reason="a known issue")
+def test_so_does_a_survivor_that_is_not_listed(new_network, job):
+    network = new_network(HOSTS + 1)
+    listed = SimpleNamespace(addresses=network.addresses[:HOSTS], enter=network.enter)
+    job.start_nodes(ORDINARY, "open_files", ranks=HOSTS, nodes=HOSTS, network=listed, flags=FLAGS[2:])
+    await_disk(job)
+    await_newcomer(job, lambda: job.launch(*network.enter(HOSTS), tool("mpiexec"), "-n", HOSTS, "--hosts", ",".join(job.hosts), "--join",
+                                           "--key-file", "key", *FLAGS, ORDINARY, "open_files"))
+    unlisted = job.launchers[-1]
+    network.isolate(0, 1, 2, 3)
+    job.kill_nodes(0, 1, 2, 3)
+    network.heal()
+    for host in range(4):
+        job.start_node(host, flags=["--join"])
+    assert job.wait_for_exit(job.launchers[4]) == FENCED_STATUS
+    assert unlisted.wait(10) == FENCED_STATUS
