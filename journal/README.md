@@ -29,6 +29,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [limits](limits.md) | Losses that no runtime can prevent, with the proofs and the attempts to refute them |
 | [majority](majority.md) | Eviction by Paxos, and which nodes count towards the quorum |
 | [moving-ranks](moving-ranks.md) | One check before a drain, a hand-over or an exclusion, which passes over the hosts that fail it |
+| [input-rules](input-rules.md) | The exact rules for added inputs, and for what a moved rank is shown |
 | [own-views](own-views.md) | Hiding other nodes' entries on a host's own disk, and knowing what was staged on a host that has gone |
 | [joining](joining.md) | Letting a machine into a running job as a new node: the design, what its models rule out, and what building it decided |
 | [saved-acceptor-state](saved-acceptor-state.md) | A leave notice on behalf of a killed agent, so that a job of two nodes survives it |
@@ -162,6 +163,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [power-cuts](power-cuts.md) | 288 jobs through power cuts, lost nodes, and old and empty disks |
 | [security](security.md) | Fuzzing, attacks and ThreadSanitizer |
 | [applications](applications.md) | Running third-party applications |
+| [other-peoples-tests](other-peoples-tests.md) | The results of those applications and of other projects' test suites |
 | [first-use](first-use.md) | Version 0.3 as a new user meets it: installing, ROMS under Slurm, a coupled job and mpi4py's suite |
 | [real-machines](real-machines.md) | The first runs on separate machines |
 | [target-shape](target-shape.md) | 38,400 ranks on 300 machines, and machines that are 60% full |

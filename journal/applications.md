@@ -1,6 +1,6 @@
 # Running third-party applications
 
-The results are in [docs/compatibility.md](../docs/compatibility.md). This is what they taught us.
+The results are in [other-peoples-tests](other-peoples-tests.md). This is what they taught us.
 
 ## ROMS was linked with another MPI, and nothing said so
 
@@ -54,4 +54,4 @@ At a load of 100 to 150 on 32 cores, one run each, 8 ranks on one node, our time
 
 MPICH's launcher makes each rank a session leader, and Linux shares the processors out by session
 (autogroup), so its job had eight shares and ours part of one. Unbound, and as the median of three runs, ROMS
-was still at 1.9. On a quiet machine it vanished, and ROMS took 0.82 ([the table](../docs/compatibility.md#applications)).
+was still at 1.9. On a quiet machine it vanished, and ROMS took 0.82 ([the table](other-peoples-tests.md#applications)).

@@ -42,3 +42,15 @@ A first draft skipped the undo for any disk that had only the job's folders left
 Now the checkpoint has to show that it carries what has gone.
 
 **Cost.** One `symlink`, and later one `unlink`, for each name that the job makes on a local disk other than its working folder's, and an inode for each while it lasts. `NodeNotes` has format 5.
+
+## What a restore does with a host's entries
+
+After each restore, the job's entries on such a disk are those that the checkpoint lists for the ranks that now run there.
+
+| If | Then |
+|---|---|
+| A scheduler has cleaned `$TMPDIR`, or a reboot has emptied the disk | The missing entries are made again |
+| A host comes back with its old disk, or ranks move off a host that stays | What the job had left there is removed. A file that somebody has edited since, or that was there before the job, is moved into the hidden folder, and named |
+| Ranks move off a host that already had an entry just like one of theirs | It stays, if its contents are still the same |
+| A file that was there before the job has changes of ranks that have since run elsewhere, and no checkpoint has it | It stays, and the job ends if it opens that file to go on with it |
+| The new host has no room, or has something else under a name, or another user's folder or link on the way | Another host is tried. A drain is refused if none will do |

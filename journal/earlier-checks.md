@@ -241,3 +241,20 @@ that a data link could not be reconnected. On an idle network the same partition
 
 Earlier commits were checked on [32 machines](real-machines.md#the-history-checker), and on 64 (af096b1;
 `history*` in [data/machines](../docs/data/machines)), where broken paths also cost one healthy node.
+
+## Bugs that were planted for the simulator
+
+We broke the code in seven ways, and ran 200 random seeds on each (at commit 84a6c0a):
+
+| Break | Seeds that failed |
+|---|---|
+| A context id is reused with the same epoch | 108 |
+| A context id is returned while a creation is open | 88 |
+| Messages take effect before the view that they were sent in | 13 |
+| Evicted senders are not fenced | 6 |
+| A request to reclaim context ids is answered without reading the channels | 1 |
+| A new neighbour is not sent the state | 1 |
+| A held message that is released by an older datagram takes that datagram's view | 0; it now has a test of its own |
+
+So the 160 seeds in the tests can miss a real bug. Run a long sweep after changing a protocol. At
+commit 86ba26b, seeds 1 to 20,000 all passed; [later sweeps](earlier-checks.md#runs) have too.

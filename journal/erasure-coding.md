@@ -115,3 +115,9 @@ These come from reading alone. None was reproduced or mended.
 
 - A real cgroup limit. The tests show the job a folder in place of the cgroup's files, and set a real limit on address space.
 - What the lower priority and the traffic class gain the program.
+
+## On 34 machines
+
+On 34 machines of one core and 4 GiB, with 384 MiB each, the store of release 0.2 held 2.5 times the state, the program paused for 0.18 s, and a version was
+confirmed as fast as plain TCP moved twice the state. With 800 MiB and with 2,000 MiB each, a job ended with the right checksum after two machines
+were destroyed, and after the power loss of all ([log](../docs/data/store/machines.log)).

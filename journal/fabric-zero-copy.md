@@ -89,3 +89,15 @@ It is the same without checksums. We think that the others write to the socket w
 - **The checkpoints' parity still goes by TCP.** The store runs in the agent, where a provider's crash would cost the node and not one rank. It needs a process of its own, or the ranks' endpoints.
 - **With checksums, the target of a put or a get still copies once**, for the reasons in [one-sided](one-sided.md).
 - With `--checksums off`, a stale read could still succeed if verbs gave both the withdrawn key and the freed buffer's address to a new pool of send buffers ([since fixed](bugs/late-read-gets-other-data.md)).
+
+## Against the bare provider
+
+`bench/fabric/compare.py` on an idle AMD EPYC virtual machine, over the `tcp` provider of libfabric 2.6 on loopback. Each figure is a time over the bare provider's:
+the geometric mean of 16 cases, from 8 B to 4 MiB and two uneven halo steps. Runs fall into a fast and a slow group, so the best and the worst of seven are compared.
+
+| | Tocsin | With `--checksums off` | MPICH 5.0.2 |
+|---|--:|--:|--:|
+| Best runs | 1.16 | 1.04 | 1.04 |
+| Worst runs | 1.12 | 1.12 | 1.18 |
+
+A halo step of 1 MiB takes 1.4 times as long as on the bare provider.

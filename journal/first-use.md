@@ -23,7 +23,7 @@ equalled a plain run's, bit for bit. Of the global attributes only `history` dif
 
 - With all the first hosts gone, `tocsin join` and `tocsin status` on the launcher's machine say that no job answers.
 - A node that has joined counts "into the run" from its own start. In that run, one rollback was announced up to five times.
-- mpi4py's suite found that null handles have no names, and that `MPIX_C_FLOAT16` is missing. [All its failures](../docs/compatibility.md#libraries-by-their-own-tests).
+- mpi4py's suite found that null handles have no names, and that `MPIX_C_FLOAT16` is missing. [All its failures](other-peoples-tests.md#libraries-by-their-own-tests).
 
 ## Wrong guesses
 

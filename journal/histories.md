@@ -43,3 +43,18 @@ A job that has none of the disks of the run that went back does not learn of the
 
 Its model had no files, and a disk that was emptied never came back. It now keeps the versions to which the files can still be taken, and hosts
 leave and return with their old disks. `planted_bugs.py` shows that it now fails if branches void nothing.
+
+## The rules as built
+
+A flush writes the whole version, and shares no file with an older one. The same version is written again in three cases:
+
+| Case | When |
+|---|---|
+| A job has resumed from it | At once, while the program runs. In a shared folder the job first reads all of it back, and syncs and keeps it if every byte is right and a new flush would add no parity |
+| A host has joined, or one with a folder of its own has been lost | As soon as the version has all its parity again |
+| Its flush has failed | After 4 s, and then at doubling intervals. Also at each `tocsin_wait`, and when the job ends |
+
+Only a version with a commit record is resumed, or one that nodes that were cut off have [salvaged](salvage.md). Before a job goes on from one, or begins afresh, each node notes that in a file `.tocsin-branch.*`.
+All newer versions are then [void](histories.md), even on a disk that comes back later. If the disks hold nothing else, the job says so and does not start.
+Nor does it begin afresh on disks whose records show a version that none of them holds. A version that was salvaged before the run's first flush needs all the disks that the run began on, which `.tocsin-start.*` counts.
+Jobs that have shared no disk are ordered by the time of day.

@@ -29,3 +29,16 @@ A revealed folder gets the mode that `mkdir` asks for. If its owner, group or ex
 **Left.** A process in another pid namespace that works in an empty local folder, which the job never makes again, loses it at the job's end. A rename of a folder above removes a hidden one.
 
 Tests: `tests/snapshot/files/test_left_folders.py`, which compares random calls after rollbacks with an unwatched process, and `tests/jobs/protected_runs/test_protect_working_folders.py`.
+
+## The rules as built
+
+A rollback does not remove such a folder, since another task of an array may have files in it, or work in it from another host. The folder stays, and is hidden from this job alone until the job makes it again.
+
+| Then | What happens |
+|---|---|
+| The job repeats a removal of it | It is only hidden again. If somebody has put a file there since the rollback, the job meets that file, as a slower run would |
+| Something else needs its name, or a folder above it is renamed or removed | It is removed. If it holds somebody else's files, the job sees it from then on |
+| The job ends without making it again | It is removed if it is empty and no process on the host works in it. On a file server it must also be private, as from `mktemp -d`, or have been removed by the job. Otherwise it stays, and the job names it |
+
+After such a rollback, and after one on a file server that takes names away or that the nodes have shared, `stat`, `access` and `execve` stop for the tracer, until the next rollback.
+On a host with an NFS client they always do.

@@ -110,3 +110,13 @@ So one tracer hashes about 3 GiB/s, which now bounds what all of a node's ranks 
 - **That a replaced file's hashes and the job's own could be matched in any order.** Taking back a write that had already landed spoilt the hashes of the whole file, and every replaced file stayed kept. Only writes that the file does not show are noted now.
 - **That the inode would always show an outsider.** Nodes that take turns at a log stop looking at it, so an outsider's line was kept where it could have stayed in place. Such files are now always read.
 - **That a mapped file would come out the same again.** Both of the suite's own random programs count in one.
+
+## When the job's own bytes stay kept
+
+A job that nobody disturbed leaves nothing kept, with these exceptions:
+
+- It stores through a mapping, and by the next checkpoint has put other values there, as in a counter, or has given the file a new name.
+- It loses a file server's client, or its power, while it writes faster than its records can be synced, and those bytes differ when it writes them again.
+- It loses its power within seconds of making a file, and the bytes differ likewise.
+- A lost node's write reaches a replaced file of over 64 MiB late, and the job has since overwritten older parts of that file.
+- A kill cuts one of its overwrites short, a second fault interrupts the rollback inside that file, or two of its writes to the same bytes have raced, and those bytes differ likewise.

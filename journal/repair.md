@@ -71,3 +71,17 @@ Two things went wrong, and tests caught both:
 
 Dialling a replacement's neighbours while it starts. Keeping replacements warm
 [gained little](after-the-crash.md).
+
+## Exclusions and crash loops, as built
+
+- A node is **excluded** if ranks die there three times in a row, or far more often than elsewhere, or cannot start there: it has
+  another build of a library, or the file system that holds the program has not answered for 40 s. Replacements, spawned
+  processes and the ranks of a restart go to other nodes, unless none can take them. It keeps its live ranks and its part of
+  checkpoints. Half of the nodes stay in use: beyond that, a new exclusion lifts the oldest. A rank that keeps dying wherever
+  it runs gets at most two nodes excluded. If many ranks keep dying, and some node has lost none, the nodes in use are halved before the job is given up.
+- If a rank crashes 10 times on one node with no new checkpoint in between, and cannot be moved, the job ends with that crash's status.
+  For SIGKILL and SIGTERM, as when memory runs out, it takes 20 in a row. Whichever ranks die, it ends after 200 repairs and a minute with no new checkpoint, or ten minutes if they die at different points.
+  One or two checkpoints that repeat the last version's number may hold the same state, and do not count as new.
+- Progress cannot be seen in a program that has not yet called `tocsin_restore`, or that saves only once or twice between crashes and always with one number.
+  That job ends when a rank has crashed 50 times, or been killed 200 times in a row, after about as many collectives each time. It takes 400 in a program that has no call of `tocsin_restore` at all. For a limit of your
+  own, look at `recoveries` in `tocsin_get_status`, which also tells a survivor from a replacement.

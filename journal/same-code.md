@@ -79,3 +79,13 @@ A build that seems generated is still remembered. So a mistake about its age no 
 NFS was not at hand. The check for a file that the server has freed, which opens it again through `/proc`, is untested.
 [The cost](stalled-files.md#what-it-costs) was measured together with that of moving the start off the agent's loop, and
 [the manual](../docs/running.md#when-files-change-during-a-run) lists what is covered.
+
+## The rules for plugins
+
+A process is held to what its own rank had loaded, and may open further plugins. One counts as standing in for a plugin that the process
+lacks only if something has changed: the old file is gone, the new one or a link to it is newer than the job, a variable such as `PYTHONPATH` is different,
+or the two have one name and the new one, or a folder that only it is in, has been moved or changed. A new entry in a folder counts, since it can hide a move.
+If a wrapper chooses among several programs, and a node is lost before it has told which its ranks ran, the job ends too.
+A process that is spawned before any death stands in for nobody, and is not held to that. After a rollback or a restart it is, but may open a new file of a new name.
+
+Builds are told apart by a checksum of all that is loaded from them, which each rank computes. To tell a file's age, a rank makes and removes one empty file on each file system from which it opens new plugins.

@@ -90,3 +90,23 @@ So each 64 KiB of both has a checksum, taken while it is in the cache, and old b
 - A shard that changes its size shifts the rest of its column. Fixed places would need a new format on disk.
 - A round trip includes the wait for a core, so on a machine with far more threads than cores the window may stay at its least.
 - Nothing was measured on a real network. The target of 25 ms is a guess, and the fabric is not used.
+
+## The rules as built
+
+A node hashes, codes and sends on one worker thread for each of its cores, up to 64, at the ranks' priority. Each worker has its own connections,
+and needs 320 of the agent's `ulimit -n`. Shards of up to 256 KiB start none. A rebuild uses the same workers.
+If eight or more ranks share each core, their niceness is raised until together they weigh as much as one worker.
+
+| What crosses the wire | In states |
+|---|--:|
+| Parity in a group of n nodes: each block once, and then one of its two parities | 1 + 1 / (n - 2) |
+| Copies | 1 for each |
+| A block of 256 KiB that is the same as in the last confirmed version | 0 |
+
+Blocks are compared byte by byte, at their offsets among all of a node's shards. So a shard that changes its size makes the later shards of its node count as changed. Still segments come first.
+The first version after a resume is sent whole, and so is one whose predecessor was [written behind](../docs/sizing.md#one-copy).
+
+The connections are marked as bulk traffic (DSCP CS1). A node asks for 2 MiB at a time, or one block from each node of its group if that is more, and for more only
+while the answers come within 25 ms. So it cannot fill a deep queue. A connection that breaks, or corrupts a frame, goes on from that frame.
+A save or a restore that has lasted 3 s says on standard error how much remains, at doubling intervals. A later one does so only once it has lasted twice as long as the last. Of the flushes to disk only the first does,
+and those that something waits for; the [event log](../docs/events.md) has all.

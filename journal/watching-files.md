@@ -57,3 +57,50 @@ thread says that its last write is over, and an interruption can change a call's
 - **`SIGSTOP`.** `/proc` shows a stopped rank and one that waits for a slow disk in its tracer alike, so the tracer tells the agent which it is.
 
 The tracer is a process, not a thread of the agent, because any thread's `waitpid` would take its stops, and a hung mount must not hold the agent.
+
+## What stops, and what is read
+
+Each node has a tracer, `tocsin-tracer`, that follows the ranks with ptrace, under a seccomp filter.
+
+- **Debuggers, `strace` and LeakSanitizer cannot attach to a rank, and setuid programs gain nothing.** Start `mpiexec` inside a setuid container, not the other way round.
+  `strace`, `gdb`, `perf` or Valgrind as a rank's wrapper is refused at once. To profile a protected job, run `perf record mpiexec ...`.
+  A host must allow ptrace: Yama's scopes 2 and 3 do not.
+- **Time.** Most of a rank's writes to a busy file [do not stop](../docs/protected-files.md#writes-that-do-not-stop). Any other write takes 30 to 50 µs longer ([measured](watching-files.md) on a busy virtual machine).
+  [Later fixes](cost-of-fixes.md) have added 10 to 50%.
+  Some other calls stop for the tracer too, such as `kill`, `dup`, `chdir`, `readlink`, an `mprotect` that allows writing, and with `--checkpoint-dir` also `stat` and `access`. MPI's own do not. On a networked file system, and with `--checkpoint-dir`, each record is also synced.
+  In a job of several nodes `fstat` stops too, once a process has opened a file in a folder that it can write, on a file server or with `--protect-ignore`.
+  Each byte that is written to a file is hashed, and a rollback reads all that has been written since the checkpoint ([measured](proving-whose-bytes.md#cost)).
+- **Checksums.** With `--checkpoint-dir`, a checkpoint reads each MiB of an output that its host has changed since the last, while the ranks are parked. It reads an output whole when the job first changes it, and in a job of several hosts after a rename.
+  A resume reads each output whose inode or ctime has changed, and compares all of it ([how](output-checksums.md)).
+- **Turns.** Calls that create, remove or rename take turns, across nodes, if they name the same path. One that removes or renames a folder or a link runs alone.
+  A node's other calls share their locks and syncs if they come together. When 16 ranks each create, rename or remove a file, an NFS 3 server gets about 3 times the calls of an unprotected job, and an NFS 4.2 server 3 to 7 times.
+  For a rank that acts alone it is 6 to 16 times, and to append by reopening takes 2 to 4 times ([counts](shared-turns.md)).
+  With several hosts, the tracer makes, renames and removes files on a file server [by steps that can be fenced](harmless-calls.md#the-programs-calls), which adds up to four calls. For a moment, other hosts find a new file under neither name of its rename.
+  On NFS the tracer reads [past the client's cache](client-caches.md), so each small overwrite takes two more calls.
+  If a file server keeps failing the tracer's look-up of a path, the program's call fails with that error.
+- **Space.** Old bytes are copied before they are overwritten or truncated, once between two checkpoints; appending copies nothing.
+  The hashes take 0.2% of large writes, and at most about 3% of a file for small ones.
+  A file that a rollback has replaced takes its space twice until the job ends. A file that is
+  mapped shared, for writing, is copied whole at each checkpoint. A removed file keeps its space, by a hidden link, until the next is confirmed.
+  It is copied instead if the job has it open, or if it is on a file server and is small or locked.
+  One that still has another name is copied instead, once, unless the removed name is new. So stage large inputs by symbolic links, if the job removes them.
+  A node lists a folder before it first changes a name in it, once between two checkpoints. On NFS and on local disks other than ext4, one that removes or renames an old name also records 10 bytes for each entry.
+- **A hidden folder**, `.tocsin-undo-JOB-TAG`, in the working folder and near the top of each other file system that the job writes to. The program
+  does not see it. It goes when the job ends, but stays if every process of the job is killed at once; then remove it, unless the job is to resume.
+  With `--checkpoint-dir` it stays until the run has finished, and lies in that folder if the working folder cannot be written. A run that begins afresh with the same command and variables reuses it. Otherwise remove it with `DIR`. Before any removal, save what is in its [`kept`](../docs/protected-files.md#other-peoples-changes).
+
+### Writes that do not stop
+
+After a rank has written to a file 32 times, or 512 KiB, its further `write`, `pwrite` and `writev` calls there run without the tracer, until the next checkpoint or a second's pause. That includes those of stdio, C++ streams, Fortran and HDF5. [Measurements](covered-writes.md).
+From then on, so do all its writes to a file that it has just made, while nobody else changes that. So do its writes to `/dev/null`, and from Linux 6.4 on those of up to 4 KiB to a pipe that has room, such as standard output.
+For that, Tocsin patches those three functions in the rank's copy of the C library. A wrapper in `LD_PRELOAD`, as an I/O profiler has, still sees each call. These writes still stop:
+
+| A write | Why |
+|---|---|
+| Over bytes that the file had at the checkpoint, unless it has been truncated since | They have to be saved |
+| That starts or ends in the middle of a 4 KiB block, before the file's end | The bytes that it displaces are recorded |
+| Under 64 KiB, on a file server or with `--checkpoint-dir`, while syncing each record takes under a twentieth of the time. On a local disk, a busy rank's new file is exempt | A log's lines then stay provable through a loss of power |
+| By a raw system call, of over 56 MiB or 8 pieces, by a forked child or a command, or while another thread of the rank is writing | It does not reach the fast path |
+| To a file with hard links, or through a descriptor that `mpiexec` was started with | The tracer has to see each |
+
+A node that falls silent within a second of such a write counts as lost in the midst of writing. What somebody else writes to the file while the rank is busy with it may be *unknown* to a rollback, and is then kept.

@@ -1,13 +1,11 @@
 """Renders docs/mpi-support.md."""
 
-import textwrap
-
 OPENING = """\
 # What of MPI is there
 
 <!-- Generated from src/mpi/api: the build leaves a fresh copy in build/generated. -->
 
-Tocsin has every call of MPI 4.1, and adds the fault tolerance of ULFM. [Will my program run?](compatibility.md#will-my-program-run)
+Tocsin has every call of MPI 4.1, and adds the fault tolerance of ULFM. [Will my program run?](compatibility.md)
 lists the binary interfaces.
 
 ## Limits
@@ -32,7 +30,7 @@ lists the binary interfaces.
 
 ## Binaries that were built for Open MPI
 
-`mpiexec` runs them as they are, through its own `libmpi.so.40`. That has the calls below. Its Fortran lacks the large-count forms,
+`mpiexec` runs them as they are, through its own `libmpi.so.40`. That has the same calls. Its Fortran lacks the large-count forms,
 spawning, `MPI_Grequest_start`, `MPI_Type_get_contents`, `MPI_Info_get_string`, `MPI_Session_get_nth_pset` and the detaching of a communicator's or session's buffer,
 and its `mpi_f08` also `MPI_Buffer_detach` and the predefined attribute callbacks. The C++ bindings of MPI 2
 and `tocsin/recovery.h` are not there. `MPI_Comm_split_type` by a part of a node, such as `OMPI_COMM_TYPE_SOCKET`, leaves each rank alone.
@@ -59,7 +57,7 @@ job is killed before `MPI_File_close`. If the ranks share the file but not that 
 
 ## Fortran
 
-`mpif.h`, `use mpi` and `use mpi_f08` have every call below that is not marked \\*, and
+`mpif.h`, `use mpi` and `use mpi_f08` have every call that is not listed below, and
 `use tocsin_recovery` has [repair and checkpoints](recovery.md). They work with [other compilers](installing.md#other-compilers) too.
 `MPI_SUBARRAYS_SUPPORTED` is false, so give nonblocking calls contiguous arrays.
 A binary that was built with MPICH's `mpi_f08` runs too. There an array section with gaps works in blocking calls
@@ -67,17 +65,21 @@ and in nonblocking sends and receives; in any other call it ends the job with a 
 `mpifort` leaves out `-fwhole-program`, which would hide the common blocks that a program shares with the library.
 A stripped binary that does hide them is stopped with a message at an argument that cannot be told from a sentinel such as `MPI_IN_PLACE`.
 
-## There
+## Names
 
-Names leave out `MPI_`, and `+c` marks a call that also has its large-count form, which in Fortran only `mpi_f08` has. Each has its `PMPI_` twin, and those for faults also go by `MPIX_`.
+Each call has its `PMPI_` twin, and those for faults also go by `MPIX_`. In Fortran, only `mpi_f08` has the large-count forms.
+The calls that MPI 3 removed, such as `MPI_Address` and `MPI_Type_struct`, are there, and so are those of MPI 5's standard ABI. These exist only in C:
+
 """
 
 
 def page(chapters):
-    sections = []
+    whole, single = [], []
     for chapter in chapters:
-        known = {call.name for call in chapter.calls}
-        names = sorted(f"`{call.name}`" + "+c" * (f"{call.name}_c" in known) + "\\*" * ("c_only" in call.flags)
-                       for call in chapter.calls if not call.is_large)
-        sections.append(f"\n### {chapter.title}\n\n{textwrap.fill(', '.join(names), width=100)}\n")
-    return OPENING + "".join(sections)
+        calls = [call for call in chapter.calls if not call.is_large]
+        only_in_c = sorted(f"`MPI_{call.name}`" for call in calls if "c_only" in call.flags)
+        if len(only_in_c) == len(calls):
+            whole.append(chapter.title)
+        else:
+            single += only_in_c
+    return OPENING + "".join(f"- {line}.\n" for line in [*whole, ", ".join(single)])

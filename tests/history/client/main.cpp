@@ -98,7 +98,7 @@ int run(const Options& options) {
 
 int main(int argc, char** argv) {
   history::Options options;
-  CLI::App app("Records its MPI calls for tests/history/check.py. See docs/verification.md.");
+  CLI::App app("Records its MPI calls for tests/history/check.py. See tests/history/README.md.");
   history::describe(app, options);
   CLI11_PARSE(app, argc, argv);
   return history::run(options);
