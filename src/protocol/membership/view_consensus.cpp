@@ -61,6 +61,8 @@ void ViewConsensus::on_proxy_leave(Instant now, const ProxyLeave& proxy_leave) {
 
 void ViewConsensus::on_claim(Instant now, const Application& application) {
   const auto& [claim, predecessor] = application;
+  // The last node at the address of a request that comes this late is the machine's new self.
+  if (log_.has_admitted(claim)) return;
   if (predecessor && log_.is_member(*predecessor)) {
     if (*predecessor != self_) state_->restarted.insert(*predecessor);
     // A host that has come back quickly waits for the eviction of its old self.

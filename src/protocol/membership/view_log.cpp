@@ -12,9 +12,12 @@ ViewLog::ViewLog(std::size_t founder_count, std::span<const ViewChange> changes)
   for (const ViewChange& change : changes) append(change);
 }
 
+bool ViewLog::has_admitted(const SeatClaim& claim) const {
+  return std::ranges::count(admitted_nonces_, claim.nonce) != 0;
+}
+
 bool ViewLog::may_admit(const SeatClaim& claim) const {
-  return vacant_seat_count() > 0 && claim.is_well_formed() &&
-         std::ranges::count(admitted_nonces_, claim.nonce) == 0;
+  return vacant_seat_count() > 0 && claim.is_well_formed() && !has_admitted(claim);
 }
 
 bool ViewLog::may_append(const ViewChange& change) const {

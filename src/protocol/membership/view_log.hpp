@@ -48,6 +48,7 @@ class ViewLog {
   // How many seats have ever been taken, by members and by evicted nodes.
   [[nodiscard]] std::size_t seat_count() const { return is_member_.size(); }
   [[nodiscard]] std::size_t vacant_seat_count() const { return seat_limit_ - seat_count(); }
+  [[nodiscard]] bool has_admitted(const SeatClaim& claim) const;
   // Whether a seat is left for this claim, and it has not been given one before.
   [[nodiscard]] bool may_admit(const SeatClaim& claim) const;
 

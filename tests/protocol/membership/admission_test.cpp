@@ -124,6 +124,22 @@ TEST(Admission, ANewcomerThatOutlivesEveryVoterDoesNotCarryTheJobOn) {
   EXPECT_TRUE(job.host(newcomer).recovery().is_orphaned());
 }
 
+TEST(Admission, ALateRequestDoesNotMakeItsOwnSeatCountAsRestarted) {
+  sim::Cluster cluster({.nodes = 2, .seed = sim::test_seed()});
+  const NodeId newcomer = await_seat(cluster, cluster.join());
+  cluster.settle();
+  const SeatClaim claim = cluster.views().back().admissions.at(0).claim;
+  cluster.machine(node_at(0)).submit([&](Node& node, Instant now) {
+    node.set_workload(now, {.is_resumed_if_it_ends = true});
+    const JobId job = node.on_join_request(now, {claim}).job;
+    std::ignore = node.on_join_request(now, {claim, job, 0, true}, newcomer);
+  });
+  cluster.run_for(1s);
+  for (const NodeId node : cluster.all_nodes()) cluster.network().cut_off({node});
+  cluster.run_for(20s);
+  EXPECT_TRUE(cluster.machine(node_at(0)).is_alive());
+}
+
 class Joins : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Joins, KeepEveryPromiseAmongRandomFaults) {
