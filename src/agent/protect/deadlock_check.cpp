@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/processor_time.hpp"
+#include "board/brake.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -15,6 +16,8 @@ Duration processor_time_when_asleep(Duration elapsed) { return 10ms + elapsed / 
 }  // namespace
 
 bool DeadlockCheck::is_blocked(const LocalProcesses& processes) {
+  // The brake may have stopped a process that was about to wake.
+  if (board::brake::is_applied()) return false;
   Sample sample;
   for (const Process& process : processes.processes() | std::views::values) {
     const Instant since = process.slot().blocked_since;
