@@ -35,6 +35,8 @@ def test_a_host_that_comes_back_keeps_a_file_that_is_still_being_written(next_ru
     kill_nodes(job, 2)
     with subprocess.Popen([*disks[2], "timeout", "60", "sh", "-c", "until test -e enough; do echo users; sleep 0.002; done > own/out"]):
         time.sleep(LAG)
+        size = shell(disks[2], "wc -c <own/out")
+        job.wait_until(lambda: shell(disks[2], "wc -c <own/out") not in (size, "0\n"), "a write that comes after the lag")
         bring_back(job, 2, disks[2])
         (job.folder / "enough").touch()
     assert result_after(job, "a") == ["job"] and "It is kept as" in job.stderr
