@@ -82,11 +82,17 @@ void LateHosts::accept() {
                             [this, &client](std::uint32_t) { on_request(client); });
 }
 
-// The client has seen that no node of the host is in the job. Its old login may not have noticed.
 void LateHosts::on_request(Client& client) {
   client.host = receive_text(client.socket.get());
-  if (client.host.empty()) return client.socket.reset();
+  client.host.empty() ? client.socket.reset() : serve(client);
+}
+
+// The client has seen that no node of the host is in the job. Its old login may not have noticed.
+// But a new login may be about to get its seats, and the client then goes away by itself.
+void LateHosts::serve(Client& client) {
   Login& login = logins_[client.host];
+  if (login.stage == Login::Stage::running && Clock::now() < login.joining_until) return;
+  client.is_served = true;
   if (login.stage == Login::Stage::starting) return;
   login = {.stage = Login::Stage::due, .may_be_in_job = false};
   if (const HostIndex index = index_of_host(client.host); index < proxies_.hosts().size())
@@ -108,6 +114,7 @@ void LateHosts::advance() {
     } else if (login.stage == starting && proxies_.hosts()[index].ready) {
       proxies_.let_join(index, make_go_());
       login.stage = running;
+      login.joining_until = Clock::now() + short_stay;
       login.may_be_in_job = true;
       // The rest of its rack may be back too, and hosts that join together share one rollback.
       for (auto& [other_name, other] : logins_) {
@@ -116,6 +123,9 @@ void LateHosts::advance() {
     } else if (login.stage == running && options_.readmits && !options_.through_slurm) {
       probe_if_silent(index, login);
     }
+  }
+  for (Client& client : clients_) {
+    if (!client.host.empty() && !client.is_served) serve(client);
   }
   is_job_gone_ = options_.job.protect && options_.job.protect->launcher_resumes && has_job_gone();
 }
@@ -178,7 +188,7 @@ void LateHosts::on_exit(const ProxySet::Host& host, Login& login) {
 
 void LateHosts::fail_clients_of(const std::string& name, const std::string& reason) {
   for (const Client& client : clients_) {
-    if (client.host == name) send_text(client.socket.get(), reason);
+    if (client.is_served && client.host == name) send_text(client.socket.get(), reason);
   }
 }
 

@@ -34,6 +34,7 @@ class LateHosts {
   struct Client {
     IoWatcher socket;
     std::string host;  // Empty until its request has been read.
+    bool is_served = false;
   };
   struct Login {
     enum class Stage { due, starting, running, over };
@@ -44,6 +45,7 @@ class LateHosts {
     // The host has left on SIGTERM. It is only probed, until it goes down or this time has come.
     std::optional<Instant> watched_until;
     Instant next_probe;
+    Instant joining_until;   // Its nodes may have yet to show in the job.
     bool is_listed = false;  // The job has been resumed without it.
     bool may_be_in_job = true;
     bool has_found_no_job = false;
@@ -52,6 +54,7 @@ class LateHosts {
   [[nodiscard]] bool has_job_gone() const;
   void accept();
   void on_request(Client& client);
+  void serve(Client& client);
   void start(const std::string& name, Login& login);
   void probe_if_silent(HostIndex index, Login& login);
   void on_exit(const ProxySet::Host& host, Login& login);

@@ -47,6 +47,30 @@ def test_a_new_host_is_brought_in_over_ssh_and_gets_the_input(new_site, job):
     assert (job.folder / "copy.0").read_bytes() == data
 
 
+def test_a_host_that_is_asked_for_again_on_its_way_in_keeps_its_login(new_site, job):
+    def logins():
+        return [pid for pid in site.pids(2) if processes.read(pid, "cmdline").split("\0")[1:2] == ["proxy"]]
+
+    def clients():
+        return site.on_login("ss", "-xH", "state", "established").count("tocsin-launcher")
+
+    site = new_site(3).start_sshd()
+    site.launch(job, "mpiexec", "--hosts", "h0,h1", *FLAGS, ORDINARY, "files")
+    await_checkpoint(job)
+    site.network.drop_matching("ip protocol udp", node=2)
+    first = site.launch(job, "tocsin", "join", "h2")
+    job.wait_until(site.network.packets_harmed, "the host to ask for a seat")
+    login = logins()
+    second = site.launch(job, "tocsin", "join", "h2")
+    job.wait_until(lambda: clients() == 2, "the second request")
+    assert run_tool(site, job, "checkpoint")[0] == 0
+    site.network.end_losses()
+    assert job.wait_for_exit(first) == job.wait_for_exit(second) == 0
+    assert login[0] in logins() and run_tool(site, job, "drain", "h0")[0] == 0
+    await_ranks_on(job, [1, 2])
+    finish_on(site, job)
+
+
 def test_the_launchers_machine_finds_a_job_whose_hosts_have_lost_their_first_nodes(new_site, job):
     site = new_site(2).start_sshd()
     site.launch(job, "mpiexec", "--hosts", "h0,h1", "--local-nodes", 2, *FLAGS, ORDINARY, "files")
