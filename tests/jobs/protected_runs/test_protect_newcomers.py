@@ -1,12 +1,13 @@
 """What a host that joins has to learn of the job's files, and what it has to drop."""
 
+import pytest
 from harness import tool
 from joining import await_newcomer
 from protecting import kill_rank, needs_images, tocsin
 from recovering import confirmed
 from test_protect_resuming import ON_DEMAND, go_on, needs_root, save_at, stop_at
 from test_protect_resuming import next_run  # noqa: F401
-from test_protect_returning_hosts import bring_back, drain, join, result_after, shell, start
+from test_protect_returning_hosts import bring_back, drain, join, result_after, shell, stalling_in_undo, start
 from test_protect_returning_hosts import disks  # noqa: F401
 
 pytestmark = [needs_images, needs_root]
@@ -38,6 +39,28 @@ def test_a_host_that_joins_as_a_spare_keeps_nothing_of_the_job(next_run, disks):
     join(job, 1, disks[1])
     job.wait_until(lambda: shell(disks[1], "ls own") == "users\n", "the old scratch file to go")
     assert result_after(job, "a") == ["old"]
+
+
+class LeftBehind(Exception):
+    pass
+
+
+# Known issue (other): A host that joins as a spare in the midst of a rollback keeps the job's old files on its own disk until the
+# next rollback, and so perhaps for good.
+@pytest.mark.xfail(raises=LeftBehind, strict=True, reason="a known issue")
+def test_nor_does_one_that_joins_amid_a_rollback(next_run, disks):
+    job = next_run()
+    disks = stalling_in_undo(job, disks)
+    start(job, disks, "0:echo one > log", "1:echo old > own/scratch", "@a", "0:echo two >> log", "@b", "1:mv own/scratch result", spares=1)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    job.kill_nodes(1)
+    job.wait_until((job.folder / "stalled").exists, "the undo to stall")
+    join(job, 1, disks[1])
+    (job.folder / "stalled/go").touch()
+    assert result_after(job, "b") == ["old"]
+    if shell(disks[1], "ls own"):
+        raise LeftBehind()
 
 
 def test_a_spare_that_joins_leaves_the_files_of_a_node_that_has_its_disk(next_run, disks):

@@ -82,30 +82,36 @@ def test_a_host_that_comes_back_keeps_only_what_the_checkpoint_lists(next_run, d
     assert result_after(job, "c") == ["log", "users", "one", "two"]
 
 
-# The first to cut a file to four bytes never returns.
 STALLS_IN_UNDO = """
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int ftruncate(int file, off_t size) {
-  if (size == 4 && mkdir(STALLED, 0700) == 0) sleep(100000);
+  if (size == 4 && mkdir(STALLED, 0755) == 0)
+    while (access(STALLED "/go", F_OK) != 0) usleep(1000);
   return syscall(SYS_ftruncate, file, size);
 }
 """
 
 
+def stalling_in_undo(job, disks):
+    """The first host to cut a file to four bytes makes the folder `stalled`, and waits for `stalled/go`."""
+    library = job.folder / "stalls.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DSTALLED="{job.folder}/stalled"', "-xc", "-", "-o", library],
+                   input=STALLS_IN_UNDO, text=True, check=True)
+    return [[*disk, "env", f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0", f"LD_PRELOAD={library}"] for disk in disks]
+
+
 @pytest.mark.parametrize("resumes", [False, True], ids=["it joins", "a later job has it"])
 def test_a_host_that_was_lost_amid_an_undo_comes_back(next_run, disks, resumes):
     job = next_run()
-    library, stalled = job.folder / "stalls.so", job.folder / "stalled"
-    subprocess.run(["cc", "-shared", "-fPIC", f'-DSTALLED="{stalled}"', "-xc", "-", "-o", library], input=STALLS_IN_UNDO, text=True, check=True)
-    disks = [[*disk, "env", f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0", f"LD_PRELOAD={library}"] for disk in disks]
+    disks = stalling_in_undo(job, disks)
     steps = "2:echo one > own/log", "@a", "2:echo two >> own/log; touch own/new", "@b", "2:echo three >> own/log", "@c", "2:(ls own; cat own/log) > result"
     start(job, disks[:3], *steps, flags=ON_DISK)
     save_at(job, "a")
     go_on(job, "a", to="b")
     kill_rank(job, 0)
-    job.wait_until(stalled.exists, "the undo to stall")
+    job.wait_until((job.folder / "stalled").exists, "the undo to stall")
     kill_nodes(job, 2)
     go_on(job, "b", to="c")
     if resumes:
