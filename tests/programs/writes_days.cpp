@@ -4,11 +4,13 @@
 // follows.
 //
 // The first argument says what becomes of day 0 after `a`: it is `written`, closed `unchanged`,
-// `reopened`, or `renamed` from a draft. The second is the kind of lock: `flock`, `posix` or `ofd`.
-// A third names the folder of the gates.
+// `reopened`, `renamed` from a draft, or written and left `open` or `mapped` until after `b`. With
+// `inside` it is written by a rank that works in `out`. The second is the kind of lock: `flock`,
+// `posix` or `ofd`. A third names the folder of the gates.
 #include <fcntl.h>
 #include <mpi.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -20,6 +22,7 @@ namespace {
 int rank = 0;
 std::string_view lock_kind;
 std::string gates;
+bool is_inside = false;
 
 void require(bool has_succeeded) {
   if (!has_succeeded) MPI_Abort(MPI_COMM_WORLD, 3);
@@ -32,7 +35,7 @@ void pass_gate(const char* name) {
 }
 
 int open_locked(const char* path) {
-  const int file = open(path, O_RDWR | O_CREAT, 0644);
+  const int file = open(is_inside ? path + std::size("out") : path, O_RDWR | O_CREAT, 0644);
   struct flock whole {};
   whole.l_type = F_WRLCK;
   require((lock_kind == "flock"
@@ -61,6 +64,8 @@ int main(int count, char** arguments) {
   lock_kind = arguments[2];
   if (count > 3) gates = std::string(arguments[3]) + '/';
   int file = -1;
+  is_inside = fate == "inside";
+  require(!is_inside || chdir("out") == 0);
   if (rank == 0) {
     file = begin_day(fate == "renamed" ? "out/draft" : "out/day0");
     if (fate == "unchanged" || fate == "renamed") end_day(file);
@@ -68,7 +73,9 @@ int main(int count, char** arguments) {
   }
   pass_gate("a");
   if (rank == 0) {
-    if (fate == "written") close(end_day(file));
+    if (fate == "mapped") require(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file, 0) != MAP_FAILED);
+    if (fate == "written" || fate == "mapped" || is_inside) close(end_day(file));
+    if (fate == "open") end_day(file);
     if (fate == "unchanged") close(file);
     if (fate == "reopened") close(end_day(open_locked("out/day0")));
     if (fate == "renamed") require(rename("out/draft", "out/day0") == 0);

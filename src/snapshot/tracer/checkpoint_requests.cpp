@@ -62,6 +62,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   const std::set<FileId> locked = recorder_.end_version();
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
+  contents().needed().start_version(cut.version);
   if (outputs_.is_durable()) unmarked_version_ = cut.version;
   for (const Journal& journal : journals_.opened() | std::views::values) {
     if (!left_folders().is_empty()) left_folders().read_notes_of(journal);
@@ -74,7 +75,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
     contents().review_unwatched_mappings(shared);
   }
   record_hidden_files(tracer_.processes(), journals_);
-  const std::vector<HeldFile> held = held_files();
+  const std::vector<HeldFile> held = hold_needed_files();
   recorder_.note_held(held);
   std::function<bool(const std::string&)> may_have_written;
   if (outputs_.is_durable())
@@ -280,6 +281,7 @@ NodeFiles::Work NodeFiles::on(const TakeRecords&) {
 }
 
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
+  contents().needed().forget_before(forget.needed);
   outputs_.forget_before(forget.version);
   ledger_.forget_before(forget.version);
   std::vector<std::pair<const Journal*, std::uint64_t>> journals;

@@ -179,6 +179,7 @@ void NodeFiles::on_change(const Journal& journal, const std::string& path) {
     owned_.on_change(path, *node);
     ledger_.before_change(journal, path, *node);
   }
+  contents().needed().before_change(journal, path);
   inputs_.on_changed_by_job(path);
   outputs_.on_change(journal, path);
   if (outputs_.is_durable() && !exemptions_.covers(path)) marks_.on_change(path);
@@ -233,6 +234,21 @@ std::vector<HeldFile> NodeFiles::held_files() {
   for (const pid_t process : tracer_.processes()) {
     if (const std::optional<NodeId> node = node_of(process))
       add_files_held_by(process, *node, held);
+  }
+  return held;
+}
+
+std::vector<HeldFile> NodeFiles::hold_needed_files() {
+  std::vector<HeldFile> held;
+  for (const pid_t process : tracer_.processes()) {
+    const std::size_t first = held.size();
+    if (const std::optional<NodeId> node = node_of(process))
+      add_files_held_by(process, *node, held);
+    for (const HeldFile& file : std::span(held).subspan(first)) {
+      if (file.may_write ||
+          (!file.is_mapped && cached_status_of(file.path).value_or(Status()).is_folder()))
+        contents().needed().hold(file.path, process);
+    }
   }
   return held;
 }
@@ -315,7 +331,9 @@ NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   tracer_.on_ranks_gone();
   contents().end_all();
+  contents().needed().leave_spares();
   recorder_.end_version();
+  contents().needed().start_version(quiesce.version);
   journals_.start_logs(quiesce.version);
   quiesced_version_ = quiesce.version;
   if (quiesce.hosts.size() > 1) journals_.on_other_hosts();
@@ -497,6 +515,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
 
 NodeFiles::Work NodeFiles::on(const Running&) {
   Work work;
+  if (quiesced_version_ != 0) hold_needed_files();
   reconciler_.catch_up(work.answer.warnings);
   return work;
 }
@@ -547,6 +566,7 @@ NodeFiles::Work NodeFiles::on(const ListKept& list) {
 }
 
 NodeFiles::Work NodeFiles::on(const Finish&) {
+  contents().needed().forget_before(UINT64_MAX);
   read_log_.close();
   contents().grants().end_version();
   journals_.remove_all();

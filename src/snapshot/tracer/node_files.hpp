@@ -45,7 +45,10 @@ class NodeFiles {
   void before_attaching() {
     if (outputs_.is_durable()) marks_.before_first_process();
   }
-  void mark_end() { marks_.on_end(); }
+  void mark_end() {
+    if (outputs_.is_durable()) contents().needed().leave_spares();
+    marks_.on_end();
+  }
 
  private:
   Work on(const Cut& cut);
@@ -88,6 +91,8 @@ class NodeFiles {
   [[nodiscard]] std::vector<NodeRecord> first_records() const;
   void start_afresh(std::vector<Quiesce::Block> blocks);
   [[nodiscard]] std::vector<HeldFile> held_files();
+  // Returns the same.
+  std::vector<HeldFile> hold_needed_files();
   void take_up(std::span<const NodeRecord> records);
   void for_each_to_undo(const Undo& request, const std::function<decltype(rehearse_undo)>& action);
   // Returns it. The files are now as that version has them.

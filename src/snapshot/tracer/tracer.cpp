@@ -96,6 +96,7 @@ bool Tracer::handle_stops() {
       on_stop(thread, WSTOPSIG(status), status >> 16);
     } else {
       if (const auto ending = families_.on_ended(thread, status)) {
+        if (status == 0) recorder_.contents().needed().on_finished(thread);
         handlers_.on_exit({thread, ending->first, status, ending->is_fault});
       }
       on_gone(thread);

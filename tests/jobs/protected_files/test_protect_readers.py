@@ -5,6 +5,7 @@ import fcntl
 import gzip
 import mmap
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -14,7 +15,7 @@ from pathlib import Path
 import pytest
 from harness import program
 from harness.users import PLAINLY
-from protecting import kill_rank, needs_images, tocsin
+from protecting import kill_nodes, kill_rank, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
 
@@ -24,17 +25,20 @@ FATES = ["written", "unchanged", "reopened", "renamed"]
 
 
 def start(job, fate="written", lock="flock", nodes=1, flags=()):
-    job.start(program("writes_days"), fate, lock, ranks=max(nodes, 2), nodes=nodes, flags=[*FLAGS, *flags])
+    job.start(program("writes_days"), fate, lock, job.folder, ranks=max(nodes, 2), nodes=nodes, flags=[*FLAGS, *flags])
 
 
 def finish_two_days(job, *arguments, **options):
     """Day 0 is older than the checkpoint, and day 1 is newer."""
     (job.folder / "out").mkdir()
+    (job.folder / "out").chmod(0o2775)
     start(job, *arguments, **options)
     job.wait_for_output("^at a")
     assert tocsin(job, "checkpoint").returncode == 0
     (job.folder / "a").touch()
     job.wait_for_output("^at b")
+    if arguments[:1] not in (("open",), ("mapped",)):
+        await_note_of_close(job)
     return job.folder / "out/day0", job.folder / "out/day1"
 
 
@@ -66,11 +70,12 @@ def crash(job):
     job.launchers.clear()
 
 
-@pytest.mark.parametrize("kind", ["flock", "posix", "ofd"])
-@pytest.mark.parametrize(("fate", "is_exclusive"), [("written", False), ("written", True), ("unchanged", False), ("reopened", True)])
+@pytest.mark.parametrize(("kind", "fate", "is_exclusive"), [
+    *((kind, fate, False) for kind in ("flock", "posix", "ofd") for fate in ("written", "unchanged", "reopened")),
+    ("flock", "written", True), ("flock", "reopened", True)])
 def test_a_lock_on_a_finished_file_holds_nothing_up(job, kind, fate, is_exclusive):
     with contextlib.ExitStack() as stack:
-        files = [stack.enter_context(day.open("r+b" if is_exclusive else "rb", 0)) for day in finish_two_days(job, fate, kind)]
+        files = [stack.enter_context(day.open("rb", 0)) for day in finish_two_days(job, fate, kind)]
         for file in files:
             lock(file, kind, is_exclusive)
         (job.folder / "a").unlink()
@@ -80,6 +85,23 @@ def test_a_lock_on_a_finished_file_holds_nothing_up(job, kind, fate, is_exclusiv
         (job.folder / "a").touch()
         job.wait_for_output("^at b", 2)
     run_to_the_end(job)
+
+
+@pytest.mark.parametrize("kind", ["flock", "posix", "ofd"])
+@pytest.mark.parametrize("locker", ["reader", "writer"])
+def test_a_file_that_somebody_has_open_for_writing_stays_in_place(job, kind, locker):
+    """A copy would strand the writer, such as a job script after `exec 9>>log`. So the restore waits for the lock."""
+    day, _ = finish_two_days(job, "written", kind)
+    with day.open("ab", 0) as writer:
+        with day.open("rb" if locker == "reader" else "r+b") as locked:
+            lock(locked, kind, locker == "writer")
+            (job.folder / "a").unlink()
+            kill_rank(job, 1)
+            job.wait_until(lambda: day.exists() and day.stat().st_size < len(WHOLE), "the undo")
+        (job.folder / "a").touch()
+        run_to_the_end(job)
+        writer.write(b"night\n")
+    assert day.read_bytes() == WHOLE + b"night\n"
 
 
 def test_a_lock_does_not_hold_up_a_resume(job):
@@ -119,9 +141,23 @@ def test_a_copy_that_is_under_way_gets_the_whole_file(job):
 
 ARCHIVERS = {
     "mv": "mv out/day? archive",
+    "mv to another disk": "mv out/day? $0",
+    "gzip": "gzip out/day? && mv out/*.gz archive",
+    "cp and rm": "cp out/day? archive && rm out/day?",
     "ln and rm": "ln out/day? archive && rm out/day?",
     "mv of the folder": "mv out archive",
+    "rm of the folder": "cp -r out archive && rm -r out",
 }
+
+
+def await_note_of_close(job):
+    """The tracer has heard of the close once it watches no file."""
+    def watches():
+        with contextlib.suppress(OSError):
+            return any("inotify wd:" in info.read_text() for pid in job.pids() for info in Path(f"/proc/{pid}/fdinfo").iterdir())
+        return True
+
+    job.wait_until(lambda: not watches(), "the tracer to note that day 0 is closed")
 
 
 @pytest.fixture
@@ -154,10 +190,94 @@ def test_an_archiver_may_take_finished_files(job, archive, archiver):
     run_to_the_end(job)
 
 
-@pytest.mark.parametrize("archiver", ["mv", "mv of the folder"])
+@pytest.mark.parametrize("archiver", ["mv of the folder", "rm of the folder"])
+def test_a_folder_that_is_made_again_has_its_old_mode_and_group(job, archive, archiver):
+    folder = finish_two_days(job)[0].parent
+    archive(archiver)
+    kill_rank(job, 1)
+    run_to_the_end(job)
+    assert (folder.stat().st_mode & 0o7777, folder.stat().st_gid) == (0o2775, job.folder.stat().st_gid)
+
+
+@pytest.mark.parametrize("fault", ["rank", "node", "crash"])
+@pytest.mark.parametrize(("fate", "command"), [
+    ("open", "mv out/day0 old"), ("open", "mv out old"), ("open", "gzip out/day0"), ("mapped", "mv out/day0 old"), ("inside", "mv out old")])
+def test_a_file_that_the_job_still_has_open_is_not_split_in_two(job, fate, command, fault):
+    """Without a fault, the rest would have gone to the renamed file or folder."""
+    flags = ["--checkpoint-dir", "saved"] if fault == "crash" else []
+    day, _ = finish_two_days(job, fate, nodes=3 if fault == "node" else 1, flags=flags)
+    subprocess.run(command, shell=True, cwd=job.folder, check=True)
+    if fault == "crash":
+        crash(job)
+        start(job, fate, flags=flags)
+    else:
+        job.kill_nodes(0) if fault == "node" else os.kill(pid_of(job, 0), signal.SIGKILL)
+    (job.folder / "b").touch()
+    assert job.wait() == 1 and not day.exists() and day.parent.exists() == ("day0" in command)
+
+
+def test_a_file_that_somebody_else_still_has_open_is_not_split_in_two(job):
+    day, _ = finish_two_days(job)
+    with day.open("ab"):
+        day.rename(job.folder / "old")
+        os.kill(pid_of(job, 1), signal.SIGKILL)
+        (job.folder / "b").touch()
+        assert job.wait() == 1 and f"somebody else has changed {day}" in job.stderr and not day.exists()
+
+
+@pytest.mark.parametrize("fate", FATES[1:])
+def test_gzip_may_take_any_file_from_before_the_checkpoint(job, archive, fate):
+    finish_two_days(job, fate)
+    archive("gzip")
+    kill_rank(job, 0)
+    run_to_the_end(job)
+
+
+def await_spare(job):
+    job.wait_until(lambda: list(job.folder.glob(".tocsin-undo-*/*/spare.*")), "the copy of the removed file")
+
+
+@pytest.mark.parametrize("archiver", ["mv", "gzip", "mv of the folder"])
+def test_the_writers_node_may_be_lost_after_an_archiver(job, archive, archiver):
+    finish_two_days(job, nodes=3)
+    archive(archiver)
+    if archiver == "gzip":
+        await_spare(job)
+    kill_nodes(job, 0)
+    run_to_the_end(job)
+
+
+@pytest.mark.parametrize("archiver", ["mv", "gzip", "mv of the folder"])
 def test_a_run_resumes_after_an_archiver(job, archive, archiver):
     finish_two_days(job, flags=["--checkpoint-dir", "saved"])
+    if archiver == "gzip":
+        archive(archiver)
+        await_spare(job)
     crash(job)
-    archive(archiver)
+    if archiver != "gzip":
+        archive(archiver)
+    start(job, flags=["--checkpoint-dir", "saved"])
+    run_to_the_end(job)
+
+
+def test_a_checkpoint_frees_the_space_of_an_archived_file(job, archive):
+    finish_two_days(job)
+    archive("gzip")
+    await_spare(job)
+    assert tocsin(job, "checkpoint").returncode == 0
+    job.wait_until(lambda: not list(job.folder.glob(".tocsin-undo-*/*/spare.*")), "the copy to go")
+    assert not [link for pid in job.pids() for link in Path(f"/proc/{pid}/fd").iterdir() if "day0" in os.path.realpath(link)]
+    shutil.rmtree(job.folder / "out")
+    (job.folder / "out").mkdir()
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+
+
+# Known issue (refuses): An output that a rollback needs cannot be put back if it was removed, as by `gzip`, [on a file server or while the job was down](docs/using-output.md#limits).
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_a_run_resumes_though_gzip_has_come_after_its_crash(job):
+    day, _ = finish_two_days(job, flags=["--checkpoint-dir", "saved"])
+    crash(job)
+    subprocess.run(["gzip", day], check=True)
     start(job, flags=["--checkpoint-dir", "saved"])
     run_to_the_end(job)

@@ -40,8 +40,8 @@ def replace(path):
     path.with_name("theirs").rename(path)
 
 
-@pytest.mark.parametrize("change", [append, overwrite_the_end, replace, os.unlink])
-@pytest.mark.parametrize("ours", ["echo more >> out", "echo anew > out"])
+@pytest.mark.parametrize(("ours", "change"), [
+    *itertools.product(["echo more >> out", "echo anew > out"], [append, overwrite_the_end, replace]), ("echo more >> out", os.unlink)])
 def test_a_change_after_the_jobs_last_write(new_cluster, folder, change, ours):
     (folder / "out").write_text("old\n")
     cluster = new_cluster(2)
@@ -51,6 +51,38 @@ def test_a_change_after_the_jobs_last_write(new_cluster, folder, change, ours):
     with pytest.raises(Refused, match=f"somebody else has changed {folder}/out,"):
         cluster.roll_back(0)
     assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("take", [os.unlink, lambda path: path.rename(path.with_name("archived"))], ids=["removed", "moved"])
+@pytest.mark.parametrize("ours", ["echo anew > out", "exec /bin/echo anew > out"])
+def test_a_file_that_a_finished_command_has_rewritten_may_be_taken(new_cluster, folder, take, ours):
+    (folder / "out").write_text("old\n")
+    cluster = new_cluster(2)
+    cluster[1].shell(f"({ours}); true")
+    take(folder / "out")
+    cluster.roll_back(0)
+    assert (folder / "out").read_text() == "old\n"
+    assert take is os.unlink or (folder / "archived").read_text() == "anew\n"
+
+
+def rotate_a_log(new_cluster, folder):
+    (folder / "log").write_text("old\n")
+    cluster = new_cluster(2)
+    cluster[1].shell("(echo more >> log); true")
+    (folder / "log").rename(folder / "log.1")
+    return cluster
+
+
+def test_the_lines_of_a_rotated_log_are_not_doubled(new_cluster, folder):
+    with pytest.raises(Refused, match=f"somebody else has changed {folder}/log,"):
+        rotate_a_log(new_cluster, folder).roll_back(0)
+    assert not (folder / "log").exists()
+
+
+# Known issue (ends): A rollback ends the job if somebody has moved away a log that the job [has reopened and added to](docs/using-output.md#limits) since the checkpoint.
+@pytest.mark.xfail(raises=Refused, strict=True, reason="a known issue")
+def test_a_rollback_should_go_on_after_a_log_is_rotated(new_cluster, folder):
+    rotate_a_log(new_cluster, folder).roll_back(0)
 
 
 @pytest.mark.parametrize("change", [append, overwrite, replace])

@@ -3,9 +3,9 @@
 import contextlib
 import mmap
 import os
+from pathlib import Path
 
 import pytest
-from harness import processes
 from harness.shared_folder import Mount
 from nodes import JOURNAL, Cluster, Node, wait_until
 
@@ -139,6 +139,15 @@ def test_an_edit_back_to_an_earlier_value_is_kept_if_it_is_the_last_change(clust
     assert state.read_text() == "new" and cluster.end_run() == ({folder / "state": b"run"} if is_edited else {})
 
 
+def has_ended_burst(cluster, node, path):
+    """On a local disk the tracer keeps one descriptor of an older file, in case somebody removes it."""
+    links = 0
+    for entry in Path(f"/proc/{node.tracer}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            links += entry.samefile(f"/proc/{node.tracer}/root{path}")
+    return links <= (1 if cluster.disk == path.parent else 0)
+
+
 @pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
 @pytest.mark.parametrize("writers", [[0], [1, 0]], ids=["one node", "two nodes"])
 def test_an_edit_of_a_large_file_is_kept_though_the_job_has_rewritten_that(cluster, folder, writers, is_edited):
@@ -150,7 +159,7 @@ def test_an_edit_of_a_large_file_is_kept_though_the_job_has_rewritten_that(clust
     for node in writers:
         cluster[node].worker()(rewrite(node, 1))
     # The bursts end.
-    wait_until(lambda: not any(processes.has_open(node.tracer, f"/proc/{node.tracer}/root{folder}/state") for node in cluster.nodes))
+    wait_until(lambda: all(has_ended_burst(cluster, node, folder / "state") for node in cluster.nodes))
     if is_edited:
         edit_in_a_later_tick(state, b"dt=25")
     cluster[0].worker()(rewrite(0, 2))
@@ -170,7 +179,7 @@ def test_and_so_is_one_of_a_very_large_file(cluster, folder):
     for node in cluster.nodes:
         node.meet_other_hosts()
     cluster[0].shell("printf first 1<>state")
-    wait_until(lambda: not processes.has_open(cluster[0].tracer, f"/proc/{cluster[0].tracer}/root{folder}/state"))
+    wait_until(lambda: has_ended_burst(cluster, cluster[0], folder / "state"))
     edit_in_a_later_tick(state, b"dt=25")
     cluster[0].shell("printf later 1<>state")
     cluster.roll_back(0)

@@ -267,6 +267,22 @@ struct MayBeHidden {
   static auto fields(auto& self) { return std::tie(self.folder, self.inode, self.generation); }
 };
 
+// What an undo must know in order to put back what somebody has taken (undo/taken_files.hpp).
+struct Usage {
+  enum class Kind : std::uint8_t {
+    open,      // A process has this file open or mapped for writing, or works in this folder.
+    reopened,  // The same for a file that was closed at the checkpoint, or has been since.
+    closed,    // All of this node's processes have closed the file, and not by their death.
+    above,     // The node is about to change something in or below this folder.
+  };
+
+  Kind kind = Kind::open;
+  std::string path;
+  InodeState state;
+
+  static auto fields(auto& self) { return std::tie(self.kind, self.path, self.state); }
+};
+
 // This and the next two have the folders whose time their call moves, unless those are ignored.
 struct Created {
   std::string path;
@@ -450,7 +466,7 @@ using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExt
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
                            Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden,
                            Transit, Resetting, Share, OldHole, MadeIgnored, LeftIgnored, SavedAt,
-                           MovedByCopy, RemovedIgnored, BurstLeft, OldChecksum, LinkSource>;
+                           MovedByCopy, RemovedIgnored, BurstLeft, OldChecksum, LinkSource, Usage>;
 
 // A node runs its calls by path in turns (tracer/turns.hpp). The calls of one turn have no name in
 // common and run at once, so a crash may leave any of them undone. Their numbers share a prefix.

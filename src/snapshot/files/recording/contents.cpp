@@ -1,6 +1,7 @@
 #include "snapshot/files/recording/contents.hpp"
 
 #include <fcntl.h>
+#include <sys/inotify.h>
 
 #include <algorithm>
 #include <ranges>
@@ -217,7 +218,7 @@ void Contents::before_mapping(const change::Map& map) {
   File* state = continue_burst(map.file, id, Cause::mapping);
   if (state == nullptr) return note_unwatched_mapping(map);
   if (state->hashes.has_grants()) grants_.revoke(id);
-  edit_watch_.add(id, state->handle.get());
+  edit_watch_.add(id, path_through(state->handle.get()), IN_MODIFY);
   save(id, {0, state->first_size});
   state->is_mapped = true;
   state->has_written = true;
@@ -229,7 +230,9 @@ void Contents::before_mapping(const change::Map& map) {
 void Contents::save_edits_of_mapped() {
   constexpr std::uint64_t copies_min = 4;
   constexpr std::uint64_t bytes_max = 64 << 20;
-  for (const FileId id : edit_watch_.take_written()) {
+  for (const auto& [id, events] : edit_watch_.take_events()) {
+    if ((events & IN_CLOSE_WRITE) != 0) needed_.note_if_closed(id);
+    if ((events & IN_MODIFY) == 0) continue;
     File& file = files_.at(id);
     if (!file.hashes.is_idle()) continue;  // The write is this node's own.
     const std::uint64_t size = cached_status_of(file.handle.get()).value_or(Status()).stamp.size;
@@ -340,6 +343,7 @@ void Contents::before_losing_name(const std::string& path) {
   const Descriptor entry(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   const FileId id = cached_status_of(entry.get()).value_or(Status()).id;
   unrecorded_.let_go_of(id);
+  needed_.let_go_of(id);
   if (holds(id) && caching_of(path, id.device) == Caching::nfs) removed_.add(id);
   let_go_of_removed();
 }
@@ -406,6 +410,7 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
   id = status->id;
   if (bursting_.contains(id)) {
     File& state = files_.at(id);
+    if (cause != Cause::naming) needed_.before_write(id, file);
     if (state.is_mapped) save_edits_of_mapped();
     if (state.hashes.has_grants()) grants_.revoke_sole_writers(id);
     if (state.hashes.has_grants()) grants_.collect(id);
@@ -421,6 +426,7 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
   File* started = start_burst(file, id, cause);
   if (started == nullptr && file.starts_with("/proc/")) {
     using enum UnrecordedWrites::Way;
+    needed_.let_go_of(id);
     unrecorded_.before_write(file, *status, cause == Cause::mapping ? mapping : call);
   }
   note_if_removed(file, id);
@@ -478,6 +484,10 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
     state.is_new = false;
     state.hashes.edits().on_changed(status.stamp.size);
   }
+  if (cause != Cause::creation && cause != Cause::naming && !state.is_new && !target->is_removed) {
+    needed_.hold(target->path, 0);
+    needed_.before_write(id, file);
+  }
   state.journal = target->journal;
   state.path = target->path;
   follow(state, *target);
@@ -504,7 +514,7 @@ void Contents::save(FileId id, Extent extent, bool follows_others_write) {
   if (parts.empty() && unsaved.end == 0) return;
 
   std::optional<Target> target = find_again(file.handle.get(), id, *file.journal, journals_);
-  if (!target) return;
+  if (!target) return needed_.let_go_of(id);
   if (target->is_moved) follow(file, *target);
   // A close-to-open client drops its stale pages only when the file is opened anew.
   const Descriptor source(open_undelegated(path_through(file.handle.get()), O_RDONLY));
@@ -569,7 +579,7 @@ void Contents::flush(File& file) {
 void Contents::end_burst(FileId id) {
   File& file = files_.at(id);
   bursting_.erase(id);
-  edit_watch_.remove(id);
+  edit_watch_.remove(id, IN_MODIFY);
   if (file.has_written) file.hashes.before_burst_end(file.held(), file.left.stamp.size);
   flush(file);
   const Descriptor handle = std::move(file.handle);
@@ -591,6 +601,7 @@ void Contents::end_burst(FileId id) {
     file.journal->append_outcome(BurstLeft{flushed ? inode_state_of(*flushed) : file.left});
   }
   file.journal->append_outcome(BurstEnd{id.inode, file.has_written, file.left.stamp.size});
+  if (file.has_written) needed_.after_burst(id);
 }
 
 void Contents::end_idle_bursts(Instant now) {
@@ -598,6 +609,7 @@ void Contents::end_idle_bursts(Instant now) {
     if (files_.at(id).last_write <= now - idle_time) end_burst_if_idle(id);
   }
   unrecorded_.let_go_of_idle(now - idle_time);
+  needed_.review();
   probe_servers();
 }
 

@@ -11,6 +11,7 @@
 #include "snapshot/files/recording/edit_watch.hpp"
 #include "snapshot/files/recording/grants.hpp"
 #include "snapshot/files/recording/lost_writes.hpp"
+#include "snapshot/files/recording/needed_files.hpp"
 #include "snapshot/files/recording/removed_files.hpp"
 #include "snapshot/files/recording/target.hpp"
 #include "snapshot/files/recording/write_hashes.hpp"
@@ -72,6 +73,7 @@ class Contents {
   void before_removal(const std::string& file);
   // Records what the file is like now, so that it can be told from somebody else's by any name.
   void identify(const std::string& file);
+  [[nodiscard]] NeededFiles& needed() { return needed_; }
   [[nodiscard]] RemovedFiles& removed() { return removed_; }
   // Closes those that the job is done with. While there are any, call it at their interval, and
   // before the job lists a folder.
@@ -104,8 +106,10 @@ class Contents {
   [[nodiscard]] bool has_made(FileId id) const {
     return files_.contains(id) && files_.at(id).is_new;
   }
+  // Whether `end_idle_bursts` has anything to look at.
   [[nodiscard]] bool has_bursts() const {
-    return !bursting_.empty() || !unrecorded_.is_empty() || !unprobed_.empty();
+    return !bursting_.empty() || !unrecorded_.is_empty() || !unprobed_.empty() ||
+           !needed_.is_empty();
   }
   [[nodiscard]] bool has_burst(FileId id) const { return bursting_.contains(id); }
   void end_idle_bursts(Instant now);
@@ -189,6 +193,7 @@ class Contents {
   std::map<const Journal*, std::string> unprobed_;
   RemovedFiles removed_;
   EditWatch edit_watch_;
+  NeededFiles needed_{journals_, edit_watch_};
   Grants grants_{{.on_written = std::bind_front(&Contents::on_covered_write, this),
                   .on_ended = std::bind_front(&Contents::after_grant, this)}};
   std::map<FileId, Descriptor> mapped_read_only_;

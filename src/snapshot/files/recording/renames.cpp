@@ -59,6 +59,8 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   on_change_(*call.journal, rename.path);
   if (source == nullptr) log_additions_to(*moved, *call.journal);
   if (moved->is_regular()) contents_.identify(rename.path);
+  if (moved->is_regular() && !contents_.has_made(moved->id))
+    contents_.needed().before_rename(rename.path, rename.to);
   if (moved->is_folder()) copies_.on_folder_renamed(rename.path, rename.to);
 
   record_order(rename.path, *call.journal);

@@ -120,6 +120,11 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
     }
     if (const auto* file = std::get_if<MayBeHidden>(&record.entry))
       return history.may_be_hidden[Journal::writer_of(log)].push_back(*file);
+    if (const auto* use = std::get_if<Usage>(&record.entry)) {
+      const std::uint64_t number = std::strtoull(&log[log.rfind('.') + 1], nullptr, 10);
+      if (history.uses) (*history.uses)[{Journal::writer_of(log), number}].push_back(*use);
+      return;
+    }
     if (offset >= remainder) return;
     if (const auto* saved = std::get_if<SavedAt>(&record.entry)) {
       for (; first_untimed < steps.size(); ++first_untimed) {
@@ -214,6 +219,7 @@ std::vector<std::string> find_logs(const Journal& journal, std::uint64_t version
 
 History read_history(const Journal& journal, std::uint64_t version) {
   History history = empty_history(journal);
+  history.uses.emplace();
   UndoneByLog undone;
   for (const std::string& log : Journal::files_in(journal.path(), "progress."))
     read_progress(log, history, undone);

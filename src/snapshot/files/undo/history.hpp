@@ -70,6 +70,8 @@ struct History {
   std::vector<std::string> finished_shares;  // Their progress logs, which say what they have left.
   std::optional<Share> share;  // Set if `steps` are only this node's share (sharing.hpp).
   std::map<std::string, std::vector<MayBeHidden>> may_be_hidden;  // By writer. These are no steps.
+  // By writer, and by the number of its log. Empty unless the history has all logs.
+  std::optional<std::map<std::pair<std::string, std::uint64_t>, std::vector<Usage>>> uses;
   // For a resume: whether a boot or a scheduler may have emptied the place that has this path.
   std::function<bool(const std::string&)> may_be_cleaned = [](const std::string&) { return false; };
 

@@ -22,12 +22,6 @@ std::vector<std::string> command_line_of(const std::string& process) {
   return words;
 }
 
-// The mode of a link in /proc/PID/fd shows how the file was opened.
-bool is_for_writing(const std::string& descriptor) {
-  struct stat link {};
-  return ::lstat(descriptor.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0;
-}
-
 bool is_tracer_for(const std::vector<std::string>& words, const std::vector<std::string>& writers) {
   return words.size() == 3 && words[1] == tracer_command &&
          std::ranges::any_of(writers, [&](const auto& each) { return each.starts_with(words[2]); });
@@ -99,6 +93,12 @@ bool is_held_by_job(FileId id, const std::vector<std::string>& writers) {
 }
 
 }  // namespace
+
+// The mode of a link in /proc/PID/fd shows how the file was opened.
+bool is_for_writing(const std::string& descriptor) {
+  struct stat link {};
+  return ::lstat(descriptor.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) != 0;
+}
 
 bool has_mapped(const std::string& process, std::uint64_t inode) {
   std::ifstream maps("/proc/" + process + "/maps");

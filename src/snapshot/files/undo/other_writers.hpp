@@ -21,6 +21,7 @@ struct OtherWriter {
 // Without `for_writing`, it finds those that have one open only to read.
 [[nodiscard]] std::multimap<std::string, OtherWriter> find_other_writers(
     const std::vector<std::string>& writers, bool for_writing = true);
+[[nodiscard]] bool is_for_writing(const std::string& descriptor);
 [[nodiscard]] bool has_mapped(const std::string& process, std::uint64_t inode);
 
 // The working folders of the same processes.

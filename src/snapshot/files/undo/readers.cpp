@@ -39,7 +39,7 @@ bool Readers::need(const std::string& path, const Status& status, bool is_only_c
   const int access = is_local ? O_RDONLY | O_NONBLOCK : O_PATH;
   const Descriptor file(::open(Place(path).c_str(), access | O_NOFOLLOW | O_CLOEXEC));
   if (!file || (is_local && try_to_lease(file.get()))) return false;
-  if (is_locked_against(file.get(), true)) return true;
+  if (is_locked_against(file.get(), true)) return is_local || !is_locked_against(file.get(), false);
   if (is_local && !try_to_lease(file.get(), F_RDLCK)) return false;
   ::fcntl(file.get(), F_SETLEASE, F_UNLCK);
   if (!seen_) seen_ = find_other_writers(journal_.writers(), false);

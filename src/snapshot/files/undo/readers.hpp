@@ -3,13 +3,15 @@
 // would strand `tail -f`, and whoever appends to a log, so those files stay in place:
 //
 //   Outside the job, somebody has the file                               It is
-//   locked                                                               replaced
 //   open for writing                                                     left in place
+//   locked                                                               replaced
 //   mapped, partly read, or open in a process that cannot be seen        replaced
 //   open otherwise, and the undo does more than cut off what was added   replaced
 //   open otherwise                                                       left in place
 //
-// Of a file server's other clients only the locks show. See journal/readers-and-archivers.md.
+// Of a file server's other clients only the locks show, and an exclusive one shows a writer. So a
+// file there stays in place if the job has only added to it, and has neither made nor locked it.
+// See journal/readers-and-archivers.md.
 #pragma once
 
 #include "snapshot/files/journal/journal.hpp"

@@ -32,6 +32,15 @@ bool can_be_replaced(const Journal& journal, const std::string& folder, const St
          std::ranges::all_of(list_folder(folder), can_move);
 }
 
+// Any other file that the job only adds to may be a log that a script has open on another host.
+bool is_made_or_locked(const History& history, const std::string& path) {
+  return std::ranges::any_of(history.steps, [&](const Step& step) {
+    return (std::holds_alternative<Created>(step.entry) ||
+            std::holds_alternative<Locked>(step.entry)) &&
+           path_of(step.entry) == path;
+  });
+}
+
 }  // namespace
 
 void Replacer::replace_if_exposed(const Step& step, const std::string& path,
@@ -81,7 +90,8 @@ void Replacer::leave_to_readers(const Step& newest, const std::string& path,
   while (step != nullptr && !std::holds_alternative<OldBytes>(step->entry))
     step = step->older_in_run;
   if (status.links == 1 && !is_copy(status.id) && !is_at_or_under(path, journal_.path()) &&
-      readers_.need(path, status, step == nullptr))
+      readers_.need(path, status, step == nullptr) &&
+      (!journal_.is_networked() || step != nullptr || is_made_or_locked(history_, path)))
     replace_if_possible(newest, path, size_needed);
 }
 
@@ -105,15 +115,17 @@ void Replacer::free_lock(const Step& step, const Locked& locked) {
   if (!is_locked_against(file.get(), true) ||
       (!may_wake && (status->stamp.size == 0 || is_locked_against(file.get(), false))))
     return;
-  if (!other_writers_) other_writers_ = find_other_writers(journal_.writers());
-  if (!other_writers_->contains(path)) replace_if_possible(step, path, UINT64_MAX);
+  replace_if_possible(step, path, UINT64_MAX);
 }
 
 void Replacer::replace_if_possible(const Step& step, const std::string& path,
                                    std::uint64_t size_needed) {
   check_as_audited(path);
+  // On a local disk the kernel also knows of other users' writers, and of mappings.
+  if (!journal_.is_networked() && LateWriters(journal_.writers(), true).have_open(path, path))
+    return;
   try {
-    replace_despite_writers(step, path, size_needed);
+    replace(step, path, size_needed);
   } catch (const Error&) {
     journal_.check_fence();
   }
@@ -147,12 +159,6 @@ Descriptor Replacer::hold(const Step& step, const std::string& path) const {
 
 void Replacer::replace(const Step& step, const std::string& path, std::uint64_t size_needed) {
   check_no_other_writer(path);
-  replace_despite_writers(step, path, size_needed);
-}
-
-// What those write to the original is kept.
-void Replacer::replace_despite_writers(const Step& step, const std::string& path,
-                                       std::uint64_t size_needed) {
   const Descriptor original = hold(step, path);
   const Status before = status_through(original.get(), path);
   check_as_audited(before, path);

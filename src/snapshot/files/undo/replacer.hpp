@@ -33,7 +33,8 @@ class Replacer {
   // For a step whose burst has no end, or that an interrupted undo may have been in.
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed, bool undoer_may_wake);
-  // For the newest step of a run that changes the file. It stays in place if it cannot be copied.
+  // For the newest step of a run that changes the file. It stays in place if it cannot be copied,
+  // or if somebody has it open for writing.
   void leave_to_readers(const History::Step& newest, const std::string& path,
                         std::uint64_t size_needed);
   void free_lock(const History::Step& step, const Locked& locked);
@@ -55,8 +56,6 @@ class Replacer {
  private:
   void replace_if_possible(const History::Step& step, const std::string& path,
                            std::uint64_t size_needed);
-  void replace_despite_writers(const History::Step& step, const std::string& path,
-                               std::uint64_t size_needed);
   void replace_at_all_names(const History::Step& step, const std::string& path,
                             std::uint64_t size_needed);
   void relink_in_other_versions(const std::string& path, FileId replaced);

@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/undo/other_writers.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
@@ -27,17 +29,52 @@ std::vector<std::string> find_spares(const Journal& journal, std::uint64_t inode
   return spares;
 }
 
-// It is private, unless a record has its old mode.
+// Each node's last word on the file or folder with that inode, or with zero on all of them.
+std::vector<const Usage*> last_uses(const History& history, std::uint64_t inode = 0) {
+  if (!history.uses) throw Error("only an undo that reads all logs may put anything back");
+  std::map<std::pair<std::string, std::uint64_t>, const Usage*> last;
+  for (const auto& [log, uses] : *history.uses) {
+    for (const Usage& use : uses) {
+      if (use.kind != Usage::Kind::above && (inode == 0 || use.state.inode == inode))
+        last[{log.first, use.state.inode}] = &use;
+    }
+  }
+  const auto found = last | std::views::values;
+  return {found.begin(), found.end()};
+}
+
+// Without a fault, the rest of what the job writes would have followed an open file. And a file
+// that it opens only to add to may be a log, whose next line would have begun a new one.
+bool is_finished(const History& history, const Lineage::File& file, const Status& status) {
+  bool has_last_write = !file.is_written();
+  for (const Usage* use : last_uses(history, file.last.inode)) {
+    if (use->kind != Usage::Kind::closed) return false;
+    has_last_write = has_last_write || use->state.stamp == status.stamp;
+  }
+  const bool has_only_grown = file.is_written() && file.first_saved == UINT64_MAX &&
+                              file.bursts.front()->seen.stamp.size > 0;
+  for (const Usage& use : *history.uses | std::views::values | std::views::join) {
+    if (has_only_grown && use.kind == Usage::Kind::reopened && use.state.inode == file.last.inode)
+      return false;
+  }
+  return has_last_write;
+}
+
+// A folder that has only been renamed passes on its access lists and its layout too.
 void make_folder(const History& history, const std::string& folder) {
   if (reachable_status_of(folder) || Place(folder).status()) return;
   make_folder(history, parent_of(folder));
-  make_private_folder(Place(folder).c_str());
-  for (const History::Step& step : history.steps) {
-    const auto* created = std::get_if<Created>(&step.entry);
-    if (created != nullptr && created->folder && parent_of(created->path) == folder)
-      return void(::chmod(path_through(Place(folder).handle().get()).c_str(),
-                          created->folder->mode & ALLPERMS));
+  std::optional<InodeState> old;
+  for (const Usage& use : *history.uses | std::views::values | std::views::join) {
+    if (use.path == folder) old = use.state;
   }
+  if (!old || !status_of(parent_of(folder))) return;
+  const FileId id{status_of(parent_of(folder)).value_or(Status()).id.device, old->inode};
+  const std::optional<std::string> moved = find_twin(id, folder);
+  if (moved && status_of(*moved).value_or(Status()).attributes == old->attributes)
+    return make_folder_like(Place(*moved), Place(folder));
+  make_private_folder(Place(folder).c_str());
+  reverse(OldAttributes{folder, old->attributes}, Place(folder).handle().get());
 }
 
 // A folder that the job has renamed would have to come back with all that it held.
@@ -51,10 +88,8 @@ bool may_make_way_to(const Lineage& lineage, std::string path) {
 }
 
 // A link cannot replace a file that has come meanwhile, nor land late once the spare has gone.
-void move_in(const Journal& journal, const History& history, const std::string& spare,
-             const std::string& path) {
+void move_in(const Journal& journal, const std::string& spare, const std::string& path) {
   journal.check_fence();
-  make_folder(history, parent_of(path));
   if (::link(spare.c_str(), Place(path).c_str()) == 0) ::unlink(spare.c_str());
   sync_path(parent_of(path));
 }
@@ -70,7 +105,9 @@ bool put_back(const Journal& journal, const History& history, const Authorship& 
   if (!status.is_regular() || authorship.was_resized_by_others(file, status) ||
       (!is_spare && (status.id.inode != file.last.inode ||
                      sighting_of(status).has_other_birth_than(file.last))) ||
-      (!file.is_written() && status.stamp != file.last.stamp))
+      (!file.is_written() && status.stamp != file.last.stamp) ||
+      !is_finished(history, file, status) ||
+      (!is_spare && LateWriters(journal.writers(), !journal.is_networked()).have_open(name, name)))
     return false;
   const Authorship::Verdict verdict = authorship.examine(file, opened.get(), false);
   if (verdict.is_foreign || (!is_spare && !is_proved && !verdict.unproven.empty())) return false;
@@ -84,14 +121,20 @@ bool put_back(const Journal& journal, const History& history, const Authorship& 
   }
   const std::uint64_t inode = status_of(copy).value_or(Status()).id.inode;
   open_file(note_path(folder, inode), O_RDONLY | O_CREAT).reset();
-  move_in(journal, history, copy, path);
+  make_folder(history, parent_of(path));
+  move_in(journal, copy, path);
   return true;
 }
 
 // After an interrupted undo, or once the working folder has been renamed, a name may well be
-// vacant.
+// vacant. A process that works in a renamed folder stays in it, and would miss what is put back.
 bool may_put_back(const Journal& journal, const History& history) {
-  return history.interruptions.empty() && journal.is_at(journal.folder());
+  const auto has_moved = [](const Usage* use) {
+    return S_ISDIR(use->state.attributes.mode) &&
+           status_of(use->path).value_or(Status()).id.inode != use->state.inode;
+  };
+  return history.interruptions.empty() && journal.is_at(journal.folder()) &&
+         std::ranges::none_of(last_uses(history), has_moved);
 }
 
 }  // namespace
@@ -157,7 +200,8 @@ bool put_back_files(const Journal& journal, const History& history, const Lineag
 void put_back_unchanged(const Journal& journal, const std::string& path, std::uint64_t inode,
                         const Stamp& stamp) {
   for (const std::string& spare : find_spares(journal, inode)) {
-    if (status_of(spare).value_or(Status()).stamp == stamp) move_in(journal, {}, spare, path);
+    if (status_of(spare).value_or(Status()).stamp == stamp && status_of(parent_of(path)))
+      move_in(journal, spare, path);
   }
 }
 

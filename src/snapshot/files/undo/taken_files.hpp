@@ -1,6 +1,7 @@
 // Somebody may have moved or removed a file, or a whole folder, that a rollback needs. What they
 // have taken stays theirs: the job gets a copy at the old name, from the file's spare
 // (recording/needed_files.hpp), or from the file itself if that is still on this file system.
+// That takes proof that the job had closed the file. An open one would be split in two.
 #pragma once
 
 #include "snapshot/files/undo/authorship.hpp"

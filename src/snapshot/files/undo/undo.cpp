@@ -140,11 +140,13 @@ std::map<FileId, Stamp> audit(const Journal& journal, const History& history,
                               const Lineage& lineage, const Authorship& authorship,
                               std::uint64_t version, bool has_strangers) {
   std::map<FileId, Stamp> stamps;
-  put_back_folders(journal, history, lineage);
   auto change = find_foreign_change(journal, history, lineage, authorship, stamps);
   if (change && !has_strangers && put_back_files(journal, history, lineage, authorship))
     change = find_foreign_change(journal, history, lineage, authorship, stamps);
-  if (!change) return stamps;
+  if (!change) {
+    put_back_folders(journal, history, lineage);
+    return stamps;
+  }
   if (!has_strangers) throw_changed_by_others(change->path, change->sign);
   throw Error(fmt::format("{} is not as the job's last run left it{}", change->path,
                           describe_cure(journal, version)));
