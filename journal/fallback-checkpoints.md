@@ -64,3 +64,12 @@ The choice is part of the agreed plan, and all hosts repeat it until there is a 
 **Cost.** Such a bug can make a job that writes no files repeat its work once for each kept version. An input that was edited after the job had read it is read again as it now is, as in a slower run.
 
 **Not covered.** A job that is doomed by anything but a signal, and has written a file since its last good checkpoint, still needs `tocsin rewind`. A signal is forgotten at a resume, and one that is taken by `sigwait` is not noted.
+
+## The rules as built
+
+A job whose every rollback crashes, or meets `--hang-timeout`, tries the older checkpoints before it ends, and says so. The cause may also lie outside the job, so it gives up no work on a guess:
+
+| If | The job tries | Its files | Its newest checkpoint |
+|---|---|---|---|
+| A process has caught a signal from outside the job, in this run of `mpiexec` | The last checkpoint before that signal | Go back. What that destroys is [kept](../docs/protected-files.md#other-peoples-changes) until the next checkpoint | Is given up, once the older one has been read and the files and inputs have been checked |
+| Not | Each older one in turn | Must not have changed since. Otherwise the job names one, and ends | Stays, until the job gets to another |
