@@ -909,3 +909,6 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_the_store_makes_room_before_the_ranks_come_back` | It shows 10 MiB spare at the rollback, not 40. Its made-up memory does not rise as buffers move, which now looks like ranks that have come back | Yes: the same bound, and what is spare would still do without a rollback |
 | `test_old_bytes_that_it_writes_late_miss_the_jobs_file` | It denies the undoer a lease by holding the file open to append, and not to read. A reader of an overwritten file now keeps its inode | Yes: the same late write, and the same checks |
 | `test_io_uring_is_refused_by_name`, and the io_uring case of `test_a_change_that_could_not_be_undone_is_refused_by_name` | The call now fails, and the job goes on. `test_a_facility_that_cannot_be_saved_is_missing_and_the_job_says_so_once` replaces both | Yes: no ring is ever made, and the notice names it |
+| `test_a_lock_on_a_finished_file_holds_nothing_up` | Exclusive locks are taken through a descriptor that only reads. The cases with one that writes asked for [a wrong answer](bugs/open-file-is-swapped-or-split.md), and now ask that the file stays in place | Yes, for the new rule |
+| `test_a_change_after_the_jobs_last_write` | A rewritten file that somebody removes is now put back, which `test_a_file_that_a_finished_command_has_rewritten_may_be_taken` asks for in place of the refusal | Yes |
+| `test_an_edit_of_a_large_file_is_keptâ€¦`, `test_and_so_is_one_of_a_very_large_file` | They wait for a burst's end by the tracer's descriptors, of which one now stays on a local disk | Yes: only the wait has changed |
