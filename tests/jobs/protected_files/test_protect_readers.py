@@ -139,6 +139,20 @@ def test_a_copy_that_is_under_way_gets_the_whole_file(job):
     run_to_the_end(job)
 
 
+def test_so_does_one_that_reads_by_offset(job):
+    """As `sendfile` and HDF5 do, which leaves the descriptor's position at zero."""
+    script = ("import os, sys; files = [os.open(name, os.O_RDONLY) for name in sys.argv[1:]]; print('ready', flush=True); input()\n"
+              "for file in files: os.write(1, os.pread(file, 1 << 20, 0))")
+    with subprocess.Popen([*PLAINLY, "/usr/bin/python3", "-c", script, *finish_two_days(job)], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as copier:
+        assert copier.stdout.readline() == b"ready\n"
+        (job.folder / "a").unlink()
+        kill_rank(job, 1)
+        await_restore(job)
+        assert copier.communicate(b"\n")[0] == WHOLE * 2
+    (job.folder / "a").touch()
+    run_to_the_end(job)
+
+
 ARCHIVERS = {
     "mv": "mv out/day? archive",
     "mv to another disk": "mv out/day? $0",

@@ -11,13 +11,13 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-// On a file server `tail` polls, and so may be behind.
+// One that reads by offset stays at position zero. On a file server `tail` polls, and so may be
+// behind.
 bool is_under_way(const OtherWriter& reader, const Status& file) {
   const std::string info = "fdinfo" + reader.descriptor.substr(reader.descriptor.rfind('/'));
   const auto position = std::strtoull(proc_field(reader.process, info, "pos").c_str(), nullptr, 10);
   return has_mapped(std::to_string(reader.process), file.id.inode) ||
-         (position > 0 && position < file.stamp.size &&
-          proc_field(reader.process, "status", "Name") != "tail");
+         (position < file.stamp.size && proc_field(reader.process, "status", "Name") != "tail");
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 //   Outside the job, somebody has the file                               It is
 //   open for writing                                                     left in place
 //   locked                                                               replaced
-//   mapped, partly read, or open in a process that cannot be seen        replaced
+//   mapped, not read to its end, or open in a process that is not seen   replaced
 //   open otherwise, and the undo does more than cut off what was added   replaced
 //   open otherwise                                                       left in place
 //
