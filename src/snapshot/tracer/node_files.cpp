@@ -364,9 +364,9 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   if (const std::optional<std::string> path =
           inputs_.find_changed_since(quiesce.version, quiesce.needs_all_inputs)) {
     work.answer.error = fmt::format(
-        "somebody else has changed {} since the job read it, and the job would now read it again\n"
-        "  If it may go on with a file that has been edited, name it with --same-files.",
-        *path);
+        "somebody else has {} {} since the job read it, and the job would now read it again\n"
+        "  If it may go on with that file as it is, name it with --same-files.",
+        status_of(*path) ? "changed" : "removed", *path);
   }
   work.answer.log_bytes = size_of_own_logs(journals_, quiesce.version);
   // Another host may have come back with an empty disk.

@@ -346,6 +346,7 @@ void Inputs::drop_changed(const std::function<bool(const std::string&)>& may_hav
 void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held,
                  const std::function<bool(const std::string&)>& may_have_written) {
   version_ = version;
+  version_began_ = std::chrono::system_clock::now();
   budget_ = bytes_per_version;
   std::set<std::string> still_changing;
   for (const HeldFile& file : held) {
@@ -475,7 +476,8 @@ std::optional<std::string> Inputs::find_changed_since(std::uint64_t version, boo
     if (entry.is_code || input.is_live) return;
     // An edit in the very tick of the open is one that the first reading could have met too.
     const std::optional<FileEdition> found = edition_at(path);
-    if (!found && is_thorough) changed.push_back(path);
+    const bool is_older = input.edition.changed_ns < version_began_.time_since_epoch() / 1ns;
+    if (!found && (is_thorough || is_older)) changed.push_back(path);
     if (!found || found->has_stamp_of(input.edition)) return;
     if (!input.allows(input.edition.compare(open_to_read(path).get()))) changed.push_back(path);
   };
@@ -534,6 +536,7 @@ std::optional<std::string> Inputs::find_missed() const {
 
 void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records) {
   version_ = version;
+  version_began_ = std::chrono::system_clock::now();
   budget_ = bytes_per_version;
   entries_.merge(before_rollbacks_);
   before_rollbacks_ = std::exchange(entries_, {});

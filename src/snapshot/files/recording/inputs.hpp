@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <set>
 #include <span>
@@ -22,7 +23,8 @@ namespace tocsin::snapshot::files {
 // has happened since the last checkpoint:
 //
 //   at a rollback   A file that was opened since the checkpoint will be read again. It has to be
-//                   the same, unless the job has changed it, or has seen it change before.
+//                   the same, unless the job has changed it, or has seen it change before. It may
+//                   have gone only if it also came since, for a slower run would have missed it.
 //   at an open      On a disk where a node is a guest (disks.hpp), it may read only a file that
 //                   it has made, or a copy of one that it has read before it moved, or that was
 //                   staged on its first host.
@@ -118,6 +120,7 @@ class Inputs {
   std::vector<Addition> additions_;
   InputListings listings_;
   std::uint64_t version_ = 0;
+  std::chrono::system_clock::time_point version_began_ = std::chrono::system_clock::now();
   std::uint64_t budget_ = 0;  // The bytes that `note_opened` may still read in this version.
   std::map<Key, Entry> entries_;
   std::map<Key, Entry> before_rollbacks_;  // A rollback may fail before it has any records.
