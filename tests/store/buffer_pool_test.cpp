@@ -169,6 +169,25 @@ TEST_F(BufferPoolOnASmallMachine, ItDoesNotWaitForAWriterOrForADiskThatRefuses) 
   }
 }
 
+TEST_F(BufferPoolOnASmallMachine, ItTakesBackATentativeLoanUnlessThatIsConfirmed) {
+  for (const bool is_confirmed : {true, false}) {
+    const BufferPool pool({.spill_folder = root_ / "missing", .root = root_});
+    set_available(170);
+    const BufferPointer buffer = pool.take(20 * mebibyte);
+    const Descriptor writer = buffer->lend_for_writing();
+    const std::function<bool()> confirm = pool.make_loan_tentative(buffer);
+    EXPECT_FALSE(pool.holds_too_much()) << "the node is full, but the ranks have not grown";
+    if (is_confirmed) {
+      EXPECT_TRUE(confirm());
+    }
+    set_available(140);
+    std::ignore = finish_making_room(pool);
+    EXPECT_EQ(size_of(writer.get()) > 0, is_confirmed);
+    EXPECT_EQ(pool.is_large(), is_confirmed);
+    EXPECT_FALSE(confirm());
+  }
+}
+
 TEST_F(BufferPoolOnASmallMachine, ItTakesAllThatIsSpareWithoutADiskOrOnTheUsersWord) {
   set_available(200);
   for (const RoomSettings& settings :

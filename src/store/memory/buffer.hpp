@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
@@ -61,6 +62,14 @@ class Buffer {
   // Both throw Error.
   [[nodiscard]] Descriptor lend_for_writing();
   [[nodiscard]] Descriptor lend_for_reading();
+  // A loan for writing is tentative if the writer will not begin until it is confirmed. Whichever of
+  // `confirm_loan` and `cancel_loan` comes first succeeds. The latter returns the bytes that the
+  // buffer had, or else 0, and its caller truncates the file.
+  void make_loan_tentative() { is_loan_tentative_ = true; }
+  [[nodiscard]] bool confirm_loan() { return is_loan_tentative_.exchange(false); }
+  [[nodiscard]] std::uint64_t cancel_loan() {
+    return is_loan_tentative_.exchange(false) ? std::exchange(size_, 0) : 0;
+  }
   // The writer has closed its descriptor.
   void take_back() { shorten(size_); }
   // Nobody may be writing to it. The caller truncates the file.
@@ -108,6 +117,7 @@ class Buffer {
   std::uint64_t size_ = 0;
   std::atomic<Place> place_;
   Loan loan_ = Loan::none;
+  std::atomic<bool> is_loan_tentative_ = false;
   int writers_ = 0;
   Instant last_write_;
   Copy copy_;

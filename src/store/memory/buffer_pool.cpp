@@ -99,6 +99,7 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
   void move(const BufferPointer& buffer, bool is_urgent);
   bool copy(Buffer& buffer, std::uint64_t room, const std::function<bool()>& goes_on);
   bool free_older_than(int age);
+  bool cancel_tentative_loans();
   void give_back(std::unique_ptr<Buffer> buffer);
   void discard(std::unique_ptr<Buffer> buffer);
   Account& account_of(Place place) {
@@ -113,6 +114,9 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
   std::atomic<std::int64_t> reserve = -1;   // Until it is first needed.
   std::atomic<std::int64_t> set_aside = 0;  // For ranks that are about to be restored.
   std::atomic<std::int64_t> room_peak = 0;  // Since then: the spare memory plus the pool's.
+  // Tentative loans last while this much is spare. It is half of what the last one left, so a node
+  // that is merely full keeps them.
+  std::atomic<std::int64_t> tentative_floor = 0;
   Errands moves;
   std::atomic<Instant> last_progress;
   std::atomic<bool> was_making_room = false;
@@ -120,7 +124,7 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
 
   std::mutex mutex;
   std::multimap<std::uint64_t, Free> free;  // By capacity.
-  std::map<const Buffer*, std::weak_ptr<Buffer>> in_use;
+  std::map<Buffer*, std::weak_ptr<Buffer>> in_use;
   struct {
     Instant time;
     std::int64_t spare = 0;
@@ -150,6 +154,15 @@ BufferPointer BufferPool::take_for_restore(std::uint64_t size, std::uint64_t hea
   Descriptor file = make_last_resort_file(state_->settings, capacity_for(size));
   return file ? state_->hand_out(state_->adopt(std::move(file), Place::checkpoint_folder))
               : state_->take(size, 0);
+}
+
+std::function<bool()> BufferPool::make_loan_tentative(const BufferPointer& buffer) const {
+  state_->tentative_floor = is_large() ? state_->read_spare(page_size) / 2 : 0;
+  buffer->make_loan_tentative();
+  return [weak = std::weak_ptr(buffer)] {
+    const BufferPointer lent = weak.lock();
+    return lent && lent->confirm_loan();
+  };
 }
 
 void BufferPool::account_for_growth(Buffer& buffer) const {
@@ -279,8 +292,11 @@ BufferPool::Pressure BufferPool::make_room() const {
   const std::int64_t spare = state.read_spare();
   const std::int64_t unowed = spare - state.owed_to_ranks(spare);
   const std::int64_t reserve = state.reserve_beside(state.memory.used);
-  if (unowed < reserve)
-    is_busy = state.free_older_than(-1) || is_busy || state.begin_move(unowed < 0);
+  if (unowed < reserve) {
+    is_busy = state.free_older_than(-1) ||
+              (spare < state.tentative_floor && state.cancel_tentative_loans()) || is_busy ||
+              state.begin_move(unowed < 0);
+  }
   // No signal stops a call such as mmap with MAP_POPULATE. Ranks that have come halfway through the
   // margin in spite of the brake could do so again after each rollback.
   if (is_busy && reserve > 0 && spare < 0 &&
@@ -491,6 +507,22 @@ bool BufferPool::State::free_older_than(int age) {
     if (entry.age > age) discard(std::move(entry.buffer));
   }
   return std::erase_if(free, [](const auto& entry) { return !entry.second.buffer; }) > 0;
+}
+
+// Returns whether there were any. The writer's descriptor would keep the memory of a closed file.
+bool BufferPool::State::cancel_tentative_loans() {
+  const std::lock_guard lock(mutex);
+  bool were_any = false;
+  for (const auto& [buffer, owner] : in_use) {
+    const std::uint64_t size = buffer->cancel_loan();
+    if (size == 0) continue;
+    were_any = true;
+    memory.closings.add([state = shared_from_this(), file = buffer->file(), size] {
+      std::ignore = ::ftruncate(file->get(), 0);
+      state->memory.used -= size;
+    });
+  }
+  return were_any;
 }
 
 void BufferPool::State::give_back(std::unique_ptr<Buffer> buffer) {

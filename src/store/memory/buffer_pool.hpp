@@ -14,7 +14,8 @@ namespace tocsin::store {
 // much as copying into used ones. A copy of a pool is the same pool, and all calls are thread-safe.
 //
 // The kernel cannot take back a buffer in memory, so when ranks grow the pool has to: it frees the
-// unused buffers, and then moves others to the node's own disk, or else to the checkpoint folder.
+// unused and the tentative buffers, and then moves others to the node's own disk, or else to the
+// checkpoint folder.
 // The brake stops the ranks meanwhile (pressure_watch.hpp). A pool that can move leaves a reserve
 // beyond the margin, for what the cores can fault until they stop (journal/memory-limits.md).
 class BufferPool {
@@ -28,6 +29,9 @@ class BufferPool {
   // to RoomSettings::last_resort_folder. Such a buffer counts for nothing in the pool's room.
   [[nodiscard]] BufferPointer take_for_restore(std::uint64_t size,
                                                std::uint64_t headroom = 0) const;
+  // For a buffer in memory that is lent to ranks which are still running. If they grow, the pool
+  // takes its memory back. The writer must not begin unless the result, called once, returns true.
+  [[nodiscard]] std::function<bool()> make_loan_tentative(const BufferPointer& buffer) const;
   // For a buffer that its writer has extended. Throws NoRoom.
   void account_for_growth(Buffer& buffer) const;
   // Gives back what a buffer that has just been written has far beyond `size`.

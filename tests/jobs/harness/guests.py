@@ -26,7 +26,7 @@ from pathlib import Path
 from typing import Self
 
 from . import processes
-from .job import HANG_LIMIT, ROOT
+from .job import BUILD, HANG_LIMIT, ROOT
 from .network import execute
 from .users import HAS_ROOT
 
@@ -124,6 +124,19 @@ class Guests:
         return str(processes.text_of(self._folder_of(node) / "console"))[-4000:]
 
     # Services. A guest that has been booted again needs them started again.
+
+    def empty_temporary_folders(self) -> Self:
+        """Hides this machine's /tmp and /var/tmp, but for the tree and `folder`. A protected job surveys them at each checkpoint,
+        so what others have left there would set its time and memory."""
+        script = ""
+        for top in "/tmp", "/var/tmp":
+            script += f"mkdir -p /run/empty{top}; mount -t tmpfs empty /run/empty{top}\n"
+            for kept in ROOT, BUILD, self.folder:
+                if kept.is_relative_to(top):
+                    script += f"mkdir -p '/run/empty{kept}'; mount --bind '{kept}' '/run/empty{kept}'\n"
+            script += f"mount --move /run/empty{top} {top}\n"
+        self.run_on_each(self.nodes, script)
+        return self
 
     def start_rdma(self, *nodes: int) -> Self:
         """Gives these guests, or all, the soft-RoCE device rxe0."""
