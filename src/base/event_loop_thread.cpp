@@ -21,6 +21,7 @@ void EventLoopThread::work(const std::stop_token& stop, const char* name) {
   // This also turns SIGPIPE and SIGXFSZ into errors of the calls that raise them.
   sigset_t all;
   ::sigfillset(&all);
+  ::sigdelset(&all, SIGBUS);  // For a fault, the kernel would kill in place of running its handler.
   ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
   ::pthread_setname_np(::pthread_self(), name);
   while (!done_) {

@@ -46,11 +46,13 @@ std::vector<ProgressDisplay::Line> ProgressDisplay::update(Instant now, const Wo
   show(encoding_, watermarks.encoding.version(), work.to_encode, "is being saved to other nodes",
        true);
   // Flushes go on all the time, so only the first is shown, and one that the program waits for.
-  // Images that go straight to the folder are synced before their flush begins.
+  // Images that go straight to the folder are synced before their flush begins, and perhaps before
+  // the root knows their version.
   const Flush& flush = watermarks.flushing.flush;
-  const Version& flushed = flush > watermarks.on_disk
-                               ? flush.version
-                               : std::max(flush.version, watermarks.flush_requested);
+  const bool is_requested = watermarks.flush_requested > watermarks.on_disk.version;
+  const Version flushed = flush > watermarks.on_disk ? flush.version
+                          : is_requested             ? watermarks.flush_requested
+                                                     : Version{};
   show(writing_, flushed, work.to_write, "is being written to disk",
        !watermarks.on_disk || watermarks.flush_requested >= flushed);
   const Version& restored = watermarks.is_searching() ? watermarks.loading.flush.version

@@ -5,6 +5,7 @@
 #include "base/overloaded.hpp"
 #include "store/client.hpp"
 #include "store/disk/salvage.hpp"
+#include "store/files.hpp"
 #include "store/wording.hpp"
 
 namespace tocsin::store {
@@ -13,6 +14,7 @@ namespace {
 // How long a reservation waits for a rebuild that has stopped getting on.
 constexpr Duration layout_patience = 8s;
 constexpr Duration room_check_interval = 4ms;
+constexpr std::uint64_t list_size_max = 16 << 20;
 
 std::string failure_of(const Watermarks& watermarks) {
   const SearchResult& result = watermarks.search_result;
@@ -416,6 +418,13 @@ std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
                       index_of(context_.self))}};
   }
   const ShardInfo& info = shard->info;
+  // The agent maps lists on its main thread, which must never wait for a file server.
+  if (info.summary.empty() && info.size < list_size_max && !info.original &&
+      shard->buffer->place() == Buffer::Place::checkpoint_folder) {
+    Reply reply{{.size = info.size, .checksum = info.checksum}, make_memory_file()};
+    append(reply.file.get(), Bytes(shard->bytes().begin(), shard->bytes().end()), "share a list");
+    return reply;
+  }
   if (!info.original) {
     return Reply{{.size = info.size, .checksum = info.checksum}, shard->buffer->lend_for_reading()};
   }

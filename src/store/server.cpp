@@ -409,9 +409,10 @@ void CheckpointServer::carry_out(CommitProtocol::Effects effects) {
   }
   if (!effects.work_of_job) return;
   for (auto& line : display_.update(Clock::now(), *effects.work_of_job, commit_.watermarks())) {
-    if (line.is_for_user)
-      agent_.print(fmt::format("checkpoint {} {}", line.version.label, line.text));
-    agent_.log(checkpoint_event(line.version, "progress", "it " + line.text));
+    const std::string name =
+        line.version ? fmt::format("checkpoint {}", line.version.label) : "a checkpoint";
+    if (line.is_for_user) agent_.print(name + " " + line.text);
+    if (line.version) agent_.log(checkpoint_event(line.version, "progress", "it " + line.text));
   }
 }
 

@@ -91,6 +91,7 @@ void DiskThread::work(const std::shared_ptr<Shared>& shared, const char* name) {
   // This also turns SIGXFSZ into EFBIG from the call that raises it.
   sigset_t all;
   ::sigfillset(&all);
+  ::sigdelset(&all, SIGBUS);  // See memory/hidden_file.hpp.
   ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
   ::pthread_setname_np(::pthread_self(), name);
   std::optional<PrivateFileTable> files;

@@ -15,6 +15,7 @@
 
 #include "base/error.hpp"
 #include "store/disk/lock_files.hpp"
+#include "store/memory/hidden_file.hpp"
 
 namespace tocsin::store {
 namespace {
@@ -117,6 +118,10 @@ class FolderLock::Shared {
     for (bool may_retry = use == FolderUse::write;; may_retry = false) {
       const auto [stage, problem, owner] = await_outcome(use, on_wait);
       OpenFolder folder{open_route(), owner};
+      const int error = errno;
+      const bool is_locked = stage == Stage::held && has_lock(folder, name_);
+      if (!is_locked && await_export()) return open(use, on_wait);
+      errno = error;
       if (!folder.handle && errno != ENOENT && stage != Stage::failed)
         throw_system_error("open " + path_);
       if (use == FolderUse::read && stage != Stage::held) {
@@ -124,7 +129,7 @@ class FolderLock::Shared {
         if (folder.handle && has_new_user(folder)) throw replaced();
         return folder;
       }
-      if (stage == Stage::held && has_lock(folder, name_)) {
+      if (is_locked) {
         if (use == FolderUse::write) user_.before_write();
         return folder;
       }
@@ -143,6 +148,17 @@ class FolderLock::Shared {
 
   [[nodiscard]] Error replaced() const {
     return Error(path_ + " has been replaced, or taken from this node by another job");
+  }
+
+  // Returns whether it had to wait. It notes no progress, so the disk counts as stalled meanwhile.
+  bool await_export() {
+    bool has_waited = false;
+    for (; route_ != path_ && is_export_missing(route_); has_waited = true) {
+      std::unique_lock lock(mutex_);
+      if (changed_.wait_for(lock, export_retry_interval, [this] { return is_released_; }))
+        throw Error("the job is over");
+    }
+    return has_waited;
   }
 
   [[nodiscard]] Descriptor open_route() const {

@@ -65,8 +65,14 @@ std::shared_ptr<const Descriptor> Buffer::file() const {
 
 void Buffer::write(std::uint64_t offset, ByteView bytes) {
   const Writing writing(*this);
-  if (is_on_disk()) return write_at(file_->get(), offset, bytes, "keep a checkpoint on disk");
-  stream_bytes(bytes, mapping_.bytes().data() + offset);
+  if (!is_on_disk()) return stream_bytes(bytes, mapping_.bytes().data() + offset);
+  constexpr std::string_view action = "keep a checkpoint on disk";
+  if (!hidden_) return write_at(file_->get(), offset, bytes, action);
+  // The client would drop cached bytes that a missing export refuses.
+  hidden_->use(O_WRONLY, [&](const Descriptor& file) {
+    write_at(file.get(), offset, bytes, action);
+    checked(::fdatasync(file.get()), action);
+  });
 }
 
 void Buffer::fill(std::uint64_t offset, std::uint64_t size, const Producer& produce) {
@@ -91,7 +97,12 @@ Descriptor Buffer::lend_for_reading() {
   std::unique_lock lock(mutex_);
   loan_ = Loan::for_reading;
   const std::shared_ptr<const Descriptor> lent = file_;
+  const HiddenFile* const hidden = hidden_.get();
   lock.unlock();
+  if (Descriptor reader; hidden != nullptr) {
+    hidden->use(O_RDONLY, [&](Descriptor file) { reader = std::move(file); });
+    return reader;
+  }
   const std::string path = fmt::format("/proc/self/fd/{}", lent->get());
   return Descriptor(
       checked(::open(path.c_str(), O_RDONLY | O_NOATIME | O_CLOEXEC), "share a checkpoint"));
@@ -131,6 +142,7 @@ bool Buffer::follow_file() {
   ::madvise(whole.bytes().data(), whole.bytes().size(), MADV_DONTDUMP);
   const std::lock_guard lock(mutex_);
   mapping_ = std::move(whole);
+  if (place_ == Place::checkpoint_folder) hidden_ = HiddenFile::of(file_->get(), mapping_.bytes());
   size_ = size;
   return true;
 }
@@ -174,6 +186,7 @@ std::shared_ptr<const Descriptor> Buffer::switch_to_copy() {
   if (!copy_.file || !is_unchanged_since(copy_.last_write)) return nullptr;
   auto in_memory = std::exchange(file_, std::make_shared<Descriptor>(std::move(copy_.file)));
   const std::span<std::byte> whole = mapping_.bytes();
+  if (copy_.place == Place::checkpoint_folder) hidden_ = HiddenFile::of(file_->get(), whole);
   const void* mapped =
       ::mmap(whole.data(), whole.size(), PROT_READ, MAP_SHARED | MAP_FIXED, file_->get(), 0);
   TOCSIN_ASSERT(mapped == whole.data());

@@ -14,6 +14,7 @@
 #include "base/mapping.hpp"
 #include "base/time.hpp"
 #include "base/wire.hpp"
+#include "store/memory/hidden_file.hpp"
 
 namespace tocsin::store {
 
@@ -27,13 +28,14 @@ class NoRoom : public Error {
 };
 
 // A file without a name, in memory or on a disk, that holds a shard or a parity. It is mapped for
-// as long as it lives, and all its pages are allocated, so no access to it can fail. Its pool may
-// move it to a disk, on another thread, whenever nobody is writing to it.
+// as long as it lives, and all its pages are allocated, so no access to it can fail, though one may
+// wait (hidden_file.hpp). Its pool may move it to a disk, on another thread, whenever nobody is
+// writing to it.
 //
 // Buffers are reused, so they cannot be sealed. Instead, the process that wrote one has given up
 // its descriptor before anyone reads; a reader gets a descriptor that cannot write, of a file whose
-// mode forbids opening another; and a buffer that any other process may still have open is never
-// reused.
+// mode forbids opening another, except on NFS; and a buffer that any other process may still have
+// open is never reused.
 class Buffer {
  public:
   enum class Place : std::uint8_t { memory, own_disk, checkpoint_folder };
@@ -62,8 +64,8 @@ class Buffer {
   // Both throw Error.
   [[nodiscard]] Descriptor lend_for_writing();
   [[nodiscard]] Descriptor lend_for_reading();
-  // A loan for writing is tentative if the writer will not begin until it is confirmed. Whichever of
-  // `confirm_loan` and `cancel_loan` comes first succeeds. The latter returns the bytes that the
+  // A loan for writing is tentative if the writer will not begin until it is confirmed. Whichever
+  // of `confirm_loan` and `cancel_loan` comes first succeeds. The latter returns the bytes that the
   // buffer had, or else 0, and its caller truncates the file.
   void make_loan_tentative() { is_loan_tentative_ = true; }
   [[nodiscard]] bool confirm_loan() { return is_loan_tentative_.exchange(false); }
@@ -114,6 +116,7 @@ class Buffer {
   mutable std::mutex mutex_;
   std::shared_ptr<const Descriptor> file_;
   Mapping mapping_;
+  std::unique_ptr<HiddenFile> hidden_;  // Set if the file is on NFS.
   std::uint64_t size_ = 0;
   std::atomic<Place> place_;
   Loan loan_ = Loan::none;

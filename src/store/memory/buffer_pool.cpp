@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <filesystem>
 #include <map>
 
 #include "base/run_briefly.hpp"
@@ -118,6 +119,7 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
   // that is merely full keeps them.
   std::atomic<std::int64_t> tentative_floor = 0;
   Errands moves;
+  bool was_export_missing = false;  // When a move last failed.
   std::atomic<Instant> last_progress;
   std::atomic<bool> was_making_room = false;
   std::array<std::atomic<Instant>, 2> moves_resume;  // After a failure. The second: urgent ones.
@@ -212,7 +214,13 @@ void BufferPool::give_up_memory(Buffer& buffer) const {
   });
 }
 
-std::string BufferPool::spill_folder() const { return state_->spill->name_in_use(); }
+std::string BufferPool::spill_folder() const {
+  std::string own = state_->spill->name_in_use();
+  if (state_->folder.used == 0) return own;
+  std::error_code ignored;
+  return (own.empty() ? "" : own + " or ") +
+         std::filesystem::read_symlink(state_->settings.last_resort_folder, ignored).string();
+}
 
 std::optional<std::uint64_t> BufferPool::tight_limit() const {
   // A spare holds only parity, and needs about twenty times as much once it has ranks.
@@ -474,8 +482,13 @@ void BufferPool::State::move(const BufferPointer& buffer, bool is_urgent) {
     last_progress = Clock::now();
     return buffer.use_count() > 1;
   };
-  if (!buffer->has_copy() && !copy(*buffer, is_urgent ? 0 : size, is_still_used))
+  if (!buffer->has_copy() && !copy(*buffer, is_urgent ? 0 : size, is_still_used)) {
+    // The brake holds while the export is missing, as it does while a server stalls.
+    const bool is_missing = is_export_missing(settings.last_resort_folder);
+    if (std::exchange(was_export_missing, is_missing) || is_missing)
+      return std::this_thread::sleep_for(export_retry_interval);
     moves_resume[is_urgent ? 1 : 0] = Clock::now() + rest_after_failed_move;
+  }
   if (!buffer->switch_to_copy()) return;
   memory.used -= size;
   account_of(buffer->place()).used += size;

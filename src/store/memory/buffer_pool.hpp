@@ -84,7 +84,7 @@ class BufferPool {
   // Whether the ranks that make up `load` would fit themselves. A spare is taken to be large
   // enough.
   [[nodiscard]] bool has_memory_for_ranks(const checkpoints::Load& load) const;
-  // Empty until a buffer has had to go to disk.
+  // The folders that hold buffers, for messages. Empty until one has had to go to disk.
   [[nodiscard]] std::string spill_folder() const;
 
  private:

@@ -99,7 +99,7 @@ Descriptor make_last_resort_file(const RoomSettings& settings, std::uint64_t siz
   }
   static std::atomic<std::uint64_t> count = 0;
   const std::string name = fmt::format("buffer.{}", ++count);
-  Descriptor file(::openat(drafts.get(), name.c_str(), O_CREAT | file_flags, S_IRUSR));
+  Descriptor file(::openat(drafts.get(), name.c_str(), O_CREAT | file_flags, S_IRUSR | S_IWUSR));
   if (!file || ::unlinkat(drafts.get(), name.c_str(), 0) != 0) return {};
   return ::ftruncate(file.get(), static_cast<off_t>(size)) == 0 ? std::move(file) : Descriptor();
 }
