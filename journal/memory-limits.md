@@ -56,9 +56,24 @@ while it made room therefore goes back to the eighth, so the same leap cannot en
 
 **Measured.** One look costs 0.2 ms on a virtual machine with two levels of cgroups. On two cores the watch took 0.03% of one with 100 GiB spare, 0.4% with 800 MiB, and 5% at its shortest interval.
 Under emulation, in a cgroup of 500 MiB, two ranks leapt from 30 to 85% beside a checkpoint of 32% in memory, and none was killed (`tests/jobs/in_guests/test_protect_brake.py`).
+The search that repeats that leap in one job, each time after a new checkpoint, then ran once: **no kill in 100 leaps**, and `memory.events` counted no `oom`. It took 23 minutes on an overloaded machine.
 One rank that made the same leap in one call, beside a disk of 20 MB/s, was killed once, and then went on. A guest has one core, so the reserve for many rests on the trial above.
 
 **Wrong guess.** The first test took two checkpoints before each leap, and passed even with one call. The memory was then mostly the older version's free buffers, and nothing had to move.
+
+**Found since.** [A withdrawn export](bugs/withdrawn-export-kills-agents.md) killed the agents that had moved buffers there.
+
+## The survey on a small node
+
+**The problem.** The campaign failed four tests of ranks that fill 85% of a cgroup of 400 MiB. Three waited over 180 s for a checkpoint, and in one of those the kernel killed the tracer and a rank.
+The store was suspected, and its staged copies did lose a checkpoint in two of them, but that tier has [since gone](shard-plan.md) with the fourth test.
+
+**The cause.** A guest's root is this machine's, so it saw this machine's `/tmp` as a disk of its own, and surveyed 16,000 files that other tests had left there. Over 9p, on an emulated core, that took 20 to 50 s at the start
+and at each checkpoint. The tracer, which holds three copies of a survey and makes more to save it, had 39 MiB of heap, of the 60 that the ranks left for all of Tocsin. With that `/tmp`, ranks that leapt to 85% were killed again after each rollback.
+
+**What was done.** Those guests now have empty temporary folders. The small first checkpoint then stays in memory too, which had been listed as an issue of its own.
+The survey's memory is bounded, and small beside a real node's, but it counts against promise 22. It is now a known issue, with a test that makes its own crowded folder.
+To share the entries among the copies would cure most of it. To survey less on a small node would end more jobs when a rank moves.
 
 ## What is left when a node has nowhere else to put a checkpoint
 

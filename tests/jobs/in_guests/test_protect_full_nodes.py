@@ -1,5 +1,8 @@
 """On nodes without disks, a program that fills 85% of a real cgroup's limit is protected through NFS, and one that fills 40% in memory."""
 
+import contextlib
+import subprocess
+
 import pytest
 from harness import HANG_LIMIT, program, tool
 from protecting import await_rollback, needs_images
@@ -40,26 +43,39 @@ def start(job, guests, sizes):
         job.start_node(node, prefix=IN_CGROUP)
 
 
+def save_through_nfs(job, guests):
+    """Two full images are written and read back, at a few MB/s under emulation. So each HANG_LIMIT must see one of those four moves."""
+    def mebibytes_moved():
+        return sum(map(int, guests.run(0, "grep '^io ' /proc/net/rpc/nfsd").split()[1:])) >> 20
+
+    before = mebibytes_moved()
+    job.launch(*guests.enter(0), tool("tocsin"), "checkpoint", "--timeout", "1h")
+    asking = job.launchers.pop()
+    for moves in range(1, 5):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            asking.wait(HANG_LIMIT)
+        if asking.poll() is not None or mebibytes_moved() - before < moves * FULL:
+            break
+    assert asking.poll() == 0, asking.errors.read_text()
+
+
 @pytest.mark.parametrize("sizes", SIZES.values(), ids=SIZES)
 def test_nothing_is_killed_for_memory(job, guests, sizes):
     start(job, guests, sizes)
     for stage in range(len(sizes)):
         (job.folder / f"stage.{stage}").touch()
         job.wait_for_output(f"^holding stage={stage}")
-        guests.run(0, f"{tool('tocsin')} checkpoint --timeout {HANG_LIMIT}s")
+        save_through_nfs(job, guests)
     chosen = [event["tier"] for event in job.events("checkpoint_tier") if event["node"] == 0]
     assert chosen[-1] == "folder" and (1 in sizes or "memory" not in chosen)
     assert oom_kills(guests, [1]) == 0
 
     assert await_rollback(job, lambda: guests.power_off(1))["version"] == len(sizes)
     job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
-    guests.run(0, f"{tool('tocsin')} checkpoint --timeout {HANG_LIMIT}s")
+    save_through_nfs(job, guests)
     (job.folder / "stop").touch()
     assert job.wait() == 0 and len(job.records("passed")) == 2
     assert oom_kills(guests, [0, 2]) == 0
-    if sizes == SIZES["growing"] and "memory" not in chosen:
-        # Known issue (other): On a node of 400 MiB, even a checkpoint of 7 MiB goes to the folder.
-        pytest.xfail("a known issue: the first checkpoint goes to the folder, though it is small")
     assert ("memory" in chosen) == (1 in sizes)
 
 

@@ -94,6 +94,23 @@ def test_a_buffer_keeps_no_room_for_memory_that_has_packed_well(job):
     finish(job, 1)
 
 
+# Known issue (ends): Each crowded place on a node's own disks, such as a `/tmp` with 16,000 files, takes up to 40 MiB for
+# [its survey](docs/protected-inputs.md). Ranks that leave less than that of their memory limit are killed.
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the tracer holds several copies of each survey")
+def test_a_crowded_temporary_folder_takes_little_memory(job, tmp_path):
+    crowded = tmp_path / "crowded"
+    crowded.mkdir()
+    for number in range(16_000):
+        (crowded / str(number)).touch()
+    job.start(ORDINARY, "holds_much", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"], env={"TMPDIR": str(crowded)})
+    job.wait_for_output("^step")
+    checkpoint(job)
+    tracer = next(pid for pid in job.pids() if processes.read(pid, "comm") == "tocsin-tracer\n")
+    kibibytes = int(processes.read(tracer, "status").split("RssAnon:")[1].split()[0])
+    finish(job, 1)
+    assert kibibytes < 16 << 10
+
+
 @pytest.fixture
 def disk(tmp_path, new_job):
     """Depends on `new_job`, so that the disk thaws before the jobs are cleaned up."""
