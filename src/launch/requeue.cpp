@@ -25,8 +25,10 @@ namespace tocsin::launch {
 namespace {
 
 constexpr int tries_without_progress_max = 3;
-constexpr std::time_t last_moment = 30;  // In seconds before the time limit.
-constexpr int scontrol_tries_max = 60;   // The controller may be restarting.
+constexpr std::time_t last_moment = 30;    // In seconds before the time limit.
+constexpr std::time_t give_up_moment = 5;  // The same, for a run that could not be stopped.
+constexpr std::time_t question_interval_max = 300;
+constexpr int scontrol_tries_max = 60;  // The controller may be restarting.
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);
@@ -38,9 +40,8 @@ std::string variable(const char* name) {
 // says nothing.
 class SlurmJob {
  public:
-  SlurmJob() {
-    for (int tries = 1; !ask() && tries < scontrol_tries_max; ++tries)
-      std::this_thread::sleep_for(5s);
+  explicit SlurmJob(int tries_max = scontrol_tries_max) {
+    for (int tries = 1; !ask() && tries < tries_max; ++tries) std::this_thread::sleep_for(5s);
     is_known_ = !line_.empty();
     if (is_known_) return;
     line_ =
@@ -94,16 +95,25 @@ bool run_command(const std::string& command) {
 
 void say(const std::string& text) { fmt::print(stderr, "{}", as_message(text)); }
 
+// Zero if there is none.
+store::Stamp newest_flush_in(const std::string& path) try {
+  const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle;
+  store::Stamp newest = 0;
+  if (!folder) return newest;
+  for (const store::Flush& flush : store::flushes_in(folder.get()))
+    newest = std::max(newest, flush.version.stamp);
+  return newest;
+} catch (const Error&) {
+  return 0;
+}
+
 // How many tries of this batch job have ended with the same newest checkpoint, after the one that
 // wrote it. Each leaves a mark, so it does no harm if several hosts count.
 long count_tries_without_progress(const std::string& path, const SlurmJob& job) try {
   const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle;
   if (!folder) return job.number("Restarts");
-  store::Stamp newest = 0;
-  for (const store::Flush& flush : store::flushes_in(folder.get()))
-    newest = std::max(newest, flush.version.stamp);
   constexpr std::string_view kind = ".tocsin-requeue.";
-  const std::string prefix = fmt::format("{}{}.{}.", kind, job.name(), newest);
+  const std::string prefix = fmt::format("{}{}.{}.", kind, job.name(), newest_flush_in(path));
   if (!leave_mark(path, prefix + job.field("Restarts"))) return job.number("Restarts");
   long count = -1;
   for (const std::string& name : store::names_in(folder.get())) {
@@ -133,15 +143,55 @@ bool requeue_unfinished(const RunOptions& options, const SlurmJob& job) {
 // The id stays the same when a job is requeued.
 std::string mark_of_batch_job() { return batch_job_prefix + variable("SLURM_JOB_ID"); }
 
+// A run that can take no checkpoint, such as a serial step, does not stop before the time limit. It
+// runs on for as long as it can, and then goes back to its last checkpoint or to its start.
+class LastResort {
+ public:
+  LastResort(const RunOptions& options, const SlurmJob& job)
+      : options_(options), end_(job.field("BatchFlag") == "0" ? 0 : job.number("EndTime")) {}
+
+  // Empty if there is no more to do.
+  [[nodiscard]] std::optional<timespec> time_to_wait() const {
+    if (end_ == 0) return std::nullopt;
+    return timespec{std::clamp<std::time_t>(time_left(), 0, question_interval_max)};
+  }
+
+  void on_time() {
+    const SlurmJob job(1);
+    if (job.is_known()) end_ = job.number("EndTime");
+    if (end_ == 0 || time_left() > 0) return;
+    const std::time_t start = job.number("StartTime");
+    const bool has_had_it_all = 20 * (began_ - start) <= end_ - start;
+    end_ = 0;
+    if (!job.is_running()) return;
+    if (has_had_it_all && newest_flush_in(options_.job.protect->folder) == 0)
+      return say(
+          "the batch job is not requeued, since the run has had all of its time, and has saved "
+          "nothing");
+    say("the time limit is near, and the run has not been able to stop");
+    requeue_unfinished(options_, job);
+  }
+
+ private:
+  [[nodiscard]] std::time_t time_left() const { return end_ - give_up_moment - std::time(nullptr); }
+
+  const RunOptions& options_;
+  std::time_t end_;
+  std::time_t began_ = std::time(nullptr);
+};
+
 // Passes signals on. Returns the exit status, and whether Slurm has sent any.
-std::pair<int, bool> await_child(pid_t child) {
+std::pair<int, bool> await_child(pid_t child, LastResort last_resort) {
   sigset_t signals = agent::watched_signals();
   for (const int signal : {SIGUSR1, SIGUSR2}) ::sigaddset(&signals, signal);
   bool was_signalled = false;
   int status = 0;
   while (::waitpid(child, &status, WNOHANG) == 0) {
     siginfo_t info{};
-    const int signal = ::sigwaitinfo(&signals, &info);
+    const std::optional<timespec> patience =
+        was_signalled ? std::nullopt : last_resort.time_to_wait();
+    const int signal = ::sigtimedwait(&signals, &info, patience ? &*patience : nullptr);
+    if (signal < 0 && errno == EAGAIN) last_resort.on_time();
     if (signal <= 0 || signal == SIGCHLD) continue;
     ::kill(child, signal);
     if (signal == SIGUSR1 || signal == SIGUSR2) continue;
@@ -192,7 +242,7 @@ int run_and_requeue(RunOptions& options, const std::function<Ending()>& run) {
   }
 
   // At a cancel or a preemption Slurm signals everything, and itself decides what follows.
-  const auto [status, was_signalled] = await_child(child);
+  const auto [status, was_signalled] = await_child(child, LastResort(options, at_start));
   // An older build has left no mark.
   if (status == EXIT_SUCCESS && fault == Fault::unknown) note_batch_job(folder);
   const bool is_due = status == agent::saved_status || fault == Fault::machines ||

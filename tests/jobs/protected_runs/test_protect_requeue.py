@@ -1,6 +1,7 @@
 """`mpiexec --requeue` in a user's own batch script, under a real Slurm."""
 
 import shutil
+import signal
 
 import pytest
 from harness import processes, tool
@@ -116,3 +117,22 @@ def test_it_stops_after_three_tries_that_save_nothing(site, job):
         batch.start_again(is_brief=True)
     batch.await_state("FAILED")
     assert "3 tries in a row have saved nothing new" in batch.output
+
+
+@pytest.mark.parametrize("age, is_requeued", [(3000, True), (0, False)], ids=["late in the job", "from the job's start"])
+def test_a_serial_step_that_meets_the_time_limit_begins_again_in_a_new_allocation(job, age, is_requeued):
+    """A stand-in for scontrol puts the limit seconds away, and ends the job at a requeue as Slurm does."""
+    (job.folder / "scontrol").write_text(f"""#!/bin/sh
+        [ $1 != requeue ] || {{ touch requeued; exit; }}
+        now=$(date +%s)
+        [ -s log ] && end=$now || end=$((now + 6))
+        echo JobId=1 UserId=me JobState=RUNNING BatchFlag=1 Restarts=0 StartTime=$((now - {age})) EndTime=$end""")
+    (job.folder / "scontrol").chmod(0o755)
+    command = [tool("mpiexec"), "--step", "saved", "sh", "-c", "echo a >>log; until [ -e go ]; do sleep 0.1; done; echo b >>log"]
+    launcher = job.launch(*command, env={"SLURM_JOB_ID": "1", "PATH": f"{job.folder}:/usr/bin:/bin"})
+    job.wait_for_output("is being requeued" if is_requeued else "has had all of its time")
+    job.wait_until(lambda: (job.folder / "requeued").exists() == is_requeued, "scontrol")
+    launcher.send_signal(signal.SIGINT)
+    job.wait_for_exit(launcher)
+    (job.folder / "go").touch()
+    assert job.wait_for_exit(job.launch(*command)) == 0 and processes.text_of(job.folder / "log") == "a\nb\n"
