@@ -96,6 +96,23 @@ def site(job):
     shutil.rmtree(job.folder / "saved", ignore_errors=True)
 
 
+@pytest.mark.parametrize("old, new", [("liblibrary.so.1.0", "liblibrary.so.1.1"), ("1/liblibrary.so", "2/liblibrary.so"),
+                                      ("liblibrary-r1.so", "liblibrary-r2.so")])
+def test_a_librarys_link_may_be_moved_to_a_new_edition(job, site, old, new):
+    def install(name, edition):
+        (site.system / name).parent.mkdir(exist_ok=True)
+        site.compile(f"system/{name}", f"int library(void) {{ return {edition}; }}", "-shared", "-fPIC", "-Wl,-soname,liblibrary.so")
+        (site.system / "liblibrary.so").unlink()
+        (site.system / "liblibrary.so").symlink_to(name)
+
+    install(old, 1)
+    site.stop_at("a")
+    install(new, 2)
+    site.stop_at("b")
+    assert "other editions of their libraries" in job.stderr
+    site.finish(site.start())
+
+
 @pytest.mark.parametrize("change", ["replaced", "overwritten", "removed"])
 def test_a_run_goes_on_with_its_old_libraries_and_says_so_once(job, site, change):
     site.stop_at("a")

@@ -73,13 +73,27 @@ bool is_filled(const Absence& absence, const std::string& path) {
   return !absence.is_of_search || !is_code(path, *status);
 }
 
+// Whether `found` is another edition of the library that the alias led to, as libf.so.1.1 is of
+// libf.so.1.0: their names agree up to ".so", or both have the alias's name, as a soname.
+bool is_update_of_library(const Alias& alias, const std::string& found) {
+  const auto name_of = [](const std::string& path) { return path.substr(path.rfind('/') + 1); };
+  const auto has_soname = [&](const std::string& path) {
+    return std::ranges::count(dynamic_names_of_file(open_to_read(path).get()),
+                              name_of(alias.path)) > 0;
+  };
+  const std::size_t end = name_of(alias.input).find(".so");
+  return end != std::string::npos && is_elf_file(open_to_read(alias.input).get()) &&
+         (name_of(found).starts_with(name_of(alias.input).substr(0, end + 3)) ||
+          (has_soname(alias.input) && has_soname(found)));
+}
+
 // For an alias that now leads to `found`: whether that will do in place of what it had led to. Each
 // input that was read there has to be copied or gone. A process that had only entered a folder may
 // yet read anything in it, so it needs that very folder.
 bool leads_to_copy(const Alias& alias, const std::string& found, std::span<const Input> inputs) {
   // Programs and libraries are not among the inputs. A site may update its own.
   if (const Descriptor old = open_to_read(alias.input); is_elf_file(old.get())) {
-    return is_installed(alias.input) || !edition_at(found) ||
+    return is_installed(alias.input) || !edition_at(found) || is_update_of_library(alias, found) ||
            checksum_of_code(old.get()) == checksum_of_code(open_to_read(found).get());
   }
   bool has_copy = false;
@@ -189,7 +203,14 @@ std::vector<std::string> InputChecks::describe_additions() const {
   }
   const std::set<std::string> read = paths_read();
   std::set<std::string> entries;
+  std::set<std::string> updated;
   for (const NodeRecord& record : records_) {
+    for (const Alias& alias : record.aliases) {
+      if (alias.input.find(".so") == std::string::npos) continue;
+      const std::string found = resolve_path(alias.path);
+      if (found != alias.input && edition_at(found) && is_update_of_library(alias, found))
+        updated.insert(alias.path);
+    }
     for (const InputListing& listing : record.listings) {
       const auto other = first_elsewhere.find(listing.folder);
       if (other != first_elsewhere.end() && other->second < record.node) continue;
@@ -204,6 +225,12 @@ std::vector<std::string> InputChecks::describe_additions() const {
         "somebody else has added {}, where the run had already looked\n"
         "  It goes on, but will fail at its end if it turns out to have missed that as an input.",
         additions_.front().path));
+  }
+  if (!updated.empty()) {
+    warnings.push_back(fmt::format(
+        "now leading to other editions of their libraries: {}\n"
+        "  The run goes on with those that it had loaded. To use the new ones, start afresh.",
+        list_paths(updated)));
   }
   if (!entries.empty()) {
     warnings.push_back(
