@@ -19,6 +19,7 @@
 #include "launch/options.hpp"
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
+#include "launch/replay.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -246,7 +247,8 @@ Inherited identify_inherited(const RunOptions& options) {
   VariableNames given;
   for (const std::string& setting : options.job.environment)
     given.insert(setting.substr(0, setting.find('=')));
-  Inherited inherited{.variables = list_variables(given)};
+  Inherited inherited{.variables = list_variables(given),
+                      .needs_transcripts = needs_transcripts(options)};
   identify_input(inherited);
   if (const std::string start = start_of_input(); !start.empty())
     inherited.input_start = checksum_of(start);

@@ -35,10 +35,12 @@ struct Inherited {
   std::optional<std::uint64_t> input_start;  // The same for a file and for a pipe that brings it.
   // Of an input that is no stream, what agent::InputRecord would have noted of one.
   std::vector<agent::InputDigest> input_digests;
-  std::string variables;  // See `list_variables`.
+  std::string variables;           // See `list_variables`.
+  bool needs_transcripts = false;  // Its streams do: see replay.hpp.
 
   static auto fields(auto& self) {
-    return std::tie(self.input, self.input_start, self.input_digests, self.variables);
+    return std::tie(self.input, self.input_start, self.input_digests, self.variables,
+                    self.needs_transcripts);
   }
 };
 

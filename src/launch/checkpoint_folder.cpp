@@ -19,8 +19,10 @@
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "launch/renamed_folder.hpp"
+#include "launch/replay.hpp"
 #include "launch/requeue.hpp"
 #include "launch/run_journal.hpp"
+#include "launch/steps.hpp"
 #include "launch/upgrades/hand_over.hpp"
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/later_files.hpp"
@@ -424,6 +426,18 @@ bool has_record_of_run(const std::string& folder) {
   return is_present(fs::path(folder) / job_record);
 }
 
+bool has_saved_anything(const RunOptions& options) {
+  const CheckedFolder folder(options);
+  return folder.has(job_record) && folder.has_saved_anything();
+}
+
+void make_checkpoint_folder(const std::string& path) {
+  std::error_code ignored;
+  fs::create_directories(fs::path(path).parent_path(), ignored);
+  if (::mkdir(path.c_str(), S_IRWXU) < 0 && errno != EEXIST)
+    throw_system_error("make the --checkpoint-dir " + path);
+}
+
 void check_owner_of_checkpoint_folder(const std::string& path) {
   if (const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle)
     check_owner(folder.get(), path);
@@ -481,10 +495,7 @@ void check_no_other_run(const RunOptions& options, const std::vector<std::string
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   if (options.joins) follow_folder_of_running_job(options);
   const std::string name = options.job.protect->folder;
-  std::error_code ignored;
-  fs::create_directories(fs::path(name).parent_path(), ignored);
-  if (::mkdir(name.c_str(), S_IRWXU) < 0 && errno != EEXIST)
-    throw_system_error("make the --checkpoint-dir " + name);
+  make_checkpoint_folder(name);
   if (const CheckedFolder folder(options); !folder.has(job_record))
     options.has_made_record = write_record(folder, options);
 
@@ -500,6 +511,8 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
     throw another_job(name, difference);
   if (folder.has(agent::finished_mark)) throw Error(describe_finish(options));
   if (options.requeues) note_batch_job(folder.route());
+  if (options.is_step && !options.joins) note_start_of_step(folder.route());
+  prepare_transcripts(folder.route(), options, !options.joins && !folder.has_saved_anything());
   // Only all nodes together can tell one frozen node from a suspended job, so they judge the rest.
   for (const std::string& lock : *stale_locks) {
     if (!store::is_locked(folder.get(), lock)) ::unlinkat(folder.get(), lock.c_str(), 0);
@@ -545,7 +558,8 @@ void withdraw_claim(const RunOptions& options) {
   const bool is_used = std::ranges::any_of(
       store::names_in(options.checkpoint_folder->get()), [](const std::string& name) {
         return name.starts_with(own_prefix) && name != job_record && name != runtime_copy_name &&
-               !name.starts_with(batch_job_prefix);
+               !name.starts_with(batch_job_prefix) && !name.starts_with(step_prefix) &&
+               !name.starts_with(replay_prefix);
       });
   if (is_used) return;
   if (build_of(folder / runtime_copy_name) == RuntimeLabel::own().build)

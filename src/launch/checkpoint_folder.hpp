@@ -9,6 +9,7 @@
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
 //   .tocsin-stream...   The standard input of rank 0 (agent/children/input_record.hpp).
 //   .tocsin-branch...   Which checkpoint each run went on from (store/disk/folder.hpp).
+//   .tocsin-printed...  What each node has printed, if that is to be printed again (replay.hpp).
 //   .tocsin-finished    The job has succeeded.
 //   .tocsin-lock...     Held by each node that runs (store/disk/lock_files.hpp).
 //   version-...         Checkpoints (store/disk/folder.hpp).
@@ -31,6 +32,9 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words);
 // folder has no run.
 [[nodiscard]] std::string describe_recorded_run(const RunOptions& options);
 [[nodiscard]] bool has_record_of_run(const std::string& folder);
+// Whether the run in this host's folder has a checkpoint there, or has finished.
+[[nodiscard]] bool has_saved_anything(const RunOptions& options);
+void make_checkpoint_folder(const std::string& path);
 
 // The most that this host's folder knows of the input of earlier runs.
 [[nodiscard]] agent::InputDigest recorded_input(const RunOptions& options);

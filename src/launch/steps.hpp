@@ -11,8 +11,16 @@ namespace tocsin::launch {
 // that job, since the script might hide an error or go on after it. Throws Error.
 void check_not_in_protected_job();
 
-// Says that the step has finished. Throws Error if its results may be stale:
-// another batch job has made them, and this one has already run a step in a folder next to it.
+// A step's predecessors are the steps in the same parent folder that a batch job had passed when it
+// first came to that step. All runs outside Slurm count as one such job. A step is stale if a
+// predecessor has been started or resumed since the step finished. Its folder records all this.
+inline constexpr std::string_view step_prefix = ".tocsin-step-";
+void note_start_of_step(const std::string& folder);
+// Call it when the step has succeeded or has been skipped.
+void pass_step(const RunOptions& options);
+
+// Says that the step has finished. Throws Error if it is stale, unless the user has said to skip
+// it.
 void skip_finished_step(const RunOptions& options);
 
 }  // namespace tocsin::launch

@@ -11,6 +11,7 @@
 #include "launch/messages.hpp"
 #include "launch/remote/launch.hpp"
 #include "launch/remote/launch_proxy.hpp"
+#include "launch/replay.hpp"
 #include "launch/requeue.hpp"
 #include "launch/run.hpp"
 #include "launch/steps.hpp"
@@ -69,13 +70,16 @@ launch::Ending start_or_resume(launch::RunOptions options, launch::Words given) 
   }
   if (launch::has_finished(options)) {
     if (launch::needs_other_hosts(options)) launch::confirm_finish_with_hosts(options, words);
-    if (options.is_step && !options.skips_if_finished) {
+    const bool skips = options.skips_if_finished.value_or(options.is_step);
+    if (skips) launch::replay_output(options);
+    if (skips && options.is_step) {
       launch::skip_finished_step(options);
       return {EXIT_SUCCESS};
     }
     fmt::print(stderr, "{}", launch::as_message(launch::describe_finish(options)));
-    return {options.skips_if_finished.value_or(false) ? EXIT_SUCCESS : EXIT_FAILURE};
+    return {skips ? EXIT_SUCCESS : EXIT_FAILURE};
   }
+  if (has_checkpoint_folder(options.job)) launch::replay_output(options);
   if (has_checkpoint_folder(options.job) && options.is_first_host()) {
     if (const std::string text = launch::describe_allowed_variables(options); !text.empty())
       fmt::print(stderr, "{}", launch::as_message(text));
@@ -103,7 +107,11 @@ int run(std::string_view command, launch::Words given) {
       launch::parse_run_options(command, given, {.allocation = launch::find_allocation()});
   if (!options.answer.empty()) return show(options.answer);
   launch::check_not_in_protected_job();
-  return launch::run_and_requeue(options, [&] { return start_or_resume(options, given); });
+  return launch::run_and_requeue(options, [&] {
+    const launch::Ending ending = start_or_resume(options, given);
+    if (options.is_step && ending.status == EXIT_SUCCESS) launch::pass_step(options);
+    return ending;
+  });
 }
 
 int dispatch(launch::Words words) {

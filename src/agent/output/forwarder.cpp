@@ -44,6 +44,11 @@ void OutputForwarder::keep_copies(std::string stem, bool appends) {
   inbox_.appends = appends;
 }
 
+void OutputForwarder::keep_transcript(std::string path) {
+  const std::scoped_lock lock(mutex_);
+  inbox_.transcript = std::move(path);
+}
+
 std::optional<Instant> OutputForwarder::busy_with_files_since() const {
   const Instant since = busy_since_;
   return since != Instant::max() ? std::optional(since) : std::nullopt;
@@ -100,10 +105,9 @@ bool OutputForwarder::take_inbox() {
   Inbox inbox = std::exchange(inbox_, {});
   lock.unlock();
 
-  if (inbox.stem_of_copies) {
-    busy_since_ = Clock::now();
-    sinks_.open_copies(*inbox.stem_of_copies, inbox.appends);
-  }
+  if (inbox.stem_of_copies || inbox.transcript) busy_since_ = Clock::now();
+  if (inbox.stem_of_copies) sinks_.open_copies(*inbox.stem_of_copies, inbox.appends);
+  if (inbox.transcript) sinks_.open_transcript(*inbox.transcript);
   std::ranges::move(inbox.sources, std::back_inserter(sources_));
   std::ranges::move(inbox.clients, std::back_inserter(clients_));
   std::ranges::for_each(inbox.flushing, forward_all);

@@ -40,6 +40,8 @@ class OutputForwarder {
   // From now on, also writes everything to the files STEM.out and STEM.err, or prints why it
   // cannot. Call it before adopting any child.
   void keep_copies(std::string stem, bool appends);
+  // The same, for a transcript (transcript.hpp). Call it after that.
+  void keep_transcript(std::string path);
   // Another process of ours reads the streams, so flushes go on to it. Call this first of all.
   void flush_through(FlushSocket next) { sinks_.flush_through(std::move(next)); }
 
@@ -73,6 +75,7 @@ class OutputForwarder {
     std::vector<ChildOutput> flushing;
     std::optional<std::string> stem_of_copies;
     bool appends = false;
+    std::optional<std::string> transcript;
     std::string lines;
     bool closing = false;
   };

@@ -15,7 +15,7 @@
 namespace tocsin::agent {
 
 void LineSink::write(std::uint64_t writer_id, std::string_view text) {
-  if (text.empty() || descriptor_ < 0) return;
+  if (text.empty() || (descriptor_ < 0 && !listener_)) return;
   ++write_count_;
   if (writer_in_mid_line_.value_or(writer_id) != writer_id) write_all("\n");
   write_all(text);
@@ -23,7 +23,8 @@ void LineSink::write(std::uint64_t writer_id, std::string_view text) {
 }
 
 void LineSink::write_all(std::string_view text) {
-  while (!text.empty() && !broken_) {
+  if (listener_) listener_(text);
+  while (!text.empty() && descriptor_ >= 0 && !broken_) {
     const ssize_t written = ::write(descriptor_, text.data(), text.size());
     if (written >= 0) {
       text.remove_prefix(static_cast<std::size_t>(written));

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -19,6 +20,8 @@ class LineSink {
 
   // Blocks until `text` is written. If another writer left a line unfinished, ends that line first.
   void write(std::uint64_t writer_id, std::string_view text);
+  // `listener` is shown all text, even if the descriptor is negative.
+  void listen(std::function<void(std::string_view)> listener) { listener_ = std::move(listener); }
   // A file server may report an error only now.
   void flush(bool is_durable);
 
@@ -31,6 +34,7 @@ class LineSink {
   void write_all(std::string_view text);
 
   int descriptor_;
+  std::function<void(std::string_view)> listener_;
   std::optional<std::uint64_t> writer_in_mid_line_;
   std::uint64_t write_count_ = 0;
   std::uint64_t synced_count_ = 0;

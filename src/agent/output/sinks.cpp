@@ -6,6 +6,9 @@
 
 #include <system_error>
 
+#include "agent/output/transcript.hpp"
+#include "base/time.hpp"
+
 namespace tocsin::agent {
 namespace {
 
@@ -31,13 +34,29 @@ Sinks::Sinks(int output, int errors)
       shares_file_(same_file(output, errors)),
       writes_files_(is_file(output) || is_file(errors)) {}
 
+void Sinks::Copy::open(const std::string& name, bool appends) {
+  path = name;
+  open_error = file.open(path, appends) ? 0 : errno;
+  sink = LineSink(file.descriptor());
+}
+
 void Sinks::open_copies(const std::string& stem, bool appends) {
   writes_files_ = true;
-  copies_[0].path = stem + ".out";
-  copies_[1].path = stem + ".err";
-  for (Copy& copy : copies_) {
-    copy.open_error = copy.file.open(copy.path, appends) ? 0 : errno;
-    copy.sink = LineSink(copy.file.descriptor());
+  copies_[0].open(stem + ".out", appends);
+  copies_[1].open(stem + ".err", appends);
+}
+
+void Sinks::open_transcript(const std::string& path) {
+  writes_files_ = true;
+  copies_[2].open(path, true);
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    copies_[stream - STDOUT_FILENO].sink.listen([&sink = copies_[2].sink, stream](auto text) {
+      const PieceHeader header{std::chrono::system_clock::now().time_since_epoch() / 1ns, stream,
+                               static_cast<std::uint32_t>(text.size())};
+      std::string piece(reinterpret_cast<const char*>(&header), sizeof header);
+      // Nothing could be read behind a piece that is cut short.
+      if (sink.error() == 0) sink.write(own_writer_id, piece.append(text));
+    });
   }
 }
 
@@ -60,10 +79,9 @@ void Sinks::report_failure() {
 }
 
 FlushReply Sinks::flush(FlushRequest request) {
-  if (!copies_[0].path.empty()) {
-    for (Copy& copy : copies_) copy.sink.flush(request.is_durable);
-    return failure_of_copies();
-  }
+  for (Copy& copy : copies_) copy.sink.flush(request.is_durable);
+  if (FlushReply failure = failure_of_copies(); failure.error != 0 || !copies_[0].path.empty())
+    return failure;
   output_.flush(request.is_durable);
   errors_.flush(request.is_durable);
   const std::uint64_t count = output_.write_count() + errors_.write_count();

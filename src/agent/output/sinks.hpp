@@ -22,6 +22,8 @@ class Sinks {
   [[nodiscard]] bool writes_files() const { return writes_files_; }
 
   void open_copies(const std::string& stem, bool appends);
+  // Call it after `open_copies`, if that is called. See transcript.hpp.
+  void open_transcript(const std::string& path);
   void release_copies();
   void flush_through(FlushSocket next) { next_ = std::move(next); }
   void print(std::string_view lines);
@@ -36,6 +38,8 @@ class Sinks {
     OutputCopy file;
     int open_error = 0;
     LineSink sink{-1};
+
+    void open(const std::string& name, bool appends);
   };
 
   [[nodiscard]] FlushReply failure_of_streams() const;
@@ -45,7 +49,7 @@ class Sinks {
   LineSink errors_;
   bool shares_file_;
   bool writes_files_;
-  std::array<Copy, 2> copies_;
+  std::array<Copy, 3> copies_;  // Of the output, of the errors, and the transcript of both.
   bool has_reported_ = false;
 
   FlushSocket next_;  // To the process that reads the streams, if that is one of ours.

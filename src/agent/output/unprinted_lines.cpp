@@ -53,6 +53,10 @@ void keep_unprinted_lines_in(const std::string& checkpoint_folder) {
   folder = checkpoint_folder;
 }
 
+void forget_unprinted_lines(const std::string& checkpoint_folder, int stream) {
+  std::ignore = remove_mark(checkpoint_folder, name_for(stream));
+}
+
 void check_no_unprinted_lines() {
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
     const std::string path = folder + '/' + name_for(stream);

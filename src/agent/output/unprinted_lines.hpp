@@ -9,6 +9,8 @@ namespace tocsin::agent {
 
 // For mpiexec, before it forks or starts a thread. Prints what the last job has left. Throws Error.
 void keep_unprinted_lines_in(const std::string& checkpoint_folder);
+// For when a transcript has those lines too.
+void forget_unprinted_lines(const std::string& checkpoint_folder, int stream);
 // Throws Error if there are any, as when the job has finished before it could stop.
 void check_no_unprinted_lines();
 

@@ -22,6 +22,7 @@
 #include "launch/remote/preflight.hpp"
 #include "launch/remote/time_limit_watch.hpp"
 #include "launch/remote/unheard.hpp"
+#include "launch/replay.hpp"
 #include "launch/run.hpp"
 
 namespace tocsin::launch {
@@ -357,12 +358,16 @@ JobEnd run_to_end(ProxySet& proxies, const RunOptions& options, Words words,
         list_briefly(names_of(proxies, silent)),
         is_kept ? "All of it is in the --output-dir." : "--output-dir would have kept it."));
     is_output_lost |= !is_kept;
+    // A step that is run again prints all of it.
+    if (outcome.status == EXIT_SUCCESS && is_output_of_step_captured(options))
+      outcome.status = EXIT_FAILURE;
   }
   if (outcome.status == EXIT_SUCCESS && is_output_lost) outcome.status = EXIT_FAILURE;
   if (has_checkpoint_folder(options.job))
     outcome.status = pass_on_loss_of_output(outcome.status, is_output_lost, proxies, options);
   const int error = proxies.finish_printing().error;
-  if (error != 0 && outcome.status == EXIT_SUCCESS && options.output_folder.empty())
+  if (error != 0 && outcome.status == EXIT_SUCCESS &&
+      (options.output_folder.empty() || options.is_step))
     outcome.status = error == EPIPE ? 128 + SIGPIPE : EXIT_FAILURE;
   const std::optional<int> signal = proxies.signal();
   const bool stopped_by_us = signal && (outcome.status == 128 + SIGINT || !outcome.job_is_over);

@@ -1,6 +1,9 @@
 """Job scripts of several steps, and the same run under other ways of launching."""
 
+import os
+import re
 import shutil
+import signal
 
 import pytest
 from harness import processes, program, tool
@@ -63,7 +66,7 @@ def test_a_new_submission_goes_on_and_can_itself_be_requeued(site, job):
     (job.folder / "stop").touch()
     second.await_state("COMPLETED")
     check_each_step_ran_once(job)
-    assert "running" not in second.output
+    assert second.output.count("running") == first.output.count("running") == 6  # Printed again, and only once.
 
 
 def test_a_step_does_not_pass_for_finished_once_an_earlier_one_has_run_again(site, job):
@@ -73,11 +76,100 @@ def test_a_step_does_not_pass_for_finished_once_an_earlier_one_has_run_again(sit
 
     submit(1).await_state("COMPLETED")
     shutil.rmtree(job.folder / "saved/one")
-    stale = submit(2)
-    stale.await_state("FAILED")
-    assert "saved/two had finished before this job ran one" in stale.output
+    for number in 2, 3:
+        stale = submit(number)
+        stale.await_state("FAILED")
+        assert "saved/two had finished before one last ran" in stale.output
     shutil.rmtree(job.folder / "saved/one")
-    submit(3, "--if-finished skip").await_state("COMPLETED")
+    submit(4, "--if-finished skip").await_state("COMPLETED")
+
+
+def run_steps(job, *names, batch=None):
+    script = " && ".join(f"{MPIEXEC} --step saved/{name} -n 1 true" for name in names)
+    (job.folder / "scontrol").write_text("#!/bin/sh\n")
+    (job.folder / "scontrol").chmod(0o755)
+    env = {"SLURM_JOB_ID": str(batch), "PATH": f"{job.folder}:/usr/bin:/bin"} if batch else {}
+    return job.wait_for_exit(job.launch("sh", "-c", script, env=env))
+
+
+@pytest.mark.parametrize("batches", [[None] * 5, [1] * 5, [1, 2, 3, 4, 5]], ids=["outside Slurm", "one allocation", "a job for each"])
+def test_a_stale_step_stays_so_until_it_has_run_again(job, batches):
+    batch = iter(batches)
+    assert run_steps(job, "one", "two", "three", batch=next(batch)) == 0
+    shutil.rmtree(job.folder / "saved/two")
+    assert run_steps(job, "one", "two", batch=next(batch)) == 0  # As if it were cancelled there.
+    assert run_steps(job, "one", "two", "three", batch=next(batch)) == 1 and "three had finished before two" in job.stderr
+    shutil.rmtree(job.folder / "saved/three")
+    for number in batch:
+        assert run_steps(job, "one", "two", "three", batch=number) == 0
+
+
+def test_a_step_that_is_put_in_makes_the_later_ones_stale(job):
+    assert run_steps(job, "one", "three", batch=1) == run_steps(job, "one", "two", batch=2) == 0
+    assert run_steps(job, "one", "two", "three", batch=3) == 1
+
+
+def test_the_steps_of_other_jobs_in_the_same_folder_do_not(job):
+    for batch, case in enumerate("abab", 1):
+        assert run_steps(job, f"{case}1", f"{case}2", batch=batch) == 0
+
+
+@pytest.mark.parametrize("form", [
+    "{} >table 2>errors", "{} >>table 2>>errors", "{} 2>errors | tee table", 'x=$({} 2>errors); echo "$x" >table',
+    "echo head >table; {} >>table 2>>errors", "{} >table 2>&1", "{} >>table 2>&1", "{{ echo head; {}; }} >table 2>errors"])
+@pytest.mark.parametrize("flags", ["", "--if-finished skip"])
+def test_a_step_that_is_resumed_or_skipped_leaves_all_its_output_once(job, form, flags):
+    step = f"{MPIEXEC} --step saved/a {flags} -n 2 --local-nodes 2 {STEPS} '1:echo one; echo first >&2' @a '0:echo two; echo second >&2'"
+    command = ["sh", "-c", form.format("""sh -c 'echo $$ >pid; exec "$@"' sh """ + step)]
+    script = job.launch(*command)
+    job.wait_until(lambda: "at a" in processes.text_of(job.folder / "saved/a/output/node-0.out"), "the gate")
+    os.kill(int(processes.text_of(job.folder / "pid")), signal.SIGTERM)
+    job.wait_for_exit(script)
+    assert (job.folder / "saved/a/.tocsin-stopped").exists()
+    (job.folder / "a").touch()
+    for _ in "resumed", "skipped", "skipped again":
+        assert job.wait_for_exit(job.launch(*command)) == 0
+        table, errors = (re.findall("^(?:one|two|first|second)$", processes.text_of(job.folder / name), re.MULTILINE)
+                         for name in ("table", "errors"))
+        if "2>&1" in form:
+            assert sorted(table[:2]) == ["first", "one"] and sorted(table[2:]) == ["second", "two"]
+        else:
+            assert (table, errors) == (["one", "two"], ["first", "second"])
+
+
+@pytest.mark.parametrize("form", ["{{ {}; }} >table", ": >table; {{ {}; }} >>table", "{{ {}; }} >>table"])
+def test_steps_that_print_the_same_to_one_file_are_told_apart(job, form):
+    steps = "; ".join(f"{MPIEXEC} --step saved/{name} -n 1 printf 'same\\n\\0end'" for name in "ab")
+    for _ in range(3):
+        assert job.wait_for_exit(job.launch("sh", "-c", form.format(steps))) == 0
+        assert (job.folder / "table").read_bytes() == b"same\n\0end" * 2
+
+
+def test_a_run_that_is_no_step_and_may_be_skipped_fills_its_emptied_file_too(job):
+    for _ in range(2):
+        launcher = job.launch("sh", "-c", f"{MPIEXEC} --protect --checkpoint-dir saved --if-finished skip echo result >table")
+        assert job.wait_for_exit(launcher) == 0 and processes.text_of(job.folder / "table") == "result\n"
+
+
+def test_a_step_whose_output_is_not_all_there_is_not_skipped_into_an_empty_file(job):
+    command = [MPIEXEC, "--step", "saved/a", "--local-nodes", 2, "echo", "result"]
+    assert job.wait_for_exit(job.launch(*command)) == 0
+    next(job.folder.glob("saved/a/.tocsin-printed.1-*")).unlink()  # As with a folder on each host.
+    assert job.wait_for_exit(job.launch(*command)) == 1 and "cannot be printed again" in job.stderr
+    assert job.wait_for_exit(job.launch("sh", "-c", '"$@" >>log', "sh", *command)) == 0
+
+
+def test_what_a_step_printed_after_its_launcher_was_lost_comes_when_it_is_skipped(new_site, job):
+    site = new_site(2).start_sshd()
+    step = f"exec {MPIEXEC} --hosts h0,h1 -n 2 --step saved/a {STEPS} '0:echo one' @a '1:echo two' >>table"
+    launcher = site.launch(job, "sh", "-c", step)
+    site.wait_until(lambda: "at a" in processes.text_of(job.folder / "table"), "the gate")
+    launcher.kill()
+    launcher.wait()
+    (job.folder / "a").touch()
+    site.wait_until_clean()
+    assert job.wait_for_exit(site.launch(job, "sh", "-c", step)) == 0 and "has already finished" in job.stderr
+    assert re.findall("one|two", processes.text_of(job.folder / "table")) == ["one", "two"]
 
 
 def test_outside_slurm_a_step_runs_once(job):

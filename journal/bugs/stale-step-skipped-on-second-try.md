@@ -1,0 +1,14 @@
+# A stale step was skipped by the next submission
+
+**Problem.** After a finished script, the user removes `saved/solve` and submits. That job rightly refuses to skip `merge`. The same `sbatch` again skips both steps, and completes with the old result.
+
+**Cause.** A step was compared only with the steps that this batch job had run.
+
+**Fix.** A step's folder lists its predecessors: the neighbours that any job had passed when it first came to this step. The step is stale if one of them has been started since it finished. That holds in every later job, and outside Slurm.
+
+Having a step that starts mark all its finished neighbours was considered. The tasks of a job array that share a parent folder would then refuse each other's steps.
+Comparing the two finishes would refuse steps that a script runs side by side.
+
+**Test.** `tests/jobs/protected_runs/test_protect_steps.py`.
+
+**Left.** The comparison is of two files' times, so a copy of the folders that does not keep those may be refused. Outside Slurm, or within one allocation, a step that is put in between two finished ones counts as the last.
