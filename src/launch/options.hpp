@@ -82,6 +82,13 @@ struct RunOptions {
     const auto host = std::ranges::find(listed_hosts, name, &ListedHost::name);
     return host != listed_hosts.end() ? *host : ListedHost{.name = name, .node = name};
   }
+  // Those of --spare-nodes, or more if the blocks of ranks leave more, as after a resume on more
+  // hosts.
+  [[nodiscard]] std::size_t idle_node_count() const {
+    const std::size_t used =
+        job.block_sizes.empty() ? node_count() : std::min(job.block_sizes.size(), node_count());
+    return std::max<std::size_t>(job.spare_nodes, node_count() - used);
+  }
   [[nodiscard]] std::size_t node_count() const {
     return std::max<std::size_t>(hosts.size(), 1) * local_nodes;
   }

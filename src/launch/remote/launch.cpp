@@ -223,7 +223,8 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
 // Gives up a spare for each node of those hosts, or returns false.
 bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options) {
   const std::size_t lost_nodes = lost.size() * options.local_nodes;
-  if (lost.empty() || lost_nodes > options.job.spare_nodes) return false;
+  const std::size_t idle_nodes = options.idle_node_count();
+  if (lost.empty() || lost_nodes > idle_nodes) return false;
   std::vector<std::string> names;
   names.reserve(lost.size());
   for (const HostIndex host : lost) names.push_back(options.hosts[host]);
@@ -232,7 +233,7 @@ bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options) {
     std::swap(options.hosts[host], options.hosts.back());
     options.hosts.pop_back();
   }
-  options.job.spare_nodes -= static_cast<std::uint32_t>(lost_nodes);
+  options.job.spare_nodes = static_cast<std::uint32_t>(idle_nodes - lost_nodes);
   fmt::print(stderr, "{}",
              as_message(fmt::format("the job starts without {}, and so with {} spare nodes",
                                     list_briefly(names), options.job.spare_nodes)));
@@ -242,7 +243,7 @@ bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options) {
 // Slurm's variables still name the hosts that the allocation has lost, perhaps in an earlier job of
 // the same script.
 std::vector<HostIndex> hosts_lost_from_allocation(const RunOptions& options) {
-  if (!options.through_slurm || options.job.spare_nodes == 0) return {};
+  if (!options.through_slurm || options.idle_node_count() == 0) return {};
   const std::vector<std::string> left = hosts_left_in_allocation();
   std::vector<HostIndex> lost;
   for (HostIndex host = 0; host < options.hosts.size(); ++host) {

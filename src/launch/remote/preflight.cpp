@@ -34,7 +34,8 @@ std::vector<HostIndex> await(ProxySet& proxies, const auto& has_answered, const 
                              PreflightMode mode) {
   const std::vector<Host>& hosts = proxies.hosts();
   const auto is_awaited = [&](const Host& host) { return !host.problem && !has_answered(host); };
-  const std::ptrdiff_t spare_hosts = options.job.spare_nodes / options.local_nodes;
+  const auto spare_hosts =
+      static_cast<std::ptrdiff_t>(options.idle_node_count() / options.local_nodes);
   const Instant begin = Clock::now();
   Instant reminder = begin + first_reminder;
   while (!proxies.signal() && std::ranges::any_of(hosts, is_awaited)) {

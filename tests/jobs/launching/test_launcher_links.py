@@ -82,6 +82,25 @@ def test_a_spare_makes_up_for_a_host_that_is_dead_at_the_start(new_site, job, wa
     assert "the job starts without h1" in job.stderr
 
 
+@needs_images
+@pytest.mark.parametrize("dead", [0, 2], ids=["a host of the run", "an extra one"])
+def test_so_does_an_extra_host_of_a_resume(new_site, job, dead):
+    site = new_site(3).start_sshd()
+
+    def start(hosts):
+        return site.launch(job, "mpiexec", "--hosts", hosts, "-n", 4, "--protect", "--checkpoint-dir", "saved",
+                           program("file_steps"), "0:echo one >> log", "@a", "3:echo two >> log")
+
+    launcher = start("h0,h1")
+    job.wait_for_output("^at a")
+    launcher.terminate()
+    assert job.wait_for_exit(launcher) == 85
+    (job.folder / "a").touch()
+    site.kill(dead)
+    assert job.wait_for_exit(start("h0,h1,h2")) == 0 and f"the job starts without h{dead}" in job.stderr
+    assert (job.folder / "log").read_text() == "one\ntwo\n"
+
+
 def test_a_silent_node_holds_up_no_other_nodes_input(new_site, job):
     site = new_site(3).start_slurm()
     script = "echo waiting; [ $TOCSIN_RANK != 0 ] || echo input bytes=$(wc -c)"
