@@ -853,6 +853,8 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | Test | Change | As strict? |
 |---|---|---|
 | `test_a_host_that_comes_back_keeps_a_file_that_is_still_being_written` | The host joins only once the other program has written after the lag of 1 s. **It failed once**, at a load of 230, probably since that program had had no core since then | Yes: only the set-up has changed |
+| `test_a_new_submission_goes_on…` | The second job's log now gets the step's earlier output, so it must have each rank's first line once, and not never | Yes |
+| `test_a_step_does_not_pass_for_finished…` | The message's words, and a second submission that has to be refused too | Stricter |
 | `test_a_rewind_can_be_taken_back_if…` | The older checkpoint is kept from resuming by a folder in the place of its log. A log that is moved away no longer does that | Yes |
 | `test_a_host_that_joins_as_a_spare_keeps_nothing_of_the_job` | The host joins once the move is over. In one run of 12 under load its old file had stayed, probably since it joined during the move | No: that order is not tested |
 | `Refusals.AnImageThatIsCutShortIsRefused` | It cuts half, since a large image ends in checksums that the restore does not read | Slightly weaker |
