@@ -169,6 +169,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [target-shape](target-shape.md) | 38,400 ranks on 300 machines, and machines that are 60% full |
 | [scale](scale.md) | Where a crash's latency goes on up to 128 machines |
 | [baseline](baseline.md) | The commit that later performance is measured against |
+| [measuring-0.4](measuring-0.4.md) | Every run behind the figures of version 0.4.0 |
 | [fault-free](fault-free.md) | Performance while nothing fails, against MPICH and Open MPI |
 | [generated-file-jobs](generated-file-jobs.md) | The same random calls on files, unprotected, protected and under faults |
 | [generated-processes](generated-processes.md) | The same random family of processes, unprotected, saved and restored |

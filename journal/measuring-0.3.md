@@ -1,6 +1,6 @@
 # Measuring version 0.3.0
 
-[docs/performance.md](../docs/performance.md) has the figures. They came from three virtual machines with 32 cores of an AMD EPYC, one for each commit.
+The figures are in `docs/performance.md` as of be0af972. They came from three virtual machines with 32 cores of an AMD EPYC, one for each commit.
 There was time for one run of most cases, where we had planned three in turn with 0.2.0.
 
 ## Many ranks: 81ee3e9a and 19639311

@@ -55,7 +55,7 @@ Without them, seeds 1 to 10,000 passed. Spin searches 1.6 million states of `mod
 
 ## What it costs
 
-On an idle machine, `be29644` [rolls four ranks of 128 MiB back](../docs/performance.md#protection) in 133 ms, and in 308 at worst. An overloaded one had taken 534.
+On an idle machine, `be29644` rolls four ranks of 128 MiB back in 133 ms, and in 308 at worst. An overloaded one had taken 534.
 
-A crash under `recovery.h` was to cost half of 0.1's time, and [costs about 0.9 of it](../docs/performance.md#against-version-01). The group is mended after
+A crash under `recovery.h` was to cost half of 0.1's time, and [costs about 0.9 of it](../docs/data/one-machine/idle-be29644.txt). The group is mended after
 7 ms, where 0.1 took 9 to 10. But restoring 1 MiB a rank then takes 10 to 13.5 ms, where 0.1 took 10, and that alone is half of 0.1's time.

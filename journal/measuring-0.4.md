@@ -1,0 +1,55 @@
+# Measuring version 0.4.0
+
+[docs/performance.md](../docs/performance.md) has the figures. Each machine had 32 virtual cores of an AMD EPYC, gave huge pages only on request, and ran nothing else. It built e21f217d and the new commit, and ran them in turn,
+both by the new commit's scripts. The hypervisor withheld under 2% of the processors' time, except where a run is marked.
+
+## Checkpoints and faults
+
+`bench/pool.py --checkpoints 3 --kills 3 --data DATA`, and with `--ranks 12 --nodes 6 --mib 2048`. Every sample, in seconds. The agents' column is in core-seconds.
+
+| Commit | State | Copy, send | First four pauses | Later pauses | First four, until confirmed | Later | Lost to the program | Agents | First kill | Later kills | Node | GiB written |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| e21f217d | 32 x 512 MiB, numbers | 0.323, 0.884 | 0.44, 3.98, 0.52, 8.75 | 1.01, 8.38, 0.97 | 6.68, 30.40, 10.41, 24.58 | 15.44, 24.27, 18.39 | 1.43, 11.16, 1.55 | 50.62, 58.12, 47.06 | 1.21 | 0.69, 0.74 | 2.86 | 107.74 |
+| e21f217d | 32 x 512 MiB, numbers | 0.311, 0.890 | 0.44, 3.75, 2.92, 4.34 | 4.69, 3.95, 1.30 | 5.76, 17.09, 15.31, 24.30 | 17.35, 22.63, 9.51 | 7.07, 5.39, 3.51 | 57.40, 60.79, 56.53 | 1.14 | 0.68, 0.73 | 5.64 | 107.52 |
+| e21f217d | 32 x 512 MiB, numbers | 0.310, 0.857 | 0.43, 3.97, 3.27, 4.47 | 4.38, 7.02, 6.88 | 5.43, 26.09, 14.56, 21.97 | 11.92, 21.89, 13.88 | 6.04, 8.15, 8.16 | 53.03, 53.75, 50.36 | 1.12 | 0.68, 0.69 | 2.12 | 107.35 |
+| fe09853f | 32 x 512 MiB, numbers | 0.328, 0.946 | 0.40, 0.41, 0.42, 0.36 | 0.34, 0.36, 0.35 | 2.22, 2.12, 2.01, 1.62 | 1.30, 1.31, 1.20 | 0.78, 0.86, 0.73 | 11.51, 10.85, 10.64 | 1.42 | 1.46, 1.44 | 2.19 | 0.00 |
+| fe09853f | 32 x 512 MiB, numbers | 0.316, 0.958 | 0.40, 0.42, 0.41, 0.35 | 0.35, 0.34, 0.34 | 2.10, 2.23, 2.13, 1.80 | 1.40, 1.32, 1.38 | 0.83, 0.82, 0.76 | 11.60, 11.45, 11.48 | 1.60 | 1.70, 1.71 | 2.33 | 0.00 |
+| fe09853f | 32 x 512 MiB, random | 0.326, 0.927 | 0.38, 0.39, 0.42, 0.33 | 0.32, 0.32, 0.35 | 3.49, 2.97, 3.62, 3.39 | 1.97, 1.91, 1.93 | 1.09, 1.02, 1.16 | 20.81, 20.14, 20.18 | 1.45 | 1.42, 1.36 | 2.62 | 0.00 |
+| fe09853f | 32 x 512 MiB, random | 0.320, 0.883 | 0.37, 0.36, 0.39, 0.33 | 0.34, 0.33, 0.33 | 3.20, 3.27, 3.33, 2.49 | 2.13, 1.99, 1.95 | 1.10, 1.13, 1.13 | 21.37, 20.08, 19.74 | 1.52 | 1.48, 1.51 | 2.73 | 0.00 |
+| fe09853f | 12 x 2 GiB, numbers | 0.585, 1.581 | 0.98, 1.11, 0.96, 0.81 | 0.80, 0.79, 0.81 | 3.18, 3.24, 3.04, 2.42 | 1.99, 2.05, 2.02 | 1.15, 1.19, 1.22 | 21.97, 22.78, 22.57 | 2.37 | 2.25, 2.22 | 3.33 | 0.00 |
+| fe09853f | 12 x 2 GiB, numbers | 0.556, 1.622 | 1.07, 1.10, 1.08, 0.83 | 0.81, 0.89, 0.89 | 3.24, 3.25, 3.18, 2.41 | 2.12, 2.05, 2.13 | 1.08, 1.02, 1.10 | 22.99, 20.61, 22.36 | 2.70 | 2.33, 2.25 | 3.35 | 0.00 |
+| fe09853f | 12 x 2 GiB, random | 0.660, 1.608 | 0.73, 0.76, 0.72, 0.67 | 0.68, 0.71, 0.65 | 4.15, 5.80, 5.67, 3.18 | 2.81, 2.83, 2.60 | 1.22, 1.30, 1.17 | 39.70, 39.86, 36.39 | 2.06 | 2.06, 2.07 | 4.16 | 0.00 |
+| fe09853f | 12 x 2 GiB, random | 0.474, 1.705 | 0.90, 0.78, 0.77, 0.70 | 0.74, 0.70, 0.74 | 4.89, 5.84, 4.25, 3.73 | 2.87, 2.96, 2.70 | 1.26, 1.32, 1.34 | 39.43, 41.99, 35.36 | 2.16 | 2.12, 2.19 | 4.31 | 0.00 |
+
+e21f217d with 12 x 2 GiB of numbers was stopped unfinished after 270 s, and was not run again. It does not pack images, so it ran only with numbers.
+Its checkpoints wait for the one disk that all nodes share, which is why they vary so much.
+
+## Files
+
+`bench/writers/compare.py BUILD PROGRAM --rounds 1`. Seconds: unprotected, with `--protect`, and with a folder.
+
+| | OpenFOAM, e21f217d | OpenFOAM, new | netCDF-4, e21f217d | netCDF-4, new |
+|---|---|---|---|---|
+| fe09853f | 5.61, 19.68, 37.55 | 6.29, 10.39, 18.22 | 8.40, 16.42, 19.16 | 9.24, 20.56, 23.46 |
+| fe09853f | 6.37, 20.25, 35.87 | 6.36, 11.06, 18.27 | 7.34, 16.43, 19.70 | 8.31, 16.26, 19.24 |
+
+With a folder, OpenFOAM is slower than [the 1.8 to 2.4 that we had measured](new-files.md#time). Those runs still had the one record for a new folder, which was taken out as unsafe.
+
+`bench/watching.py --rounds 1`, with `--workload appends` and with `--workload model --ranks 64 --nodes 1 --repeats 2000`. Microseconds: unprotected, e21f217d, and new.
+
+| | An append | A step of the model |
+|---|---|---|
+| fe09853f, with 4 to 8% withheld | 3.33, 23.7, 28.2 | 5,657, 5,534, 6,860 |
+| fe09853f | 3.03, 18.8, 21.5 | 3,964, 4,876, 4,904 |
+
+## The sweep
+
+`bench/sweep.py 32 --nodes N --seconds 0.006 --build NEW --build OLD`, with conda-forge's Open MPI 5 and MPICH 5.0.2. On one node each cell is the median of three jobs, and on eight it is one job.
+The manual has the means. These cases were over 1.25:
+
+| | Case and bytes: ratio |
+|---|---|
+| fe09853f, 1 node | split: 3.53; scan 8: 2.81, 512: 1.43; alltoallv 512K: 1.31; put_step 512K: 1.30; subarray_step 512K: 1.27 |
+| fe09853f, 1 node | split: 3.35; scan 8: 2.67, 512: 1.46; put_step 512K: 1.55; scatter 64K: 1.37 |
+| fe09853f, 8 nodes | scan 8: 1.96, 512: 1.62; subarray_step 8: 1.45, 512: 1.79; indexed_step 512: 1.79; gather 8: 1.75; bcast 512K: 1.58; alltoall 64K: 1.38; put_step 64K: 1.38; step 64K: 1.35; and one of just over 1.25 |
+| fe09853f, 8 nodes | subarray_step 8: 1.35, 512: 2.53, 64K: 1.29; indexed_step 512: 2.34; scan 8: 1.47, 512: 1.87; put_step 8: 1.29, 8K: 1.56, 64K: 1.68; bcast 512K: 1.43; reduce_scatter 512: 1.35, 64K: 1.41; scatter 512: 1.39, 64K: 1.32; gather 8K: 1.35 |
