@@ -15,5 +15,7 @@
 | The same with `SLURM_PTY_PORT` | The tasks lived, but that node's output was lost from then on, and it saw no end of its input |
 
 So one step needs a connection of Tocsin's own from each host to the launcher, which is a new design.
+That was built, in about 330 lines, for sites where too few ports are free, and was not merged. Reading it showed three costs. Every launch on several hosts would first ask the controller for its configuration.
+A node that is dead at the start kills the step of all, and only the wording of `srun`'s error tells which it was. And the one `srun` is a process whose end costs every host.
 
 **Test.** [`srun-per-node-exhausts-ports`](../../tests/known_bugs/operating/srun-per-node-exhausts-ports), which is expected to fail.
