@@ -17,6 +17,7 @@
 #include "launch/steps.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/tracer/tracer_process.hpp"
+#include "tools/await.hpp"
 #include "tools/control.hpp"
 #include "tools/doctor.hpp"
 #include "tools/join.hpp"
@@ -38,6 +39,7 @@ Tocsin runs MPI programs through crashes, pauses and partitions.
   status      Show a running job: its nodes, its dead ranks, and what it is waiting for
   stacks      Show where the ranks of a running job are, merged by call stack
   checkpoint  Save a protected job now, and with --stop end it, to go on later
+  await       Wait until a protected job has closed a file, and no rollback can change it
   drain       Move a protected job's ranks off a node, and let that node leave
   join        Bring a rebooted or a new host into a job that runs under ssh or Slurm
   rewind      Have a saved run go on from an older checkpoint, from before a hang
@@ -126,6 +128,7 @@ int dispatch(launch::Words words) {
   if (command == "status") return status::command(words.subspan(1));
   if (command == "stacks") return run_stacks(words.subspan(1));
   if (command == "checkpoint") return run_checkpoint(words.subspan(1));
+  if (command == "await") return run_await(words.subspan(1));
   if (command == "drain") return run_drain(words.subspan(1));
   if (command == "join") return run_join(words.subspan(1));
   if (command == "rewind") return run_rewind(words.subspan(1));
@@ -139,9 +142,9 @@ int dispatch(launch::Words words) {
   }
   // Internal: run by an agent, under --protect.
   if (command == snapshot::files::tracer_command) return snapshot::files::run_tracer();
-  constexpr auto commands =
-      std::to_array<std::string_view>({"run", "status", "stacks", "checkpoint", "drain", "join",
-                                       "rewind", "report", "doctor", "--help", "--version"});
+  constexpr auto commands = std::to_array<std::string_view>(
+      {"run", "status", "stacks", "checkpoint", "await", "drain", "join", "rewind", "report",
+       "doctor", "--help", "--version"});
   throw Error(
       fmt::format("there is no command `{}`.{}\n  `tocsin run` starts a program, and `tocsin "
                   "--help` lists the other commands.",

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/journal/releases.hpp"
 #include "snapshot/files/undo/kept_folder.hpp"
 
 namespace tocsin::agent {
@@ -66,6 +67,7 @@ void remove_journals(const AgentSettings& settings) {
     journals.open_listed();
     for (const auto& [folder, journal] : journals.opened())
       files::KeptFolder(journal).on_end({.is_final = true}, true, print_kept);
+    files::note_end(".", false);
     journals.remove_all();
   } catch (const Error&) {
     // Then the job could make none either, or its folder has gone.

@@ -105,6 +105,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   ledger_.on_cut(cut.version, records_);
   for (NodeRecord& record : records_) held_inodes_.save(held, record);
   is_leaving_ = cut.is_leaving;
+  std::ignore = note_held_if_awaited(cut.version);
   return {
       .answer = {.manifest = note_manifest(cut.version),
                  .outputs = save_outputs(cut),
@@ -115,6 +116,26 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
                  .held_paths = cut.is_leaving ? paths_to_find(held) : std::vector<std::string>(),
                  .carried = std::move(carried),
                  .was_signalled = tracer_.take_was_signalled()}};
+}
+
+std::uint64_t NodeFiles::note_held_if_awaited(std::uint64_t version) {
+  const std::optional<std::uint64_t> wanted = releases_.wanted_floor();
+  if (!wanted || held_list_.node_count == 0) return wanted.value_or(0);
+  held_list_.inodes.clear();
+  std::set<pid_t> processes = tracer_.processes();
+  processes.insert(::getppid());  // The agent has the job's standard output.
+  for (const pid_t process : processes) {
+    for (const std::string& descriptor : descriptors_of(process)) {
+      const Status status = cached_status_of(descriptor).value_or(Status{});
+      if (status.is_regular() && status.links > 0) held_list_.inodes.push_back(status.id.inode);
+    }
+    for (const auto& [inode, path] : files_mapped_shared(process)) {
+      if (!path.starts_with("/memfd:") && !is_kernel_interface(path))
+        held_list_.inodes.push_back(inode);
+    }
+  }
+  releases_.note_held(version, journals_.home().writer(), held_list_);
+  return *wanted;
 }
 
 // A rank may work in a $TMPDIR that no other host has, and have written nothing there so far.
@@ -306,6 +327,8 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
                 const auto all = journals | std::views::keys;
                 answer.affordable_from = record_budget_.affordable_from(
                     std::vector(all.begin(), all.end()), forget.version, forget.needed);
+                answer.affordable_from =
+                    std::max(answer.affordable_from, releases_.wanted_floor().value_or(0));
               }};
 }
 

@@ -341,6 +341,8 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   reconciler_.on_new_plan(quiesce);
   std::vector<Quiesce::Block> blocks = quiesce.blocks;
   std::erase_if(blocks, [this](const Quiesce::Block& block) { return block.host != host_; });
+  held_list_ = {blocks.size(), quiesce.blocks.size()};
+  runs_rank_zero_ = !blocks.empty() && blocks.front().first_rank == 0;
   checks_.reset();
   read_log_.close();
   for (const Reread& reread : quiesce.rereads) {
@@ -415,6 +417,8 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
   if (outputs_.is_durable() && !request.only_checks)
     request.drops_records ? marks_.forget_all() : marks_.forget_after(request.version);
   if (request.drops_records && !request.only_checks) reconciler_.keep_all();
+  if (runs_rank_zero_ && !request.only_checks)
+    releases_.note_start(request.drops_records && request.version == 0);
   for_each_to_undo(request, [this](auto&&... given) {
     report_(Kept{.files = undo(given...), .is_at_end = false});
   });
@@ -566,6 +570,7 @@ NodeFiles::Work NodeFiles::on(const ListKept& list) {
 }
 
 NodeFiles::Work NodeFiles::on(const Finish&) {
+  if (outputs_.is_durable()) note_end(".", true);
   contents().needed().forget_before(UINT64_MAX);
   read_log_.close();
   contents().grants().end_version();

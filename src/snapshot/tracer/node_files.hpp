@@ -1,6 +1,7 @@
 #pragma once
 
 #include "snapshot/files/journal/record_budget.hpp"
+#include "snapshot/files/journal/releases.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
 #include "snapshot/files/recording/held_inodes.hpp"
 #include "snapshot/files/recording/input_checks.hpp"
@@ -97,6 +98,8 @@ class NodeFiles {
   void for_each_to_undo(const Undo& request, const std::function<decltype(rehearse_undo)>& action);
   // Returns it. The files are now as that version has them.
   Bytes note_manifest(std::uint64_t version);
+  // Returns the floor that the awaited files need, or 0.
+  [[nodiscard]] std::uint64_t note_held_if_awaited(std::uint64_t version);
   [[nodiscard]] Bytes save_outputs(const Cut& cut);
   void carry_over(pid_t process, const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                   const std::set<FileId>& locked);
@@ -107,6 +110,9 @@ class NodeFiles {
   NamelessFiles nameless_;
   Journals journals_;
   RunMarks marks_;
+  Releases releases_{journals_.home().path()};
+  HeldList held_list_;
+  bool runs_rank_zero_ = false;
   RecordBudget record_budget_;
   std::optional<std::uint64_t> unmarked_version_;  // Of the last cut, until it is synced.
   Exemptions exemptions_;

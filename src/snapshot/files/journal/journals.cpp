@@ -10,6 +10,7 @@
 
 #include "base/image_folder.hpp"
 #include "base/shared_pointer_file.hpp"
+#include "snapshot/files/journal/releases.hpp"
 #include "snapshot/files/journal/store_entries.hpp"
 
 namespace tocsin::snapshot::files {
@@ -358,7 +359,10 @@ void Journals::leave() {
   const std::vector<std::string> writers = home_->writers();
   const auto is_fenced = [this](const std::string& writer) { return home_->is_fenced(writer); };
   if (durable_ || !std::ranges::all_of(writers, is_fenced)) return;
-  if (is_home_shared()) return remove_all();
+  if (is_home_shared()) {
+    note_end(".", false);
+    return remove_all();
+  }
   // The job may go on elsewhere, and need the records.
   if (!listing().journals().contains(home_->folder())) home_->remove();
 }
