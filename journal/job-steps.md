@@ -13,6 +13,19 @@
 | Which inner `mpiexec` is refused? | One that can still claim its rank's channel | Any that sees `TOCSIN_PROTECT`. That is also set in a batch job which a rank has submitted, and for a short tool that a program runs between two checkpoints |
 | Who fails? | The outer job, by an abort on that channel | The inner `mpiexec` alone. OpenFOAM's scripts send its message to a log and go on, so the run would count as finished |
 
+## A whole run
+
+One `sbatch`, as an ordinary user under Slurm 22.05 with a limit of one minute, ran OpenFOAM's damBreak in five steps, from `blockMesh` to `reconstructPar`. The solver had four ranks on two hosts, and a spare.
+After the first requeue, one of its libraries was replaced by one that gives other numbers. A reader kept the newest outputs locked and mapped, and an archiver moved or copied each folder once [`tocsin await`](await.md) had released it.
+Nobody typed a command. The hosts were network namespaces on four cores of a busy machine, so the times mean little.
+
+| Further faults | Requeues | Seconds | Archived files | Missing, extra or different from an unprotected run | Folders taken before the solver's end | Reads, and those that changed while held |
+|---|--:|--:|--:|--:|--:|--:|
+| A host loses power | 5 | 317 | 1,896 | 0 | 550 of 598 | 7,747, 0 |
+| The batch host loses power, and later a rank is killed | 5 | 311 | 1,896 | 0 | 514 of 598 | 7,714, 0 |
+
+Each was run once, and both jobs completed. Every resume lists the outputs that the archiver has moved away, which is noise in such a run.
+
 ## What is left
 
 A wrapper that runs a short `mpiexec` and then the rank's program used to be saved from then on, and is now refused: at that moment it looks like any other chain.
