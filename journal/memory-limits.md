@@ -61,7 +61,7 @@ One rank that made the same leap in one call, beside a disk of 20 MB/s, was kill
 
 **Wrong guess.** The first test took two checkpoints before each leap, and passed even with one call. The memory was then mostly the older version's free buffers, and nothing had to move.
 
-**Found since.** [A withdrawn export](bugs/withdrawn-export-kills-agents.md) killed the agents that had moved buffers there.
+**Found since.** [Reserved buffers](bugs/reserved-buffers-cannot-give-way.md) could not give way, and [a withdrawn export](bugs/withdrawn-export-kills-agents.md) killed the agents that had moved buffers there.
 
 ## The survey on a small node
 

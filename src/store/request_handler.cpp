@@ -181,15 +181,14 @@ bool RequestHandler::fetch_from_folder(const Pending& pending) {
 // After a restore, a node may hold shards for which it is not responsible. Which ones is known once
 // the restored version has a layout among the nodes that remain.
 std::optional<Reply> RequestHandler::reserve(const Pending& pending) {
-  const std::uint64_t size = std::get<Reserve>(pending.operation).size;
-  Reply reply = take_buffer(pending.requester, size);
+  Reply reply = take_buffer(pending);
   const Watermarks& watermarks = context_.watermarks();
   const Version& safe = watermarks.newest_safe();
   if (reply.file || !safe || watermarks.is_searching()) return reply;
   const Layout& layout =
       watermarks.encoding.version() == safe ? watermarks.encoding : watermarks.committed;
   if (layout.version() == safe && layout.id.view == context_.view.number()) {
-    return context_.holdings.drop_copies(layout, watermarks) ? take_buffer(pending.requester, size)
+    return context_.holdings.drop_copies(layout, watermarks) ? take_buffer(pending)
                                                              : std::move(reply);
   }
   const Instant deadline = std::max(pending.since, pace_.last_progress()) + layout_patience;
@@ -200,14 +199,16 @@ std::optional<Reply> RequestHandler::reserve(const Pending& pending) {
   return std::nullopt;
 }
 
-Reply RequestHandler::take_buffer(Requester requester, std::uint64_t size) {
+Reply RequestHandler::take_buffer(const Pending& pending) {
+  const auto& request = std::get<Reserve>(pending.operation);
   try {
-    const BufferPointer buffer = context_.buffers.take(size);
+    const BufferPointer buffer = context_.buffers.take(request.size);
     Reply reply{{.ticket = ++last_id_}, buffer->lend_for_writing()};
-    reservations_.emplace(last_id_, Reservation{requester, buffer});
+    if (request.place) context_.buffers.note_lent_for_image(*buffer);
+    reservations_.emplace(last_id_, Reservation{pending.requester, buffer});
     return reply;
   } catch (const NoRoom& problem) {
-    return {{.failure_text = placer_.explain(problem, size)}};
+    return {{.failure_text = placer_.explain(problem, request.size)}};
   }
 }
 

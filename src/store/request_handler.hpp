@@ -57,7 +57,7 @@ class RequestHandler {
   void reserve_in_place(Pending pending);
   void reserve_in_pool(Pending pending);
   [[nodiscard]] bool fetch_from_folder(const Pending& pending);
-  [[nodiscard]] Reply take_buffer(Requester requester, std::uint64_t size);
+  [[nodiscard]] Reply take_buffer(const Pending& pending);
   [[nodiscard]] Reply publish(Publish request);
   [[nodiscard]] Response list(const List& request) const;
   void begin(const Operation& operation);

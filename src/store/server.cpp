@@ -50,6 +50,8 @@ class CheckpointServer final : public ServerInterface {
   void try_room(const Load& load, std::function<void(bool)> done) override;
   void end_room_trial() override;
   void expect_ranks(std::optional<std::size_t> count) override;
+  void begin_tentative_reservations() override { buffers_.begin_tentative_loans(); }
+  [[nodiscard]] bool confirm_reservations() override { return buffers_.confirm_loans(); }
   [[nodiscard]] std::string spill_folder() const override { return buffers_.spill_folder(); }
   [[nodiscard]] bool is_relied_on() const override { return requests_.is_relied_on(); }
 

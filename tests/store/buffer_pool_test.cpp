@@ -175,16 +175,17 @@ TEST_F(BufferPoolOnASmallMachine, ItTakesBackATentativeLoanUnlessThatIsConfirmed
     set_available(170);
     const BufferPointer buffer = pool.take(20 * mebibyte);
     const Descriptor writer = buffer->lend_for_writing();
-    const std::function<bool()> confirm = pool.make_loan_tentative(buffer);
+    pool.begin_tentative_loans();
+    pool.note_lent_for_image(*buffer);
     EXPECT_FALSE(pool.holds_too_much()) << "the node is full, but the ranks have not grown";
     if (is_confirmed) {
-      EXPECT_TRUE(confirm());
+      EXPECT_TRUE(pool.confirm_loans());
     }
     set_available(140);
     std::ignore = finish_making_room(pool);
     EXPECT_EQ(size_of(writer.get()) > 0, is_confirmed);
     EXPECT_EQ(pool.is_large(), is_confirmed);
-    EXPECT_FALSE(confirm());
+    EXPECT_EQ(pool.confirm_loans(), is_confirmed);
   }
 }
 

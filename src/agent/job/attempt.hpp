@@ -92,6 +92,9 @@ class Attempt final : Process::Observer {
   }
   [[nodiscard]] LocalProcesses& local_processes() { return local_processes_; }
   [[nodiscard]] Spawner& spawner() { return spawner_; }
+  [[nodiscard]] store::ServerInterface& checkpoint_server() const {
+    return services_.checkpoint_server.server();
+  }
   [[nodiscard]] EarlyExits& early_exits() { return early_exits_; }
   [[nodiscard]] FailureAttribution& attribution() { return attribution_; }
   [[nodiscard]] Termination& termination() { return termination_; }

@@ -40,6 +40,7 @@ void HostSnapshot::reserve(Handler done) {
   // A spare plans only to say how long a column it has room for, which takes a folder to heed.
   if (parts_.empty() && (has_parked_ || !has_checkpoint_folder(services_.context.settings)))
     return done(std::nullopt);
+  if (!has_parked_) services_.attempt.checkpoint_server().begin_tentative_reservations();
   planned_for_ = {.carried_bytes = services_.files.carried_bytes(),
                   .others_bytes_max = services_.sizes.of_fullest_host(),
                   .column_max = services_.sizes.column_max()};
@@ -130,6 +131,8 @@ HostLoad HostSnapshot::predict(ProcessId id, const Part& part) const {
 // room costs another pause.
 void HostSnapshot::reserve_again_if_grown(Handler done) {
   has_parked_ = true;
+  const bool has_room =
+      parts_.empty() || services_.attempt.checkpoint_server().confirm_reservations();
   const std::uint64_t reserved = predicted_bytes();
   for (auto& [id, part] : parts_) {
     const Process* process = services_.attempt.local_processes().find(id);
@@ -143,7 +146,7 @@ void HostSnapshot::reserve_again_if_grown(Handler done) {
                                          std::max(planned_for_.others_bytes_max, reserved)});
   const std::uint64_t column_max = services_.sizes.column_max();
   const bool may_overflow_less = plan_.in_folder > 0 && column_max > planned_for_.column_max;
-  if (predicted_bytes() <= reserved + reserved / 64 + unchecked_growth &&
+  if (has_room && predicted_bytes() <= reserved + reserved / 64 + unchecked_growth &&
       more <= 2 * less + unchecked_growth && plan_.column <= column_max && !may_overflow_less &&
       sizes_ != Sizes::to_be_measured) {
     return done(std::nullopt);

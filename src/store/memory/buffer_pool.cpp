@@ -118,6 +118,7 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
   // Tentative loans last while this much is spare. It is half of what the last one left, so a node
   // that is merely full keeps them.
   std::atomic<std::int64_t> tentative_floor = 0;
+  std::atomic<bool> are_loans_tentative = false;
   Errands moves;
   bool was_export_missing = false;  // When a move last failed.
   std::atomic<Instant> last_progress;
@@ -125,6 +126,7 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
   std::array<std::atomic<Instant>, 2> moves_resume;  // After a failure. The second: urgent ones.
 
   std::mutex mutex;
+  bool has_cancelled_loans = false;
   std::multimap<std::uint64_t, Free> free;  // By capacity.
   std::map<Buffer*, std::weak_ptr<Buffer>> in_use;
   struct {
@@ -158,13 +160,20 @@ BufferPointer BufferPool::take_for_restore(std::uint64_t size, std::uint64_t hea
               : state_->take(size, 0);
 }
 
-std::function<bool()> BufferPool::make_loan_tentative(const BufferPointer& buffer) const {
+void BufferPool::begin_tentative_loans() const { state_->are_loans_tentative = true; }
+
+bool BufferPool::confirm_loans() const {
+  const std::lock_guard lock(state_->mutex);
+  state_->are_loans_tentative = false;
+  for (const auto& [buffer, owner] : state_->in_use) std::ignore = buffer->confirm_loan();
+  return !std::exchange(state_->has_cancelled_loans, false);
+}
+
+void BufferPool::note_lent_for_image(Buffer& buffer) const {
+  if (!state_->are_loans_tentative || buffer.is_on_disk()) return;
   state_->tentative_floor = is_large() ? state_->read_spare(page_size) / 2 : 0;
-  buffer->make_loan_tentative();
-  return [weak = std::weak_ptr(buffer)] {
-    const BufferPointer lent = weak.lock();
-    return lent && lent->confirm_loan();
-  };
+  const std::lock_guard lock(state_->mutex);
+  if (state_->are_loans_tentative) buffer.make_loan_tentative();
 }
 
 void BufferPool::account_for_growth(Buffer& buffer) const {
@@ -529,7 +538,7 @@ bool BufferPool::State::cancel_tentative_loans() {
   for (const auto& [buffer, owner] : in_use) {
     const std::uint64_t size = buffer->cancel_loan();
     if (size == 0) continue;
-    were_any = true;
+    were_any = has_cancelled_loans = true;
     memory.closings.add([state = shared_from_this(), file = buffer->file(), size] {
       std::ignore = ::ftruncate(file->get(), 0);
       state->memory.used -= size;

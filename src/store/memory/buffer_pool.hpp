@@ -29,9 +29,12 @@ class BufferPool {
   // to RoomSettings::last_resort_folder. Such a buffer counts for nothing in the pool's room.
   [[nodiscard]] BufferPointer take_for_restore(std::uint64_t size,
                                                std::uint64_t headroom = 0) const;
-  // For a buffer in memory that is lent to ranks which are still running. If they grow, the pool
-  // takes its memory back. The writer must not begin unless the result, called once, returns true.
-  [[nodiscard]] std::function<bool()> make_loan_tentative(const BufferPointer& buffer) const;
+  // Between these two calls the ranks are running, and if they grow, the pool takes back the memory
+  // that it has lent for their images. The second returns false if it has, and nobody may then
+  // write to those files.
+  void begin_tentative_loans() const;
+  [[nodiscard]] bool confirm_loans() const;
+  void note_lent_for_image(Buffer& buffer) const;
   // For a buffer that its writer has extended. Throws NoRoom.
   void account_for_growth(Buffer& buffer) const;
   // Gives back what a buffer that has just been written has far beyond `size`.

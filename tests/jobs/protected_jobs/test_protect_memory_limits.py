@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import HAS_ROOT, processes, program
+from harness import HAS_ROOT, processes, program, tool
 from harness.disks import LoopDisk
 from protecting import ORDINARY, PROTECT, Gate, await_checkpoint, finish, kill_rank, needs_images, pid_of
 from storing import ON_DEMAND, WITH_SHOWN_MEMORY, begin_checkpoint, checkpoint, show_spare
@@ -69,6 +69,26 @@ def test_the_store_gives_way_as_the_ranks_grow(job, flags):
     job.wait_until(lambda: job.events("brake") and mebibytes_in_memory(job) < 32, "the store to make room")
     assert files_on_disk(job)
     assert kill_rank(job, 0)["version"] == 2
+    finish(job, 4)
+
+
+def test_ranks_can_grow_into_the_buffers_of_a_checkpoint_that_waits_for_a_vote(job):
+    show_spare(job, 4000)
+    job.plan(ORDINARY, "holds_much", ranks=4, nodes=3,
+             flags=[*ON_DEMAND, "--checkpoint-spill", job.folder, "--spare-nodes", 2, "--stall-timeout", "5m"])
+    for node in range(3):
+        job.start_node(node, prefix=ON_TWO_CORES)
+    job.wait_for_output("^step")
+    processes.strike(job.agent_pid(2), signal.SIGSTOP)
+    job.launch(tool("tocsin"), "checkpoint", "--hosts", job.hosts[0], "--key-file", "key", "--timeout", "5m")
+    asking = job.launchers.pop()
+    job.wait_until(lambda: mebibytes_in_memory(job) >= 64, "the reservations")
+    show_spare(job, -10)
+    job.wait_until(lambda: mebibytes_in_memory(job) < 32, "the store to make room")
+    show_spare(job, 4000)
+    os.kill(job.agent_pid(2), signal.SIGCONT)
+    assert job.wait_for_exit(asking) == 0
+    assert kill_rank(job, 0)["version"] == 1
     finish(job, 4)
 
 
