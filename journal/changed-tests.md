@@ -914,3 +914,5 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_a_lock_on_a_finished_file_holds_nothing_up` | Exclusive locks are taken through a descriptor that only reads. The cases with one that writes asked for [a wrong answer](bugs/open-file-is-swapped-or-split.md), and now ask that the file stays in place | Yes, for the new rule |
 | `test_a_change_after_the_jobs_last_write` | A rewritten file that somebody removes is now put back, which `test_a_file_that_a_finished_command_has_rewritten_may_be_taken` asks for in place of the refusal | Yes |
 | `test_an_edit_of_a_large_file_is_keptâ€¦`, `test_and_so_is_one_of_a_very_large_file` | They wait for a burst's end by the tracer's descriptors, of which one now stays on a local disk | Yes: only the wait has changed |
+| All of `test_protect_full_nodes.py` | Their guests have empty temporary folders. **Four failed in a campaign**, where they [surveyed 16,000 files](memory-limits.md#the-survey-on-a-small-node) that other tests had left in this machine's `/tmp` | The same sizes and assertions. The crowded folder has a test of its own, which is expected to fail |
+| `test_nothing_is_killed_for_memory` | A checkpoint may take up to four times the limit for hangs, if the server moves an image's worth of bytes in each. **It failed twice** with empty folders, at 8 MB/s on an overloaded machine. Its expected failure, for a small checkpoint in the folder, is gone | **Not in time**, which was the emulator's. A checkpoint that stands still fails as soon as before, and the small one must now stay in memory |
