@@ -11,6 +11,20 @@ To begin the second search any sooner would let a slow host take its result for 
 
 **Cost.** Such a refusal reads one more checkpoint.
 
-**Left.** A part has one checksum for each shard, so parity cannot mend three shards that are damaged in different blocks. That needs a checksum for each block, and a new format of parts.
+## Mending block by block
+
+**Cause.** A part had one checksum for each shard and each parity, so one bad bit made a whole piece count as missing.
+
+**Fix.** The index of a part (`TOCSINP7`) has the checksum of each 64 KiB, which the flush computed already. A damaged piece is kept while parity is in use, and serves the units that are intact.
+A rebuild leaves such a seat out wherever the others suffice, so a file of garbage costs no more than a missing one. Otherwise it learns the seat's gaps one by one, and solves each block by itself.
+The rebuilt shard must still match its own checksum. Parts of earlier releases have no such checksums, and are read as before.
+
+**Not chosen.** To let P and Q vote on each byte needs no new format, but mends nothing once a part is missing too.
+
+**Test.** `test_parts_that_are_damaged_in_different_blocks_are_mended`, in the same file, and `ADamagedPieceServesOnlyItsIntactUnits`.
+
+**Cost.** About one byte in 7,000 on disk, and room for the damaged pieces during a resume.
+
+**Left.** A damaged index, or a read that fails, still costs the whole part or piece.
 
 Reproducers: damaged-newest-checkpoint-blocks-resume

@@ -60,6 +60,39 @@ TEST_F(PartFormatTest, EveryFlippedBitIsNoticedAndCostsOnlyItsPiece) {
   }
 }
 
+TEST_F(PartFormatTest, ADamagedPieceServesOnlyItsIntactUnits) {
+  constexpr std::size_t unit = BlockChecksums::unit;
+  const Bytes piece(3 * unit, std::byte{1});
+  BlockChecksums units;
+  const std::uint64_t sum = units.record_all(piece);
+  const Seat written{{.id = {.stamp = 1, .version = flush_.version}, .node_count = 3},
+                     node_,
+                     {{.owner = node_, .shards = {{{flush_.version, 0}, piece.size(), sum}}}},
+                     {{7, piece.size(), sum}}};
+  part_ = encode_part_head(flush_, written, {units, units});
+  for (const std::size_t damaged_unit : {1, 2}) {
+    part_.insert(part_.end(), piece.begin(), piece.end());
+    part_[part_.size() - piece.size() + damaged_unit * unit] ^= std::byte{4};
+  }
+
+  const auto read_at = [&](std::uint64_t offset, std::span<std::byte> bytes) {
+    copy_bytes(ByteView(part_).subspan(offset, bytes.size()), bytes.data());
+  };
+  const auto on_shard = [](const Shard&) { ADD_FAILURE() << "the shard was taken for intact"; };
+  const PartReader reader{read_at, buffers_, {}, true, [](auto) {}, on_shard, [](auto) {}};
+  Holdings holdings(node_, {});
+  holdings.add_loaded(reader.read(flush_, node_).value_or(Seat()));
+  const auto serves = [&](Term::Kind kind, std::uint64_t offset, std::size_t size) {
+    return holdings.read(written.layout.id, {node_, node_, kind, 7, offset}, size,
+                         [](auto, auto) {});
+  };
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(serves(Term::Kind::column, index * unit, unit), index != 1);
+    EXPECT_EQ(serves(Term::Kind::parity, index * unit, unit), index != 2);
+  }
+  EXPECT_FALSE(serves(Term::Kind::column, unit - 1, 2));
+}
+
 // The head is what that release's `encode_part_head` gave for a coded layout with these pieces.
 TEST_F(PartFormatTest, APartOfRelease02IsRead) {
   const std::vector<std::uint8_t> head{

@@ -278,16 +278,20 @@ Descriptor Folder::make_to_change(const OpenFolder& folder, const Flush& flush) 
 void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
                    const std::function<bool()>& stop_requested) const {
   const Seat sealed = seat.sealed();
-  const Bytes head = encode_part_head(flush, sealed);
-  std::vector<ByteView> pieces{head};
+  std::vector<ByteView> pieces(1);
+  std::vector<BlockChecksums> units;
   const auto add_piece = [&](ByteView bytes, std::uint64_t expected) {
     if (stop_requested()) throw Error("the job is over");
-    if (!has_shard_checksum(bytes, expected)) throw Error("a copy in memory is damaged");
+    // See has_shard_checksum.
+    if (units.emplace_back().record_all(bytes) != expected && checksum(bytes) != expected)
+      throw Error("a copy in memory is damaged");
     pieces.push_back(bytes);
     on_progress_(0);
   };
   for (const Shard& shard : shards) add_piece(shard.bytes(), shard.info.checksum);
   for (const Parity& parity : sealed.parity) add_piece(parity.bytes(), parity.checksum);
+  const Bytes head = encode_part_head(flush, sealed, std::move(units));
+  pieces.front() = head;
 
   files_.run([&] {
     const OpenFolder folder = open(FolderUse::write);

@@ -11,7 +11,7 @@
 namespace tocsin::store {
 namespace {
 
-constexpr FormatName format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '6'};
+constexpr FormatName format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '7'};
 constexpr FormatName format_5{'T', 'O', 'C', 'S', 'I', 'N', 'P', '5'};
 constexpr FormatName format_3{'T', 'O', 'C', 'S', 'I', 'N', 'P', '3'};
 constexpr std::uint64_t index_size_max = 1 << 30;
@@ -27,7 +27,8 @@ static_assert(sizeof(PartHeader) == index_offset);
 struct PartIndex {
   Flush flush;
   Seat seat;
-  static auto fields(auto& self) { return std::tie(self.flush, self.seat); }
+  std::vector<BlockChecksums> units;
+  static auto fields(auto& self) { return std::tie(self.flush, self.seat, self.units); }
 };
 
 // Release 0.3 wrote this. Its layouts have no racks.
@@ -65,8 +66,9 @@ bool describes(const PartIndex& index, const Flush& flush, NodeId node) {
          });
 }
 
-// Returns the seat, and the offset of its first shard.
-std::pair<Seat, std::uint64_t> read_head(const ReadAt& read_at, const Flush& flush, NodeId node) {
+// Returns the index, and the offset of the first shard.
+std::pair<PartIndex, std::uint64_t> read_head(const ReadAt& read_at, const Flush& flush,
+                                              NodeId node) {
   FormatName name{};
   read_at(0, std::as_writable_bytes(std::span(name)));
   if (name != format && name != format_5 && name != format_3)
@@ -75,7 +77,7 @@ std::pair<Seat, std::uint64_t> read_head(const ReadAt& read_at, const Flush& flu
   std::optional<PartIndex> index = decode_index(name, encoded);
   if (!index) throw Error("its index is damaged");
   if (!describes(*index, flush, node)) throw Error("it belongs to another checkpoint");
-  return {std::move(index->seat), index_offset + encoded.size()};
+  return {std::move(*index), index_offset + encoded.size()};
 }
 
 }  // namespace
@@ -93,8 +95,8 @@ Bytes read_index(const ReadAt& read_at) {
   return encoded;
 }
 
-Bytes encode_part_head(const Flush& flush, const Seat& seat) {
-  const Bytes index = wire::encode(PartIndex{flush, seat});
+Bytes encode_part_head(const Flush& flush, const Seat& seat, std::vector<BlockChecksums> units) {
+  const Bytes index = wire::encode(PartIndex{flush, seat, std::move(units)});
   if (index.size() > index_size_max) throw Error("the index of the checkpoint is over 1 GiB");
   const PartHeader header{format, index.size(), checksum(index)};
   Bytes head(sizeof header + index.size());
@@ -105,7 +107,8 @@ Bytes encode_part_head(const Flush& flush, const Seat& seat) {
 
 void verify_part(const ReadAt& read_at, const Flush& flush, NodeId node) {
   constexpr std::uint64_t step_size = 4 << 20;
-  const auto [seat, head_size] = read_head(read_at, flush, node);
+  const auto [index, head_size] = read_head(read_at, flush, node);
+  const Seat& seat = index.seat;
   std::uint64_t offset = head_size;
   Bytes step;
   const auto verify_piece = [&](std::uint64_t size, std::uint64_t expected) {
@@ -125,10 +128,11 @@ void verify_part(const ReadAt& read_at, const Flush& flush, NodeId node) {
 }
 
 std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
-  Seat seat;
+  PartIndex index;
+  Seat& seat = index.seat;
   std::uint64_t offset = 0;
   try {
-    std::tie(seat, offset) = read_head(read_at, flush, node);
+    std::tie(index, offset) = read_head(read_at, flush, node);
   } catch (const Error& error) {
     on_damage(error.what());
     return std::nullopt;
@@ -141,6 +145,8 @@ std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
   for (const Parity& parity : seat.parity) wanted += parity.size;
   on_size(wanted);
 
+  std::size_t piece_number = 0;
+  bool is_intact = false;
   // The processes that will read the shards may not have their own memory yet.
   const auto read_piece = [&](const ShardInfo& info, const std::string& name) {
     Shard read{info, buffers.take_for_restore(info.size, own.column_size())};
@@ -148,8 +154,13 @@ std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
       read.buffer->fill(0, info.size,
                         [&](std::uint64_t done, auto piece) { read_at(offset + done, piece); });
       read.block_checksums = BlockChecksums(info.size);
-      if (read.check_arrival()) return read;
+      is_intact = read.check_arrival();
+      if (is_intact) return read;
       on_damage(name + " is damaged");
+      if (!with_parity || piece_number >= index.units.size()) return Shard();
+      read.block_checksums = std::move(index.units[piece_number]);
+      seat.has_damage = true;
+      return read;
     } catch (const Error& error) {
       on_damage(fmt::format("{}: {}", name, error.what()));
     }
@@ -158,14 +169,18 @@ std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
   for (const ShardInfo& info : own.shards) {
     if (!contains(skipped, info.key.number)) {
       Shard shard = read_piece(info, fmt::format("shard {}", info.key.number));
-      if (shard.buffer) on_shard(std::move(shard));
+      if (shard.buffer)
+        is_intact ? on_shard(std::move(shard)) : seat.damaged_shards.push_back(std::move(shard));
     }
+    ++piece_number;
     offset += info.size;
   }
   for (Parity& parity : seat.parity) {
-    parity.buffer = read_piece({.size = parity.size, .checksum = parity.checksum},
-                               fmt::format("parity {}", parity.set))
-                        .buffer;
+    Shard piece = read_piece({.size = parity.size, .checksum = parity.checksum},
+                             fmt::format("parity {}", parity.set));
+    parity.buffer = std::move(piece.buffer);
+    if (!is_intact) parity.block_checksums = std::move(piece.block_checksums);
+    ++piece_number;
     offset += parity.size;
   }
   std::erase_if(seat.parity, [](const Parity& parity) { return !parity.buffer; });

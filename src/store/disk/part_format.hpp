@@ -2,9 +2,9 @@
 //
 //   format (8 bytes), size of the index (8), checksum of the index (8), index, shards, parity
 //
-// The index names the flush and the seat, and has a checksum of each shard and each parity. So a
-// part that is damaged, truncated or from another version is detected, and what is intact in it is
-// used.
+// The index names the flush and the seat, and has a checksum of each shard and each parity, and of
+// each of their units. So a part that is damaged, truncated or from another version is detected,
+// and what is intact in it is used.
 #pragma once
 
 #include <functional>
@@ -24,8 +24,10 @@ using ReadAt = std::function<void(std::uint64_t offset, std::span<std::byte> byt
 inline constexpr std::uint64_t index_offset = 24;
 [[nodiscard]] Bytes read_index(const ReadAt& read_at);
 
-// Returns all that precedes the shards.
-[[nodiscard]] Bytes encode_part_head(const Flush& flush, const Seat& seat);
+// Returns all that precedes the shards. `units` has the checksums of each shard, and then of each
+// parity.
+[[nodiscard]] Bytes encode_part_head(const Flush& flush, const Seat& seat,
+                                     std::vector<BlockChecksums> units = {});
 
 // Reads all of a part, in little memory. Throws Error if any of it is missing or damaged.
 void verify_part(const ReadAt& read_at, const Flush& flush, NodeId node);
@@ -39,8 +41,8 @@ struct PartReader {
   std::function<void(Shard shard)> on_shard;
   std::function<void(std::string problem)> on_damage;
 
-  // Returns the seat, with the parity that is intact; or nothing, if the index is not. Throws
-  // NoRoom.
+  // Returns the seat, or nothing if the index is damaged. If `with_parity`, the seat also has the
+  // pieces that may be intact in part. Throws NoRoom.
   [[nodiscard]] std::optional<Seat> read(const Flush& flush, NodeId node) const;
 };
 

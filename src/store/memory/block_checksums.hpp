@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <tuple>
 #include <vector>
 
 #include "base/shard_checksum.hpp"
@@ -9,7 +10,7 @@
 namespace tocsin::store {
 
 // The checksum of each unit of a shard or a parity (base/shard_checksum.hpp), so that a block can
-// be verified without reading the rest. Only the checksum of them all is sent or stored.
+// be verified without reading the rest. Only the checksum of them all is sent to other nodes.
 class BlockChecksums {
  public:
   static constexpr std::size_t unit = checksum_unit;
@@ -54,6 +55,7 @@ class BlockChecksums {
   [[nodiscard]] static std::pair<std::uint64_t, std::uint64_t> units_around(std::uint64_t offset,
                                                                             std::size_t size,
                                                                             std::uint64_t total);
+  static auto fields(auto& self) { return std::tie(self.sums_); }
 
  private:
   std::vector<std::uint64_t> sums_;  // 0 for a unit that is not recorded.

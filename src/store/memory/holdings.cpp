@@ -144,11 +144,13 @@ bool Holdings::read(const DecisionId& layout, const Term& term, std::size_t size
   if (seat == nullptr) return false;
   if (term.kind == Term::Kind::column) {
     const Manifest* manifest = seat->manifest_of(term.seat);
-    return manifest != nullptr && read_column(*manifest, term.offset, size, reader, check);
+    return manifest != nullptr &&
+           read_column(*manifest, term.offset, size, reader, check, seat->damaged_shards);
   }
   const auto parity = std::ranges::find(seat->parity, term.number, &Parity::set);
-  return parity != seat->parity.end() &&
-         read_piece(*parity, clip(parity->bytes(), term.offset, size), 0, reader, check);
+  if (parity == seat->parity.end()) return false;
+  if (seat->has_damage && !parity->block_checksums.empty()) check = Check::verify;
+  return read_piece(*parity, clip(parity->bytes(), term.offset, size), 0, reader, check);
 }
 
 std::optional<StoredBlock> Holdings::locate(const DecisionId& layout, const Term& term,
@@ -202,7 +204,8 @@ bool Holdings::read_shard(const Shard& shard, std::uint64_t offset, std::size_t 
 }
 
 bool Holdings::read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,
-                           const Reader& reader, Check check) const {
+                           const Reader& reader, Check check,
+                           std::span<const Shard> damaged) const {
   std::size_t done = 0;
   for (const ShardInfo& info : manifest.shards) {
     if (done == size) break;
@@ -210,10 +213,15 @@ bool Holdings::read_column(const Manifest& manifest, std::uint64_t offset, std::
       offset -= info.size;
       continue;
     }
-    const Shard* shard = find(info.key);
+    const Shard* intact = find(info.key);
+    const Shard* shard = intact;
+    for (const Shard& each : damaged) {
+      if (intact == nullptr && each.info.key == info.key) shard = &each;
+    }
     if (shard == nullptr || shard->info.size != info.size) return false;
     const std::size_t piece_size = std::min(size - done, info.size - offset);
-    if (!read_shard(*shard, std::exchange(offset, 0), piece_size, done, reader, check))
+    if (!read_shard(*shard, std::exchange(offset, 0), piece_size, done, reader,
+                    shard == intact ? check : Check::verify))
       return false;
     done += piece_size;
   }

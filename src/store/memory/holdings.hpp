@@ -19,7 +19,7 @@ struct Parity {
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;  // Of all its bytes. Only a flush needs it: see Seat::sealed.
   BufferPointer buffer;
-  BlockChecksums block_checksums;  // Empty if it was read from disk.
+  BlockChecksums block_checksums;  // Empty if it was read from disk, unless it is damaged.
 
   [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(size); }
   static auto fields(auto& self) { return std::tie(self.set, self.size, self.checksum); }
@@ -34,6 +34,9 @@ struct Seat {
   // What the Encoder has heard from other nodes. A flush does not write these.
   std::map<NodeId, std::shared_ptr<const ColumnChanges>> changes;
   std::set<std::uint32_t> ready_partners;  // The numbers of their sets.
+  // Of one that was read from disk. Only the intact units of a damaged shard or parity are read.
+  std::vector<Shard> damaged_shards;
+  bool has_damage = false;
 
   [[nodiscard]] const Manifest* manifest_of(NodeId owner) const;
   // A copy in which each parity has its `checksum`. Throws Error if one is damaged.
@@ -92,7 +95,8 @@ class Holdings {
   [[nodiscard]] bool read(const DecisionId& layout, const Term& term, std::size_t size,
                           const Reader& reader, Check check = Check::none) const;
   [[nodiscard]] bool read_column(const Manifest& manifest, std::uint64_t offset, std::size_t size,
-                                 const Reader& reader, Check check = Check::none) const;
+                                 const Reader& reader, Check check = Check::none,
+                                 std::span<const Shard> damaged = {}) const;
   // The same bytes, if they are a whole block within one shard in memory.
   [[nodiscard]] std::optional<StoredBlock> locate(const DecisionId& layout, const Term& term,
                                                   std::size_t size) const;

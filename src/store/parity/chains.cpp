@@ -50,8 +50,9 @@ void Chains::advance() {
     if (ended == tasks_.end()) return;
     lock.unlock();
     const Running running = remove(ended->first);
-    running.task.on_end(running.broken_at ? std::optional(Break{*running.broken_at, running.done()})
-                                          : std::nullopt);
+    running.task.on_end(running.broken_at
+                            ? std::optional(Break{*running.broken_at, running.done(), running.gap})
+                            : std::nullopt);
   }
 }
 
@@ -146,6 +147,7 @@ void Chains::on_broken_chain(const BrokenChain& notice) {
   const auto task = tasks_.find(notice.task);
   if (task == tasks_.end()) return;
   task->second.broken_at = notice.seat;
+  task->second.gap = notice.gap;
   handlers_.request_advance();
 }
 

@@ -36,8 +36,9 @@ class Chains {
     std::uint32_t set = 0;
   };
   struct Break {
-    NodeId seat{};           // Its host is evicted, or lacks its term.
-    std::uint64_t done = 0;  // A new task may begin here.
+    NodeId seat{};                     // Its host is evicted, or lacks its term.
+    std::uint64_t done = 0;            // A new task may begin here.
+    std::optional<std::uint64_t> gap;  // As in BrokenChain.
   };
   struct Task {
     DecisionId layout;
@@ -90,6 +91,7 @@ class Chains {
     std::uint64_t next = 0;
     std::map<std::uint64_t, Sent> under_way;  // By offset.
     std::optional<NodeId> broken_at;
+    std::optional<std::uint64_t> gap;
     std::uint64_t first_rejected = UINT64_MAX;  // The least offset that `on_sum` has refused.
 
     [[nodiscard]] std::uint64_t done() const {

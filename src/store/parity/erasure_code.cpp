@@ -48,6 +48,11 @@ std::optional<Weights> weights_of_lane(const ParitySet& set, NodeId owner,
       unknown.push_back(lane);
     }
   }
+  if (remains(owner)) {
+    Weights copy{std::vector<std::uint8_t>(count)};
+    copy.lanes[wanted] = 1;
+    return copy;
+  }
   const bool has_p = !set.holders.empty() && remains(set.holders[0]);
   const bool has_q = set.holders.size() > 1 && remains(set.holders[1]);
   if (unknown.size() + 1 > std::size_t{has_p} + std::size_t{has_q}) return std::nullopt;

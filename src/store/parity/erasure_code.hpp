@@ -21,8 +21,8 @@ struct Weights {
 
 // `parity` is 0 for P, and 1 for Q.
 [[nodiscard]] Weights weights_of_parity(const checkpoints::ParitySet& set, std::size_t parity);
-// For rebuilding `owner`'s lane from the other nodes that `remain`. Empty if they are too few.
-// If either parity would do, `preferred` decides.
+// For rebuilding `owner`'s lane from the nodes that `remain`, as it may itself. Empty if they are
+// too few. If either parity would do, `preferred` decides.
 [[nodiscard]] std::optional<Weights> weights_of_lane(const checkpoints::ParitySet& set,
                                                      NodeId owner,
                                                      const checkpoints::NodePredicate& remains,

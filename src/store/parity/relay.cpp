@@ -58,8 +58,11 @@ void Relay::on_chain(Chain chain, Bytes sum) {
     };
     // Whoever fetches or rebuilds a shard checks all of it, but nobody checks new parity.
     const auto check = chain.is_encoding ? Holdings::Check::if_spilled : Holdings::Check::none;
-    if (!holdings_.read(chain.layout, term, chain.size, add, check))
-      return send_(chain.requester, BrokenChain{chain.task, term.seat}, {});
+    if (holdings_.read(chain.layout, term, chain.size, add, check)) continue;
+    BrokenChain notice{chain.task, term.seat};
+    const Seat* seat = holdings_.find(chain.layout, term.seat);
+    if (seat != nullptr && seat->has_damage) notice.gap = chain.offset;
+    return send_(chain.requester, notice, {});
   }
   set_zeros();
   if (!chain.terms.empty() || chain.requester != self_)

@@ -74,7 +74,7 @@ bool Transfer::plan_rebuild() {
   };
   for (const ParitySet& set : rebuild.sets) {
     for (const Lane& lane : set.lanes) {
-      if (lane.owner != *owner) add_seat(lane.owner);
+      if (lane.owner != *owner || source_.layout.id) add_seat(lane.owner);
     }
     for (const NodeId seat : set.holders) {
       if (!add_seat(seat) || std::ranges::count(rebuild.informants, seat) > 0) continue;
@@ -135,29 +135,45 @@ void Transfer::rebuild_from(std::uint64_t offset) {
            seat != rebuild.suspect;
   };
   const auto is_here = [&](NodeId seat) { return rebuild.hosts.at(seat) == context_.self; };
-  std::vector<Weights> weights;
+  const auto solve = [&](const ParitySet& set, const std::set<NodeId>& left_out) {
+    const auto serves = [&](NodeId seat) { return remains(seat) && !left_out.contains(seat); };
+    return weights_of_lane(set, rebuild.owner, serves, is_here);
+  };
+  const auto give_up = [&] { rebuild.suspect ? try_next_suspect() : ask_next(); };
+  std::vector<Weights> of_lanes;
   for (const ParitySet& set : rebuild.sets) {
-    auto solved = weights_of_lane(set, rebuild.owner, remains, is_here);
-    if (!solved) return rebuild.suspect ? try_next_suspect() : ask_next();
-    weights.push_back(std::move(*solved));
+    auto solved = solve(set, rebuild.damaged);
+    if (!solved) solved = solve(set, {});
+    if (!solved) return give_up();
+    of_lanes.push_back(std::move(*solved));
+  }
+  std::map<std::uint64_t, Weights> of_gaps;
+  for (const auto& [gap, seats] : rebuild.gaps) {
+    if (gap < offset) continue;
+    const auto [lane, unused] = position_in_lanes(rebuild.sets.size(), rebuild.column_offset + gap);
+    auto solved = solve(rebuild.sets[lane], seats);
+    if (!solved) return give_up();
+    of_gaps.emplace(gap, std::move(*solved));
   }
 
-  auto block_at = [this, &rebuild, weights = std::move(weights)](std::uint64_t shard_offset) {
+  auto block_at = [this, &rebuild, of_lanes, of_gaps](std::uint64_t shard_offset) {
     const auto [lane, lane_offset] =
         position_in_lanes(rebuild.sets.size(), rebuild.column_offset + shard_offset);
     const ParitySet& set = rebuild.sets[lane];
+    const auto gap = of_gaps.find(shard_offset);
+    const Weights& weights = gap != of_gaps.end() ? gap->second : of_lanes[lane];
     Chains::Block block{static_cast<std::uint32_t>(
         std::min(block_size - lane_offset % block_size, shard_.info.size - shard_offset))};
     for (std::size_t index = 0; index < set.holders.size(); ++index) {
       const NodeId seat = set.holders[index];
-      if (const std::uint8_t weight = weights[lane].parity[index]) {
+      if (const std::uint8_t weight = weights.parity[index]) {
         block.terms.push_back(
             {rebuild.hosts.at(seat), seat, Term::Kind::parity, set.number, lane_offset, weight});
       }
     }
     for (std::size_t index = 0; index < set.lanes.size(); ++index) {
       const Lane& other = set.lanes[index];
-      if (const std::uint8_t weight = weights[lane].lanes[index]) {
+      if (const std::uint8_t weight = weights.lanes[index]) {
         block.terms.push_back({rebuild.hosts.at(other.owner), other.owner, Term::Kind::column, 0,
                                offset_in_column(other, lane_offset), weight});
       }
@@ -175,7 +191,12 @@ void Transfer::rebuild_from(std::uint64_t offset) {
 void Transfer::on_rebuilt(std::optional<Chains::Break> broken) {
   Rebuild& rebuild = *rebuild_;
   if (broken) {
-    rebuild.hosts.erase(broken->seat);
+    if (broken->gap) {
+      rebuild.gaps[*broken->gap].insert(broken->seat);
+      rebuild.damaged.insert(broken->seat);
+    } else {
+      rebuild.hosts.erase(broken->seat);
+    }
     // That node may have been the one with the damaged bytes, and have dropped them since.
     const bool had_suspect = std::exchange(rebuild.suspect, std::nullopt).has_value();
     rebuild.cleared.clear();

@@ -15,6 +15,9 @@ namespace tocsin::store {
 //
 // Only the checksum of the whole shard is known. If a rebuilt shard fails it, one of the nodes that
 // took part has damaged bytes, so the rebuild is repeated without each of them in turn.
+//
+// A part on disk has a checksum for each unit, so its seat lacks only the blocks that are damaged.
+// Such a seat is left out wherever the others suffice, and else only at its gaps.
 class Transfer {
  public:
   enum class Outcome : std::uint8_t { arrived, lost, no_room };
@@ -38,6 +41,8 @@ class Transfer {
     NodeId owner{};
     std::vector<ParitySet> sets;     // One for each lane of the owner's column.
     std::map<NodeId, NodeId> hosts;  // Of the seats that may still have their terms.
+    std::map<std::uint64_t, std::set<NodeId>> gaps;  // Who lacks the block at each offset.
+    std::set<NodeId> damaged;                        // All of those.
     std::deque<NodeId> informants;  // Seats that have the owner's manifest, and were not asked yet.
     std::uint64_t column_offset = 0;
     std::uint64_t began_at = 0;  // Where in the shard this attempt took over from one that broke.

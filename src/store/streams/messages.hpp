@@ -53,7 +53,8 @@ struct Chain {
 struct BrokenChain {
   std::uint64_t task = 0;
   NodeId seat{};
-  static auto fields(auto& self) { return std::tie(self.task, self.seat); }
+  std::optional<std::uint64_t> gap;  // The chain's offset, if that host may have other blocks.
+  static auto fields(auto& self) { return std::tie(self.task, self.seat, self.gap); }
 };
 
 // From the holder of a set's Q to the holder of its P (see Gatherer). It is answered as if `chain`

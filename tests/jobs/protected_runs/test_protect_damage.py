@@ -13,10 +13,6 @@ from storing import ON_DEMAND, checkpoint, damage
 pytestmark = needs_images
 
 
-class Refused(Exception):
-    pass
-
-
 def damage_buffers(agent):
     for entry in os.scandir(f"/proc/{agent}/fd"):
         with contextlib.suppress(FileNotFoundError):
@@ -73,10 +69,14 @@ def test_a_resume_that_is_refused_for_damage_names_the_whole_checkpoint_and_give
     check_files(job, 3, finish(job, 3))
 
 
-# Known issue (refuses): One bad bit in each of three files of a parity group loses a stored checkpoint, even in different blocks.
-# The refusal names an older one that is whole.
-@pytest.mark.xfail(raises=Refused, strict=True, reason="a known issue: parity mends whole shards, and not single blocks")
-def test_three_parts_that_are_damaged_in_different_blocks_are_mended(job):
+# Each list has the places of the damage in one node's part, in MB, or is None if the part is gone. The last 5 MB are parity.
+@pytest.mark.parametrize("places, is_mended", [
+    ([[1.5], [4], [6.5]], True),
+    ([[1.5, -0.5], [4, -1.5], [6.5, -2.5], [1.5, -3.5], [5.3, -4.5]], True),
+    ([None, [1.5], [4], [6.5]], True),
+    ([[offset / 8 for offset in range(20, 100)]] * 5, False),
+], ids=["three", "all", "three and a missing one", "the same blocks"])
+def test_parts_that_are_damaged_in_different_blocks_are_mended(job, places, is_mended):
     def start():
         job.launchers.clear()
         job.start(program("fills_memory"), job.folder, 8, ranks=5, nodes=5, flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
@@ -85,11 +85,15 @@ def test_three_parts_that_are_damaged_in_different_blocks_are_mended(job):
     job.wait_for_output("^holding")
     checkpoint(job, "--stop")
     job.wait()
-    for node in range(3):
+    for node, offsets in enumerate(places):
         (part,) = job.folder.glob(f"saved/version-1.*/part-{node}")
-        damage(part, 1_500_000 + node * 2_500_000)
+        for offset in offsets or []:
+            damage(part, int(offset * 1_000_000) % part.stat().st_size)
+        if offsets is None:
+            part.unlink()
     (job.folder / "stop").touch()
     start()
-    if job.wait() == 1 and "checkpoint 1 is lost" in job.stderr:
-        raise Refused
-    assert job.status == 0
+    if is_mended:
+        assert job.wait() == 0 and len(job.records("passed")) == 5
+    else:
+        assert job.wait() == 1 and "checkpoint 1 is lost" in job.stderr
