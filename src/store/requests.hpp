@@ -219,7 +219,8 @@ struct Response {
   std::shared_ptr<Descriptor> keeper_socket;
   ShardPlan plan;
   Hindrance hindrance = Hindrance::none;
-  bool may_retry = false;  // After a Borrow has failed, another try would go differently.
+  // After a Borrow has failed, another try would go differently. After a Fetch, another host's may.
+  bool may_retry = false;
   // The file of a Reserve or a Fetch is in the checkpoint folder, or would be but for a failure.
   bool is_for_folder = false;
 

@@ -91,21 +91,19 @@ void HostRestore::fetch_image(ProcessId process, std::function<void()> next) {
 
 void HostRestore::fetch_shard(Part& part, std::uint32_t number, ImageStore::Shard& shard,
                               std::function<void()> next) {
-  services_.store.fetch({version_, number}, part.was_damaged, lifetime_,
-                        [this, &part, &shard, next = std::move(next)](ImageStore::Shard fetched,
-                                                                      const std::string& error) {
-                          part.is_in_folder |= fetched.is_in_folder;
-                          if (!error.empty() && !fetched.is_in_folder)
-                            return give_up_version(error);
-                          if (!error.empty() && is_resuming())
-                            return give_up_version(error + advice_to_rewind());
-                          // This job has written it, so some host has the folder, though this one
-                          // may lack the mount.
-                          if (!error.empty())
-                            return fail({PhaseResult::Kind::unfit_for_files, error});
-                          shard = std::move(fetched);
-                          next();
-                        });
+  services_.store.fetch(
+      {version_, number}, part.was_damaged, lifetime_,
+      [this, &shard, next = std::move(next)](ImageStore::Shard fetched, const std::string& error) {
+        if (!error.empty() && !fetched.is_in_folder) return give_up_version(error);
+        if (!error.empty() && is_resuming()) return give_up_version(error + advice_to_rewind());
+        if (!error.empty() && fetched.is_lost)
+          return fail({PhaseResult::Kind::fatal, error + advice_to_rewind()});
+        // This job has written it, so some host has the folder, though this one
+        // may lack the mount.
+        if (!error.empty()) return fail({PhaseResult::Kind::unfit_for_files, error});
+        shard = std::move(fetched);
+        next();
+      });
 }
 
 bool HostRestore::is_resuming() const { return version_.job != services_.context.settings.job; }
@@ -242,11 +240,6 @@ void HostRestore::on_report(ProcessId process, const CheckpointMessage& report, 
     count_down();
   } else if (report.kind == Kind::damaged && !std::exchange(parts_.at(process).was_damaged, true)) {
     fetch_image(process, [this, process] { send_image(process); });
-  } else if (report.kind == Kind::damaged && parts_.at(process).is_in_folder && is_resuming()) {
-    // Every other host would read the same file.
-    fail({PhaseResult::Kind::fatal,
-          fmt::format("{} cannot be restored: its image in checkpoint {} is damaged{}",
-                      name_process(process, placement()), version_.label, advice_to_rewind())});
   } else {
     using enum PhaseResult::Kind;
     fail({report.kind != Kind::refused ? unfit

@@ -39,7 +39,6 @@ class HostRestore {
     ImageStore::Shard image;
     ImageStore::Shard still;
     ImageTally tally;
-    bool is_in_folder = false;
     bool was_damaged = false;
   };
 

@@ -126,7 +126,8 @@ void ImageStore::fetch(const store::ShardKey& key, bool recheck, const Lifetime&
                        std::function<void(Shard, const std::string&)> done) {
   submit(store::Fetch{key, recheck}, [done = caller.guard(std::move(done))](Reply& reply) {
     const store::Response& response = reply.response;
-    done(Shard{std::move(reply.file), response.size, response.checksum, response.is_for_folder},
+    done(Shard{std::move(reply.file), response.size, response.checksum, response.is_for_folder,
+               !response.may_retry},
          response.failure_text);
   });
 }

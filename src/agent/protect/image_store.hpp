@@ -37,6 +37,7 @@ class ImageStore {
     std::uint64_t size = 0;
     std::uint64_t checksum = 0;
     bool is_in_folder = false;  // It was written there. Set even if this host cannot find it.
+    bool is_lost = false;       // If it is in the folder: no other host would find it either.
   };
   using Handler = std::function<void(const std::string& error)>;
   using VersionHandler = std::function<void(const store::Version&, const std::string& error)>;

@@ -177,8 +177,9 @@ void FolderShards::release(std::uint64_t ticket) {
 void FolderShards::fetch(const ShardInfo& info, bool recheck, const Responder& respond) {
   if (recheck) distrust(info);
   const auto fits = std::make_shared<std::atomic<bool>>();
-  const auto task = [fits, recheck, key = info.key, file = *info.original,
-                     total = count_restored(info)](const ImageFiles& files, Disk::Access&) {
+  const auto is_lost = std::make_shared<std::atomic<bool>>();
+  const auto task = [fits, is_lost, recheck, key = info.key, file = *info.original,
+                     total = count_restored(info)](const ImageFiles& files, Disk::Access& access) {
     if (const std::int64_t limit = memory_limit(); limit > 0 && std::cmp_greater(total, limit)) {
       throw Error(fmt::format(
           "it has {} of memory, and the ranks that it is to run need {} or more\n"
@@ -186,12 +187,18 @@ void FolderShards::fetch(const ShardInfo& info, bool recheck, const Responder& r
           describe_size(limit), describe_size(total)));
     }
     *fits = true;
-    return Reply{{.size = file.size, .checksum = file.checksum},
-                 files.find(key, file.size, recheck)};
+    try {
+      return Reply{{.size = file.size, .checksum = file.checksum},
+                   files.find(key, file, recheck, [&] { return access.thread.stop_requested(); })};
+    } catch (const ImageFiles::LostImage&) {
+      *is_lost = true;
+      throw;
+    }
   };
   run("read a checkpoint from", task,
-      [this, fits, job = info.key.version.job, respond](Reply reply) {
+      [this, fits, is_lost, job = info.key.version.job, respond](Reply reply) {
         reply.response.is_for_folder = *fits;
+        reply.response.may_retry = !*is_lost;
         // The node that wrote it has proved that. A spare that lacks the folder must not undo the
         // proof.
         is_proved_shared_ |= reply.file && job == disk_.user().job;

@@ -103,14 +103,33 @@ Descriptor ImageFiles::open_either(const OpenFolder& top, const ShardKey& key, s
   return open_shard(top, key, size, false);
 }
 
-Descriptor ImageFiles::find(const ShardKey& key, std::uint64_t size, bool prefers_copy) const {
+Descriptor ImageFiles::find(const ShardKey& key, const Digest& digest, bool recheck,
+                            const StopRequest& stop_requested) const {
   return files_.open_path([&] {
     const OpenFolder top = folder_.open(FolderUse::read);
-    const fs::path subfolder = path_of(subfolder_of(key.version));
-    Descriptor file = open_either(top, key, size, prefers_copy);
+    const fs::path path = path_of(subfolder_of(key.version)) / name_of_shard(key);
+    const Descriptor subfolder = open_subfolder(top, subfolder_of(key.version));
+    Descriptor file;
+    try {
+      file = open_either(top, key, digest.size, recheck);
+    } catch (const Error& error) {
+      struct stat status {};
+      const bool exists = ::fstatat(subfolder.get(), path.filename().c_str(), &status, 0) == 0;
+      if (exists ? std::cmp_less(status.st_size, digest.size) : errno == ENOENT)
+        throw LostImage(error.what());
+      throw;
+    }
     // The folder may just have been copied here.
-    sync_if_possible(file.get(), subfolder / name_of_shard(key));
-    sync_folder(open_subfolder(top, subfolder.filename()).get(), subfolder);
+    sync_if_possible(file.get(), path);
+    sync_folder(subfolder.get(), path.parent_path());
+    const auto read_past_cache = [&] {
+      ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+      return read_through(file.get(), digest.size, path, -1, stop_requested);
+    };
+    // A host with bad memory or a bad link would not get the same wrong bytes twice.
+    const std::uint64_t first = recheck ? read_past_cache() : digest.checksum;
+    if (first != digest.checksum && first == read_past_cache())
+      throw LostImage(path.string() + " is damaged");
     return file;
   });
 }

@@ -19,6 +19,12 @@ namespace tocsin::store {
 
 class ImageFiles {
  public:
+  using StopRequest = std::function<bool()>;
+  // The fault is the file's, so no other host would do better.
+  struct LostImage : Error {
+    using Error::Error;
+  };
+
   ImageFiles(const Folder& folder, PrivateFileTable& files) : folder_(folder), files_(files) {}
 
   [[nodiscard]] static std::string drafts_of(JobId job, NodeId node);
@@ -28,11 +34,12 @@ class ImageFiles {
 
   // Both return an O_PATH descriptor, for a rank to open again.
   [[nodiscard]] Descriptor make_draft(const std::string& drafts, std::uint64_t ticket) const;
-  [[nodiscard]] Descriptor find(const ShardKey& key, std::uint64_t size, bool prefers_copy) const;
+  // To `recheck` is to prefer the version's own copy, and to read it. Throws LostImage or Error.
+  [[nodiscard]] Descriptor find(const ShardKey& key, const Digest& digest, bool recheck,
+                                const StopRequest& stop_requested) const;
   // Makes a draft that is the file of an older version's shard.
   void link_draft(const std::string& drafts, std::uint64_t ticket, const ShardInfo& kept) const;
 
-  using StopRequest = std::function<bool()>;
   // Syncs the `size` bytes that a rank has written to a draft, and reads them for their checksum.
   [[nodiscard]] Digest seal(const std::string& drafts, std::uint64_t ticket, std::uint64_t size,
                             const StopRequest& stop_requested) const;

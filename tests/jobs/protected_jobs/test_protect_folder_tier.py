@@ -337,6 +337,17 @@ def test_a_damaged_image_is_blamed_on_no_host_and_a_rewind_gets_past_it(job, spo
     finish(job, 3)
 
 
+@pytest.mark.parametrize("spoil", [os.unlink, lambda path: os.truncate(path, MEBIBYTE), lambda path: storing.damage(path, path.stat().st_size - MEBIBYTE)],
+                         ids=["missing", "short", "changed"])
+def test_a_rollback_blames_a_damaged_image_on_no_host(job, spoil):
+    job.start(FILLS, job.folder, 8, ranks=3, nodes=3, flags=[*ON_DEMAND, *cramped()])
+    go_to_stage(job, 0)
+    checkpoint(job)
+    spoil(images(job)[1])
+    kill_rank(job, 0)
+    assert job.wait() == 1 and "`tocsin rewind " in job.stderr and not job.events("exclusion")
+
+
 def test_a_stalled_folder_evicts_nobody_and_a_node_is_still_replaced(job, disk):
     job.start(FILLS, job.folder, 2, ranks=3, nodes=4, flags=[*PROTECT, *cramped(disk.path / "saved"), "--spare-nodes", 1,
                                                              "--outage-timeout", "5m"])

@@ -1,1 +1,0 @@
-../../support/separate_hosts.py
