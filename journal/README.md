@@ -92,6 +92,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [checkpoint-round](checkpoint-round.md) | The steps of a protected job's checkpoint as a state machine, and its simulation |
 | [fallback-checkpoints](fallback-checkpoints.md) | Keeping a checkpoint from before a hang |
 | [disk-majorities](disk-majorities.md) | Keeping a disk that was left behind from passing its version off as the newest |
+| [accounts](accounts.md) | Counting what faults, checkpoints, slow hosts and watching cost a run, through all its jobs |
 | [racks](racks.md) | Keeping parity out of a rack, and what that costs |
 | [waiting-for-racks](waiting-for-racks.md) | Keeping silent hosts that hold the checkpoint, replacing those that restart, and SIGTERM during such a wait |
 | [salvage](salvage.md) | What nodes without a majority may write before they exit, and why a job without a folder writes nothing |

@@ -134,14 +134,16 @@ struct Welcome {
   std::vector<protocol::Announcement> announcements;
   std::uint64_t run = 0;     // Of a protected job. See protect/stamps.hpp.
   bool shares_home = false;  // Of a protected job. See snapshot::files::Join.
+  Bytes accounts;            // Of a protected job. See protect/accounts.hpp.
 
   static auto fields(auto& self) {
-    return std::tie(self.briefing, self.announcements, self.run, self.shares_home);
+    return std::tie(self.briefing, self.announcements, self.run, self.shares_home, self.accounts);
   }
 };
 
-using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport,
-                                  JournalOffer, JournalReceipt, Welcome, ArrivalQuery, MoveQuery,
-                                  MoveVerdict, MoveChecked, UndoLetter, UndoReceipt, BusyReport>;
+using AgentMessage =
+    std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport, JournalOffer,
+                 JournalReceipt, Welcome, ArrivalQuery, MoveQuery, MoveVerdict, MoveChecked,
+                 UndoLetter, UndoReceipt, BusyReport, status::TimeLost>;
 
 }  // namespace tocsin::agent

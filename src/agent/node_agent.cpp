@@ -65,7 +65,9 @@ NodeAgent::NodeAgent(AgentSettings settings, Resources resources)
                      .on_reread =
                          [this](const auto& reread) {
                            protection_->files().rereads().announce(reread);
-                         }})
+                         },
+                     .on_watched =
+                         [this](const auto& held) { protection_->accounts().on_watched(held); }})
               : nullptr),
       context_{settings_,     loop_,  node_,
                log_,          waits_, std::bind_front(&NodeAgent::print_message, this),
@@ -191,8 +193,7 @@ status::CommandResult NodeAgent::obey(const status::Command& command) {
 status::NodeSnapshot NodeAgent::take_snapshot() {
   status::NodeSnapshot snapshot =
       status_history_.snapshot(job_.attempt(), checkpoint_server_, host_health_.exclusions());
-  if (protection_)
-    snapshot.time_lost.emplace(protection_->time_lost()).slow_host = slow_watch_.time_lost() / 1us;
+  if (protection_) snapshot.time_lost = protection_->accounts().totals();
   return snapshot;
 }
 
@@ -473,6 +474,9 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
                    if (protection_) protection_->files().on_receipt(from, receipt);
                  },
                  [&](const BusyReport& report) { slow_watch_.on_report(from, report.percent); },
+                 [&](const status::TimeLost& theirs) {
+                   if (protection_) protection_->accounts().on_heard(theirs);
+                 },
                  [&](const Welcome& welcome) { on_welcome(welcome); },
                  [&](const JobResult& result) {
                    conclude(result);
@@ -540,6 +544,7 @@ void NodeAgent::conclude(const JobResult& result) {
   const bool is_unseen = !resources_.singleton || job_.attempt().local_processes().is_terminated();
   // If the chosen reporter voted and then died, the next live node prints instead.
   const bool is_reporter = context_.first_live_node(result.reporter) == context_.settings.self;
+  if (protection_) protection_->accounts().close(is_reporter);
   if (!result.explanation.empty() && is_unseen && is_reporter) print_message(result.explanation);
   job_.close();
   if (watcher_) tracer_timeout_.start(tracer_patience);
@@ -578,6 +583,7 @@ void NodeAgent::give_up(const Error& error) {
 void NodeAgent::leave(JobResult departure) {
   if (is_over()) return;
   job_.close();
+  if (protection_) protection_->accounts().close(false);
   print_message(departure.explanation);
   departure_ = std::move(departure);
   if (protocols_stopped_) return;

@@ -130,7 +130,7 @@ class NodeAgent {
   Timer exit_deadline_;
   Timer tracer_timeout_;
   WaitReporter wait_reporter_;
-  SlowWatch slow_watch_{context_, job_};
+  SlowWatch slow_watch_{context_, job_, protection_ ? &protection_->accounts() : nullptr};
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};
   bool was_signalled_ = false;

@@ -22,6 +22,8 @@ inline constexpr const char* stopped_mark = ".tocsin-stopped";
 // This one tells a launcher with --readmit, which may not have heard it, that the job is over and
 // that the machines were not the cause.
 inline constexpr const char* ended_mark = ".tocsin-ended";
+// This one holds the run's totals (protect/accounts.hpp).
+inline constexpr const char* accounts_record = ".tocsin-accounts";
 // Each file whose name begins so holds the path of a working folder of the run.
 inline constexpr const char* working_folder_prefix = ".tocsin-wdir.";
 // launch/checkpoint_folder.hpp says what these two hold.
@@ -48,6 +50,7 @@ struct ProtectSettings {
   std::string variables;
   std::string working_folder;  // Likewise, by its real path.
   std::set<std::string> markers_at_launch;
+  std::vector<std::byte> accounts;  // What `accounts_record` held at the launch.
   // Bit N says that the run began with another output on descriptor N, as by `3>>other`.
   std::uint16_t replaced_outputs = 0;
   // The path of the home journal, and what the launcher has found there and in the folder. See

@@ -41,6 +41,14 @@ namespace {
 
 constexpr std::size_t fresh_key_size = 32;
 
+Bytes read_accounts(const agent::ProtectSettings& settings) try {
+  const std::string text = read_file(settings.checked_folder + '/' + agent::accounts_record);
+  const ByteView bytes = std::as_bytes(std::span(text));
+  return {bytes.begin(), bytes.end()};
+} catch (const Error&) {
+  return {};
+}
+
 // The parent may have closed a standard stream, whose number a socket would then reuse. Output must
 // go on failing, so it gets a folder, to which nothing can be written.
 void open_standard_streams() {
@@ -220,7 +228,10 @@ std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
 void prepare_to_run(RunOptions& options, std::size_t first) {
   agent::AgentSettings& job = options.job;
   options.rank_parameters = parameters_of_ranks(options);
-  if (has_checkpoint_folder(job)) claim_checkpoint_folder(options, first);
+  if (has_checkpoint_folder(job)) {
+    claim_checkpoint_folder(options, first);
+    job.protect->accounts = read_accounts(*job.protect);
+  }
   if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
   if (!options.output_folder.empty())
     options.output_folder = prepare_output_folder(options.output_folder);
@@ -321,7 +332,9 @@ int run_job(RunOptions options) {
       checked(::listen(nodes.back().stream_socket.get(), SOMAXCONN), "listen for connections");
     }
   }
-  if (!job.events_path.empty()) prepare_event_log(job.events_path, options.host_index.has_value());
+  const bool continues_run = has_checkpoint_folder(job) && !options.has_made_record;
+  if (!job.events_path.empty())
+    prepare_event_log(job.events_path, options.host_index || continues_run);
 
   const CoreShares shares = plan_cores(options, first);
   return run_nodes(options, shares, first, std::move(nodes)).status;

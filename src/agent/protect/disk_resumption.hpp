@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "agent/protect/accounts.hpp"
 #include "agent/protect/host_vote.hpp"
 #include "agent/protect/image_store.hpp"
 #include "agent/protect/journal_verdict.hpp"
@@ -22,6 +23,7 @@ class DiskResumption {
     std::string error;
     bool drops_records = false;  // See JournalVerdict.
     bool abandons_run = false;
+    Bytes accounts;  // The newest that any host has.
   };
   static constexpr AgreementKey key{checkpoint_group(0), AgreementSeries::library};
 
@@ -35,7 +37,8 @@ class DiskResumption {
       const checkpoints::SearchResult& result = found.status.search_result;
       is_damaged_ =
           result.lost && result.failure.empty() && result.parts_written == 0 && !result.given_up;
-      const Note note{outcome_.run, JournalFinding::of(settings_, found.version.stamp)};
+      const Note note{outcome_.run, JournalFinding::of(settings_, found.version.stamp),
+                      settings_.accounts};
       vote_as_host(context, first_seats(context.settings.founder_count()), key,
                    {.notes = {wire::encode(note)}});
     });
@@ -47,6 +50,8 @@ class DiskResumption {
       const Note note = wire::decode<Note>(encoded).value_or(Note{});
       outcome_.run = std::max(outcome_.run, note.run);
       all_hosts.add(note.journal);
+      outcome_.accounts =
+          std::ranges::max(outcome_.accounts, note.accounts, {}, Accounts::place_of);
     }
     const JournalVerdict verdict = judge_journals(all_hosts, outcome_.version.stamp, settings_);
     if (outcome_.error.empty()) outcome_.error = verdict.refusal;
@@ -74,7 +79,8 @@ class DiskResumption {
   struct Note {
     std::uint64_t run = 0;
     JournalFinding journal;
-    static auto fields(auto& self) { return std::tie(self.run, self.journal); }
+    Bytes accounts;
+    static auto fields(auto& self) { return std::tie(self.run, self.journal, self.accounts); }
   };
 
   const ProtectSettings& settings_;

@@ -45,6 +45,7 @@ void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> don
   exits_.set_is_onlooker(false);
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
+  accounts_.on_stopped();
   // An undo that was cut short must end before the next generation begins.
   files_.sync(lifetime_, [this, ended, done = std::move(done)](const std::string&) {
     settle(first_stamp_of(*run_, ended + 1), [this, done](std::uint64_t version) {
@@ -125,6 +126,7 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
   resumption_.emplace(context_, store_, [this, done](const DiskResumption::Outcome& found) {
     run_ = found.run;
     settled_ = found.version;
+    if (found.version) accounts_.carry_on(found.accounts, true);
     if (found.drops_records) files_.drop_old_records();
     if (found.abandons_run && context_.first_live_node() == context_.settings.self) {
       context_.print(fmt::format(
@@ -139,6 +141,7 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
 void Protection::describe_run(Welcome& welcome) const {
   welcome.run = run_.value_or(0);
   welcome.shares_home = files_.shares_home();
+  welcome.accounts = accounts_.encode();
 }
 
 // A node is welcomed only once the job has run, so all checks of a resume are over.
@@ -146,6 +149,7 @@ void Protection::join_run(const Welcome& welcome) {
   run_ = welcome.run;
   has_just_joined_ = has_undone_ = true;
   interval_.on_joined();
+  accounts_.carry_on(welcome.accounts, false);
   const protocol::Plan& plan = welcome.briefing.plan;
   files_.join(welcome.shares_home, welcome.briefing.agreed_phase == Phase::run ? &plan : nullptr,
               first_stamp_of(*run_, plan.generation));
@@ -158,6 +162,7 @@ void Protection::join_run(const Welcome& welcome) {
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
                        std::function<void(PhaseResult)> done) {
   phase_starts_[phase] = Clock::now();
+  accounts_.on_plan(plan.generation);
   if (plan.before_overfilling) return room_.wait_for_host(attempt);
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
   if (phase == Phase::undo && plan.fallback && plan.fallback->takes_files_back)
@@ -288,7 +293,11 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
     return fallbacks_.choose(failure);
   });
   attempt.hang_watch().count_in(hangs_since_checkpoint_);
-  if (frozen_at_) count_rollback(plan);
+  // Otherwise a host was drained, or the last job stopped at this checkpoint.
+  const bool is_fault =
+      frozen_at_ ? repeats_work(plan.version) : !context_.settings.protect->was_stopped;
+  if (frozen_at_ && is_fault) interval_.on_fault(Clock::now());
+  accounts_.on_running(*run_, plan.version_of_processes(), is_fault);
   view_of_last_retry_.reset();
   has_just_joined_ = false;
   room_.on_measured(plan.placement, {});
@@ -302,21 +311,6 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   frozen_at_.reset();
   covered_until_ = Clock::now();
   on_demand();
-}
-
-void Protection::count_rollback(const protocol::Plan& plan) {
-  const Instant now = Clock::now();
-  const bool is_fault = repeats_work(plan.version);  // Otherwise a host was drained.
-  if (is_fault) interval_.on_fault(now);
-  const Instant stopped = is_fault ? std::max(*frozen_at_, covered_until_) : covered_until_;
-  time_lost_.redone += (stopped - covered_until_) / 1us;
-  time_lost_.restoring += (now - stopped) / 1us;
-}
-
-status::TimeLost Protection::time_lost() const {
-  status::TimeLost lost = time_lost_;
-  lost.elapsed = (Clock::now() - context_.started) / 1us;
-  return lost;
 }
 
 bool Protection::secure_results() {
@@ -354,7 +348,7 @@ void Protection::log_resumption(const protocol::Plan& plan) const {
 void Protection::on_confirmed(const store::Version& version, Instant taken, Duration cost) {
   hangs_since_checkpoint_ = 0;
   covered_until_ = taken + cost;
-  time_lost_.checkpoints += cost / 1us;
+  accounts_.on_checkpoint(version.stamp, taken, cost);
   room_.on_measured(current_->attempt.placement(), current_->checkpointer->loads());
   const bool is_one_copy_in_memory = current_->checkpointer->keeps_one_copy() &&
                                      !store_.has_spilled() &&

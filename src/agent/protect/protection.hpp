@@ -47,6 +47,7 @@ class Protection final : public Rollback {
     return version != parked_since_ && !has_just_joined_;
   }
 
+  [[nodiscard]] Accounts& accounts() { return accounts_; }
   [[nodiscard]] FileRollback& files() { return files_; }
   [[nodiscard]] FallbackChoice& fallbacks() { return fallbacks_; }
   [[nodiscard]] ArrivalChecks& arrivals() { return arrivals_; }
@@ -59,7 +60,6 @@ class Protection final : public Rollback {
   void on_out_of_room(const snapshot::files::OutOfRoom& news);
   // For an agreement in `checkpoint_group` or `departures_group`.
   void on_decided(const protocol::Decided& decided);
-  [[nodiscard]] status::TimeLost time_lost() const;
 
  private:
   // What lasts for one generation.
@@ -92,7 +92,6 @@ class Protection final : public Rollback {
                          Descriptor socket);
   void on_report(ProcessId process, board::CheckpointChannel::Received& report);
   void on_confirmed(const store::Version& version, Instant taken, Duration cost);
-  void count_rollback(const protocol::Plan& plan);
   void announce_interval();
   void on_demand();
   void refuse(const Process& process, std::string_view what);
@@ -131,7 +130,7 @@ class Protection final : public Rollback {
 
   // A rollback loses the time since then. It follows the cost of the newest checkpoint.
   Instant covered_until_ = Clock::now();
-  status::TimeLost time_lost_;
+  Accounts accounts_{context_};
   std::map<protocol::Phase, Instant> phase_starts_;  // Of the last rollback, for the event log.
   std::optional<Instant> frozen_at_;                 // The first freeze since the ranks last ran.
   Lifetime lifetime_;

@@ -26,9 +26,9 @@ void SlowWatch::check() {
   }
   const std::optional<SlowHost> slow = find_slow_host(hosts);
   slow_checks_ = slow && slow->busy_percent == *own ? slow_checks_ + 1 : 0;
-  if (!slow || slow_checks_ == 0) return;
-  time_lost_ += interval * (*own - slow->others_busy_percent) / 100;
-  if (slow_checks_ < checks_to_say || std::exchange(has_said_, true)) return;
+  const int waited_percent = slow && slow_checks_ > 0 ? *own - slow->others_busy_percent : 0;
+  accounts_->on_slowness(waited_percent / 100.0, interval);
+  if (!slow || slow_checks_ < checks_to_say || std::exchange(has_said_, true)) return;
   context_.print(
       fmt::format("{} holds up the job: it is busy for {}% of the time, and other nodes for {}%\n"
                   "It is slow, or has more work. `tocsin drain {}` moves its ranks away.",

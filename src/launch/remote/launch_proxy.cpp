@@ -102,6 +102,7 @@ class LaunchProxy {
     control_.send(RecordedRun{describe_recorded_run(options_)});
     const std::optional<RecordedRun> run = control_.await<RecordedRun>(options_.start_timeout);
     if (run) take_blocks_from(run->description, options_.job);
+    is_new_run_ = run && run->description.empty();
     return run.has_value();
   }
 
@@ -119,8 +120,10 @@ class LaunchProxy {
       prepare_beside_last_job(job_spec.is_restart);
       // Until the job forms no node writes to the log, so each may truncate it even if it is
       // shared.
+      const bool continues_run = options_.joins || job_spec.is_restart ||
+                                 (has_checkpoint_folder(options_.job) && !is_new_run_);
       if (!options_.job.events_path.empty())
-        prepare_event_log(options_.job.events_path, options_.joins || job_spec.is_restart);
+        prepare_event_log(options_.job.events_path, continues_run);
     }
     control_.send(ready);
 
@@ -283,6 +286,7 @@ class LaunchProxy {
   LateStart start_;  // Has only the job's own hosts, unless this one is joining.
   CoreShares shares_;
   bool has_lost_output_ = false;
+  bool is_new_run_ = false;  // No host's checkpoint folder has had the record of a run.
   std::vector<agent::Resources> sockets_;
 };
 

@@ -490,7 +490,18 @@ struct Kept {
   static auto fields(auto& self) { return std::tie(self.files, self.is_at_end); }
 };
 
+// The tracer has held threads for so long since the last of these.
+struct Watched {
+  std::int64_t microseconds = 0;
+  std::int64_t folder_microseconds = 0;  // Since the tracer began.
+  std::string folder;                    // The deepest that has caused most of that time, if any.
+
+  static auto fields(auto& self) {
+    return std::tie(self.microseconds, self.folder_microseconds, self.folder);
+  }
+};
+
 using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, OutOfRoom,
-                            Kept, Reread>;
+                            Kept, Reread, Watched>;
 
 }  // namespace tocsin::snapshot::files

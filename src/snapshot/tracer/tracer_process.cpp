@@ -14,6 +14,7 @@
 #include "base/event_loop.hpp"
 #include "board/channel.hpp"
 #include "board/priority.hpp"
+#include "snapshot/files/recording/held_time.hpp"
 #include "snapshot/tracer/node_files.hpp"
 
 namespace tocsin::snapshot::files {
@@ -73,6 +74,8 @@ class TracerProcess {
         grant_timer_.start(Grants::collect_interval);
       if (files_ && files_->tracer().holds_swaps() && !swap_timer_.running())
         swap_timer_.start(500us);
+      if (files_ && !files_->tracer().turns().holds_threads()) held_time().end();
+      if (held_time().has_news() && !held_timer_.running()) held_timer_.start(100ms);
       schedule_contention();
       watch_for_edits();
     }
@@ -143,6 +146,7 @@ class TracerProcess {
   void on_child_signal() {
     signalfd_siginfo unused{};
     std::ignore = ::read(signal_watch_.get(), &unused, sizeof unused);
+    if (files_) held_time().begin();
     if (files_ && !files_->tracer().poll()) ::raise(SIGCHLD);
   }
 
@@ -265,6 +269,7 @@ class TracerProcess {
   Timer contention_timer_{loop_, [this] { files_->tracer().turns().retry_waiting(); }};
   Timer swap_timer_{loop_, [this] { files_->tracer().retry_swaps(); }};
   Timer room_timer_{loop_, [this] { files_->tracer().room_waits().retry(); }};
+  Timer held_timer_{loop_, [this] { send(held_time().take_report()); }};
   bool has_settings_ = false;
   Duration room_patience_{};
   std::atomic<bool> is_ending_ = false;

@@ -166,6 +166,7 @@ void Watcher::receive() {
                           [this](const OutOfRoom& news) { handlers_.on_out_of_room(news); },
                           [this](const Kept& kept) { handlers_.on_kept(kept); },
                           [this](const Reread& reread) { handlers_.on_reread(reread); },
+                          [this](const Watched& watched) { handlers_.on_watched(watched); },
                           [this](const JobControl& change) {
                             stopped_.erase(change.pid);
                             if (change.stopped) stopped_.insert(change.pid);

@@ -31,6 +31,7 @@ class Watcher {
     std::function<void(const OutOfRoom&)> on_out_of_room = [](const OutOfRoom&) {};
     std::function<void(const Kept&)> on_kept = [](const Kept&) {};
     std::function<void(const Reread&)> on_reread = [](const Reread&) {};
+    std::function<void(const Watched&)> on_watched = [](const Watched&) {};
   };
 
   // Starts the tracer. Throws Error.

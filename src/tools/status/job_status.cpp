@@ -162,8 +162,6 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
            newest->lists_as_evicted(index_of(snapshot->node));
   });
 
-  // A node that has joined has not seen the whole run, and the lowest index is the oldest.
-  if (!snapshots.empty()) status.time_lost = snapshots.front()->time_lost;
   classify_nodes(poll, snapshots, *newest, status.nodes);
   for (const NodeSnapshot* snapshot : snapshots)
     status.nodes.at(index_of(snapshot->node)).rack = snapshot->rack;
@@ -184,6 +182,7 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
 
   agent::BusyPercents busy_percents;
   for (const NodeSnapshot* snapshot : snapshots) {
+    if (status.time_lost && snapshot->time_lost) status.time_lost->merge(*snapshot->time_lost);
     if (snapshot->busy_percent) busy_percents[snapshot->node] = *snapshot->busy_percent;
     status.in_memory = std::max(status.in_memory, snapshot->in_memory);
     status.on_disk = std::max(status.on_disk, snapshot->on_disk);

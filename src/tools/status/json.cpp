@@ -71,12 +71,16 @@ std::string as_json(const JobStatus& status) {
             {"waits", Json::array()},
             {"nodes", Json::array()}};
   if (const auto& lost = status.time_lost) {
-    json["rollbacks"] = status.restarts;
+    json["rollbacks"] = lost->rollbacks;
+    json["resumes"] = lost->resumes;
     json["seconds_lost"] = status.seconds_lost_to_rollbacks();
     json["goodput"] = lost->goodput();
     json["lost_to"] = {{"checkpoints", lost->share(lost->checkpoints)},
                        {"redone", lost->share(lost->redone)},
-                       {"restoring", lost->share(lost->restoring)}};
+                       {"restoring", lost->share(lost->restoring)},
+                       {"slow_node", lost->share(lost->slow_host)},
+                       {"watching", lost->share(lost->watching)}};
+    if (lost->watched_folder.first > 0) json["watched_folder"] = lost->watched_folder.second;
   }
   if (const auto& slow = status.slow_host) {
     json["slow_node"] = {{"node", index_of(slow->host)},

@@ -138,19 +138,15 @@ std::string checkpoint_section(const JobStatus& status) {
 std::string recoveries(const JobStatus& status) {
   if (!status.time_lost)
     return status.restarts > 0 ? ", " + counted(status.restarts, "restart") : "";
-  if (status.restarts == 0) return ", protected";
-  return fmt::format(", protected; {:.1f} s lost to {}", status.seconds_lost_to_rollbacks(),
-                     counted(status.restarts, "rollback"));
+  const agent::status::TimeLost& lost = *status.time_lost;
+  if (lost.rollbacks + lost.resumes == 0) return ", protected";
+  return fmt::format(", protected; {:.1f} s lost to {}{}", status.seconds_lost_to_rollbacks(),
+                     counted(lost.rollbacks, "rollback"),
+                     lost.resumes > 0 ? " and " + counted(lost.resumes, "resume") : "");
 }
 
 std::string goodput_section(const JobStatus& status) {
-  const auto& lost = status.time_lost;
-  if (!lost) return {};
-  return section(
-      "Goodput",
-      fmt::format("{:.1f}%; checkpoints took {:.1f}%, work done again {:.1f}%, restoring {:.1f}%",
-                  100 * lost->goodput(), 100 * lost->share(lost->checkpoints),
-                  100 * lost->share(lost->redone), 100 * lost->share(lost->restoring)));
+  return status.time_lost ? section("Goodput", status.time_lost->in_words()) : "";
 }
 
 // A job whose ranks have been waiting for long gets a fuller account in `waiting_section`.

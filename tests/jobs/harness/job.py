@@ -93,8 +93,14 @@ class Job:
             self.start_node(node)
         return self
 
-    def launch(self, *command, env=None, **popen_options):
-        """Runs any command as part of this job. Returns a Popen with its `command`, and `output` and `errors` paths."""
+    def launch(self, *command, env=None, keeps_events=False, **popen_options):
+        """Runs any command as part of this job. Returns a Popen with its `command`, and `output` and `errors` paths.
+
+        A resume appends to the event log, so the last job's events are dropped here, unless it `keeps_events`.
+        """
+        starts_job = "events.jsonl" in command and "--events" in command and not {"--node-index", "--join"} & set(command)
+        if starts_job and not keeps_events and not self.running() and (self.folder / "events.jsonl").is_file():
+            os.truncate(self.folder / "events.jsonl", 0)
         output, errors = (self.folder / f"{name}.{len(self.launchers)}" for name in ("out", "err"))
         environment = {**os.environ, MARK: self._mark, **(env or {})}
         with output.open("w") as out, errors.open("w") as err:

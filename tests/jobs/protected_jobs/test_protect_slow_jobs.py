@@ -55,9 +55,7 @@ def test_a_host_that_holds_up_the_job_is_named_with_no_flag(job):
     assert job.wait() == 0 and job.stderr.count("holds up the job") == 1
 
 
-# Known issue (other): The goodput in `tocsin status` leaves out the time that a slow host costs.
 @needs_images
-@pytest.mark.xfail(raises=KeyError, strict=True, reason="a known issue: each node counts that time, but status does not show it")
 def test_a_slow_host_counts_against_the_goodput(job):
     job.start(HANGS, "lags", ranks=3, nodes=3, flags=["--protect"])
     assert tocsin(job, "checkpoint").returncode == 0

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/recording/held_time.hpp"
 #include "snapshot/files/recording/input_reading.hpp"
 #include "snapshot/files/recording/open_elsewhere.hpp"
 #include "snapshot/files/recording/other_names.hpp"
@@ -89,6 +90,7 @@ Recorder::Call Recorder::before(const change::Change& change) {
     if (call.written) contents_.after_write(*call.written, 0);
     throw;
   }
+  held_time().on_recorded(change);
   return call;
 }
 
