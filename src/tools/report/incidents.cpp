@@ -48,6 +48,8 @@ class IncidentBuilder {
   std::map<std::int64_t, Time> last_at_version_;
   std::optional<Time> attempt_began_;
   std::int64_t attempt_ = 0;
+  Time last_time_ = 0;
+  std::size_t earlier_count_ = 0;  // Of the incidents of earlier jobs.
 };
 
 bool is_unanswered(const Incident& incident) {
@@ -55,7 +57,7 @@ bool is_unanswered(const Incident& incident) {
 }
 
 Incident* IncidentBuilder::current(Time now, bool (*lacks_step)(const Incident&)) {
-  if (timeline_.incidents.empty()) return nullptr;
+  if (timeline_.incidents.size() == earlier_count_) return nullptr;
   Incident& latest = timeline_.incidents.back();
   if (now - latest.last_activity > quiet_gap && !lacks_step(latest)) return nullptr;
   latest.last_activity = now;
@@ -66,9 +68,9 @@ Fault& IncidentBuilder::fault_for(const std::string& name, const LogLine& line, 
   std::vector<Incident>& incidents = timeline_.incidents;
   if (!faults_.contains(name)) {
     // A node that fell silent before the last recovery ended delayed that recovery.
-    const bool joins =
-        !incidents.empty() && began < incidents.back().running_again().value_or(
-                                          incidents.back().last_activity + quiet_gap);
+    const bool joins = incidents.size() > earlier_count_ &&
+                       began < incidents.back().running_again().value_or(
+                                   incidents.back().last_activity + quiet_gap);
     if (!joins) incidents.push_back({.began = began});
     Incident& incident = incidents.back();
     incident.began = std::min(incident.began, began);
@@ -156,13 +158,17 @@ void IncidentBuilder::on_recovery(const LogLine& line) {
     attempt_began_ = line.time;
   } else if (line.kind == Kind::launch) {
     if (!attempt_began_) attempt_began_ = line.time;
-    if (timeline_.incidents.empty() || !timeline_.incidents.back().restarted) return;
+    if (timeline_.incidents.size() == earlier_count_ || !timeline_.incidents.back().restarted)
+      return;
     timeline_.incidents.back().restarted = timeline_.incidents.back().last_activity = line.time;
   }
 }
 
 void IncidentBuilder::on_checkpoint(const LogLine& line) {
   if (line.name == "restored") {
+    if (!timeline_.gaps.empty() && !timeline_.gaps.back().saved &&
+        last_at_version_.contains(line.number))
+      timeline_.gaps.back().saved = last_at_version_[line.number];
     Incident* incident = current(line.time, [](const Incident& each) { return !each.restore; });
     if (incident != nullptr) {
       if (!incident->restore) {
@@ -193,6 +199,15 @@ void IncidentBuilder::on_suspicion(const LogLine& line) {
 }
 
 void IncidentBuilder::take(const LogLine& line) {
+  if (line.resumes) {  // The new job uses the names of processes, nodes and attempts again.
+    IncidentBuilder next;
+    next.timeline_ = std::move(timeline_);
+    next.timeline_.gaps.push_back({last_time_, line.time});
+    next.earlier_count_ = next.timeline_.incidents.size();
+    next.last_at_version_ = std::move(last_at_version_);
+    *this = std::move(next);
+  }
+  last_time_ = line.time;
   switch (line.kind) {
     case Kind::death:
     case Kind::death_notice:

@@ -46,7 +46,15 @@ struct Pause {
   Time ended = 0;
 };
 
+// The time between two jobs of the run.
+struct Gap {
+  Time began = 0;
+  Time ended = 0;
+  std::optional<Time> saved;  // When the state that the second job began from was saved.
+};
+
 struct JobTimeline {
+  std::vector<Gap> gaps;
   std::vector<Incident> incidents;
   std::vector<Pause> pauses;
   bool clocks_disagree = false;  // Some notice was logged before its cause.

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "base/error.hpp"
 #include "launch/hosts.hpp"
@@ -21,7 +22,7 @@ using Kind = LogLine::Kind;
 constexpr auto event_names = std::to_array<std::string_view>(
     {"agent_start", "agent_end", "start", "death", "death_notice", "eviction", "exclusion",
      "revoke", "agreement", "repair", "restart", "checkpoint", "suspicion", "suspicion_cleared",
-     "wait", "busy", "dropped"});
+     "wait", "busy", "accounts", "dropped"});
 static_assert(event_names.size() == static_cast<std::size_t>(Kind::dropped) + 1);
 
 std::optional<Kind> kind_of(const std::string& event, const std::string& cause) {
@@ -62,6 +63,8 @@ std::optional<LogLine> parse(const std::string& text) {
   }
   line.size = json.value("rank_count", json.value("size", 0));
   line.cost_us = json.value("cost_us", 0.0);
+  if (line.kind == Kind::accounts)
+    line.goodput = json.value("useful_us", 0.0) / std::max(json.value("microseconds", 0.0), 1.0);
   if (line.kind == Kind::busy) {
     json.at("period").get_to(line.period);
     json.at("seconds").get_to(line.seconds);
@@ -95,20 +98,30 @@ void read_log(const std::string& path, Logs& logs) {
   }
 }
 
-// With --node-index the log is appended to, run after run. A node starts once in each.
+// A log may be appended to, job after job. A node starts once in each. A job that restores a
+// checkpoint before it takes one carries on a run. One that does neither may have been refused.
 void keep_last_run(Logs& logs) {
   std::map<std::uint32_t, Time> starts;
   Time last_run = 0;
-  for (const LogLine& line : logs.lines) {
+  Time this_job = 0;
+  bool is_judged = false;
+  for (LogLine& line : logs.lines) {
+    if (line.kind == Kind::checkpoint && (line.name == "restored" || line.name == "in_memory") &&
+        !std::exchange(is_judged, true) && line.name != "restored")
+      last_run = this_job;
     if (line.kind != Kind::agent_start) continue;
     if (starts.contains(line.node) && starts[line.node] != line.time) {
-      last_run = line.time;
+      this_job = line.time;
+      line.resumes = true;
+      is_judged = false;
       starts.clear();
     }
     starts[line.node] = line.time;
   }
+  if (!is_judged) last_run = this_job;
   logs.had_earlier_runs = last_run != 0;
   std::erase_if(logs.lines, [&](const LogLine& line) { return line.time < last_run; });
+  logs.lines.front().resumes = false;
 }
 
 }  // namespace

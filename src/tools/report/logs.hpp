@@ -29,6 +29,7 @@ struct LogLine {
     suspicion_cleared,
     wait,
     busy,
+    accounts,
     dropped,
   };
 
@@ -42,6 +43,8 @@ struct LogLine {
   std::int64_t number = 0;
   std::int64_t size = 0;     // Of the job, in ranks.
   double cost_us = 0;        // Of a protected job's checkpoint.
+  double goodput = 0;        // Of an `accounts` line.
+  bool resumes = false;      // It is the first line of a job that carries on the run.
   std::uint32_t period = 0;  // These three are of a `busy` line.
   std::uint16_t seconds = 0;
   std::uint8_t percent = 0;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <set>
 
@@ -54,6 +55,10 @@ void ReportBuilder::describe_nodes(Json& data) const {
   std::int64_t dropped = 0;
   const auto include = [&](std::size_t count) { nodes.resize(std::max(nodes.size(), count)); };
   for (const LogLine& line : logs_.lines) {
+    if (line.resumes) {
+      nodes.clear();
+      for (const char* key : {"end", "accounts"}) data.erase(key);
+    }
     include(line.node + 1);
     Json& node = nodes[line.node];
     node["logged"] = true;
@@ -74,6 +79,8 @@ void ReportBuilder::describe_nodes(Json& data) const {
       nodes[line.number].emplace("evicted", when(line.time));
     } else if (line.kind == Kind::exclusion) {
       node["excluded"] = {{"at", when(line.time)}, {"cause", line.cause}};
+    } else if (line.kind == Kind::accounts) {
+      data["accounts"] = {{"goodput", line.goodput}, {"text", line.cause}};
     } else if (line.kind == Kind::dropped) {
       dropped += line.number;
     }
@@ -136,10 +143,12 @@ Json ReportBuilder::slow_nodes() const {
     agent::BusyPercents percents;
     double seconds = 0;
   };
-  std::map<std::pair<std::int64_t, std::uint32_t>, Period> periods;  // By attempt and number.
+  std::map<std::array<std::int64_t, 3>, Period> periods;  // By job, attempt and number.
+  std::int64_t job = 0;
   for (const LogLine& line : logs_.lines) {
+    job += line.resumes ? 1 : 0;
     if (line.kind != Kind::busy) continue;
-    Period& period = periods[{line.number, line.period}];
+    Period& period = periods[{job, line.number, line.period}];
     period.percents[node_at(line.node)] = line.percent;
     period.seconds = line.seconds;
   }
@@ -222,6 +231,13 @@ Json ReportBuilder::to_json(const JobTimeline& timeline) {
     data["incidents"].push_back(describe(incident));
   }
   data["revokesLeftOut"] = std::max(plain_revokes, plain_revokes_max) - plain_revokes_max;
+  data["gaps"] = Json::array();
+  for (const auto& [began, ended, saved] : timeline.gaps) {
+    data["gaps"].push_back(
+        {{"began", when(began)},
+         {"ended", when(ended)},
+         {"redone", milliseconds(std::max<Time>(began - saved.value_or(began), 0))}});
+  }
   for (const Pause& pause : timeline.pauses) {
     data["pauses"].push_back(
         {{"node", pause.node}, {"began", when(pause.began)}, {"ended", when(pause.ended)}});

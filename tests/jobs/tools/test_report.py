@@ -181,6 +181,22 @@ def test_only_the_last_of_the_runs_in_a_file_is_shown(show, tmp_path):
     assert "nothing failed" in text and "earlier runs" in text
 
 
+def test_all_jobs_of_a_run_are_shown(show, tmp_path):
+    def later_job(start, *lines):
+        return [line(start, 0, "agent_start", name="h0", node_count=8), *lines]
+
+    first = [text for text in node_log(0, 12) if "agent_end" not in text]
+    refused = later_job(9000, line(9001, 0, "agent_end", status=1))
+    last = later_job(90000, line(90002, 0, "checkpoint", version=71, state="restored"),
+                     line(90100, 0, "eviction", "it fell silent", subject=7, ranks=[28]),
+                     line(90101, 0, "checkpoint", version=71, state="restored"),
+                     line(93600, 0, "accounts", "the run has taken 3h00m"), line(93600, 0, "agent_end", status=0))
+    (tmp_path / "all").write_text("".join([*first, *refused, *last]))
+    text = show(tmp_path / "all")
+    assert "survived 2 failures" in text and "earlier runs" not in text and "between jobs" in text
+    assert text.count("Resumed at") == 2 and "The run has taken 3h00m" in text and "RAN FOR\n3 h" in text
+
+
 def test_text_in_a_log_is_never_markup(show, browser, tmp_path):
     text = show(*write_logs(tmp_path, 10, name="</script><img src=x><!--{}"))
     assert "</script><img src=x><!--7 fell silent" in text and count(browser, "img") == 0

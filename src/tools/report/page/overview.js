@@ -1,6 +1,7 @@
 // The run as a whole.
 
 const failures = report.incidents.filter((incident) => incident.faults.length > 0);
+const ranFor = report.duration - sum(report.gaps, (gap) => gap.ended - gap.began);
 
 function verdict() {
   const survived = counted(failures.length, "failure");
@@ -8,26 +9,28 @@ function verdict() {
   const othersWentOn = end?.own && report.nodes.some((node) => !node?.ended && node?.evicted === undefined);
   if (!end || othersWentOn) return ["unknown", `The logs end before the job does, after ${survived}`];
   const how = end.cause.includes("stopped by SIG") ? "was stopped" : "failed";
-  if (end.status !== 0) return ["bad", `The job ${how} after ${span(report.duration)}, with status ${end.status}`];
+  if (end.status !== 0) return ["bad", `The job ${how} after ${span(ranFor)}, with status ${end.status}`];
   if (failures.length) return ["good", `The job finished, and survived ${survived}`];
+  if (report.gaps.length) return ["good", `The run finished, in ${counted(report.gaps.length + 1, "job")}`];
   return ["good", report.waits.groups.length ? "The job finished, after a long wait" : "The job finished, and nothing failed"];
 }
 
 function drawFigures() {
-  const lost = sum(report.incidents, timeLost);
-  const share = (100 * lost) / (report.duration || 1);
-  const evicted = report.nodes.filter((node) => node?.evicted !== undefined).length;
+  const lost = sum(report.incidents, timeLost) + sum(report.gaps, (gap) => gap.redone);
+  const share = (100 * lost) / (ranFor || 1);
   const faults = failures.flatMap((incident) => incident.faults);
-  const { checkpoints } = report;
+  const evicted = faults.filter((fault) => fault.wholeNode).length;
+  const { checkpoints, accounts } = report;
   const figures = [
-    ["Ran for", span(report.duration), `${report.ranks ? counted(report.ranks, "rank") + " on " : ""}${counted(report.nodes.length, "node")}`],
+    ["Ran for", span(ranFor), `${report.ranks ? counted(report.ranks, "rank") + " on " : ""}${counted(report.nodes.length, "node")}`],
     ["Time lost", lost ? span(lost) : "none", lost ? `${share < 0.01 ? "under 0.01" : share.toPrecision(2)}% of the run` : "in recoveries"],
     ["Nodes lost", String(evicted), `${counted(sum(faults, (fault) => fault.ranks.length), "rank")} lost in all`],
     ["Last checkpoint", String(checkpoints.in_memory ?? "none"), checkpoints.on_disk === undefined ? "none on disk" : `${checkpoints.on_disk} on disk`],
   ];
   if (checkpoints.cost) {
-    const saving = (100 * checkpoints.cost) / report.duration;
-    figures.splice(1, 0, ["Goodput", `${Math.max(100 - share - saving, 0).toFixed(1)}%`, `checkpoints took ${saving.toFixed(1)}%`]);
+    const saving = (100 * checkpoints.cost) / ranFor;
+    const goodput = accounts ? 100 * accounts.goodput : Math.max(100 - share - saving, 0);
+    figures.splice(1, 0, ["Goodput", `${goodput.toFixed(1)}%`, `checkpoints took ${saving.toFixed(1)}%`]);
   }
   return html("div", { class: "figures" }, figures.map(([label, value, note]) =>
     html("div", {}, html("div", { class: "label" }, label), html("b", {}, value), html("span", { class: "faint" }, note))));
@@ -65,13 +68,16 @@ function drawRun() {
   return [
     svg("svg", { viewBox: `0 0 ${width} 86`, role: "img", "aria-label": "The whole run" },
       band(0, report.duration, "run", 30, 24, "running"),
+      report.gaps.flatMap(({ began, ended, redone }) =>
+        [band(began - redone, began, "redo", 30, 24, "work done again"), band(began, ended, "idle", 30, 24, "between jobs")]),
       report.pauses.slice(0, 2000).map((pause) => band(pause.began, pause.ended, "pause", 30, 24, `${nodeName(pause.node)} paused`)),
       report.checkpoints.marks.map((at) => band(at, at, "good", 57, 7, `checkpoint at ${clock(at)}`)),
       marks, drawAxis(x)),
     legend([
       [painted("run"), "running"],
       failures.length && [painted("bad"), "stopped by a failure"],
-      report.incidents.some((incident) => incident.redone > 0) && [painted("redo"), "work done again"],
+      [...report.incidents, ...report.gaps].some(({ redone }) => redone > 0) && [painted("redo"), "work done again"],
+      report.gaps.length && [painted("idle"), "between jobs"],
       report.pauses.length && [painted("pause"), "a node paused"],
       report.checkpoints.count && [`${painted("good")}; width: 2px`, "checkpoint"],
     ]),
@@ -153,6 +159,10 @@ function drawReport(main) {
     html("h1", { class: mood }, title),
     mood === "bad" && html("p", { class: "verdict" }, report.end.cause),
     html("div", { class: "card" }, drawFigures(), drawRun()),
+    drawNotes("The whole run", [
+      report.accounts && `${capital(report.accounts.text)}.`,
+      ...report.gaps.map(({ began, ended }) => `Resumed at ${clock(ended)}, after a gap of ${span(ended - began)}.`),
+    ]),
     report.incidents.length && html("h2", {}, "What happened"),
     report.incidents.map(drawIncident),
     drawNotes("Nodes that were given no more ranks", exclusionNotes()),
