@@ -147,6 +147,8 @@ void HostRestore::send_images(Kind order, Handler done) {
                                    services_.context.describe(services_.context.settings.self),
                                    answer.error)});
         }
+        step_wait_ = services_.context.waits.add_indirect(
+            WaitKind::disk, "its ranks to be restored, and to open and lock their files");
         unfinished_ = parts_.size() + 1;
         for (const ProcessId process : parts_ | std::views::keys) send_image(process);
         count_down();
@@ -283,16 +285,21 @@ void HostRestore::send_to_all(Kind order) const {
     services_.channels.send(process, {order});
 }
 
+HostRestore::Handler HostRestore::end_step() {
+  step_wait_.reset();
+  return std::exchange(done_, nullptr);
+}
+
 void HostRestore::count_down() {
-  if (done_ && --unfinished_ == 0) std::exchange(done_, nullptr)({});
+  if (done_ && --unfinished_ == 0) end_step()({});
 }
 
 void HostRestore::give_up_version(const std::string& reason) {
-  if (std::exchange(done_, nullptr)) on_unavailable_(reason);
+  if (end_step()) on_unavailable_(reason);
 }
 
 void HostRestore::fail(PhaseResult result) {
-  if (done_) std::exchange(done_, nullptr)(std::move(result));
+  if (done_) end_step()(std::move(result));
 }
 
 }  // namespace tocsin::agent

@@ -64,6 +64,7 @@ class HostRestore {
   void rewind_input(std::uint64_t position);
   void send_to_all(board::CheckpointMessage::Kind order) const;
   void count_down();
+  [[nodiscard]] Handler end_step();
   void fail(PhaseResult result);
   void give_up_version(const std::string& reason);
   [[nodiscard]] const protocol::Placement& placement() const {
@@ -83,6 +84,7 @@ class HostRestore {
   board::CheckpointMessage::Kind order_{};  // That goes with the images.
   Handler done_;                            // Of the step that is under way.
   std::size_t unfinished_ = 0;              // How many things that step still waits for.
+  WaitRegistry::Registration step_wait_;    // For the work that the restorers do by themselves.
   bool may_lack_files_ = false;  // Some ranks have come from a host with other local disks.
   std::size_t shared_count_ = 0;
   Lifetime lifetime_;
