@@ -13,6 +13,7 @@
 
 #include "agent/output/transcript.hpp"
 #include "agent/output/unprinted_lines.hpp"
+#include "base/checksum.hpp"
 #include "base/error.hpp"
 #include "base/mapping.hpp"
 #include "base/mark_file.hpp"
@@ -24,7 +25,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* keeping_mark = ".tocsin-printed-is-kept";
-// The run has printed to a file. For a step, this says what size that file had before.
+// The run has printed to a file. For a step, this has the size and checksum of what that file
+// held before.
 constexpr std::string_view stream_start_prefix = ".tocsin-printed-from.";
 
 enum class Target : std::uint8_t { device, pipe, fresh_file, appended_file };
@@ -105,10 +107,17 @@ std::string_view take_line(std::string_view& text) {
 void drop_lines_in_file(const std::string& link, const fs::path& note, std::vector<Piece>& pieces) {
   std::vector<Mapping> mappings;
   const std::size_t size = fs::file_size(link);
-  std::size_t start = size;
   // Somebody else's shell may have opened the file.
-  if (!pieces.empty() && ::access(link.c_str(), R_OK) == 0) std::ifstream(note) >> start;
-  const std::string_view held = start < size ? map_text(link, mappings).substr(start) : "";
+  const std::string_view text = ::access(link.c_str(), R_OK) == 0 ? map_text(link, mappings) : "";
+  const auto checksum_before = [&](std::size_t end) {
+    return checksum(std::as_bytes(std::span(text.substr(0, end))));
+  };
+  std::size_t start = size;
+  std::uint64_t noted_checksum = 0;
+  if (!pieces.empty()) std::ifstream(note) >> start >> noted_checksum;
+  // In a file that has been made anew, that place may be amid the lines of another step.
+  const bool is_same_file = start < text.size() && checksum_before(start) == noted_checksum;
+  const std::string_view held = is_same_file ? text.substr(start) : "";
   std::unordered_map<std::string_view, std::ptrdiff_t> counts;
   for (std::string_view rest = held; !rest.empty();) ++counts[take_line(rest)];
 
@@ -124,7 +133,7 @@ void drop_lines_in_file(const std::string& link, const fs::path& note, std::vect
       has_any |= is_held;
     }
   }
-  if (!has_any) std::ofstream(note) << size;
+  if (!has_any) std::ofstream(note) << size << ' ' << checksum_before(size);
   pieces = std::move(missing);
 }
 

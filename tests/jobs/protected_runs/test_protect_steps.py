@@ -145,6 +145,13 @@ def test_steps_that_print_the_same_to_one_file_are_told_apart(job, form):
         assert (job.folder / "table").read_bytes() == b"same\n\0end" * 2
 
 
+def test_so_they_are_in_a_new_log_where_their_lines_have_moved(job):
+    steps = f"for step in 1 2 3 4; do {MPIEXEC} --step saved/$step -n 1 printf 'case %s\\nconverged\\n' $step >>log 2>&1; done"
+    for _ in range(3):
+        assert job.wait_for_exit(job.launch("sh", "-c", f"rm -f log; {steps}")) == 0
+        assert processes.text_of(job.folder / "log").count("converged") == 4
+
+
 def test_a_run_that_is_no_step_and_may_be_skipped_fills_its_emptied_file_too(job):
     for _ in range(2):
         launcher = job.launch("sh", "-c", f"{MPIEXEC} --protect --checkpoint-dir saved --if-finished skip echo result >table")
