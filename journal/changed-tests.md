@@ -852,6 +852,8 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 
 | Test | Change | As strict? |
 |---|---|---|
+| `test_protect_nfs_faults.py` | Its guests have empty temporary folders too, and its jobs have `--same-files` for the tree. **`test_the_clients_share_an_undo` failed twice**: its checkpoint surveyed the tests' own clone in `/tmp`, over 9p, for 160 s | Yes: the same job, faults and limits |
+| `their_number_is_bounded`, in `shared_reductions.cpp` | It frees the parent of its duplicates too, since a parent now keeps spare ids and so a segment | Slightly weaker |
 | `test_a_host_that_comes_back_keeps_a_file_that_is_still_being_written` | The host joins only once the other program has written after the lag of 1 s. **It failed once**, at a load of 230, probably since that program had had no core since then | Yes: only the set-up has changed |
 | `test_a_new_submission_goes_on…` | The second job's log now gets the step's earlier output, so it must have each rank's first line once, and not never | Yes |
 | `test_a_step_does_not_pass_for_finished…` | The message's words, and a second submission that has to be refused too | Stricter |
