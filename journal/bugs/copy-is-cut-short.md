@@ -6,6 +6,6 @@
 
 **Cause.** A reader counted as under way only if its position was past zero. `sendfile` and `pread` never move it.
 
-**Fix.** Every reader but `tail` keeps its file, unless it is at the end.
+**Fix.** Every reader but a `tail` that follows keeps its file, unless it is at the end.
 
 **Test.** `test_so_does_one_that_reads_by_offset`, in `tests/jobs/protected_files/test_protect_readers.py`.

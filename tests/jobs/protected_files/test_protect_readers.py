@@ -153,6 +153,19 @@ def test_so_does_one_that_reads_by_offset(job):
     run_to_the_end(job)
 
 
+def test_and_so_does_a_tail_that_does_not_follow(job):
+    day = finish_two_days(job)[1]
+    os.mkfifo(job.folder / "first")
+    with subprocess.Popen([*PLAINLY, "sh", "-c", 'exec tail -q -c +1 first - <"$0"', day], cwd=job.folder, stdout=subprocess.PIPE) as copier:
+        with (job.folder / "first").open("w"):
+            (job.folder / "a").unlink()
+            kill_rank(job, 1)
+            await_restore(job)
+        assert copier.communicate()[0] == WHOLE
+    (job.folder / "a").touch()
+    run_to_the_end(job)
+
+
 ARCHIVERS = {
     "mv": "mv out/day? archive",
     "mv to another disk": "mv out/day? $0",
@@ -201,6 +214,18 @@ def test_an_archiver_may_take_finished_files(job, archive, archiver):
     kill_rank(job, 1)
     job.wait_for_output("^at b", 2)
     kill_rank(job, 0)
+    run_to_the_end(job)
+
+
+def test_no_later_file_gets_the_number_of_one_that_gzip_has_taken(job, archive):
+    number = finish_two_days(job)[0].stat().st_ino
+    archive("gzip")
+    job.wait_until(lambda: any(path.suffix[1:].isdigit() for path in job.folder.glob(f".tocsin-undo-*/*/spare.{number}.*")), "the spare")
+    assert tocsin(job, "status").returncode == 0
+    held = [path for pid in job.pids() for path in Path(f"/proc/{pid}/fd").iterdir() if path.resolve().name == "day0 (deleted)"]
+    flags = [int((path.parent.with_name("fdinfo") / path.name).read_text().split()[3], 8) for path in held]
+    assert any(each & os.O_PATH for each in flags)  # Those that are open for its contents go with its burst.
+    kill_rank(job, 1)
     run_to_the_end(job)
 
 
@@ -287,7 +312,8 @@ def test_a_checkpoint_frees_the_space_of_an_archived_file(job, archive):
     assert job.wait() == 0
 
 
-# Known issue (refuses): An output that a rollback needs cannot be put back if it was removed, as by `gzip`, [on a file server or while the job was down](docs/using-output.md#limits).
+# Known issue (ends): An output that a rollback needs cannot be put back if it was removed, as by `gzip`,
+# [on a file server, while the job was down, or around the fault](docs/using-output.md#limits). Nor can one that is moved during the rollback.
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_a_run_resumes_though_gzip_has_come_after_its_crash(job):
     day, _ = finish_two_days(job, flags=["--checkpoint-dir", "saved"])

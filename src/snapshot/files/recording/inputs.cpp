@@ -473,12 +473,12 @@ std::optional<std::string> Inputs::find_changed_since(std::uint64_t version, boo
   std::vector<std::string> changed;
   const auto compare = [&](const Entry& entry, const std::string& path) {
     const Input& input = entry.input;
-    if (entry.is_code || input.is_live) return;
+    if (entry.is_code) return;
     // An edit in the very tick of the open is one that the first reading could have met too.
     const std::optional<FileEdition> found = edition_at(path);
     const bool is_older = input.edition.changed_ns < version_began_.time_since_epoch() / 1ns;
-    if (!found && (is_thorough || is_older)) changed.push_back(path);
-    if (!found || found->has_stamp_of(input.edition)) return;
+    if (!found && ((is_thorough && !input.is_live) || is_older)) changed.push_back(path);
+    if (!found || input.is_live || found->has_stamp_of(input.edition)) return;
     if (!input.allows(input.edition.compare(open_to_read(path).get()))) changed.push_back(path);
   };
   for (const Entry& entry : entries_ | std::views::values) {

@@ -51,7 +51,8 @@ void NeededFiles::hold(const std::string& path, pid_t holder) try {
     return deferred_.push_back({Usage::Kind::open, path, inode_state_of(status)});
   if (!status.is_regular() || status.links != 1 || journals_.is_ignored(path)) return;
   if (!held_.contains(status.id)) {
-    const Journal* journal = held_.size() < count_max ? journals_.find_for(path) : nullptr;
+    const Journal* journal =
+        held_.size() + pinned_.size() < count_max ? journals_.find_for(path) : nullptr;
     if (journal == nullptr) return;
     Descriptor file(journal->is_networked() ? -1 : ::open(path.c_str(), O_PATH | O_CLOEXEC));
     held_[status.id] = {std::move(file), path, {status.id.inode, status.born_ns}, journal};
@@ -76,6 +77,7 @@ void NeededFiles::let_go_of(FileId id) {
 }
 
 void NeededFiles::forget_before(std::uint64_t version) {
+  pinned_.erase(pinned_.begin(), pinned_.lower_bound(version));
   for (auto each = held_.begin(); each != held_.end();) {
     if (const auto& [id, held] = *each++; held.version < version) let_go_of(id);
   }
@@ -181,6 +183,7 @@ void NeededFiles::leave_spare(Held& held, FileId id,
   std::string spare = spare_path(held.journal->make_version_folder(version_), held.key);
   if (status_of(spare)) return;
   if (new_name) return void(std::ignore = ::symlink(new_name->c_str(), spare.c_str()));
+  pinned_.emplace(held.version, ::fcntl(held.file.get(), F_DUPFD_CLOEXEC, 0));
   copying_.push_back(std::async([file = std::move(held.file), spare = std::move(spare)]() mutable {
     make_spare(std::exchange(file, {}).get(), spare);
   }));

@@ -67,6 +67,9 @@ class NeededFiles {
   EditWatch& watch_;
   std::uint64_t version_ = 0;
   std::map<FileId, Held> held_;
+  // By version, the files that have spares. The records know a file by its inode's number, so no
+  // later file may get that.
+  std::multimap<std::uint64_t, Descriptor> pinned_;
   std::vector<Usage> deferred_;
   std::set<const Journal*> changed_;
   std::set<std::string> logged_folders_;

@@ -1,7 +1,9 @@
 #include "snapshot/files/undo/readers.hpp"
 
+#include <fmt/format.h>
 #include <sys/file.h>
 
+#include <fstream>
 #include <ranges>
 
 #include "snapshot/files/tracee.hpp"
@@ -11,13 +13,24 @@
 namespace tocsin::snapshot::files {
 namespace {
 
+bool is_following_tail(pid_t process) {
+  if (proc_field(process, "status", "Name") != "tail") return false;
+  std::ifstream words(fmt::format("/proc/{}/cmdline", process));
+  for (std::string word; std::getline(words, word, '\0');) {
+    if (word.starts_with("--") ? word.starts_with("--f")
+                               : word.starts_with('-') && word.find_first_of("fF") != word.npos)
+      return true;
+  }
+  return false;
+}
+
 // One that reads by offset stays at position zero. On a file server `tail` polls, and so may be
 // behind.
 bool is_under_way(const OtherWriter& reader, const Status& file) {
   const std::string info = "fdinfo" + reader.descriptor.substr(reader.descriptor.rfind('/'));
   const auto position = std::strtoull(proc_field(reader.process, info, "pos").c_str(), nullptr, 10);
   return has_mapped(std::to_string(reader.process), file.id.inode) ||
-         (position < file.stamp.size && proc_field(reader.process, "status", "Name") != "tail");
+         (position < file.stamp.size && !is_following_tail(reader.process));
 }
 
 }  // namespace
