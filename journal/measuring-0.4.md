@@ -3,6 +3,29 @@
 [docs/performance.md](../docs/performance.md) has the figures. Each machine had 32 virtual cores of an AMD EPYC, gave huge pages only on request, and ran nothing else. It built e21f217d and the new commit, and ran them in turn,
 both by the new commit's scripts. The hypervisor withheld under 2% of the processors' time, except where a run is marked.
 
+## Goodput
+
+`bench/goodput.py`, with `kills --seconds 250` and `quiet --seconds 50`. To save time, the unprotected runs were shared, and were of the new build: one of 244.3 s for all runs with kills, and one for each pair without.
+All runs left the same files. Seconds lost:
+
+| Commit | Faults | Unprotected | Protected | Checkpoints | Pauses | Until confirmed | Rollbacks | Work done again | Slower steps | Goodput, % |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| e21f217d | 11 | 244.3 | 348.4 | 51 | 19.8 | 5.9 | 5.3 | 36.2 | 36.9 | 70.1 |
+| 5a8e4108 | 10 | 244.3 | 308.3 | 56 | 14.5 | 2.7 | 5.9 | 38.6 | 2.3 | 79.2 |
+| e21f217d | 10 | 244.3 | 325.2 | 56 | 12.9 | 11.3 | 4.4 | 24.0 | 28.4 | 75.1 |
+| 5a8e4108 | 10 | 244.3 | 308.1 | 61 | 14.9 | 3.1 | 5.3 | 25.1 | 15.3 | 79.3 |
+| e21f217d | 10 | 244.3 | 324.4 | 51 | 15.4 | 5.9 | 4.1 | 39.1 | 15.6 | 75.3 |
+| 5a8e4108 | 10 | 244.3 | 309.4 | 58 | 14.6 | 2.6 | 5.3 | 39.1 | 3.4 | 79.0 |
+| e21f217d | 0 | 48.6 | 51.4 | 3 | 0.30 | 0.76 | | | 1.64 | 94.5 |
+| 5a8e4108 | 0 | 48.6 | 52.3 | 3 | 0.34 | 1.09 | | | 2.20 | 92.9 |
+| e21f217d | 0 | 50.1 | 53.8 | 3 | 0.28 | 0.77 | | | 2.59 | 93.1 |
+| 5a8e4108 | 0 | 50.1 | 52.8 | 3 | 0.30 | 0.87 | | | 1.36 | 95.0 |
+| e21f217d | 0 | 47.7 | 51.5 | 3 | 0.28 | 0.84 | | | 2.68 | 92.5 |
+
+Most of the gain with kills is in [the slower steps that we could not explain](measuring-0.3.md). Between faults, a median step took 21.6 to 29.6 ms in e21f217d, and 20.7 to 25.0 now. That fits the huge pages that a restore used to leave, but we did not test it alone.
+
+A checkpoint costs 0.26 to 0.29 s by the job's own measure. With a fault every 30 s, the best interval then loses about √(2 × 0.28 / 30) = 14% to checkpoints and repeated work, and rollbacks take 2% more. So 88% needs checkpoints of about half the cost.
+
 ## Checkpoints and faults
 
 `bench/pool.py --checkpoints 3 --kills 3 --data DATA`, and with `--ranks 12 --nodes 6 --mib 2048`. Every sample, in seconds. The agents' column is in core-seconds.
@@ -20,6 +43,9 @@ both by the new commit's scripts. The hypervisor withheld under 2% of the proces
 | fe09853f | 12 x 2 GiB, numbers | 0.556, 1.622 | 1.07, 1.10, 1.08, 0.83 | 0.81, 0.89, 0.89 | 3.24, 3.25, 3.18, 2.41 | 2.12, 2.05, 2.13 | 1.08, 1.02, 1.10 | 22.99, 20.61, 22.36 | 2.70 | 2.33, 2.25 | 3.35 | 0.00 |
 | fe09853f | 12 x 2 GiB, random | 0.660, 1.608 | 0.73, 0.76, 0.72, 0.67 | 0.68, 0.71, 0.65 | 4.15, 5.80, 5.67, 3.18 | 2.81, 2.83, 2.60 | 1.22, 1.30, 1.17 | 39.70, 39.86, 36.39 | 2.06 | 2.06, 2.07 | 4.16 | 0.00 |
 | fe09853f | 12 x 2 GiB, random | 0.474, 1.705 | 0.90, 0.78, 0.77, 0.70 | 0.74, 0.70, 0.74 | 4.89, 5.84, 4.25, 3.73 | 2.87, 2.96, 2.70 | 1.26, 1.32, 1.34 | 39.43, 41.99, 35.36 | 2.16 | 2.12, 2.19 | 4.31 | 0.00 |
+| 5a8e4108 | 32 x 512 MiB, numbers, on huge pages | 0.316, 0.866 | 0.35, 0.35, 0.37, 0.30 | 0.29 | 2.02, 2.29, 2.24, 1.73 | 1.20 | 0.74 | 10.22 | 0.59 | 0.58, 0.59 | 1.33 | 0.00 |
+
+The run on huge pages had `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. It shows that [page sizes](rollback-speed.md#page-sizes) account for all that a kill has lost against e21f217d.
 
 e21f217d with 12 x 2 GiB of numbers was stopped unfinished after 270 s, and was not run again. It does not pack images, so it ran only with numbers.
 Its checkpoints wait for the one disk that all nodes share, which is why they vary so much.
@@ -41,6 +67,15 @@ With a folder, OpenFOAM is slower than [the 1.8 to 2.4 that we had measured](new
 |---|---|---|
 | fe09853f, with 4 to 8% withheld | 3.33, 23.7, 28.2 | 5,657, 5,534, 6,860 |
 | fe09853f | 3.03, 18.8, 21.5 | 3,964, 4,876, 4,904 |
+
+## Crashes
+
+`bench/compare OUT --open-mpi PREFIX --baseline OLD --samples 48 --short --only 'crash-16$'` on 5a8e4108, as the user `nobody`. Milliseconds, as the median / worst:
+
+| | New | e21f217d | Open MPI 5 |
+|---|--:|--:|--:|
+| To the last survivor | 1.38 / 2.96 | 1.57 / 2.21 | 4.42 / 50.3 |
+| To the first allreduce | 3.81 / 7.79 | 4.13 / 5.48 | 57.8 / 106 |
 
 ## The sweep
 
