@@ -26,7 +26,7 @@ Nobody can know that the program will not open it again. If it does, that is a n
 |---|---|
 | The checkpoint before the newest on disk, and the newest after which some rank began an MPI operation | It waits. Promise 22 names these. With a folder, a file is so released two or three checkpoints later than without |
 | Two for their age, up to hours old | They are given up, as when room is short. Younger ones take their place |
-| One from before a rank fell silent in MPI | It waits |
+| One from before a rank fell silent in MPI | It is given up. An idle rank would hold every file until the end |
 | The start, in a job with one copy and no folder | It is given up |
 
 The price is that `tocsin rewind` and a crash loop cannot go back past a released file. That is what was asked for.
@@ -42,6 +42,7 @@ The price is that `tocsin rewind` and a crash loop cannot go back past a release
 | **Read the journal, and have the lists written once somebody waits** | Chosen. It works wherever the working folder is mounted, and a file that was closed long ago is released at once |
 
 A job that nobody awaits looks up one name at each checkpoint, makes one empty file at its start, two under Slurm, and sets one attribute at its end.
+The host of rank 0 applies the same rule to the awaited files whenever the floor moves, and logs `released`.
 
 ## After the end
 

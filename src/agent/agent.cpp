@@ -7,9 +7,7 @@
 
 #include "agent/limits.hpp"
 #include "agent/node_agent.hpp"
-#include "base/run_briefly.hpp"
 #include "board/priority.hpp"
-#include "snapshot/files/journal/releases.hpp"
 
 namespace tocsin::agent {
 
@@ -47,12 +45,7 @@ NodeExit run(const AgentSettings& settings, Resources resources) {
   if (resources.supervisor) ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   reserve_descriptors(std::min<std::size_t>(descriptor_limit(), 4096));
   board::raise_priority_or_shorten_slice();
-  NodeExit exit = NodeAgent(settings, std::move(resources)).run();
-  if (settings.protect && !has_checkpoint_folder(settings) && exit.is_final) {
-    const bool has_succeeded = exit.status == 0;
-    run_briefly(has_succeeded ? 10s : 1s, [=] { snapshot::files::note_end(".", has_succeeded); });
-  }
-  return exit;
+  return NodeAgent(settings, std::move(resources)).run();
 }
 
 }  // namespace tocsin::agent

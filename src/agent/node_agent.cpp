@@ -220,7 +220,7 @@ void NodeAgent::close_watcher() {
       cause_of_exit(shutdown_->job_result()) == NodeExit::Cause::other)
     run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, ended_mark); });
   if (is_finished || has_job_ended()) ask(ListKept{is_finished});
-  if (is_finished) ask(Finish{});
+  if (is_finished) ask(Finish{shutdown_ && shutdown_->job_result().is_success()});
   watcher_->close(cleanup_limit());
 }
 

@@ -315,8 +315,13 @@ void Checkpointer::on_all_ready(const Decision& decision, bool are_all_blocked) 
 
   outlived_.on_agreed({.all_have_advanced = (decision.flags & all_have_advanced) != 0,
                        .none_has_advanced = (decision.flags & none_has_advanced) != 0});
-  if (has_checkpoint_folder(context_.settings))
-    services_.store.note_outlived({outlived_.by_all(), outlived_.by_any()});
+  if (has_checkpoint_folder(context_.settings)) {
+    // A rank that stays out of MPI would otherwise hold an awaited file back for ever.
+    const bool is_awaited =
+        services_.files.wanted_floor() > services_.store.confirmed().oldest_needed.stamp;
+    services_.store.note_outlived(
+        {is_awaited ? outlived_.by_any() : outlived_.by_all(), outlived_.by_any()});
+  }
   if (are_all_blocked) return on_all_blocked();
   deadlock_check_.reset();
   blocked_since_.reset();

@@ -92,6 +92,7 @@ void FileRollback::cut(const files::Cut& cut, const Lifetime& caller,
                        std::function<void(const files::Answer&)> done) {
   ask(cut, [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
     was_signalled_ |= answer.was_signalled;
+    wanted_floor_ = answer.wanted_floor;
     done(answer);
   });
 }
@@ -146,7 +147,10 @@ void FileRollback::sync_last(const Lifetime& caller, Handler done) {
 void FileRollback::forget(const files::Forget& forget, const Lifetime& caller,
                           std::function<void(std::uint64_t)> done) {
   if (std::exchange(last_forget_, forget) == forget) return;
-  ask(forget, [done = caller.guard(std::move(done))](const files::Answer& answer) {
+  ask(forget, [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
+    for (const std::string& path : answer.released)
+      context_.log.record(
+          {"released", "it is closed, and no rollback can change it", {{"path", path}}});
     done(answer.affordable_from);
   });
 }

@@ -54,6 +54,8 @@ class FileRollback {
   // Whether a process had caught a signal from outside the job by the last cut, and since the last
   // call or rollback.
   [[nodiscard]] bool take_was_signalled() { return std::exchange(was_signalled_, false); }
+  // For `tocsin await`: the versions before this one are to be given up. Otherwise 0.
+  [[nodiscard]] std::uint64_t wanted_floor() const { return wanted_floor_; }
   // The size of the files that this host's last checkpoint carried (carried_shards.hpp).
   [[nodiscard]] std::uint64_t carried_bytes() const { return carried_bytes_; }
   void set_carried_bytes(std::uint64_t bytes) { carried_bytes_ = bytes; }
@@ -108,6 +110,7 @@ class FileRollback {
   snapshot::files::Refresh refresh_;
   snapshot::files::Forget last_forget_;
   std::uint64_t carried_bytes_ = 0;
+  std::uint64_t wanted_floor_ = 0;
   bool was_signalled_ = false;
   bool ignores_answers_ = false;
   bool shares_home_ = false;

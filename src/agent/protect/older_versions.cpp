@@ -11,7 +11,11 @@ void OlderVersions::on_generation(store::Stamp stamp) {
 }
 
 void OlderVersions::on_confirmed(store::Stamp stamp, bool is_only_copy) {
-  keeps_start_ &= is_only_copy;
+  keeps_start_ &= is_only_copy && files_.wanted_floor() == 0;
+  if (files_.wanted_floor() > aged_floor_) {
+    aged_floor_ = files_.wanted_floor();
+    store_.give_up_aged(aged_floor_);
+  }
   previous_ = std::exchange(current_, stamp);
   forget_records();
 }

@@ -344,7 +344,11 @@ struct ListKept {
 };
 
 // There will be no more rollbacks, so the journal is removed.
-struct Finish {};
+struct Finish {
+  bool has_succeeded = false;
+
+  static auto fields(auto& self) { return std::tie(self.has_succeeded); }
+};
 
 // For `tocsin stacks`.
 struct SampleStacks {
@@ -396,13 +400,15 @@ struct Answer {
   std::vector<CarriedSize> carried;  // To a Cut or an Expect: the shards that the tracer needs.
   // To a Cut: since the last one, a process has caught a signal from outside the job.
   bool was_signalled = false;
+  std::uint64_t wanted_floor = 0;     // To a Cut. See journal/releases.hpp for these two.
+  std::vector<std::string> released;  // To a Forget.
 
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
                     self.shared_nameless_file, self.held_paths, self.records, self.is_host_unfit,
                     self.is_to_forget, self.affordable_from, self.extra_traps, self.shares_home,
                     self.has_other_disks, self.stacks, self.log_bytes, self.sharing, self.carried,
-                    self.was_signalled);
+                    self.was_signalled, self.wanted_floor, self.released);
   }
 };
 

@@ -105,7 +105,6 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   ledger_.on_cut(cut.version, records_);
   for (NodeRecord& record : records_) held_inodes_.save(held, record);
   is_leaving_ = cut.is_leaving;
-  std::ignore = note_held_if_awaited(cut.version);
   return {
       .answer = {.manifest = note_manifest(cut.version),
                  .outputs = save_outputs(cut),
@@ -115,7 +114,8 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
                          : std::nullopt,
                  .held_paths = cut.is_leaving ? paths_to_find(held) : std::vector<std::string>(),
                  .carried = std::move(carried),
-                 .was_signalled = tracer_.take_was_signalled()}};
+                 .was_signalled = tracer_.take_was_signalled(),
+                 .wanted_floor = note_held_if_awaited(cut.version)}};
 }
 
 std::uint64_t NodeFiles::note_held_if_awaited(std::uint64_t version) {
@@ -323,12 +323,11 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
                 }
               },
           .amend =
-              [this, journals, forget](Answer& answer) {
+              [this, journals, forget, leads = runs_rank_zero_](Answer& answer) {
+                if (leads && releases_.wanted_floor()) answer.released = releases_.take_released();
                 const auto all = journals | std::views::keys;
                 answer.affordable_from = record_budget_.affordable_from(
                     std::vector(all.begin(), all.end()), forget.version, forget.needed);
-                answer.affordable_from =
-                    std::max(answer.affordable_from, releases_.wanted_floor().value_or(0));
               }};
 }
 

@@ -569,8 +569,8 @@ NodeFiles::Work NodeFiles::on(const ListKept& list) {
   return {};
 }
 
-NodeFiles::Work NodeFiles::on(const Finish&) {
-  if (outputs_.is_durable()) note_end(".", true);
+NodeFiles::Work NodeFiles::on(const Finish& finish) {
+  note_end(".", finish.has_succeeded);
   contents().needed().forget_before(UINT64_MAX);
   read_log_.close();
   contents().grants().end_version();

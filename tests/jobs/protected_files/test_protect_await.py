@@ -59,6 +59,10 @@ def begin_waiting(job, name):
     return waiter
 
 
+def released(job):
+    return [os.path.relpath(event["path"], job.folder) for event in job.events("released")]
+
+
 @either_store
 def test_a_file_is_released_after_a_rollback_and_outlasts_the_next(job, store):
     start(job, "gate(); write('out'); gate()", flags=store, nodes=2)
@@ -71,6 +75,7 @@ def test_a_file_is_released_after_a_rollback_and_outlasts_the_next(job, store):
     assert waiter.poll() is None
     job.wait_until(lambda: waiter.poll() is not None or checkpoint(job), "the release")
     assert waiter.returncode == 0
+    job.wait_until(lambda: released(job) == ["out"] or checkpoint(job), "the event")
     (job.folder / "out").rename(job.folder / "archived")
     kill_nodes(job, 0)
     open_gate(job, 2)
@@ -136,7 +141,7 @@ def test_an_earlier_runs_file_is_released_only_once_this_run_has_written_it(job)
     release(job, "out")
 
 
-@pytest.mark.parametrize("idle_rank", [None])
+@pytest.mark.parametrize("idle_rank", [None, 1])
 def test_no_rewind_or_resume_goes_behind_a_released_file(job, idle_rank):
     """The folder would keep a checkpoint from before the file for its age, and another for a rank that stays out of MPI."""
     start(job, "gate(); write('out'); print('at gate 2', flush=True)\nwhile not os.path.exists('gates/2'):\n"
