@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws docs/machines.png from the logs of `faults` in docs/data/machines."""
+"""Draws journal/machines.png from the logs of `faults` in docs/data/machines."""
 
 import math
 import re
@@ -37,7 +37,7 @@ def main():
     for axes, percent in zip(figure.subplots(ncols=len(PERCENTILES)), PERCENTILES):
         draw(axes, percent)
     figure.axes[0].legend(loc="lower right")
-    figure.savefig(DOCS / "machines.png", dpi=110)
+    figure.savefig(DOCS.with_name("journal") / "machines.png", dpi=110)
 
 
 if __name__ == "__main__":

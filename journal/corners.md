@@ -66,7 +66,7 @@ A batch also showed that the tracker reviewed a waiting request from its first m
 ## From a crash to the last survivor
 
 `bench/shared_cores.py` gives each node one core for its agent and eight ranks. With 32 such nodes, the first rank of every node was out after 1.1 to 2.1 ms, and the last 0.6 ms later.
-A trace shows 40 to 80 µs for each rank, nearly all with cold caches and no system call. So sharing a core does not by itself explain the [21 ms inside the nodes of 500 machines](../docs/performance-machines.md#a-crash-against-the-floor),
+A trace shows 40 to 80 µs for each rank, nearly all with cold caches and no system call. So sharing a core does not by itself explain the [21 ms inside the nodes of 500 machines](machines-0.3.md#a-crash-against-the-floor),
 where a tunnel also ran on that core. **We did not reproduce that figure.**
 
 With ranks that compute we found another delay. An ordinary user's agent has no real-time priority, and waited behind them at every hop. Ranks and the progress thread already asked for a short time slice, and the agent did not.

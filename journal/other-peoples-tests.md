@@ -112,7 +112,7 @@ Every file equalled that of a run without faults, but for time stamps and timing
 | ADCIRC | Shinnecock Inlet, with a writer rank and hot starts | 41 |
 | LAMMPS | A Lennard-Jones melt, with dumps and restart files | 7 |
 
-These cases are small, and run for a minute or so. ADCIRC was not killed at each of its hot-start writes. LAMMPS also ran [on 66 machines](../docs/performance-machines.md#lammps).
+These cases are small, and run for a minute or so. ADCIRC was not killed at each of its hot-start writes. LAMMPS also ran [on 66 machines](machines-0.3.md#lammps).
 
 ## Models under `--max-restarts`
 
