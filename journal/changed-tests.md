@@ -852,6 +852,7 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 
 | Test | Change | As strict? |
 |---|---|---|
+| Two waits for "waited 10 s", in `test_protect_shared_hosts.py` and `test_protect_full_nodes.py` | They take any number of seconds, since a third such test met "11 s" under load | Yes, but for that time |
 | `test_protect_nfs_faults.py` | Its guests have empty temporary folders too, and its jobs have `--same-files` for the tree. **`test_the_clients_share_an_undo` failed twice**: its checkpoint surveyed the tests' own clone in `/tmp`, over 9p, for 160 s | Yes: the same job, faults and limits |
 | `their_number_is_bounded`, in `shared_reductions.cpp` | It frees the parent of its duplicates too, since a parent now keeps spare ids and so a segment | Slightly weaker |
 | `test_a_host_that_comes_back_keeps_a_file_that_is_still_being_written` | The host joins only once the other program has written after the lag of 1 s. **It failed once**, at a load of 230, probably since that program had had no core since then | Yes: only the set-up has changed |

@@ -25,7 +25,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* keeping_mark = ".tocsin-printed-is-kept";
-// The run has printed to a file. For a step, this has the size and checksum of what that file
+// The run has printed to a file. This has the size and checksum of what that file
 // held before.
 constexpr std::string_view stream_start_prefix = ".tocsin-printed-from.";
 
@@ -104,11 +104,16 @@ std::string_view take_line(std::string_view& text) {
 
 // Removes from `pieces` each line that the stream's file has got since the run first printed there.
 // Lines are counted, and not compared in order, since those of different nodes may pass each other.
-void drop_lines_in_file(const std::string& link, const fs::path& note, std::vector<Piece>& pieces) {
+void drop_lines_in_file(int stream, const fs::path& note, std::vector<Piece>& pieces) {
   std::vector<Mapping> mappings;
-  const std::size_t size = fs::file_size(link);
+  const std::string link = fmt::format("/proc/self/fd/{}", stream);
+  // What lies beyond the position is about to be overwritten.
+  const std::size_t size = target_of(stream) == Target::appended_file
+                               ? fs::file_size(link)
+                               : static_cast<std::size_t>(::lseek(stream, 0, SEEK_CUR));
   // Somebody else's shell may have opened the file.
-  const std::string_view text = ::access(link.c_str(), R_OK) == 0 ? map_text(link, mappings) : "";
+  const std::string_view text =
+      ::access(link.c_str(), R_OK) == 0 ? map_text(link, mappings).substr(0, size) : "";
   const auto checksum_before = [&](std::size_t end) {
     return checksum(std::as_bytes(std::span(text.substr(0, end))));
   };
@@ -185,16 +190,15 @@ void replay_output(const RunOptions& options) try {
     const std::string link = fmt::format("/proc/self/fd/{}", stream);
     const std::string note = name_of_note(
         stream_start_prefix, fmt::format("{} {}", stream, fs::read_symlink(link).string()));
-    if (!options.is_step && !fs::exists(fs::path(folder) / note)) {
-      std::ignore = leave_mark(folder, note);
-      continue;
-    }
+    const bool is_due = options.is_step || fs::exists(fs::path(folder) / note);
+    if (!is_due) std::ignore = leave_mark(folder, note);
     std::vector<Piece> pieces;
-    std::ranges::copy_if(all, std::back_inserter(pieces),
-                         [&](const Piece& piece) { return piece.header.stream == stream; });
+    std::ranges::copy_if(all, std::back_inserter(pieces), [&](const Piece& piece) {
+      return is_due && piece.header.stream == stream;
+    });
     if (!pieces.empty()) agent::forget_unprinted_lines(folder, stream);
-    if (target_of(stream) == Target::appended_file)
-      drop_lines_in_file(link, fs::path(folder) / note, pieces);
+    if (target_of(stream) != Target::pipe)
+      drop_lines_in_file(stream, fs::path(folder) / note, pieces);
     due.insert(due.end(), pieces.begin(), pieces.end());
   }
   std::ranges::stable_sort(due, {}, [](const Piece& piece) { return piece.header.time_ns; });

@@ -2,8 +2,8 @@
 // `> table` before mpiexec skips or resumes the run, and the script's later lines need all of it.
 //
 //   The stream is                 It gets
-//   a file that is appended to    the lines that it no longer has
-//   any other file, or a pipe     everything
+//   a file                        the lines that it no longer has
+//   a pipe                        everything
 //   a terminal                    nothing
 //
 // A --step is replayed to all of these. A run with only --requeue or --if-finished skip is replayed

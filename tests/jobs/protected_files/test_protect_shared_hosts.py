@@ -1,5 +1,7 @@
 """After a rollback one host may run two nodes' ranks, which it then links by connecting to itself."""
 
+import re
+
 from protecting import ORDINARY, PROTECT, await_checkpoint, finish, kill_nodes, needs_images
 
 pytestmark = needs_images
@@ -25,7 +27,7 @@ def test_a_host_that_cannot_connect_to_itself_leaves_the_job(job, new_network):
     network.filter_input(0, "iifname lo drop")
     kill_nodes(job, 1)
     job.wait_until(lambda: "could not connect to its own port" in job.stderr, "node 0 to give up")
-    assert "waited 10 s for a connection to its own port" in job.stderr
+    assert re.search(r"waited \d+ s for a connection to its own port", job.stderr)
     job.wait_until(lambda: any(event["attempt"] > 1 for event in job.events("rollback")), "another rollback")
     await_checkpoint(job)
     (job.folder / "stop").touch()

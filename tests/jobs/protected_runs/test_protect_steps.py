@@ -152,6 +152,12 @@ def test_so_they_are_in_a_new_log_where_their_lines_have_moved(job):
         assert processes.text_of(job.folder / "log").count("converged") == 4
 
 
+@pytest.mark.parametrize("flags", ["--step saved", "--protect --checkpoint-dir saved --if-finished skip"])
+def test_a_step_that_is_tried_again_within_one_redirection_prints_once(job, flags):
+    script = job.launch("sh", "-c", f"for try in 1 2 3; do {MPIEXEC} {flags} -n 1 printf 'one\\none\\n'; done >table")
+    assert job.wait_for_exit(script) == 0 and processes.text_of(job.folder / "table") == "one\none\n"
+
+
 def test_a_run_that_is_no_step_and_may_be_skipped_fills_its_emptied_file_too(job):
     for _ in range(2):
         launcher = job.launch("sh", "-c", f"{MPIEXEC} --protect --checkpoint-dir saved --if-finished skip echo result >table")
