@@ -52,7 +52,7 @@ some twenty system calls are translated. The pid had to stay as well: Python 3.1
 ## Clocks
 Shifting every clock would break the lease, which a rank compares with its agent's clock, and every sleep until an instant. Shifting none
 leaves an event loop's timers days away on a host that booted later. So the precise clocks are shifted together with the deadlines given to the
-kernel, and only on such a host. The lease reads the coarse clock, which is never shifted.
+kernel, and only on such a host or [after a resume](bugs/time-in-queue-spends-programs-own-limit.md). The lease reads the coarse clock, which is never shifted.
 
 ## What went wrong
 - A `timerfd` that is due reads as disarmed until its interrupt comes. One test hung in 7 of 240 runs.

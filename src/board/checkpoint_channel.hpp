@@ -35,6 +35,7 @@ struct CheckpointMessage {
     save,
     measure,  // The parked process is to answer `parked` again, with the `tally` of an image.
     // It comes with the image, the node's new file for shared regions, and any still segment.
+    // `number` is for how many nanoseconds the run was stored, which its clocks are not to count.
     restore,
     inspect,     // As `restore`, but before the undo, and it only looks
                  // (snapshot/image/inspection.hpp).

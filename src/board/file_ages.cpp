@@ -14,6 +14,7 @@
 #include "base/descriptor.hpp"
 #include "base/unwatched.hpp"
 #include "board/checkpoint_channel.hpp"
+#include "board/process_life.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -40,7 +41,7 @@ Descriptor make_nameless_file(const fs::path& folder) {
 }
 
 std::optional<nanoseconds> lead_of_clock_in(const fs::path& folder) {
-  const Instant before = Clock::now();
+  const Instant before = now_with_time_stored();
   struct stat status {};
   if (::fstat(make_nameless_file(folder).get(), &status) < 0) return std::nullopt;
   // A stamp lags by up to a tick of the kernel's clock, and Lustre keeps only whole seconds.
@@ -72,7 +73,7 @@ std::vector<fs::path> possible_links_in(const fs::path& folder) {
 }  // namespace
 
 bool FileAges::is_later(Stamp stamp, Instant time, dev_t device, const fs::path& folder) {
-  const nanoseconds by_wall_clock = nanoseconds(wall_clock_ns()) - (Clock::now() - time);
+  const nanoseconds by_wall_clock = nanoseconds(wall_clock_ns()) - (now_with_time_stored() - time);
   if (stamp < by_wall_clock - skew_max) return false;
   if (!leads_.contains(device)) {
     const bool is_untried = tried_folders_.insert(folder).second;

@@ -17,14 +17,18 @@ struct Gap {
 
 const Instant process_start = Clock::now();
 std::array<Gap, 16> latest_gaps;
+Duration time_stored{};
 
 Instant instant_at(std::int64_t time_ns) {
-  return Clock::now() - std::chrono::nanoseconds(wall_clock_ns() - time_ns);
+  return now_with_time_stored() - std::chrono::nanoseconds(wall_clock_ns() - time_ns);
 }
 
 }  // namespace
 
-void note_restored(std::int64_t saved_ns) {
+Instant now_with_time_stored() { return Clock::now() + time_stored; }
+
+void note_restored(std::int64_t saved_ns, Instant saved_at) {
+  time_stored += std::chrono::nanoseconds(wall_clock_ns() - saved_ns) - (Clock::now() - saved_at);
   std::shift_right(latest_gaps.begin(), latest_gaps.end(), 1);
   latest_gaps.front() = {saved_ns, wall_clock_ns() - margin_ns};
 }

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "agent/protect/node_notes.hpp"
+#include "agent/protect/stamps.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::agent {
@@ -37,6 +38,8 @@ void HostRestore::prepare(Handler done) {
 
 void HostRestore::start(const Roster& roster) {
   services_.first_nodes_per_mpiexec = std::max(roster.nodes_per_mpiexec, 1U);
+  const auto began_ns = static_cast<std::int64_t>(run_ - stamps_per_generation);
+  if (is_resuming() && began_ns > roster.saved_ns) stored_ns_ = began_ns - roster.saved_ns;
   LocalProcesses& processes = services_.attempt.local_processes();
   processes.spawn_after(roster.last_spawned);
   processes.start_restorers(roster.spawned);
@@ -166,6 +169,7 @@ void HostRestore::send_image(ProcessId process) {
            machine_of(block.host) != machine_of(settings.self);
   });
   if (send_with_files(process, {.kind = order_,
+                                .number = stored_ns_,
                                 .has_moved = has_moved,
                                 .is_parted = is_parted,
                                 .replaced_outputs = settings.protect->replaced_outputs}))

@@ -16,9 +16,13 @@ class HostRestore {
   using Handler = std::function<void(PhaseResult)>;
 
   // `on_unavailable` is called in place of a step's handler, if the store cannot give an image.
-  HostRestore(const ProtectServices& services, store::Version version,
+  // `run` is this job's first stamp (stamps.hpp).
+  HostRestore(const ProtectServices& services, store::Version version, std::uint64_t run,
               std::function<void(const std::string& reason)> on_unavailable)
-      : services_(services), version_(version), on_unavailable_(std::move(on_unavailable)) {}
+      : services_(services),
+        version_(version),
+        run_(run),
+        on_unavailable_(std::move(on_unavailable)) {}
 
   // Starts a restorer for each process, waits until all are held, and fetches their images
   // meanwhile. Each then checks and loads its image, which goes on while the files are undone.
@@ -74,6 +78,9 @@ class HostRestore {
   ProtectServices services_;
   CarriedShards carried_{services_};
   store::Version version_;
+  std::uint64_t run_;
+  std::uint64_t stored_ns_ =
+      0;  // From an earlier job's checkpoint until this job. All hosts agree.
   std::function<void(const std::string&)> on_unavailable_;
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, Descriptor> regions_;  // A file for the shared regions of each logical node.

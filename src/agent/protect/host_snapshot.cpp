@@ -284,8 +284,11 @@ void HostSnapshot::resume() {
 
 void HostSnapshot::publish(const store::Version& version, const Roster& roster, Handler done) {
   begin_step(1, std::move(done));
-  if (placement().block_of_rank(0)->host == services_.context.settings.self)
-    publish_bytes({version, roster.own_shard()}, wire::encode(roster));
+  if (placement().block_of_rank(0)->host == services_.context.settings.self) {
+    Roster dated = roster;
+    dated.saved_ns = wall_clock_ns();
+    publish_bytes({version, roster.own_shard()}, wire::encode(dated));
+  }
   if (CodeKeeper& keeper = services_.attempt.local_processes().program().keeper(); keeper.is_on()) {
     std::vector<Descriptor> images;
     for (const Part& part : parts_ | std::views::values)

@@ -227,7 +227,8 @@ void Protection::restore_from(const store::Version& version, const protocol::Pla
     if (result.kind != PhaseResult::Kind::ok) return on_unavailable(result.reason);
     plan.fallback ? done({}) : inspect(plan, done);
   };
-  current_->restore.emplace(services(), version, std::bind_front(&Protection::on_unavailable, this))
+  current_->restore
+      .emplace(services(), version, *run_, std::bind_front(&Protection::on_unavailable, this))
       .prepare(on_held);
 }
 

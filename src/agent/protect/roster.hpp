@@ -29,6 +29,7 @@ struct Roster {
   std::uint32_t nodes_per_mpiexec = 1;
   bool has_still_shards = false;  // That of a rank without a segment has one byte.
   FaultHistory::Record faults;    // Of the whole run, until this checkpoint.
+  std::int64_t saved_ns = 0;      // A time of day at which all its processes had been saved.
   std::uint32_t format = current_format;
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
@@ -68,7 +69,7 @@ struct Roster {
 
   static auto fields(auto& self) {
     return std::tie(self.format, self.rank_count, self.spawned, self.nodes, self.last_spawned,
-                    self.nodes_per_mpiexec, self.has_still_shards, self.faults);
+                    self.nodes_per_mpiexec, self.has_still_shards, self.faults, self.saved_ns);
   }
 };
 

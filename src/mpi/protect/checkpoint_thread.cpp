@@ -195,6 +195,7 @@ class Checkpoint {
       ask({.kind = Kind::saved, .tally = tally});
     };
     const std::int64_t saved_ns = wall_clock_ns();
+    const Instant saved_at = Clock::now();
     const image::Saved saved =
         image::save({files.image, order.still_id, files.still, std::cref(report_saved)},
                     {descriptors_, omitted_, as_private_, relatives.shared});
@@ -212,7 +213,7 @@ class Checkpoint {
     ask(share_regions(saved.passed));
     safe_point_.renew_identity();
     ask({.kind = Kind::restored, .number = order.number, .characters = order.characters});
-    board::note_restored(saved_ns);
+    board::note_restored(saved_ns, saved_at);
     family::release_restored_relatives(saved.passed[family::passed_relatives],
                                        std::span(moved_).first(has_forked ? moved_.size() : 0));
     return Descriptor(saved.passed[family::passed_channel]);

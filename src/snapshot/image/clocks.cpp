@@ -37,10 +37,18 @@ timespec shifted(timespec time, std::int64_t nanoseconds) {
   return {time.tv_sec + nanoseconds / second - 1 + time.tv_nsec / second, time.tv_nsec % second};
 }
 
+// The quickest of a few tries counts, since ranks' shifts differ by any delay between the readings.
 ClockReadings ClockReadings::now() {
-  ClockReadings readings{.time_of_day_ns = read(CLOCK_REALTIME)};
-  std::ranges::transform(shifted_clocks, readings.values.begin(), read);
-  return readings;
+  ClockReadings best;
+  std::uint64_t least_ns = UINT64_MAX;
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    ClockReadings readings{.time_of_day_ns = read(CLOCK_REALTIME)};
+    std::ranges::transform(shifted_clocks, readings.values.begin(), read);
+    const std::uint64_t took_ns = read(CLOCK_REALTIME) - readings.time_of_day_ns;
+    if (took_ns <= least_ns) best = readings;
+    least_ns = std::min(least_ns, took_ns);
+  }
+  return best;
 }
 
 ClockValues shifts_from(const ClockReadings& saved) {
@@ -52,8 +60,8 @@ ClockValues shifts_from(const ClockReadings& saved) {
     shifts[index] = saved.values[index] + gap - host.values[index];
     is_needed |= host.values[index] < saved.values[index];
   }
-  // The readings are not taken at one instant, so a small step forwards is no sign of another host.
-  return is_needed || shifts[0] < -5 * second ? shifts : ClockValues{};
+  // The readings are not taken at one instant, so a small step forwards is no reason to shift.
+  return is_needed || shifts[0] < -second / 10 ? shifts : ClockValues{};
 }
 
 void set_shifts(const ClockValues& shifts) {

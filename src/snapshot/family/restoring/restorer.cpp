@@ -74,7 +74,9 @@ void inspect_family(const board::CheckpointChannel& orders, const Order& order) 
                                         : image::Description::read(shard, member.offset));
   }
   // The rank was saved last, so no member's clock goes back.
-  assignment.clock_shifts = image::shifts_from(images[manifest.rank].header.clocks);
+  image::ClockReadings saved = images[manifest.rank].header.clocks;
+  saved.time_of_day_ns += static_cast<std::int64_t>(order.message.number);
+  assignment.clock_shifts = image::shifts_from(saved);
   image::note_start();
   const InheritedFiles inherited(images, order.message);
   FamilyFiles files = open_shared_files(manifest, images, shard);
