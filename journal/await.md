@@ -54,7 +54,7 @@ A run that is stopped, or has failed with a folder, still has its journal, and s
 
 ## What is left
 
-- Runs are told apart by their working folders. All that have a journal in the nearest one must agree, and one that fails holds back the older files of the others.
-- Until a job has started, the outputs of an earlier run that succeeded there count as released.
+- Runs are told apart by their working folders. All that have a journal in a folder above the file must agree, and one that fails holds back the older files of the others.
+- Until a job [shows in some way](bugs/await-releases-yesterdays-file.md), the outputs of an earlier run that succeeded there count as released.
 - If the hosts do not share their working folder, no list is complete, and files are released only at the end. So are those that the job dates back to before its start.
 - If all hosts die at once and the journal is on a file server, a job with its checkpoint folder on that server counts as ended after two minutes. For any other, only `--timeout` ends the wait.

@@ -6,10 +6,12 @@
 #include <sys/file.h>
 
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "snapshot/files/journal/journal.hpp"
 #include "snapshot/files/journal/releases.hpp"
+#include "snapshot/files/tracee.hpp"
 
 namespace tocsin::tools {
 namespace {
@@ -19,6 +21,7 @@ using namespace snapshot::files;
 constexpr int timeout_status = 124;       // As of timeout(1).
 constexpr Duration start_patience = 10s;  // For a job that is still starting.
 constexpr Duration end_patience = 3s;     // For a script's next job.
+constexpr Duration second_look = 500ms;   // For a shell that is about to start mpiexec.
 
 constexpr std::string_view help_text = R"(Usage: tocsin await FILE... [FLAGS]
 
@@ -27,6 +30,10 @@ change them. They need not exist yet. It fails if the job ends first without tha
 
 It works on any machine that has the job's working folder, such as a login node. Run it in that
 folder, unless the files lie below it.
+
+The files of a run that has finished count as final until the next job shows. That is at once if
+mpiexec runs in that folder on this machine, or --job names it. A job that is queued, starts later
+or elsewhere, or fails to start cannot be told from none, so remove the old outputs first.
 
 {}
 Examples:
@@ -65,19 +72,47 @@ bool is_in_slurm(const std::string& id) {
   return std::system(command.c_str()) == 0;  // NOLINT(cert-env33-c): it holds only a job's id.
 }
 
+// Whether this machine has a launcher in one of the folders, other than one that runs this command.
+bool has_launcher_in(const std::set<std::string>& folders) {
+  std::set<std::string> ancestors;
+  for (std::string pid = std::to_string(::getppid()); ancestors.insert(pid).second;)
+    pid = proc_field(std::atoi(pid.c_str()), "status", "PPid");
+  return std::ranges::any_of(list_folder("/proc"), [&](const std::string& pid) {
+    if (ancestors.contains(pid) ||
+        !folders.contains(read_link(join("/proc", pid + "/cwd")).value_or("")))
+      return false;
+    std::ifstream words(join("/proc", pid + "/cmdline"));
+    std::string name;
+    std::string command;
+    std::getline(std::getline(words, name, '\0'), command, '\0');
+    name.erase(0, name.rfind('/') + 1);
+    return name.starts_with("mpiexec") || name.starts_with("mpirun") ||
+           (name == "tocsin" && command == "run");
+  });
+}
+
 class Waiter {
  public:
   Waiter(std::vector<std::string> paths, const std::string& batch_job)
-      : paths_(std::move(paths)), batch_jobs_{batch_job} {}
+      : paths_(std::move(paths)), named_job_(batch_job), batch_jobs_{batch_job} {}
 
   int run(Instant timeout) {
+    bool is_second_look = false;
     for (Instant give_up = Clock::now() + start_patience;;) {
       const Instant began = Clock::now();
+      ended_in_.clear();
       // The file that was pending is likely to be still.
       const auto pending = std::ranges::find_if_not(paths_, std::bind_front(&Waiter::look, this));
       std::ranges::rotate(paths_, pending);
-      tidy_up(pending == paths_.end());
-      if (pending == paths_.end()) return EXIT_SUCCESS;
+      const bool are_released = pending == paths_.end() && !is_next_job_coming();
+      const bool is_sure = are_released && (ended_in_.empty() || is_second_look);
+      tidy_up(is_sure);
+      if (is_sure) return EXIT_SUCCESS;
+      is_second_look = are_released;
+      if (is_second_look) {
+        std::this_thread::sleep_for(second_look);
+        continue;
+      }
       if (failure_.empty()) {
         give_up = began + end_patience;
       } else if (began >= std::min(give_up, timeout)) {
@@ -91,6 +126,15 @@ class Waiter {
   }
 
  private:
+  // A job has no journal while it starts, and may be about to write a finished run's files anew.
+  bool is_next_job_coming() {
+    if (ended_in_.empty()) return false;
+    if (Clock::now() < queued_until_ || has_launcher_in(ended_in_)) return true;
+    if (!homes_.empty() || !is_in_slurm(named_job_)) return false;
+    queued_until_ = Clock::now() + start_patience;  // Spares Slurm a question at each look.
+    return true;
+  }
+
   // Whether the file is released. If not, and no job that runs can change that, it sets `failure_`.
   bool look(const std::string& path) {
     const std::string real = resolve_path(path);
@@ -99,19 +143,29 @@ class Waiter {
     const std::int64_t changed_ns = file ? last_change_of(*file) : INT64_MAX;
     is_vouched_for_ = is_held_back_ = false;
     failure_.clear();
-    // Only the nearest working folder above each of these counts.
-    std::vector<std::string> asked;
+    // Any run above these can hold the file back, but only the nearest can vouch for it.
+    std::set<std::string> asked;
+    std::vector<std::string> with_run;
+    bool has_finished = false;
     for (const std::string& start : {parent_of(real), parent_of(path), resolve_path(".")}) {
-      const auto is_above_asked = [&](const std::string& folder) {
-        return std::ranges::any_of(asked, [&](auto& each) { return is_at_or_under(each, folder); });
-      };
-      for (std::string folder = resolve_path(start); !is_above_asked(folder);
+      for (std::string folder = resolve_path(start); asked.insert(folder).second;
            folder = parent_of(folder)) {
-        if (ask_runs_in(folder, path, changed_ns)) asked.push_back(folder);
+        const bool is_nearest = std::ranges::none_of(
+            with_run, [&](auto& each) { return is_at_or_under(each, folder); });
+        if (ask_runs_in(folder, path, changed_ns, is_nearest)) {
+          with_run.push_back(folder);
+        } else if (is_nearest && last_end_in(folder, true) >= changed_ns) {
+          has_finished = true;
+          ended_in_.insert(folder);
+        }
         if (folder == "/") break;
       }
     }
-    if (asked.empty()) {
+    if (with_run.empty() && has_finished) {
+      ended_in_.insert(resolve_path("."));  // A launcher here may have been given --wdir.
+      return true;
+    }
+    if (with_run.empty()) {
       failure_ =
           fmt::format("{} {}, and no job with --protect runs in a folder above it, or in this one",
                       path, file ? "is not from a run that has finished" : "does not exist");
@@ -119,8 +173,9 @@ class Waiter {
     return is_vouched_for_ && !is_held_back_;
   }
 
-  // Returns whether any run of that working folder has a say.
-  bool ask_runs_in(const std::string& folder, const std::string& path, std::int64_t changed_ns) {
+  // Whether any run of that working folder is unfinished, or has failed since the change.
+  bool ask_runs_in(const std::string& folder, const std::string& path, std::int64_t changed_ns,
+                   bool may_vouch) {
     if (::access(folder.c_str(), R_OK) != 0) return false;
     bool has_run = false;
     for (const std::string& name : Journal::files_in(folder, journal_prefix)) {
@@ -133,7 +188,7 @@ class Waiter {
         releases.ask_for(each);
       for (const std::uint64_t id : releases.batch_jobs()) batch_jobs_.insert(std::to_string(id));
       const Releases::Verdict verdict = releases.judge(path);
-      is_vouched_for_ |= verdict == Releases::Verdict::released;
+      is_vouched_for_ |= may_vouch && verdict == Releases::Verdict::released;
       is_held_back_ |= verdict == Releases::Verdict::pending;
       if (verdict == Releases::Verdict::released || is_running(entry->second)) continue;
       failure_ = fmt::format(
@@ -145,8 +200,7 @@ class Waiter {
       if (!has_run) failure_ = "a job has failed, and may have left " + path + " unfinished";
       return is_held_back_ = true;
     }
-    if (has_run || last_end_in(folder, true) < changed_ns) return has_run;
-    return is_vouched_for_ = true;
+    return has_run;
   }
 
   // A request that came while the job removed its journal has kept that folder.
@@ -162,8 +216,11 @@ class Waiter {
   }
 
   std::vector<std::string> paths_;
+  std::string named_job_;
+  Instant queued_until_;
   std::set<std::string> batch_jobs_;            // While Slurm has one of them, the run may go on.
   std::map<std::string, JournalFolder> homes_;  // Those that have the requests.
+  std::set<std::string> ended_in_;  // The folders where a new job would outdate what was found.
   // Of the last look.
   bool is_vouched_for_ = false;
   bool is_held_back_ = false;

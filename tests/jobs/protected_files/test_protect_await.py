@@ -223,3 +223,60 @@ def test_a_machine_that_has_only_the_file_server_can_wait(job, store, tmp_path):
         (host.view / "gates/1").touch()
         assert job.wait() == 0
         assert wait_for(job, "second", under=login.enter(work)).returncode == 0
+
+
+def succeed_in(job, folder):
+    assert job.wait_for_exit(job.launch("env", "-C", folder, tool("mpiexec"), "--protect", "-n", 1, "true")) == 0
+    job.launchers.pop()
+
+
+@pytest.mark.parametrize("state", ["open", "unwritten", "failed"])
+def test_a_job_that_ends_in_a_nearer_folder_does_not_hide_the_writer(job, state):
+    (job.folder / "days").mkdir()
+    (job.folder / "days/out").write_text("stale")
+    opens = "pass" if state == "unwritten" else "file = open('days/out', 'w')"
+    start(job, f"{opens}; write('control'); gate()\nif {state == 'failed'}: mpi.MPI_Abort(WORLD, 3)\nfile = None; write('days/out'); gate()")
+    release(job, "control")
+    if state == "failed":
+        open_gate(job, 1)
+        assert job.wait() == 3
+    succeed_in(job, "days")
+    assert look(job, "days/out") == look(job, "out", folder=job.folder / "days") == (1 if state == "failed" else PENDING)
+    if state != "failed":
+        go_on(job, 1)
+        release(job, "days/out")
+
+
+@pytest.mark.parametrize("launcher", [["mpiexec"], ["tocsin", "run"]], ids=" ".join)
+def test_a_finished_runs_file_is_not_released_while_the_next_job_starts(job, launcher):
+    """The launcher stands still before it has made anything, as it reads its arguments from a pipe."""
+    (job.folder / "out").write_text("stale")
+    succeed_in(job, ".")
+    assert look(job, "out") == 0
+    os.mkfifo(job.folder / "arguments")
+    job.launch(tool(launcher[0]), *launcher[1:], "--protect", "-configfile", "arguments")
+    with open(job.folder / "arguments", "w") as arguments:
+        assert look(job, "out") == PENDING
+        arguments.write("-n 1 cp new out\n")
+        (job.folder / "new").write_text("fresh")
+    assert wait_for(job, "out").returncode == 0 and (job.folder / "out").read_text() == "fresh"
+    assert job.wait() == 0
+
+
+def test_a_job_may_await_a_finished_runs_file(job):
+    (job.folder / "out").write_text("whole")
+    succeed_in(job, ".")
+    assert job.start(tool("tocsin"), "await", "out").wait() == 0
+
+
+@pytest.mark.parametrize("looks_before", [0, 1])
+def test_a_finished_runs_file_is_not_released_while_slurm_has_the_named_job(job, looks_before):
+    """The job may also show only at the second look."""
+    (job.folder / "out").write_text("stale")
+    succeed_in(job, ".")
+    squeue = job.folder / "squeue"
+    squeue.write_text(f'#!/bin/sh\n[ "$2" = --jobs=41 ] && echo >>looks && [ $(wc -l <looks) -gt {looks_before} ] && echo 41 PENDING\n')
+    squeue.chmod(0o755)
+    with_slurm = {**os.environ, "PATH": f"{job.folder}:{os.environ['PATH']}"}
+    assert look(job, "--job", "41", "out", env=with_slurm) == PENDING
+    assert look(job, "--job", "40", "out", env=with_slurm) == 0
