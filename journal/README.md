@@ -69,6 +69,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [mpi-4-and-the-standard-abi](mpi-4-and-the-standard-abi.md) | The rest of MPI 4.1 from the table, and MPI 5's ABI from Open MPI's front end |
 | [one-sided](one-sided.md) | Windows: progress at a target that computes, and what a death does to them |
 | [file-io](file-io.md) | How collective file access and the shared pointer work, and why not as in ROMIO |
+| [corners](corners.md) | The slow corners of MPI, and crashes on shared cores |
 
 ## Recovery
 
@@ -140,6 +141,8 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [await](await.md) | When a file can no longer go back, and how `tocsin await` learns it without asking the job |
 | [lustre-and-gpfs](lustre-and-gpfs.md) | The code against what Lustre and GPFS document |
 | [flood-model](flood-model.md) | An example that is bitwise reproducible on any number of ranks |
+| [readers-and-archivers](readers-and-archivers.md) | Outputs that others read, lock or take away |
+| [resuming-after-a-lost-majority](resuming-after-a-lost-majority.md) | Going on from the folder, with nobody awake |
 
 ## Running a job
 
@@ -155,6 +158,8 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [status](status.md) | Querying a job that may be unhealthy, and reports from its event log |
 | [old-systems](old-systems.md) | One archive for old C libraries and kernels, and modules for any Fortran compiler |
 | [job-end](job-end.md) | Termination: one exit status, with no root to collect it |
+| [job-steps](job-steps.md) | A script of several steps, through requeues |
+| [requeueing](requeueing.md) | Having Slurm run a job again |
 
 ## Checking and measuring
 
@@ -177,6 +182,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [generated-processes](generated-processes.md) | The same random family of processes, unprotected, saved and restored |
 | [closed-list](closed-list.md) | What of a process is saved, and how the rest is noticed |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes in `bugs/` cost together, on the hot paths |
+| [gate](gate.md) | A short gate, and a campaign |
 
 ## Records
 
@@ -191,3 +197,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [changed-tests](changed-tests.md) | Whether the tests that were changed are as strict, and what the others had stopped reaching |
 | [earlier-checks](earlier-checks.md) | The history checker's runs before release 0.2.0, and the search for planted bugs |
 | [renaming](renaming.md) | Why the names changed after version 0.1, with a table of old and new |
+| [goals-0.4](goals-0.4.md) | Each goal of version 0.4 beside its figure |
+| [scale-0.4](scale-0.4.md) | Full nodes, and 300 machines, for version 0.4 |
+| [measuring-0.3](measuring-0.3.md) | The figures of version 0.3 on one machine |
+| [machines-0.3](machines-0.3.md) | Those on separate machines |
