@@ -22,7 +22,7 @@ from harness import BUILD, Job, processes  # noqa: E402
 from protecting import pid_of, tocsin  # noqa: E402
 
 Seconds = defaultdict[str, float]  # By column.
-ROLES = {"mpiexec": "agents", "tocsin-tracer": "tracers"}
+ROLES = {"mpiexec": "agents", "tocsin-agent": "agents", "tocsin-tracer": "tracers"}
 COLUMNS = ["total", "ranks", "tracers", "agents", "wall"]
 
 
