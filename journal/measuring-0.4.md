@@ -2,6 +2,7 @@
 
 [docs/performance.md](../docs/performance.md) has the figures. Each machine had 32 virtual cores of an AMD EPYC, gave huge pages only on request, and ran nothing else. It built e21f217d and the new commit, and ran them in turn,
 both by the new commit's scripts. The hypervisor withheld under 2% of the processors' time, except where a run is marked.
+There were three machines, for fe09853f, 5a8e4108 and d050f3c6. The first two ran out of time, so most third runs are from the last. Its runs of `pool.py` and `goodput.py` had no e21f217d beside them.
 
 ## Goodput
 
@@ -21,6 +22,9 @@ All runs left the same files. Seconds lost:
 | e21f217d | 0 | 50.1 | 53.8 | 3 | 0.28 | 0.77 | | | 2.59 | 93.1 |
 | 5a8e4108 | 0 | 50.1 | 52.8 | 3 | 0.30 | 0.87 | | | 1.36 | 95.0 |
 | e21f217d | 0 | 47.7 | 51.5 | 3 | 0.28 | 0.84 | | | 2.68 | 92.5 |
+| d050f3c6 | 0 | 53.9 | 54.7 | 3 | 0.31 | 0.99 | | | -0.62 | 98.6 |
+
+The last row is flattered by its unprotected run, whose steps took 23.1 ms where the others' took 21.0 to 21.3.
 
 Most of the gain with kills is in [the slower steps that we could not explain](measuring-0.3.md). Between faults, a median step took 21.6 to 29.6 ms in e21f217d, and 20.7 to 25.0 now. That fits the huge pages that a restore used to leave, but we did not test it alone.
 
@@ -43,12 +47,29 @@ A checkpoint costs 0.26 to 0.29 s by the job's own measure. With a fault every 3
 | fe09853f | 12 x 2 GiB, numbers | 0.556, 1.622 | 1.07, 1.10, 1.08, 0.83 | 0.81, 0.89, 0.89 | 3.24, 3.25, 3.18, 2.41 | 2.12, 2.05, 2.13 | 1.08, 1.02, 1.10 | 22.99, 20.61, 22.36 | 2.70 | 2.33, 2.25 | 3.35 | 0.00 |
 | fe09853f | 12 x 2 GiB, random | 0.660, 1.608 | 0.73, 0.76, 0.72, 0.67 | 0.68, 0.71, 0.65 | 4.15, 5.80, 5.67, 3.18 | 2.81, 2.83, 2.60 | 1.22, 1.30, 1.17 | 39.70, 39.86, 36.39 | 2.06 | 2.06, 2.07 | 4.16 | 0.00 |
 | fe09853f | 12 x 2 GiB, random | 0.474, 1.705 | 0.90, 0.78, 0.77, 0.70 | 0.74, 0.70, 0.74 | 4.89, 5.84, 4.25, 3.73 | 2.87, 2.96, 2.70 | 1.26, 1.32, 1.34 | 39.43, 41.99, 35.36 | 2.16 | 2.12, 2.19 | 4.31 | 0.00 |
+| d050f3c6 | 32 x 512 MiB, numbers | 0.319, 0.891 | 0.39, 0.39, 0.38, 0.30 | 0.31, 0.31, 0.31 | 1.88, 2.03, 2.31, 1.92 | 1.16, 1.32, 1.16 | 0.65, 0.71, 0.73 | 10.42, 10.72, 10.24 | 1.25 | 1.26, 1.23 | 1.94 | 0.00 |
+| d050f3c6 | 32 x 512 MiB, random | 0.294, 0.844 | 0.36, 0.37, 0.35, 0.31 | 0.31, 0.29, 0.30 | 3.14, 3.30, 3.51, 3.08 | 1.77, 1.83, 1.89 | 0.93, 1.06, 0.97 | 18.25, 18.02, 19.11 | 1.25 | 1.24, 1.26 | 2.33 | 0.00 |
+| d050f3c6 | 12 x 2 GiB, numbers | 0.515, 1.585 | 0.92, 0.91, 0.93, 0.75 | 0.78, 0.86, 0.81 | 2.98, 2.79, 2.83, 2.10 | 1.95, 2.10, 1.91 | 1.00, 1.13, 1.08 | 21.25, 22.56, 20.19 | 2.05 | 2.02, 2.11 | 3.11 | 0.00 |
+| d050f3c6 | 12 x 2 GiB, random | 0.536, 1.545 | 0.82, 0.72, 0.73, 0.70 | 0.66, 0.59, 0.75 | 4.40, 5.93, 5.97, 3.47 | 2.78, 2.59, 2.76 | 1.10, 1.05, 1.20 | 39.02, 37.14, 37.02 | 1.96 | 1.94, 1.96 | 3.73 | 0.00 |
 | 5a8e4108 | 32 x 512 MiB, numbers, on huge pages | 0.316, 0.866 | 0.35, 0.35, 0.37, 0.30 | 0.29 | 2.02, 2.29, 2.24, 1.73 | 1.20 | 0.74 | 10.22 | 0.59 | 0.58, 0.59 | 1.33 | 0.00 |
 
 The run on huge pages had `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. It shows that [page sizes](rollback-speed.md#page-sizes) account for all that a kill has lost against e21f217d.
 
 e21f217d with 12 x 2 GiB of numbers was stopped unfinished after 270 s, and was not run again. It does not pack images, so it ran only with numbers.
 Its checkpoints wait for the one disk that all nodes share, which is why they vary so much.
+
+## Many ranks
+
+`bench/overhead.py --ranks 4096 --nodes N`. Milliseconds for each rank: the total, and the tracers' part.
+
+| | Checkpoint, 32 nodes | Rollback | Checkpoint, 512 nodes | Rollback |
+|---|---|---|---|---|
+| e21f217d | 8.5, 2.0 | 18.8, 3.4 | 14.6, 2.4 | 26.8, 7.4 |
+| 5a8e4108 | 9.8, 2.7 | 19.7, 4.0 | | |
+| d050f3c6 | 10.2, 2.8 | 20.4, 4.1 | 13.9, 4.0 | 26.8, 7.0 |
+
+So on 32 nodes a checkpoint costs a fifth more than it did, about half of that in the tracers. And [the cure of the tracers' search](fixed-cost.md) does not show here: e21f217d's tracers were no slower.
+The script counted the new agents among the ranks, since their name had changed. That left the totals right, and is mended.
 
 ## Files
 
@@ -58,6 +79,7 @@ Its checkpoints wait for the one disk that all nodes share, which is why they va
 |---|---|---|---|---|
 | fe09853f | 5.61, 19.68, 37.55 | 6.29, 10.39, 18.22 | 8.40, 16.42, 19.16 | 9.24, 20.56, 23.46 |
 | fe09853f | 6.37, 20.25, 35.87 | 6.36, 11.06, 18.27 | 7.34, 16.43, 19.70 | 8.31, 16.26, 19.24 |
+| d050f3c6 | 5.43, 19.57, 35.19 | 5.72, 9.32, 16.24 | 6.47, 14.82, 18.67 | 6.69, 14.56, 17.11 |
 
 With a folder, OpenFOAM is slower than [the 1.8 to 2.4 that we had measured](new-files.md#time). Those runs still had the one record for a new folder, which was taken out as unsafe.
 
@@ -67,6 +89,9 @@ With a folder, OpenFOAM is slower than [the 1.8 to 2.4 that we had measured](new
 |---|---|---|
 | fe09853f, with 4 to 8% withheld | 3.33, 23.7, 28.2 | 5,657, 5,534, 6,860 |
 | fe09853f | 3.03, 18.8, 21.5 | 3,964, 4,876, 4,904 |
+| d050f3c6 | 2.93, 17.7, 19.4 | 3,475, 4,423, 4,229 |
+
+An append was 10 to 19% slower than in e21f217d each time. We have not looked for the cause.
 
 ## Crashes
 
@@ -77,6 +102,8 @@ With a folder, OpenFOAM is slower than [the 1.8 to 2.4 that we had measured](new
 | To the last survivor | 1.38 / 2.96 | 1.57 / 2.21 | 4.42 / 50.3 |
 | To the first allreduce | 3.81 / 7.79 | 4.13 / 5.48 | 57.8 / 106 |
 
+`bench/shared_cores.py 32 -- --load uneven` on d050f3c6 gave 1.40 ms to the last survivor and 4.38 to the allreduce. e21f217d gave 1.55 and 4.38, and a bare flood 1.18.
+
 ## The sweep
 
 `bench/sweep.py 32 --nodes N --seconds 0.006 --build NEW --build OLD`, with conda-forge's Open MPI 5 and MPICH 5.0.2. On one node each cell is the median of three jobs, and on eight it is one job.
@@ -86,5 +113,11 @@ The manual has the means. These cases were over 1.25:
 |---|---|
 | fe09853f, 1 node | split: 3.53; scan 8: 2.81, 512: 1.43; alltoallv 512K: 1.31; put_step 512K: 1.30; subarray_step 512K: 1.27 |
 | fe09853f, 1 node | split: 3.35; scan 8: 2.67, 512: 1.46; put_step 512K: 1.55; scatter 64K: 1.37 |
+| d050f3c6, 1 node | split: 3.58; scan 8: 2.86, 512: 1.57; put_step 512K: 1.80; gather 8: 1.37; scatter 64K: 1.31; subarray_step 512K: 1.26 |
 | fe09853f, 8 nodes | scan 8: 1.96, 512: 1.62; subarray_step 8: 1.45, 512: 1.79; indexed_step 512: 1.79; gather 8: 1.75; bcast 512K: 1.58; alltoall 64K: 1.38; put_step 64K: 1.38; step 64K: 1.35; and one of just over 1.25 |
 | fe09853f, 8 nodes | subarray_step 8: 1.35, 512: 2.53, 64K: 1.29; indexed_step 512: 2.34; scan 8: 1.47, 512: 1.87; put_step 8: 1.29, 8K: 1.56, 64K: 1.68; bcast 512K: 1.43; reduce_scatter 512: 1.35, 64K: 1.41; scatter 512: 1.39, 64K: 1.32; gather 8K: 1.35 |
+| d050f3c6, 8 nodes | indexed_step 512: 2.49; subarray_step 512: 2.26, 512K: 1.55; scan 8: 1.77, 512: 1.71; allgather 8K: 1.72; scatter 8: 1.26, 512: 1.48, 512K: 1.29; alltoall 64K: 1.33 |
+
+## Not measured
+
+There was no time for goodput with numbers that pack, for what [writing behind](write-behind.md) gains by itself, or for real programs against their own MPI.
