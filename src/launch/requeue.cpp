@@ -89,8 +89,10 @@ class SlurmJob {
   bool is_known_ = false;
 };
 
+// `std::system` would ignore a SIGINT that comes meanwhile.
 bool run_command(const std::string& command) {
-  return std::system(command.c_str()) == 0;  // NOLINT(cert-env33-c): it holds only a job's id.
+  FILE* input = ::popen(command.c_str(), "we");  // NOLINT(cert-env33-c): it holds only a job's id.
+  return input != nullptr && ::pclose(input) == 0;
 }
 
 void say(const std::string& text) { fmt::print(stderr, "{}", as_message(text)); }

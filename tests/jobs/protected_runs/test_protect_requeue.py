@@ -123,7 +123,7 @@ def test_it_stops_after_three_tries_that_save_nothing(site, job):
 def test_a_serial_step_that_meets_the_time_limit_begins_again_in_a_new_allocation(job, age, is_requeued):
     """A stand-in for scontrol puts the limit seconds away, and ends the job at a requeue as Slurm does."""
     (job.folder / "scontrol").write_text(f"""#!/bin/sh
-        [ $1 != requeue ] || {{ touch requeued; exit; }}
+        [ $1 != requeue ] || {{ touch requeued; sleep 1; exit; }}
         now=$(date +%s)
         [ -s log ] && end=$now || end=$((now + 6))
         echo JobId=1 UserId=me JobState=RUNNING BatchFlag=1 Restarts=0 StartTime=$((now - {age})) EndTime=$end""")
