@@ -1,6 +1,6 @@
 # The goals of version 0.4, and what came of them
 
-Each figure's method and worse runs are where it is linked. "Previous" is e21f217d on the same machines, where it ran. A range covers all runs.
+Each figure's method and worse runs are where it is linked. "Previous" is e21f217d on the same machines, where it ran. A range covers all runs, and a single figure is their median.
 
 ## Goodput
 
@@ -34,9 +34,9 @@ A kill and a node's loss miss because a restored rank gets the small pages that 
 
 | [Protected, over unprotected](../docs/performance.md#files) | Goal | Previous | Now | |
 |---|--:|--:|--:|---|
-| OpenFOAM | 1.1 | 3.2 to 3.5 | 1.7 | **Missed** |
-| With a folder | 1.1 | 5.6 to 6.7 | 2.9 | **Missed** |
-| A model's ordinary output | 1.03 | 1.0 to 1.2 | 1.2 | **Missed** |
+| OpenFOAM | 1.1 | 3.5 | 1.65 | **Missed** |
+| With a folder | 1.1 | 6.5 | 2.9 | **Missed** |
+| A model's ordinary output | 1.03 | 1.23 | 1.22 | **Missed** |
 | A model with netCDF-4 | 1.05 | 2.0 to 2.7 | 2.0 to 2.5 | **Missed** |
 | One with ADIOS2; calls to a real NFS server | 1.05; 1.5 | | | **Not measured** |
 
@@ -47,12 +47,12 @@ A kill and a node's loss miss because a restored rank gets the small pages that 
 | | Goal | Previous | Now | |
 |---|--:|--:|--:|---|
 | [A rank's memory for the fabric](fabric-queue-size.md), at 38,400 ranks over 64 | 1.1 | Fails | 1.0 | Met on soft-RoCE. A checkpoint still closes the endpoint |
-| [Processor time for each rank](measuring-0.4.md): a checkpoint; a rollback | 5; 12 ms | | 9.8; 19.7 | **Missed** |
+| [Processor time for each rank](measuring-0.4.md): a checkpoint; a rollback | 5; 12 ms | 14.6; 26.8 | At 512 nodes, 13.9; 26.8 | **Missed** |
 | [Fixed costs](../docs/performance-machines.md#growing-the-job), from 30 to 300 machines | Flat | Double | Double | **Missed** |
 | [A crash to the last survivor](../docs/performance-machines.md#a-crash-against-the-floor), in floods | 2 | 6 to 8 | 6 to 8 | **Missed** |
 | [Times as fast as Open MPI 5](../docs/performance.md#after-a-crash): last survivor; first allreduce | 6; 20 | 2.8; 14 | 3.2; 15 | **Missed** |
-| [The sweep](../docs/performance.md#with-no-faults), on 1 and 8 nodes: mean | 0.6 | 0.81; 0.85 | 0.63; 0.80 | **Missed** |
-| Its worst case | 1.25 | 49; 3.1 | 3.5; 2.5 | **Missed** |
+| [The sweep](../docs/performance.md#with-no-faults), on 1 and 8 nodes: mean | 0.6 | 0.81; 0.86 | 0.63; 0.80 | **Missed** |
+| Its worst case | 1.25 | 49; 5.6 | 3.6; 2.5 | **Missed** |
 | Three real programs on 8 nodes, over their own MPI | 0.9 | | | **Not measured** |
 
 ## Racks, a lab's run, and the release

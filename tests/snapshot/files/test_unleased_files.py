@@ -61,6 +61,14 @@ def halt_undo(cluster, undoer, top, call):
     return not undoer.has_answer()
 
 
+@contextlib.contextmanager
+def followed(path):
+    """A reader that is at the end denies the undoer a lease, and the file stays in place."""
+    with path.open() as follower:
+        follower.read()
+        yield follower
+
+
 def append(path, text):
     with path.open("a") as file:
         file.write(text)
@@ -73,7 +81,7 @@ def test_a_line_that_comes_just_before_the_cut_is_kept(new_site, tmp_path, old):
     if old:
         log.write_text(old)
     cluster[0].shell("echo ours >>log")
-    with log.open():
+    with followed(log):
         try:
             assert halt_undo(cluster, cluster[0], tmp_path, 1)
             append(log, "theirs\n")
@@ -90,9 +98,10 @@ def test_a_reader_goes_on_following_the_file(new_site, tmp_path):
     (cluster.disk / "logs/log").write_text("old\n")
     os.utime(cluster.disk / "logs", (1, 1))
     cluster[0].shell("echo first try >>logs/log")
-    with (cluster.disk / "logs/log").open() as follower:
+    with followed(cluster.disk / "logs/log") as follower:
         cluster.roll_back(0)
         cluster[0].shell("echo result >>logs/log")
+        follower.seek(0)  # As `tail` does when a file has shrunk.
         assert follower.read() == "old\nresult\n"
     assert cluster.end_run() == {} and (cluster.disk / "logs").stat().st_mtime == 1 and set(tree(cluster.disk)) == {"logs", "logs/log"}
 
@@ -104,7 +113,7 @@ def test_a_folder_keeps_the_time_of_a_file_that_comes_meanwhile(new_site, tmp_pa
     (logs / "log").write_text("old\n")
     os.utime(logs, (1, 1))
     cluster[0].shell("echo ours >>logs/log")
-    with (logs / "log").open():
+    with followed(logs / "log"):
         try:
             assert halt_undo(cluster, cluster[0], tmp_path, 1)
             (logs / "theirs").touch()
@@ -164,7 +173,7 @@ def test_the_next_job_finds_a_file_that_a_killed_job_had_aside(new_node, folder,
     (folder / "log").write_text("old\n")
     cluster = Cluster([new_node(folder, 0, enter=preloading(WAITS_BEFORE_CUTTING, tmp_path / "waits.so"))])
     cluster[0].shell("echo ours >>log")
-    with (folder / "log").open():
+    with followed(folder / "log"):
         assert halt_undo(cluster, cluster[0], tmp_path, 1)
         cluster[0].kill()
     new_node(folder, 0, job=2, journal=JOURNAL + "-2").shell("touch started")

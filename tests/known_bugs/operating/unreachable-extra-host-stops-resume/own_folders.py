@@ -1,1 +1,0 @@
-../../support/own_folders.py
