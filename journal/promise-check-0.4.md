@@ -108,6 +108,8 @@ None gives a wrong answer with status 0. Each but the fifth has repeated in a jo
 | 4 | A host that joins as a spare during a rollback keeps an old copy of a carried file, which the program has since removed | 14, 19 |
 | 5 | A host that was lost and came back keeps a file `.tocsin-*` in its `$TMPDIR` after status 0, and the job does not name it. Once here, and four times before. The cause is not known | 14 |
 
+At c4bba8ba, `tocsin await` also never returned, even with `--timeout`, if the folder that it ran in was removed. That no longer shows at 199de104.
+
 Earlier runs, on other commits, had 15,625 faults in 439 jobs. They are not counted above. They too showed no wrong message, sum or file, and found these, which have been fixed:
 
 - A host that was killed while it undid a file on its own disk ended the job when it came back.
