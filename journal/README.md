@@ -193,6 +193,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [suspicions/](suspicions) | Bugs that were suspected, and the verdict on each |
 | [reviews](reviews.md) | Reviews of the runtime, of the MPI library and of first use |
 | [checks/](checks) | Checks of the promises with real programs and real faults, each at a commit |
+| [release-check-0.4](release-check-0.4.md) | Three real applications through faults, what earlier releases have stored, and each way to install |
 | [checkpoints-against-0.2](checkpoints-against-0.2.md) | The pause, the confirmation and the rollback, on an idle machine |
 | [changed-tests](changed-tests.md) | Whether the tests that were changed are as strict, and what the others had stopped reaching |
 | [promise-check-0.4](promise-check-0.4.md) | The promises of 0.4.0, checked from outside through 5,687 faults |
