@@ -133,6 +133,17 @@ std::multimap<std::string, std::string> other_names_of_nodes() {
   return names;
 }
 
+std::optional<SrunPorts> ask_for_srun_ports() {
+  const std::string config = output_of("scontrol show config 2>/dev/null");
+  std::smatch range;
+  if (!std::regex_search(config, range,
+                         std::regex(R"(SrunPortRange *= *([1-9]\d{0,4})-(\d{1,5}))")))
+    return std::nullopt;
+  return SrunPorts{static_cast<std::uint16_t>(std::stoi(range[1])),
+                   static_cast<std::uint16_t>(std::stoi(range[2])),
+                   in_lower_case(config).find("enableipv6") != config.npos};
+}
+
 // The address "top.leaf.h7.example" has the pattern "switch.switch.node". A host's name may have
 // dots.
 std::string rack_in_slurm_topology() {

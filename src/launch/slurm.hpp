@@ -18,6 +18,14 @@ namespace tocsin::launch {
 // Each node's NodeHostname and NodeAddr, as far as sinfo tells them, and this one's `localhost`.
 [[nodiscard]] std::multimap<std::string, std::string> other_names_of_nodes();
 
+// The site's SrunPortRange, if it has one, and whether nodes may reach srun by IPv6.
+struct SrunPorts {
+  std::uint16_t first = 0;
+  std::uint16_t last = 0;
+  bool has_ipv6 = false;
+};
+[[nodiscard]] std::optional<SrunPorts> ask_for_srun_ports();
+
 // The lowest switch, or the block, that Slurm's topology gives for the host of this task. Empty if
 // it gives none.
 [[nodiscard]] std::string rack_in_slurm_topology();

@@ -9,9 +9,11 @@
 #include <charconv>
 #include <cstdlib>
 #include <filesystem>
+#include <ranges>
 
 #include "agent/children/input_spool.hpp"
 #include "launch/addresses.hpp"
+#include "launch/remote/shared_step.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -79,16 +81,15 @@ std::string escape_word(std::string_view word) {
   return text;
 }
 
-std::vector<std::string> proxy_command(HostIndex host, Words words) {
+std::vector<std::string> proxy_command(const std::string& index, Words words) {
   std::vector<std::string> command{
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("tocsin"), "proxy",
-      std::to_string(host)};
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("tocsin"), "proxy", index};
   std::ranges::transform(words, std::back_inserter(command), escape_word);
   return command;
 }
 
 LaunchCommand directly(HostIndex host, Words words) {
-  return {LaunchCommand::Kind::direct, proxy_command(host, words), host};
+  return {LaunchCommand::Kind::direct, proxy_command(std::to_string(host), words), host};
 }
 
 LaunchCommand by_ssh(const RunOptions& options, HostIndex host, const std::string& host_name,
@@ -104,7 +105,7 @@ LaunchCommand by_ssh(const RunOptions& options, HostIndex host, const std::strin
          {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5",
            fmt::format("-oServerAliveInterval={}", keepalive_interval / 1s),
            fmt::format("-oServerAliveCountMax={}", keepalives), "--", host_name, "exec"}});
-  for (const std::string& word : proxy_command(host, words)) {
+  for (const std::string& word : proxy_command(std::to_string(host), words)) {
     launch.command.push_back(shell_word(word));
   }
   return launch;
@@ -122,30 +123,58 @@ bool can_do_without_launcher(const RunOptions& options) {
   return is_sent_at_once && !options.output_folder.empty();
 }
 
-// One step for all hosts would be no safer than its weakest connection: srun kills the whole step
-// when one is reset, and stops all input while one takes none.
-LaunchCommand by_srun(const RunOptions& options, HostIndex host, const std::string& host_name,
-                      Words words) {
-  LaunchCommand launch{LaunchCommand::Kind::srun, {"env"}, host};
+std::vector<std::string> flags_for_nodes(const auto& nodes) {
+  return {fmt::format("--nodelist={}", fmt::join(nodes, ",")),
+          fmt::format("--nodes={}", nodes.size()), fmt::format("--ntasks={}", nodes.size())};
+}
+
+// For the hosts of one component of the job. `index` is as the proxy gets it.
+LaunchCommand by_srun(const RunOptions& options, const std::vector<std::string>& nodes,
+                      const std::string& index, Words words) {
+  LaunchCommand launch{LaunchCommand::Kind::srun, {"env"}};
   for (const std::string& setting : variables_hidden_from_srun(options))
     launch.command.push_back("--unset=" + setting.substr(0, setting.find('=')));
   // These are variables because an srun that lacks the options ignores those. The first gives the
   // task all of the job's GPUs on its node, and the second lets the node outlive a rank's OOM kill.
   append(launch.command, {{"SLURM_EXTERNAL_LAUNCHER=1", "SLURM_OOM_KILL_STEP=0"}});
-  const std::string node = options.listed(host_name).node;
-  if (can_do_without_launcher(options))
+  if (index == shared_step_word || can_do_without_launcher(options))
     launch.command.push_back(fmt::format("{}=0", keeps_step_variable));
+  launch.command.emplace_back("srun");
+  append(launch.command, flags_for_nodes(nodes));
   append(launch.command,
-         {{"srun", "--nodelist=" + node, "--nodes=1", "--ntasks=1", "--ntasks-per-node=1",
+         {{"--ntasks-per-node=1",
            // Whether a node is dead is for the job to decide.
            "--no-kill", "--kill-on-bad-exit=0", "--wait=0",
            // The one task gets all that the job has on its node, to share among the ranks.
            "--whole", "--overlap", "--cpu-bind=none",  //
            "--mpi=none", "--input=all", "--export=ALL"}});
-  if (const auto group = options.het_groups.find(node); group != options.het_groups.end())
+  if (const auto group = options.het_groups.find(nodes.front()); group != options.het_groups.end())
     launch.command.push_back(fmt::format("--het-group={}", group->second));
-  append(launch.command, proxy_command(host, words));
+  append(launch.command, proxy_command(index, words));
   return launch;
+}
+
+// Empty if each host can have a step of its own, which is better: nothing that happens to that
+// step, or to its srun, touches another host.
+std::vector<LaunchCommand> plan_shared_steps(const RunOptions& options, Words words) {
+  const std::optional<SrunPorts> ports =
+      options.hosts.size() > 1 ? ask_for_srun_ports() : std::nullopt;
+  if (!ports || has_ports_for_sruns(*ports, options.hosts.size())) return {};
+  std::map<std::uint32_t, std::map<std::string, HostIndex>> components;
+  for (HostIndex host = 0; host < options.hosts.size(); ++host) {
+    const std::string node = options.listed(options.hosts[host]).node;
+    const std::uint32_t group = options.het_groups.contains(node) ? options.het_groups.at(node) : 0;
+    if (!components[group].emplace(node, host).second) return {};  // It is listed by two names.
+  }
+  std::vector<LaunchCommand> commands;
+  for (const auto& hosts : components | std::views::values) {
+    const auto nodes = hosts | std::views::keys;
+    commands.push_back(by_srun(options, {nodes.begin(), nodes.end()}, shared_step_word, words));
+    commands.back().hosts_by_node = hosts;
+    commands.back().host = hosts.begin()->second;
+    commands.back().ports = *ports;
+  }
+  return commands;
 }
 
 }  // namespace
@@ -153,8 +182,9 @@ LaunchCommand by_srun(const RunOptions& options, HostIndex host, const std::stri
 std::vector<LaunchCommand> plan_launch_commands(const RunOptions& options, Words words) {
   std::vector<LaunchCommand> commands;
   if (options.through_slurm) {
+    if (auto shared = plan_shared_steps(options, words); !shared.empty()) return shared;
     for (HostIndex host = 0; host < options.hosts.size(); ++host)
-      commands.push_back(by_srun(options, host, options.hosts[host], words));
+      commands.push_back(plan_launch_command(options, host, options.hosts[host], words));
     return commands;
   }
   const std::vector<agent::NodeAddress> hosts = locate_nodes(options.hosts, 1, 0);
@@ -168,10 +198,26 @@ std::vector<LaunchCommand> plan_launch_commands(const RunOptions& options, Words
 
 LaunchCommand plan_launch_command(const RunOptions& options, HostIndex host,
                                   const std::string& host_name, Words words) {
-  if (options.through_slurm) return by_srun(options, host, host_name, words);
+  if (options.through_slurm) {
+    LaunchCommand launch =
+        by_srun(options, {options.listed(host_name).node}, std::to_string(host), words);
+    launch.host = host;
+    return launch;
+  }
   return is_this_machine(locate_nodes({host_name}, 1, 0).front())
              ? directly(host, words)
              : by_ssh(options, host, host_name, words);
+}
+
+bool leave_out_failed_nodes(LaunchCommand& launch, const std::string& printed) {
+  const std::size_t count = std::erase_if(launch.hosts_by_node, [&](const auto& host) {
+    return printed.find("failed on node " + host.first + ':') != printed.npos;
+  });
+  if (count == 0 || launch.hosts_by_node.empty()) return false;
+  launch.host = launch.hosts_by_node.begin()->second;
+  std::ranges::copy(flags_for_nodes(launch.hosts_by_node | std::views::keys),
+                    std::ranges::find(launch.command, "srun") + 1);
+  return true;
 }
 
 std::vector<std::string> variables_to_send(const RunOptions& options) {

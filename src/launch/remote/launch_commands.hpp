@@ -1,6 +1,7 @@
 // The commands that start a launch proxy on each host.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,10 @@ struct LaunchCommand {
   Kind kind = Kind::direct;
   std::vector<std::string> command;
   HostIndex host = 0;
+
+  // Only for an srun that starts several hosts: see shared_step.hpp.
+  std::map<std::string, HostIndex> hosts_by_node;
+  SrunPorts ports;
 };
 
 // `words` is the launcher's command line, which each proxy parses again. Throws Error.
@@ -24,6 +29,10 @@ struct LaunchCommand {
 // The same for one host, which need not be among those of `options`.
 [[nodiscard]] LaunchCommand plan_launch_command(const RunOptions& options, HostIndex host,
                                                 const std::string& host_name, Words words);
+
+// srun gives up a shared step if it cannot reach one node. Returns whether what it has `printed`
+// names some, and `launch` is now the command for the others.
+[[nodiscard]] bool leave_out_failed_nodes(LaunchCommand& launch, const std::string& printed);
 
 // The launcher's command line, from the form in which a proxy gets it.
 [[nodiscard]] std::vector<std::string> unescape_words(Words words);

@@ -18,6 +18,7 @@
 #include "launch/remote/join_socket.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "launch/remote/port_check.hpp"
+#include "launch/remote/shared_step.hpp"
 #include "launch/remote/stdio_relay.hpp"
 #include "launch/remote/unheard.hpp"
 #include "launch/requeue.hpp"
@@ -274,9 +275,10 @@ class LaunchProxy {
 
 }  // namespace
 
-int run_launch_proxy(std::string_view index, Words words) {
+int run_launch_proxy(std::string index, Words words) {
   prepare_process();
   std::signal(SIGPIPE, SIG_IGN);
+  if (index == shared_step_word) index = connect_to_shared_step_launcher();
   EventLoop loop;
   ControlChannel control(loop);
   const std::optional<JobSpec> job_spec = control.await<JobSpec>(job_spec_timeout);

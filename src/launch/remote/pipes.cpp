@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <array>
 #include <cerrno>
@@ -63,6 +64,7 @@ void PipeWriter::write(std::string_view text) {
 }
 
 void PipeWriter::close() {
+  if (pipe_) ::shutdown(pipe_.get(), SHUT_WR);  // A socket is still open for its reader.
   watch_.reset();
   pipe_.reset();
   backlog_.clear();

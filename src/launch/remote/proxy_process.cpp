@@ -1,6 +1,8 @@
 #include "launch/remote/proxy_process.hpp"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -51,6 +53,22 @@ ProxyProcess::ProxyProcess(EventLoop& loop, LaunchCommand launch_command,
   errors_.emplace(loop, std::move(errors.reading), feed);
 }
 
+ProxyProcess::ProxyProcess(EventLoop& loop, HostIndex host)
+    : launch_command_{.kind = LaunchCommand::Kind::srun, .host = host},
+      shares_step_(true),
+      to_proxy_(std::in_place, loop, Descriptor()),
+      reports_(std::in_place, loop, Descriptor(), nullptr),
+      errors_(std::in_place, loop, Descriptor(), nullptr) {}
+
+void ProxyProcess::take_connection(EventLoop& loop, Descriptor socket,
+                                   const LineFrameReader::Handlers& handlers) {
+  socket_ = std::move(socket);
+  const auto copy = [&] { return Descriptor(::fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0)); };
+  to_proxy_.emplace(loop, copy());
+  reports_.emplace(loop, copy(),
+                   std::bind_front(&LineFrameReader::feed, LineFrameReader(handlers)));
+}
+
 ProxyProcess::~ProxyProcess() {
   kill();
   if (pid_ != 0) ::waitpid(pid_, nullptr, 0);
@@ -58,10 +76,13 @@ ProxyProcess::~ProxyProcess() {
 
 void ProxyProcess::kill() const {
   if (pid_ != 0) ::kill(pid_, SIGKILL);
+  if (socket_) ::shutdown(socket_.get(), SHUT_RDWR);
 }
 
 void ProxyProcess::on_reaped() {
   pid_ = 0;
+  shares_step_ = false;
+  socket_.reset();
   to_proxy_->close();
   reports_->finish();
   errors_->finish();

@@ -71,11 +71,17 @@ ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& jo
 void ProxySet::run_once() {
   start_logins();
   loop_.run_once();
+  for (HostIndex host = 0; !steps_.empty() && host < processes_.size(); ++host) {
+    if (process_of(host).has_hung_up())
+      on_end(process_of(host), EXIT_FAILURE, "\n    the connection to that host has ended");
+  }
   resume_printed();
   begin_flush();
 }
 
 void ProxySet::start_logins() {
+  for (; !commands_.empty() && !commands_.front().hosts_by_node.empty(); commands_.pop_front())
+    start_shared_step(commands_.front());
   if (commands_.empty()) return;
   const auto answered =
       static_cast<std::size_t>(std::ranges::count_if(hosts_, [](const Host& host) {
@@ -88,15 +94,28 @@ void ProxySet::start_logins() {
   }
 }
 
-std::unique_ptr<ProxyProcess> ProxySet::log_in(LaunchCommand command, const std::string& job_spec) {
-  const HostIndex host = command.host;
+void ProxySet::start_shared_step(const LaunchCommand& command) {
+  other_output_.resize(hosts_.size());
+  for (auto host = static_cast<HostIndex>(processes_.size()); host < hosts_.size(); ++host)
+    processes_.push_back(std::make_unique<ProxyProcess>(loop_, host));
+  steps_.emplace_back(
+      loop_, command, handlers_for(command.host), [this](HostIndex host, Descriptor socket) {
+        process_of(host).take_connection(loop_, std::move(socket), handlers_for(host));
+        process_of(host).to_proxy().write(fmt::format("{}\n{}", host, job_spec_));
+      });
+}
+
+LineFrameReader::Handlers ProxySet::handlers_for(HostIndex host) {
   const auto on_message = [this, host](HostIndex, ByteView message) {
     std::optional<ProxyMessage> report = wire::decode<ProxyMessage>(message);
     if (report) on_report(host, std::move(*report));
   };
-  const LineFrameReader::Handlers handlers{on_message,
-                                           std::bind_front(&ProxySet::on_other_line, this, host)};
-  auto process = std::make_unique<ProxyProcess>(loop_, std::move(command), handlers);
+  return {on_message, std::bind_front(&ProxySet::on_other_line, this, host)};
+}
+
+std::unique_ptr<ProxyProcess> ProxySet::log_in(LaunchCommand command, const std::string& job_spec) {
+  const HostIndex host = command.host;
+  auto process = std::make_unique<ProxyProcess>(loop_, std::move(command), handlers_for(host));
   process->to_proxy().write(job_spec);
   return process;
 }
@@ -213,6 +232,8 @@ agent::FlushReply ProxySet::finish_printing() {
 
 void ProxySet::terminate() {
   commands_.clear();
+  is_terminating_ = true;
+  for (SharedStep& step : steps_) step.stop_listening();
   for (const auto& process : processes_) {
     process->to_proxy().close();
     const LaunchCommand& command = process->launch_command();
@@ -330,16 +351,41 @@ void ProxySet::on_signal(int signal) {
     for (const auto& probe : probes_ | std::views::values) {
       if (change->exit && probe->pid() == change->pid) probe->on_reaped();
     }
+    if (!change->exit) continue;
     const auto process = std::ranges::find(processes_, change->pid, &ProxyProcess::pid);
-    if (!change->exit || process == processes_.end()) continue;
-    (*process)->on_reaped();
-    const LaunchCommand& command = (*process)->launch_command();
-    Host& host = hosts_[command.host];
-    if (started_ && !host.exit) on_unheard_end(change->exit->code);
-    if (host.problem) continue;
-    host.problem = explain_failure(command.kind, other_output_[command.host]);
-    host.is_unreachable = true;
+    if (process != processes_.end())
+      on_end(**process, change->exit->code, other_output_[(*process)->launch_command().host]);
+    for (SharedStep& step : steps_) {
+      if (step.srun().pid() == change->pid) on_step_end(step, change->exit->code);
+    }
   }
+}
+
+void ProxySet::on_step_end(SharedStep& step, int status) {
+  step.stop_listening();
+  step.srun().on_reaped();
+  const LaunchCommand& command = step.srun().launch_command();
+  const std::string printed = std::exchange(other_output_[command.host], {});
+  LaunchCommand rest = command;
+  const bool tries_again =
+      step.has_had_no_call() && !is_terminating_ && leave_out_failed_nodes(rest, printed);
+  for (const auto& [node, host] : command.hosts_by_node) {
+    if (process_of(host).shares_step() && !(tries_again && rest.hosts_by_node.contains(node)))
+      on_end(process_of(host), EXIT_FAILURE, printed);
+  }
+  if (tries_again) commands_.push_back(std::move(rest));
+  if (started_) on_unheard_end(status);  // The highest of its tasks.
+}
+
+// `printed` may grow meanwhile.
+void ProxySet::on_end(ProxyProcess& process, int status, const std::string& printed) {
+  process.on_reaped();
+  const LaunchCommand& command = process.launch_command();
+  Host& host = hosts_[command.host];
+  if (started_ && !host.exit) on_unheard_end(status);
+  if (host.problem) return;
+  host.problem = explain_failure(command.kind, printed);
+  host.is_unreachable = true;
 }
 
 void ProxySet::on_unheard_end(int status) {

@@ -11,7 +11,7 @@
 
 #include "agent/output/forwarder.hpp"
 #include "launch/remote/input_log.hpp"
-#include "launch/remote/proxy_process.hpp"
+#include "launch/remote/shared_step.hpp"
 
 namespace tocsin::launch {
 
@@ -46,7 +46,7 @@ class ProxySet {
     [[nodiscard]] bool has_refused() const { return problem && !is_unreachable; }
   };
 
-  // There is one command for each host, in their order.
+  // There is one command for each host, in their order, or else one for each shared step.
   ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& job_spec);
 
   void run_once();
@@ -82,7 +82,8 @@ class ProxySet {
   void forget_signal() { signal_.reset(); }
   [[nodiscard]] bool awaits_input() const { return awaits_input_; }
   [[nodiscard]] bool is_gone() const {
-    return commands_.empty() && std::ranges::none_of(processes_, &ProxyProcess::is_running);
+    return commands_.empty() && std::ranges::none_of(processes_, &ProxyProcess::is_running) &&
+           std::ranges::none_of(steps_, &SharedStep::is_running);
   }
   [[nodiscard]] bool is_connected(HostIndex host) const { return processes_[host]->is_running(); }
   [[nodiscard]] bool is_printing() const { return !busy_printers_.empty(); }
@@ -96,6 +97,8 @@ class ProxySet {
   };
 
   void start_logins();
+  void start_shared_step(const LaunchCommand& command);
+  [[nodiscard]] LineFrameReader::Handlers handlers_for(HostIndex host);
   [[nodiscard]] std::unique_ptr<ProxyProcess> log_in(LaunchCommand command,
                                                      const std::string& job_spec);
   void feed_from_log(HostIndex index);
@@ -103,6 +106,8 @@ class ProxySet {
   void on_output(HostIndex host, const OutputData& output);
   void on_other_line(HostIndex host, std::string_view line);
   void on_signal(int signal);
+  void on_step_end(SharedStep& step, int status);
+  void on_end(ProxyProcess& process, int status, const std::string& printed);
   // A host's proxy has exited with that status, and its last report has not come.
   void on_unheard_end(int status);
   void resume_printed();
@@ -118,6 +123,7 @@ class ProxySet {
   std::string job_spec_;
   std::deque<LaunchCommand> commands_;  // Not yet started.
   std::vector<std::unique_ptr<ProxyProcess>> processes_;
+  std::list<SharedStep> steps_;
   std::map<HostIndex, std::unique_ptr<ProxyProcess>> probes_;
   std::vector<std::string> other_output_;  // What each process printed before the job started.
   std::set<std::string> srun_lines_;       // Printed since then.
@@ -133,6 +139,7 @@ class ProxySet {
   std::map<HostIndex, Flush> running_flushes_;
 
   bool started_ = false;
+  bool is_terminating_ = false;
   bool awaits_input_ = true;
   std::uint64_t input_size_ = 0;
   InputLog* input_log_ = nullptr;
