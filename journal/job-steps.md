@@ -29,3 +29,5 @@ Each was run once, and both jobs completed. Every resume lists the outputs that 
 ## What is left
 
 A wrapper that runs a short `mpiexec` and then the rank's program used to be saved from then on, and is now refused: at that moment it looks like any other chain.
+
+One `srun` for each node can still exhaust a site's ports. d6db30f1 shares one where they would run out, and was rejected on reading: it asks `scontrol show config` at every launch, a node that is dead at the start ends the shared step, and that `srun` is a single point of failure.

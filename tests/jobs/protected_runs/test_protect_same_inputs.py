@@ -215,3 +215,25 @@ def test_an_ordinary_job_meets_no_refusal(next_run, resumes):
         await_rollback(job, lambda: kill_rank(job, 0))
     (job.folder / "c").touch()
     assert job.wait() == 0 and "--same-files" not in job.stderr
+
+
+class StopForgotten(Exception):
+    pass
+
+
+# Known issue (stalls): A resume that is refused makes the clean stop before it count as a crash, so `--checkpoint-every auto` then
+# takes checkpoints too often for a while.
+@pytest.mark.xfail(raises=StopForgotten, strict=True, reason="a known issue")
+def test_a_refused_resume_leaves_the_run_stopped(next_run):
+    def start():
+        return next_run().start(STEPS, "0:cat settings", "@a", flags=ON_DISK)
+
+    settings = next_run().folder / "settings"
+    settings.write_text("dt=10\n")
+    job = start()
+    stop_at(job, "a")
+    assert (job.folder / "saved/.tocsin-stopped").exists()
+    settings.write_text("dt=20\n")
+    assert start().wait() == 1
+    if not (job.folder / "saved/.tocsin-stopped").exists():
+        raise StopForgotten()
