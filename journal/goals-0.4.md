@@ -65,7 +65,7 @@ A kill and a node's loss miss because a restored rank gets the small pages that 
 | From enough hosts answering to the run going on | 30 s | 23 to 24 s at the median, and 45 at worst | **Missed** at worst |
 | [OpenFOAM under Slurm](job-steps.md), through requeues, a lost node and a new library | The same archive | The same 1,896 files | Met |
 | Known losses and wrong answers | None | [Two and one](../README.md#known-issues) | **Missed** |
-| The gate | 15 minutes, and ten passes in a row | About 10 minutes on an idle machine. Beside other work it failed more often than not | **Missed** |
+| The gate | 15 minutes, and ten passes in a row | 13.5 minutes on an idle machine. Beside other work it failed more often than not: for bugs, and for tests that ran out of time | **Missed** |
 | The campaign | Whole, and passing | Never whole. Seven of its searches in emulated machines ran out of time under load | **Missed** |
 | The manual | 42,000 words | 41,500 | Met |
 | New source | Under 11,000 lines | About 17,000 | **Missed** |
