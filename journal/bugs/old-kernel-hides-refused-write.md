@@ -22,4 +22,21 @@ That is at `close`, `dup2`, `close_range`, `execve`, `exit_group` and `munmap`, 
 **Cost.** Only on those kernels, and only with an NFS client loaded: a stop for each `close`, and two more if the file is writable and on NFS or FUSE. NFS flushes and commits at `close` anyway.
 A process that has mapped such a file also stops at each `munmap`. The probe is one small synced file about once a second while the job writes.
 
-**Left.** A process that a signal kills cannot be made to sync, and neither can a mapping that `MAP_FIXED` replaces. Only the probe covers those, and `test_and_if_a_killed_child_has_used_the_error_up` is expected to fail.
+## A process that a signal kills
+
+It cannot be made to sync, and its end closes its files. The same went for a mapping that `MAP_FIXED` had replaced. Both were left open at first.
+
+**Rule.** The tracer has a copy of each descriptor that is written or mapped (`tracer/writer_copies.hpp`), and syncs through that at `PTRACE_EVENT_EXIT`, while the files are still open.
+These kernels lack `pidfd_getfd`, so the writer is made to send the descriptor at its first write (`tracer/handover.hpp`). If it cannot, its death by a signal counts as lost writes.
+
+| Other way | Against it |
+|---|---|
+| Have the victim sync at the signal's stop, and at the job's own `kill` | `PR_SET_PDEATHSIG` and `RLIMIT_CPU` kill with neither, and a stopped victim makes no call |
+| Go back after each such death | A job that ends its pool of workers would do so for ever |
+| Have another holder sync | There may be none |
+
+A second SIGKILL ends that stop on such a kernel, so the tracer also syncs before each that the job sends. One from outside causes a rollback anyway.
+
+**Test.** `test_a_death_by_any_signal_causes_a_rollback_just_if_writes_are_lost` and those after it, and `test_on_such_a_kernel_a_job_that_kills_its_writer_goes_back_just_if_data_is_lost`.
+
+**Cost.** Only on those kernels: six more stops and a sync of clean pages for each descriptor that is written on NFS or FUSE, and one stop as a thread ends.

@@ -27,17 +27,13 @@ bool starts_other_code(const user_regs_struct& call) {
 
 }  // namespace
 
-// Unlike process_vm_writev, PTRACE_POKEDATA makes the stack grow.
 std::optional<std::uint64_t> place_filter(pid_t thread, const user_regs_struct& call,
                                           std::span<const sock_filter> code) {
   const std::uint64_t address =
       (call.rsp - stack_in_use - code.size_bytes() - sizeof(sock_fprog)) & ~7UL;
   std::vector<std::uint64_t> words{code.size(), address + sizeof(sock_fprog)};
   for (const sock_filter& each : code) words.push_back(std::bit_cast<std::uint64_t>(each));
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    if (::ptrace(PTRACE_POKEDATA, thread, address + index * sizeof words[0], words[index]) != 0)
-      return std::nullopt;
-  }
+  if (!write_below_stack(thread, address, std::as_bytes(std::span(words)))) return std::nullopt;
   return address;
 }
 

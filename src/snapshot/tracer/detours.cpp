@@ -2,10 +2,20 @@
 
 #include <sys/ptrace.h>
 
+#include <cstring>
 #include <tuple>
 #include <utility>
 
 namespace tocsin::snapshot::files {
+
+bool write_below_stack(pid_t thread, std::uint64_t address, std::span<const std::byte> bytes) {
+  std::uint64_t word = 0;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof word) {
+    std::memcpy(&word, &bytes[offset], sizeof word);
+    if (::ptrace(PTRACE_POKEDATA, thread, address + offset, word) != 0) return false;
+  }
+  return true;
+}
 
 bool begin_detour(pid_t thread, user_regs_struct returned) {
   returned.orig_rax = SYS_uname;

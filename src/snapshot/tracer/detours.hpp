@@ -3,6 +3,8 @@
 #include <sys/types.h>
 #include <sys/user.h>
 
+#include <span>
+
 #include "snapshot/image/system_call.hpp"
 
 // The tracer has a thread make one more system call, just after one of its own has returned. The
@@ -12,6 +14,8 @@ namespace tocsin::snapshot::files {
 
 // Below a stopped thread's stack pointer: the red zone, and the note of tracer_hooks.cpp.
 inline constexpr std::uint64_t stack_in_use = 256;
+// Writes whole words. Unlike process_vm_writev, it makes the stack grow. False if that has no room.
+bool write_below_stack(pid_t thread, std::uint64_t address, std::span<const std::byte> bytes);
 
 // `returned` are the thread's registers, which the caller puts back in the end.
 [[nodiscard]] bool begin_detour(pid_t thread, user_regs_struct returned);

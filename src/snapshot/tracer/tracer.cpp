@@ -70,7 +70,7 @@ bool may_ask_for_death(int signal) {
 }  // namespace
 
 void Tracer::attach(pid_t child) {
-  if (::ptrace(PTRACE_SEIZE, child, nullptr, family::trace_options) != 0) {
+  if (::ptrace(PTRACE_SEIZE, child, nullptr, family::trace_options()) != 0) {
     ::kill(child, Enlistment::refused_signal);
     return;
   }
@@ -138,6 +138,8 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
                                   : event == PTRACE_EVENT_STOP  ? job_control
                                   : signal == call_returned     ? call
                                                                 : other;
+  // Nothing could end a thread that is left stopped here, so it goes on whatever is found.
+  if (event == PTRACE_EVENT_EXIT) attempt(thread, [&] { writer_syncs_.on_exiting(thread); });
   if (added_filters_.on_stop(thread, stop)) return;
   if (event == PTRACE_EVENT_SECCOMP) return on_trap(thread);
   if (event == PTRACE_EVENT_STOP) return on_job_control(thread, signal != SIGTRAP);
@@ -155,6 +157,7 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     families_.on_exiting(thread);
   } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
     stops_again = families_.on_forked(thread, static_cast<pid_t>(*child));
+    attempt(thread, [&] { writer_syncs_.on_forked(thread, static_cast<pid_t>(*child)); });
   }
   add_filters_for_known_ids(thread);
   stops_again ? resume_until_return(thread) : resume(thread);
@@ -365,6 +368,7 @@ void Tracer::on_created(pid_t thread, int descriptor) {
 // noticed a SIGTERM.
 bool Tracer::may_get_grant(pid_t thread, int descriptor) {
   return !offsets_.is_inherited(thread, descriptor) &&
+         !writer_syncs_.lacks_copy(thread, descriptor) &&
          !swaps_.is_being_swapped(thread, descriptor) &&
          !(drops_sigterm_ && families_.has_been_unshielded(thread));
 }
@@ -589,7 +593,7 @@ void Tracer::on_gone(pid_t thread) {
   endless_reads_.on_gone(thread);
   link_counts_.on_gone(thread);
   opened_inodes().on_returned(thread, -1);
-  writer_syncs_.on_gone(thread);
+  attempt(thread, [&] { writer_syncs_.on_gone(thread); });
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   turns_.on_gone(thread);
   attempt(thread, [&] { recorder_.contents().grants().on_process_gone(thread); });

@@ -161,7 +161,7 @@ class Tracer {
   AddedFilters added_filters_;
   EndlessReads endless_reads_{added_filters_};
   LinkCounts link_counts_;
-  WriterSyncs writer_syncs_{added_filters_};
+  WriterSyncs writer_syncs_{added_filters_, recorder_.contents().grants()};
   RoomWaits room_waits_;
   InheritedOffsets offsets_;
   family::Families families_;

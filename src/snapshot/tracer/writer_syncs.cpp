@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 
 #include "snapshot/family/remote.hpp"
 #include "snapshot/files/listed_folders.hpp"
@@ -12,7 +13,9 @@
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/true_name.hpp"
+#include "snapshot/tracer/descriptor_swaps.hpp"
 #include "snapshot/tracer/detours.hpp"
+#include "snapshot/tracer/families/sent_signals.hpp"
 #include "snapshot/tracer/filter.hpp"
 #include "snapshot/tracer/stops.hpp"
 
@@ -22,9 +25,27 @@ namespace {
 bool is_written_back(const Tracee& tracee, int descriptor) {
   const std::string file = tracee.descriptor(descriptor);
   const Status status = cached_status_of(file).value_or(Status());
-  return status.is_regular() &&
-         (caching_of(file, status.id.device) == Caching::nfs || may_reach_another(file)) &&
+  const Caching caching = status.is_regular() ? caching_of(file, status.id.device) : Caching::none;
+  return (caching == Caching::nfs || (caching != Caching::none && may_reach_another(file))) &&
          (tracee.position_of(descriptor).flags & O_ACCMODE) != O_RDONLY && is_programs_file(file);
+}
+
+// The descriptor through which `call` may put data in the cache. Else negative.
+int written_by(const user_regs_struct& call) {
+  const bool is_private = call.orig_rax == SYS_mmap && (call.r10 & MAP_SHARED) == 0;
+  return is_private ? -1 : DescriptorSwaps::changed_by(call);
+}
+
+// The descriptor whose name a checkpoint asks for.
+std::optional<int> queried_by(pid_t thread, const user_regs_struct& call) {
+  if (call.orig_rax != SYS_write || static_cast<int>(call.rdi) != image::NameQuery::address)
+    return std::nullopt;
+  const auto query = family::read_remote<image::NameQuery>(thread, call.rsi);
+  return query ? std::optional(query->descriptor) : std::nullopt;
+}
+
+bool is_folder(pid_t thread, int descriptor) {
+  return cached_status_of(Tracee(thread, {}).descriptor(descriptor)).value_or(Status()).is_folder();
 }
 
 }  // namespace
@@ -73,15 +94,9 @@ std::vector<WriterSyncs::Sync> WriterSyncs::syncs_before(pid_t thread,
         add_descriptor(std::stoul(file.substr(file.rfind('/') + 1)));
       add_mappings();
       break;
-    case SYS_write:
-      if (static_cast<int>(call.rdi) != image::NameQuery::address) break;
-      if (const auto query = family::read_remote<image::NameQuery>(thread, call.rsi)) {
-        const auto status = cached_status_of(tracee.descriptor(query->descriptor));
-        status && status->is_folder() ? add_mappings() : add_descriptor(query->descriptor);
-      }
-      break;
     default:
-      break;
+      if (const std::optional<int> queried = queried_by(thread, call))
+        is_folder(thread, *queried) ? add_mappings() : add_descriptor(*queried);
   }
   return syncs;
 }
@@ -97,20 +112,62 @@ bool WriterSyncs::traps_unmapping(pid_t thread, const user_regs_struct& mapping)
   return true;
 }
 
+bool WriterSyncs::lacks_copy(pid_t thread, int descriptor) const {
+  return are_needed() && descriptor >= 0 && !copies_.has(thread, descriptor) &&
+         is_written_back(Tracee(thread, {}), descriptor) &&
+         !copies_.has(process_of(thread), descriptor);
+}
+
+// For a call that is about to run.
+void WriterSyncs::update_copies(pid_t thread, const user_regs_struct& call) {
+  if (copies_.is_empty()) return;
+  switch (call.orig_rax) {
+    case SYS_mmap:
+      return copies_.before_mapping(process_of(thread), written_by(call));
+    case SYS_munmap:
+      return copies_.review_mappings(thread,
+                                     {call.rdi, image::round_up_to_page(call.rdi + call.rsi)});
+    case SYS_close:
+      return copies_.before_closing(thread, static_cast<int>(call.rdi));
+    case SYS_dup2:
+    case SYS_dup3:
+      return copies_.before_closing(thread, static_cast<int>(call.rsi));
+    case close_range_number:
+    case SYS_execve:
+    case SYS_execveat:
+      return copies_.before_closing(thread);
+    case SYS_exit_group:
+      return copies_.close_all(process_of(thread));
+    default:
+      break;
+  }
+  if (const auto queried = queried_by(thread, call); queried && is_folder(thread, *queried)) {
+    copies_.review_mappings(thread);
+    copies_.sync(process_of(thread));
+  }
+  // On these kernels a second SIGKILL, as `timeout` sends it, ends the stop at PTRACE_EVENT_EXIT.
+  if (const auto sent = family::signal_sent_by(thread, call); sent && sent->signal == SIGKILL)
+    copies_.sync();
+}
+
 bool WriterSyncs::on_call(pid_t thread, const user_regs_struct& call) {
   if (!are_needed()) return false;
-  if (call.orig_rax == SYS_mmap) return traps_unmapping(thread, call);
+  if (call.orig_rax == SYS_mmap && traps_unmapping(thread, call)) return true;
   // A signal's handler may come in between.
   const auto [entry, is_new] = threads_.try_emplace(thread);
   Thread& state = entry->second;
-  if (is_new || state.call.rip != call.rip || state.call.rsp != call.rsp)
+  if (is_new || state.call.rip != call.rip || state.call.rsp != call.rsp) {
     state = {call, syncs_before(thread, call)};
-  if (state.left.empty()) {
+    if (lacks_copy(thread, written_by(call)))
+      state.handover.emplace(thread, call, written_by(call));
+  }
+  if (!state.handover && state.left.empty()) {
     threads_.erase(entry);
+    update_copies(thread, call);
     return false;
   }
   state.is_syncing = true;
-  substitute_call(thread, state.left.back().call);
+  substitute_call(thread, state.handover ? state.handover->next_call() : state.left.back().call);
   resume_until_return(thread);
   return true;
 }
@@ -119,11 +176,8 @@ bool WriterSyncs::is_syncing(pid_t thread) const {
   return threads_.contains(thread) && threads_.at(thread).is_syncing;
 }
 
-void WriterSyncs::on_returned(pid_t thread) {
-  Thread& state = threads_.at(thread);
+bool WriterSyncs::has_synced(Thread& state, int error) {
   const std::string file = state.left.back().file;
-  const int error = -static_cast<int>(registers_of(thread).value_or(user_regs_struct()).rax);
-  state.is_syncing = false;
   if (error != EINTR) state.left.pop_back();
   const std::optional<Outage> outage = find_loss(file, [&] {
     // The others say that there is nothing to sync, as when another thread has closed the file.
@@ -131,10 +185,50 @@ void WriterSyncs::on_returned(pid_t thread) {
     if (error == ENOSPC || error == EDQUOT || error == ESTALE || error == EIO || error == EFBIG)
       throw_system_error("sync " + last_name_of(file));
   });
-  if (outage) return recover_lost_writes(last_name_of(file), *outage);
+  if (outage) recover_lost_writes(last_name_of(file), *outage);
+  return !outage;
+}
+
+void WriterSyncs::on_returned(pid_t thread) {
+  Thread& state = threads_.at(thread);
+  const auto result = static_cast<int>(registers_of(thread).value_or(user_regs_struct()).rax);
+  state.is_syncing = false;
+  if (!state.handover && !has_synced(state, -result)) return;
+  if (state.handover) state.handover->on_returned(result);
+  if (state.handover && state.handover->is_over()) {
+    const pid_t process = process_of(thread);
+    const int descriptor = state.handover->descriptor();
+    copies_.add(process, descriptor, Tracee(thread, {}).descriptor(descriptor),
+                state.handover->take_copy(process));
+    state.handover.reset();
+  }
   const user_regs_struct registers = rewound(state.call);
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
   resume(thread);
+}
+
+void WriterSyncs::on_forked(pid_t thread, pid_t child) {
+  if (!copies_.is_empty()) copies_.on_forked(thread, child);
+}
+
+void WriterSyncs::on_exiting(pid_t thread) {
+  unsigned long status = 0;
+  if (copies_.is_empty() || ::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &status) != 0) return;
+  const user_regs_struct call = registers_of(thread).value_or(user_regs_struct());
+  // The signal may have come during a call that has used the error up.
+  const int error = -static_cast<int>(call.rax);
+  const bool syncs = call.orig_rax == SYS_fsync || call.orig_rax == SYS_fdatasync;
+  const int descriptor = syncs ? static_cast<int>(call.rdi) : written_by(call);
+  if ((error == ENOSPC || error == EDQUOT) && is_written_back(Tracee(thread, {}), descriptor))
+    recover_lost_writes(last_name_of(Tracee(thread, {}).descriptor(descriptor)));
+  if (WIFSIGNALED(status) ||
+      (call.orig_rax == SYS_exit && proc_field(thread, "status", "Threads") == "1"))
+    copies_.before_death(thread);
+}
+
+void WriterSyncs::on_gone(pid_t thread) {
+  threads_.erase(thread);
+  copies_.close_all(thread);
 }
 
 }  // namespace tocsin::snapshot::files

@@ -9,6 +9,8 @@
 //   close_range, execve, exit_group       All its descriptors and mappings
 //   A checkpoint's query for a name       That descriptor. For a folder, all its mappings
 //
+// Where a process cannot be made to, the tracer syncs in its place (writer_copies.hpp).
+//
 // Only writable files on NFS or FUSE count. NFS would flush and commit them at `close` anyway.
 #pragma once
 
@@ -19,6 +21,8 @@
 
 #include "snapshot/image/system_call.hpp"
 #include "snapshot/tracer/added_filters.hpp"
+#include "snapshot/tracer/handover.hpp"
+#include "snapshot/tracer/writer_copies.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -30,7 +34,7 @@ class WriterSyncs {
       std::to_array<long>({SYS_close, close_range_number, SYS_exit_group});
   [[nodiscard]] static bool are_needed();
 
-  explicit WriterSyncs(AddedFilters& filters) : filters_(filters) {}
+  WriterSyncs(AddedFilters& filters, Grants& grants) : filters_(filters), copies_(grants) {}
 
   // For any trap. True if the thread has been resumed, and will come to this trap again. Throws
   // Error.
@@ -38,7 +42,11 @@ class WriterSyncs {
   [[nodiscard]] bool is_syncing(pid_t thread) const;
   // For such a thread. It is resumed, unless it has to stay stopped for a rollback. Throws Error.
   void on_returned(pid_t thread);
-  void on_gone(pid_t thread) { threads_.erase(thread); }
+  // Whether the next write through that descriptor has to stop. These throw Error.
+  [[nodiscard]] bool lacks_copy(pid_t thread, int descriptor) const;
+  void on_forked(pid_t thread, pid_t child);
+  void on_exiting(pid_t thread);
+  void on_gone(pid_t thread);
 
  private:
   struct Sync {
@@ -48,13 +56,18 @@ class WriterSyncs {
   struct Thread {
     user_regs_struct call;   // The program's, which is put off.
     std::vector<Sync> left;  // The last is the next.
+    std::optional<Handover> handover;
     bool is_syncing = false;
   };
 
   [[nodiscard]] static std::vector<Sync> syncs_before(pid_t thread, const user_regs_struct& call);
   [[nodiscard]] bool traps_unmapping(pid_t thread, const user_regs_struct& mapping);
+  void update_copies(pid_t thread, const user_regs_struct& call);
+  // False if writes have been lost.
+  [[nodiscard]] static bool has_synced(Thread& state, int error);
 
   AddedFilters& filters_;
+  WriterCopies copies_;
   std::map<pid_t, Thread> threads_;
 };
 

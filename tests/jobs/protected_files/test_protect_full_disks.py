@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import sys
 
 import pytest
 from harness import HAS_ROOT, program
@@ -130,6 +131,28 @@ def test_no_checkpoint_stands_on_data_whose_loss_an_old_kernel_has_told_only_the
         (job.folder / "b").touch()
         assert job.wait() == 0
     assert (disk.view / "old-nfs").read_text().split() == lines
+
+
+@pytest.mark.parametrize("is_full", [True, False], ids=["full", "with room"])
+def test_on_such_a_kernel_a_job_that_kills_its_writer_goes_back_just_if_data_is_lost(job, disk, tmp_path, is_full):
+    (folder := tmp_path / "mounted").mkdir()
+    library = job.folder / "old.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=OLD_KERNEL + HAS_NFS + FINDS_ROOM, text=True, check=True)
+    writer = f"import os; os.write(os.open('{folder}/old-nfs', os.O_WRONLY | os.O_CREAT), bytes(9000)); os.kill(os.getpid(), 9)"
+    with Mount(disk.folder, folder, enter=disk.enter("/")) as mount:
+        (disk.view / "old-nfs").touch()
+        job.start(program("file_steps"), "@a", f'0:{sys.executable} -ISBc "{writer}"; true', "@b",
+                  flags=["--protect", "--checkpoint-every", "1h", "--protect-ignore", folder], under=[*mount.enter(job.folder), f"LD_PRELOAD={library}"])
+        job.wait_for_output("^at a")
+        assert tocsin(job, "checkpoint").returncode == 0
+        if is_full:
+            disk.fill()
+        (job.folder / "a").touch()
+        job.wait_until(lambda: generation(job) >= is_full, "a rollback")
+        disk.free()
+        (job.folder / "b").touch()
+        assert job.wait() == 0 and bool(generation(job)) == is_full
+    assert (disk.view / "old-nfs").read_bytes() == bytes(9000)
 
 
 def test_a_job_that_waits_for_room_for_its_records_can_be_interrupted(job, disk):

@@ -1,6 +1,7 @@
 """A call that finds its disk full waits for room, and then has the result that it would have had."""
 
 import contextlib
+import os
 import signal
 
 import pytest
@@ -148,9 +149,6 @@ def test_and_if_the_server_has_room_again_at_once(disk, folder, tmp_path, ending
         disk.free()
 
 
-# Known issue (loss): Before Linux 5.2, output that a briefly full NFS server refuses is
-# [lost with status 0](journal/bugs/old-kernel-hides-refused-write.md) if a signal then kills a process that has the file open.
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_and_if_a_killed_child_has_used_the_error_up(disk, folder, tmp_path):
     old_kernel = preloading(OLD_KERNEL + HAS_NFS + FINDS_ROOM, tmp_path / "old.so")
     with (Mount(disk.folder, folder, enter=disk.enter("/")) as mount,
@@ -162,6 +160,81 @@ def test_and_if_a_killed_child_has_used_the_error_up(disk, folder, tmp_path):
         disk.free()
         node.request("cut", version=1)
         assert "lost_writes" in node.room_events
+
+
+@pytest.fixture
+def old_client(disk, folder, tmp_path):
+    """A worker that ignores `old-nfs`, and its node."""
+    old_kernel = preloading(OLD_KERNEL + HAS_NFS + FINDS_ROOM, tmp_path / "old.so")
+    with (Mount(disk.folder, folder, enter=disk.enter("/")) as mount,
+          contextlib.closing(Node(folder, 0, ignored=[folder / "old-nfs"], enter=[*mount.enter(folder), *old_kernel])) as node):
+        worker = node.worker()
+        worker(f"{WITH_DATA}import signal, threading; file = os.open('old-nfs', os.O_RDWR | os.O_CREAT)")
+        yield worker, node
+
+
+DEATHS = {
+    "terminated": "os.kill(child(), 15)",
+    "killed": "os.kill(child(), 9)",
+    "stopped and killed": "pid = child(); os.kill(pid, 19); os.kill(pid, 9)",
+    "by its timer": "child(lambda: signal.setitimer(0, 0.01))",
+    "in another thread": "child(lambda: threading.Thread(target=os.kill, args=(os.getpid(), 15)).start())",
+    "with its parent": "thread = threading.Thread(target=child, args=(lambda: libc.prctl(1, 9),)); thread.start(); thread.join()",
+    "from outside": "result = child()",
+}
+WRITES = {
+    "by the parent": ("os.write(file, data)", "pass"),
+    "by the child": ("pass", "os.write(file, data)"),
+}
+
+
+@pytest.mark.parametrize("is_full", [True, False], ids=["full", "with room"])
+@pytest.mark.parametrize("death, writes", [*((each, "by the parent") for each in DEATHS), ("terminated", "by the child"),
+                                           ("with its parent", "by the child")])
+def test_a_death_by_any_signal_causes_a_rollback_just_if_writes_are_lost(disk, old_client, death, writes, is_full):
+    worker, node = old_client
+    if is_full:
+        disk.fill()
+    in_parent, in_child = WRITES[writes]
+    pid = worker(f"""{in_parent}
+def child(prepare=int):
+    ready, tell = os.pipe()
+    if (pid := os.fork()) == 0:
+        {in_child}; prepare(); os.close(tell)
+        while True: signal.pause()
+    os.close(tell); os.read(ready, 1)
+    return pid
+{DEATHS[death]}""")
+    if pid:
+        os.kill(pid, signal.SIGKILL)
+    assert worker("result = os.WIFSIGNALED(os.wait()[1])") is True
+    disk.free()
+    node.request("cut", version=1)
+    assert ("lost_writes" in node.room_events) == is_full and not node.refusals
+    assert is_full or (disk.view / "old-nfs").read_bytes() == DATA
+
+
+MAPS = "os.ftruncate(file, 4096); libc.mmap.restype = ctypes.c_void_p; view = ctypes.c_void_p(libc.mmap(None, 4096, 3, 1, file, 0))\n"
+
+
+@pytest.mark.parametrize("ending", ["libc.mmap(view, 4096, 3, 0x32, -1, 0); os._exit(0)", "os.kill(os.getpid(), 15)"], ids=["replaced", "killed"])
+def test_so_it_is_for_a_mapping_that_has_outlived_its_descriptor(disk, old_client, ending):
+    worker, node = old_client
+    worker(f"{MAPS}os.close(file)")
+    disk.fill()
+    worker.send(f"ctypes.memset(view, 1, 4096); {ending}")
+    wait_until(lambda: processes.is_gone(worker.pid))
+    disk.free()
+    node.request("cut", version=1)
+    assert "lost_writes" in node.room_events
+
+
+@pytest.mark.parametrize("steps", ["os.write(file, data); os.close(file)", f"{MAPS}os.close(file); libc.munmap(view, 4096)",
+                                   f"{MAPS}libc.munmap(view, 4096); os.dup2(1, file)"], ids=["closed", "unmapped", "replaced"])
+def test_the_tracers_copy_of_a_descriptor_keeps_no_lock(old_client, steps):
+    worker, _ = old_client
+    assert worker(f"fcntl.flock(file, fcntl.LOCK_EX); {steps}\n"
+                  "fcntl.flock(os.open('old-nfs', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)") is None
 
 
 def test_an_undo_waits_for_room_to_put_bytes_back(new_node, disk):

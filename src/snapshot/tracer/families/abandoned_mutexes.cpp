@@ -3,12 +3,19 @@
 #include "base/robust_list.hpp"
 #include "snapshot/family/remote.hpp"
 #include "snapshot/image/id_query.hpp"
+#include "snapshot/tracer/writer_syncs.hpp"
 
 namespace tocsin::snapshot::family {
 
+long trace_options() {
+  return PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE | PTRACE_O_TRACEFORK |
+         PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL |
+         (files::WriterSyncs::are_needed() ? PTRACE_O_TRACEEXIT : 0);
+}
+
 void set_exit_stops(pid_t thread, bool are_wanted) {
   ::ptrace(PTRACE_SETOPTIONS, thread, nullptr,
-           trace_options | (are_wanted ? PTRACE_O_TRACEEXIT : 0));
+           trace_options() | (are_wanted ? PTRACE_O_TRACEEXIT : 0));
 }
 
 void put_real_id_in_abandoned_mutexes(pid_t thread, pid_t known_id) {

@@ -8,9 +8,7 @@
 
 namespace tocsin::snapshot::family {
 
-inline constexpr long trace_options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD |
-                                      PTRACE_O_TRACECLONE | PTRACE_O_TRACEFORK |
-                                      PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL;
+[[nodiscard]] long trace_options();
 
 // Whether a stopped thread, and all that it starts from now on, are to stop as they end.
 void set_exit_stops(pid_t thread, bool are_wanted);
