@@ -185,8 +185,11 @@ int Output::finish() {
 }
 
 void Output::write(std::span<iovec> pieces, std::uint64_t offset) {
+  // The tracer has nothing to do with a file of the store that has no name.
+  const std::uint32_t mark = dirty_max_ == UINT64_MAX ? unwatched_mark : 0;
   while (!pieces.empty() && error_ == 0) {
-    std::size_t written = note(raw::pwritev(target_.file, pieces.data(), pieces.size(), offset));
+    std::size_t written =
+        note(raw::pwritev(target_.file, pieces.data(), pieces.size(), offset, target_.file, mark));
     offset += written;
     for (; !pieces.empty() && written >= pieces[0].iov_len; pieces = pieces.subspan(1))
       written -= pieces[0].iov_len;
