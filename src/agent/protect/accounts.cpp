@@ -146,7 +146,7 @@ void Accounts::close(bool tells) {
   context_.log.record(
       {"accounts",
        text,
-       {{"microseconds", lost.elapsed}, {"useful_us", std::max(lost.useful(), 0L)}}});
+       {{"microseconds", lost.elapsed}, {"useful_us", lost.useful()}}});
   if (lost.rollbacks + lost.resumes > 0 || lost.elapsed * 1us > quiet_run_max) context_.print(text);
 }
 

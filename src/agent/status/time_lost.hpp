@@ -24,14 +24,17 @@ struct TimeLost {
   std::uint32_t rollbacks = 0;
   std::uint32_t resumes = 0;
 
-  // The time in which the program has got on.
+  // The time in which the program has got on. Losses can overlap, and so exceed the whole.
   [[nodiscard]] std::int64_t useful() const {
-    return elapsed - checkpoints - redone - restoring - watching - slow_host;
+    std::int64_t rest = std::max(elapsed, 0L);
+    for (const std::int64_t loss : {checkpoints, redone, restoring, watching, slow_host})
+      rest -= std::clamp(loss, 0L, rest);
+    return rest;
   }
   [[nodiscard]] double share(std::int64_t part) const {
     return elapsed > 0 ? static_cast<double>(part) / static_cast<double>(elapsed) : 0;
   }
-  [[nodiscard]] double goodput() const { return std::max(0.0, share(useful())); }
+  [[nodiscard]] double goodput() const { return share(useful()); }
   // Takes in the delays that another node knows of. See agent/protect/accounts.hpp.
   void merge(const TimeLost& other) {
     watching = std::max(watching, other.watching);
