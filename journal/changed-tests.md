@@ -926,3 +926,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | `Job.launch` | A resume now [appends to the event log](accounts.md), so the harness empties that log before a new job, as `mpiexec` did. Tests of the appending give `keeps_events` | Yes |
 | `test_three_parts_that_are_damaged_in_different_blocks_are_mended` | It was expected to fail. It is now the first of four cases of `test_parts_that_are_damaged_in_different_blocks_are_mended` | Stricter |
 | `test_the_ranks_run_on_while_a_flush_keeps_the_memory…` | It waited for the words "10 s", and a loaded machine said "11 s". It takes any number now | Yes, but for that time |
+| `test_a_facility_that_cannot_be_saved…` | Its `userfaultfd` has a flag that Linux 4.18 knows, and `memfd_secret` is left out on the imitated 4.18, as io_uring is. **Both failed there**, since the imitation's filter refuses a newer call before the tracer can | Yes. The gate runs all four cases |

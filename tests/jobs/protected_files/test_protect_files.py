@@ -118,7 +118,7 @@ def test_a_node_whose_tracer_is_killed_leaves_the_job(job):
     ("425, 8, ctypes.create_string_buffer(120)", "io_uring"),
     ("447, 0", "memfd_secret"),
     ("298, ctypes.create_string_buffer(b'\\1', 128), 0, -1, -1, 0", "performance counters"),
-    ("323, 1", None),
+    ("323, os.O_CLOEXEC", None),
 ], ids=["io_uring", "memfd_secret", "perf_event_open", "userfaultfd"])
 def test_a_facility_that_cannot_be_saved_is_missing_and_the_job_says_so_once(job, call, named):
     asks = f"""import ctypes, errno, os, sys
