@@ -1,8 +1,8 @@
 """Emulated machines with Debian's kernel, for what this machine's may lack: soft-RoCE, NFS and cgroup v2.
 
 They are named g0, g1 and so on, and reach only each other. Each has one slow core, 2 GiB of memory and
-a disk of its own at /disk. Its root is this machine's, read-only and cached. `folder` is at the same path
-in all of them, writable and not cached, so a Job in there works as it does on a Network:
+a disk of its own at /disk. Its root is this machine's, read-only and cached, with an empty /tmp. `folder` is at the
+same path in all of them, writable and not cached, so a Job in there works as it does on a Network:
 
     guests = new_guests(3).start_rdma()
     job.start_nodes(program("ring"), ranks=3, nodes=3, network=guests)
@@ -125,19 +125,6 @@ class Guests:
 
     # Services. A guest that has been booted again needs them started again.
 
-    def empty_temporary_folders(self) -> Self:
-        """Hides this machine's /tmp and /var/tmp, but for the tree and `folder`. A protected job surveys them at each checkpoint,
-        so what others have left there would set its time and memory."""
-        script = ""
-        for top in "/tmp", "/var/tmp":
-            script += f"mkdir -p /run/empty{top}; mount -t tmpfs empty /run/empty{top}\n"
-            for kept in ROOT, BUILD, self.folder:
-                if kept.is_relative_to(top):
-                    script += f"mkdir -p '/run/empty{kept}'; mount --bind '{kept}' '/run/empty{kept}'\n"
-            script += f"mount --move /run/empty{top} {top}\n"
-        self.run_on_each(self.nodes, script)
-        return self
-
     def start_rdma(self, *nodes: int) -> Self:
         """Gives these guests, or all, the soft-RoCE device rxe0."""
         self.run_on_each(nodes or self.nodes,
@@ -193,9 +180,11 @@ class Guests:
         options = [
             ("-accel", "tcg,tb-size=256"), ("-cpu", self._processor), ("-m", self._memory), ("-display", "none"),
             ("-kernel", SYSTEM / "vmlinuz"), ("-initrd", SYSTEM / "initrd.img"), ("-serial", f"file:{own}/console"),
-            ("-append", f'{kernel_flags} guest={node} scripts="{SCRIPTS}" shared="{self.folder}"'),
+            ("-append", f'{kernel_flags} guest={node} scripts="{SCRIPTS}" tree="{ROOT}" build="{BUILD}" shared="{self.folder}"'),
             ("-virtfs", "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"),
             ("-virtfs", f"local,path={SYSTEM}/root,mount_tag=packages,security_model=none,readonly=on"),
+            ("-virtfs", f"local,path={ROOT},mount_tag=tree,security_model=none,readonly=on,multidevs=remap"),
+            ("-virtfs", f"local,path={BUILD},mount_tag=build,security_model=none,readonly=on,multidevs=remap"),
             ("-virtfs", f"local,path={self.folder},mount_tag=shared,security_model=none"),
             ("-drive", f"file={own}/disk,format=raw,if=virtio,cache=unsafe"), ("-device", "virtio-rng-pci"),
             ("-netdev", f"tap,id=link,ifname=tap{node},script=no,downscript=no"),

@@ -29,7 +29,7 @@ def oom_kills(guests, nodes):
 def guests(new_guests, full):
     if not full:
         pytest.skip("on an overloaded machine a guest stalls until it is evicted: pass --full")
-    guests = new_guests(3).empty_temporary_folders().start_nfs()
+    guests = new_guests(3).start_nfs()
     guests.run(0, "modprobe nfsv3; mkdir /nfs3; mount -t nfs -o vers=3 g0:/disk/export /nfs3")
     limit_memory(guests, LIMIT)
     return guests
@@ -87,7 +87,7 @@ def test_a_job_that_fills_two_fifths_is_protected_in_memory_alone(job, new_guest
     if not full:
         pytest.skip("on an overloaded machine a guest stalls until it is evicted: pass --full")
     limit, nodes = 1024, 20
-    guests = new_guests(3).empty_temporary_folders().add_native_hosts(nodes - 3)
+    guests = new_guests(3).add_native_hosts(nodes - 3)
     limit_memory(guests, limit)
     job.plan(program("fills_memory"), job.folder, limit * 2 // 5 + 1, ranks=2, nodes=nodes, network=guests,
              flags=["--protect", "--checkpoint-every", "1h", "--spare-nodes", nodes - 2, "--outage-timeout", "5m"])

@@ -42,7 +42,7 @@ def test_buffers_and_images_on_a_missing_export_are_waited_for(job, new_guests, 
 
     if not full:
         pytest.skip("it takes minutes: pass --full")
-    guests = new_guests(1).empty_temporary_folders().start_nfs()
+    guests = new_guests(1).start_nfs()
     guests.run(0, f"modprobe -a nfsv3 nfsv4; mkdir /disk/work /disk/home {HOME} /run/nfs; mount --bind /disk/home {HOME}; "
                   f"{EXPORT}; mount -t nfs -o {MOUNTS[version]} /run/nfs")
     show_spare(job, 800)

@@ -6,7 +6,6 @@ import types
 
 import pytest
 from harness import HANG_LIMIT, processes, program, tool
-from harness.job import ROOT
 from protecting import await_rollback, needs_images, pid_of
 
 pytestmark = needs_images
@@ -14,8 +13,7 @@ pytestmark = needs_images
 OPERATIONS = program("file_operations")
 # A guest on a busy machine may stall for seconds.
 PATIENT = ["--pause-tolerance", "25s", "--stall-timeout", "2m", "--outage-timeout", "5m"]
-# If the tree lies in /tmp, each checkpoint would otherwise survey it, over 9p.
-FLAGS = ["--protect", "--checkpoint-every", "1h", "--same-files", ROOT, *PATIENT]
+FLAGS = ["--protect", "--checkpoint-every", "1h", *PATIENT]
 # Stores through a mapping have no records, so a rollback keeps them.
 LIST = "find . -name 'tocsin-kept-*' -prune -o -type f -exec cksum {} + -o -printf '%p %m\\n' | sort"
 
@@ -78,7 +76,7 @@ class Trial:
 
 
 def test_the_clients_share_an_undo(new_job, new_guests):
-    trial = Trial(new_job, new_guests(3).empty_temporary_folders().start_nfs(), 4)
+    trial = Trial(new_job, new_guests(3).start_nfs(), 4)
     trial.save_and_go_on()
     trial.kill_rank()
     trial.await_restorations(1)
@@ -90,7 +88,7 @@ def test_the_clients_share_an_undo(new_job, new_guests):
 def trial(new_job, new_guests, full, request):
     if not full:
         pytest.skip("it takes minutes: pass --full")
-    return Trial(new_job, new_guests(4).empty_temporary_folders().start_nfs(), request.param)
+    return Trial(new_job, new_guests(4).start_nfs(), request.param)
 
 
 @pytest.mark.parametrize("fault", ["cut off", "frozen", "powered off"])
@@ -134,7 +132,7 @@ while not os.path.exists(stop):
 def test_a_client_is_cut_off_while_it_makes_renames_and_removes_files(job, new_guests, full, version):
     if not full:
         pytest.skip("it takes minutes: pass --full")
-    guests = new_guests(4).empty_temporary_folders().start_nfs()
+    guests = new_guests(4).start_nfs()
     guests.run(0, "mkdir /disk/export/run")
     (job.folder / "loop.py").write_text(REPLACES_ITS_STATE)
     clients = types.SimpleNamespace(addresses=guests.addresses[1:], enter=lambda node: guests.enter(node + 1))
