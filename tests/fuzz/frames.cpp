@@ -2,6 +2,7 @@
 #include <cstdlib>
 #include <list>
 
+#include "base/unclaimed_channel.hpp"
 #include "board/channel_broker.hpp"
 #include "input.hpp"
 #include "messaging/engine/engine.hpp"
@@ -24,6 +25,7 @@ class Agent {
     channel_.emplace(std::move(ours));
     EventLoop loop;
     const board::ChannelBroker broker(loop, nullptr);
+    mark_channel(theirs.descriptor(), true);
     ::setenv(board::channel_variable, broker.locator_for(theirs.release()).c_str(), 1);
     board_.set_lease(Instant::max());
     const std::vector<board::RankBlock> world{{self.node, 1}, {peer.node, 1}};
