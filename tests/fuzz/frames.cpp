@@ -25,7 +25,7 @@ class Agent {
     channel_.emplace(std::move(ours));
     EventLoop loop;
     const board::ChannelBroker broker(loop, nullptr);
-    mark_channel(theirs.descriptor(), true);
+    mark_channel(theirs.get(), true);
     ::setenv(board::channel_variable, broker.locator_for(theirs.release()).c_str(), 1);
     board_.set_lease(Instant::max());
     const std::vector<board::RankBlock> world{{self.node, 1}, {peer.node, 1}};
