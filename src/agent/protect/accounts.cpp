@@ -144,9 +144,7 @@ void Accounts::close(bool tells) {
                   in_words(lost.elapsed * 1us), lost.rollbacks, lost.rollbacks == 1 ? "" : "s",
                   lost.resumes, lost.resumes == 1 ? "" : "s", lost.in_words());
   context_.log.record(
-      {"accounts",
-       text,
-       {{"microseconds", lost.elapsed}, {"useful_us", lost.useful()}}});
+      {"accounts", text, {{"microseconds", lost.elapsed}, {"useful_us", lost.useful()}}});
   if (lost.rollbacks + lost.resumes > 0 || lost.elapsed * 1us > quiet_run_max) context_.print(text);
 }
 
