@@ -82,7 +82,8 @@ class Run:
         stats = (Path(f"/proc/{event['pid']}/stat").read_text().rpartition(")")[2].split() for event in self.events("agent_start"))
         return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
 
-    def checkpoint(self) -> dict[str, float]:
+    def checkpoint(self, gap: float) -> dict[str, float]:
+        time.sleep(gap)
         self.wait_for_steps(QUIET_STEPS + 1)
         first, busy = len(self.step_ends) - 1, self.agents_processor_time()
         step = median(end - start for start, end in pairwise(self.step_ends[first - QUIET_STEPS:first + 1]))
@@ -121,7 +122,7 @@ def kill_all(pids: list[int]) -> None:
 def measure(run: Run, options: argparse.Namespace) -> dict[str, list[float]]:
     samples: dict[str, list[float]] = defaultdict(list)
     for number in range(EARLY_CHECKPOINTS + options.checkpoints):
-        for name, seconds in run.checkpoint().items():
+        for name, seconds in run.checkpoint(options.gap).items():
             samples[name if number >= EARLY_CHECKPOINTS else f"early {name}"].append(seconds)
     for number in range(options.kills):
         samples["kill" if number > 0 else "first kill"].append(run.kill((number + 1) * options.ranks // options.nodes % options.ranks))
@@ -151,6 +152,7 @@ def main() -> None:
     for name, default in dict(ranks=32, nodes=8, mib=512, checkpoints=4, kills=4).items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     parser.add_argument("--data", choices=["random", "numbers"], default="numbers")
+    parser.add_argument("--gap", type=float, default=0, help="more seconds between checkpoints, in which a full node can write behind")
     parser.add_argument("--events", type=Path, help="keep the event log as this file")
     parser.add_argument("flags", nargs="*")
     options = parser.parse_args()

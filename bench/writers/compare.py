@@ -3,6 +3,7 @@
 
   openfoam  The stokesI tutorial (Debian's openfoam and openfoam-examples): 11 files for each rank every other step
   netcdf    tiles.c (libnetcdf-dev): a netCDF-4 history file for each rank, and restart files
+  adios2    The same model with ADIOS2 for MPICH, such as conda-forge's. --adios2 says where that is installed
 
 Fails unless all runs leave the same files. Prints each run's seconds, and the ratio of each median to the unprotected
 one. With --count, which needs root and perf, one more run of each kind counts what the tracers do.
@@ -47,9 +48,11 @@ def prepare_openfoam(case: Path, ranks: int, length: float) -> list[str]:
     return ["interFoam", "-parallel"]
 
 
-def prepare_netcdf(case: Path, build: Path, length: float) -> list[str]:
+def prepare_tiles(case: Path, build: Path, length: float, adios2: Path | None) -> list[str]:
     case.mkdir()
-    subprocess.run([build / "bin/mpicc", "-O2", Path(__file__).with_name("tiles.c"), "-lnetcdf", "-o", case / "tiles"], check=True)
+    library = (f"-DWITH_ADIOS2 -DADIOS2_USE_MPI -idirafter {adios2}/include {adios2}/lib/libadios2_c_mpi.so {adios2}/lib/libadios2_c.so "
+               f"-Wl,-rpath,{adios2}/lib -Wl,--allow-shlib-undefined" if adios2 else "-lnetcdf")
+    subprocess.run([build / "bin/mpicc", "-O2", Path(__file__).with_name("tiles.c"), *library.split(), "-o", case / "tiles"], check=True)
     return ["./tiles", str(round(8000 * length))]
 
 
@@ -60,7 +63,8 @@ def run(command: list[str], case: Path) -> tuple[float, dict[Path, bytes]]:
     began = time.monotonic()
     subprocess.run(command, cwd=folder, check=True, stdout=subprocess.DEVNULL)
     taken = time.monotonic() - began
-    digests = {path: hashlib.sha1(path.read_bytes()).digest() for path in folder.rglob("*") if path.is_file()}
+    digests = {path: hashlib.sha1(path.read_bytes()).digest() for path in folder.rglob("*")
+               if path.is_file() and path.name != "profiling.json"}  # ADIOS2 writes its timings there.
     shutil.rmtree(folder)
     shutil.rmtree(case.with_name("saved"), ignore_errors=True)
     return taken, digests
@@ -77,7 +81,8 @@ def count(command: list[str], case: Path) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("build", type=lambda given: Path(given).resolve())
-    parser.add_argument("program", choices=("openfoam", "netcdf"))
+    parser.add_argument("program", choices=("openfoam", "netcdf", "adios2"))
+    parser.add_argument("--adios2", type=Path, default="/usr")
     parser.add_argument("--ranks", type=int, default=8)
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--length", type=float, default=1, help="of a run, relative to the usual one")
@@ -87,7 +92,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as top:
         case = Path(top) / "case"
         program = (prepare_openfoam(case, options.ranks, options.length) if options.program == "openfoam"
-                   else prepare_netcdf(case, options.build, options.length))
+                   else prepare_tiles(case, options.build, options.length, options.adios2 if options.program == "adios2" else None))
         launcher = [str(options.build / "bin/mpiexec"), "-n", str(options.ranks), "--local-nodes", str(options.nodes)]
         commands = {side: [*launcher, *flags, *program] for side, flags in SIDES.items()}
         times: dict[str, list[float]] = {side: [] for side in SIDES}

@@ -1,8 +1,8 @@
 // A diffusion model in which each rank writes its own tile with netCDF-4, as MOM and ROMS can: a
 // record in a compressed history file every 20 steps, and a new restart file every 200.
+// With WITH_ADIOS2, all ranks write the same fields together, on that library's default settings.
 // Usage: tiles STEPS
 #include <mpi.h>
-#include <netcdf.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -12,6 +12,51 @@ enum { rows = 128, columns = 128, field_count = 6, layers = 8 };
 static float fields[field_count][layers][rows + 2][columns];
 static float scratch[rows + 2][columns];
 
+#ifdef WITH_ADIOS2
+#include <adios2_c.h>
+
+typedef adios2_engine* File;
+static adios2_io* io;
+static adios2_variable* variables[field_count];
+
+static void check(int status) {
+  if (status != 0) MPI_Abort(MPI_COMM_WORLD, 1);
+}
+
+static File create(const char* kind, int number, int rank) {
+  char name[64];
+  if (io == NULL) {
+    int size = 0;
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    io = adios2_declare_io(adios2_init_mpi(MPI_COMM_WORLD), "tiles");
+    const size_t shape[] = {size * rows, columns};
+    const size_t start[] = {rank * rows, 0};
+    const size_t count[] = {rows, columns};
+    for (int field = 0; field < field_count; ++field) {
+      snprintf(name, sizeof name, "tracer%d", field);
+      variables[field] = adios2_define_variable(io, name, adios2_type_float, 2, shape, start, count,
+                                                adios2_constant_dims_true);
+    }
+  }
+  snprintf(name, sizeof name, "%s.%05d.bp", kind, number);
+  return adios2_open(io, name, adios2_mode_write);
+}
+
+static void put(File file, size_t record, int layer) {
+  adios2_step_status status;
+  check(adios2_begin_step(file, adios2_step_mode_append, -1, &status));
+  for (int field = 0; field < field_count; ++field)
+    check(adios2_put(file, variables[field], fields[field][layer][1], adios2_mode_deferred));
+  check(adios2_end_step(file));
+}
+
+static void flush(File file) {}  // The end of a step has written it.
+static void finish(File file) { check(adios2_close(file)); }
+#else
+#include <netcdf.h>
+
+typedef int File;
+
 static void check(int status) {
   if (status == NC_NOERR) return;
   fprintf(stderr, "tiles: %s\n", nc_strerror(status));
@@ -19,7 +64,7 @@ static void check(int status) {
 }
 
 // The variables get the ids from 0 on.
-static int create(const char* kind, int number, int rank) {
+static File create(const char* kind, int number, int rank) {
   char name[64];
   int file = 0;
   int dimensions[3];
@@ -37,12 +82,16 @@ static int create(const char* kind, int number, int rank) {
   return file;
 }
 
-static void put(int file, size_t record, int layer) {
+static void put(File file, size_t record, int layer) {
   const size_t start[] = {record, 0, 0};
   const size_t count[] = {1, rows, columns};
   for (int field = 0; field < field_count; ++field)
     check(nc_put_vara_float(file, field, start, count, fields[field][layer][1]));
 }
+
+static void flush(File file) { check(nc_sync(file)); }
+static void finish(File file) { check(nc_close(file)); }
+#endif
 
 static void diffuse(float (*plane)[columns], int above, int below) {
   MPI_Sendrecv(plane[1], columns, MPI_FLOAT, above, 0, plane[rows + 1], columns, MPI_FLOAT, below,
@@ -67,18 +116,18 @@ int main(int argc, char** argv) {
   for (size_t index = 0; index < sizeof fields / sizeof(float); ++index)
     values[index] = (float)((index * 7919 + rank) % 1009);
 
-  const int history = create("history", 0, rank);
+  const File history = create("history", 0, rank);
   for (int step = 1; step <= atoi(argv[1]); ++step) {
     for (int plane = 0; plane < field_count * layers; ++plane)
       diffuse(fields[plane / layers][plane % layers], (rank + size - 1) % size, (rank + 1) % size);
     if (step % 20 != 0) continue;
     put(history, step / 20 - 1, 0);
-    check(nc_sync(history));
+    flush(history);
     if (step % 200 != 0) continue;
-    const int restart = create("restart", step, rank);
+    const File restart = create("restart", step, rank);
     for (int layer = 0; layer < layers; ++layer) put(restart, layer, layer);
-    check(nc_close(restart));
+    finish(restart);
   }
-  check(nc_close(history));
+  finish(history);
   MPI_Finalize();
 }
