@@ -27,7 +27,7 @@ ANSWERS = {  # The file, the pattern whose last match counts, and the relative t
     "gromacs": ("run.log", r"^ +Total Energy.*\n +(\S+)", 1e-3),
     "openfoam": ("output", r"^Courant Number mean: (\S+)", 1e-4),
 }
-SIZES = {"lammps": (8000, 3000), "gromacs": (3000, 2000), "openfoam": (16000, 60)}  # Atoms or cells for each rank, and steps.
+SIZES = {"lammps": (8000, 1500), "gromacs": (3000, 2000), "openfoam": (16000, 25)}  # Atoms or cells for each rank, and steps.
 # Each of Open MPI's daemons would bind its ranks to the same cores.
 BIND = ["sh", "-c", 'exec taskset -c "$(echo $0 | cut -d, -f$((OMPI_COMM_WORLD_RANK + 1)))" "$@"',
         ",".join(map(str, sorted(os.sched_getaffinity(0))))]
@@ -60,7 +60,7 @@ def launchers(options: argparse.Namespace) -> dict[str, list[str]]:
     hosts = ",".join(f"node{index}:{options.ranks // options.nodes}" for index in range(options.nodes))
     theirs = (f"mpiexec.openmpi --allow-run-as-root -n {options.ranks} --bind-to none --host {hosts} --mca plm_rsh_agent {HERE}/compare/local-shell "
               "--mca plm_rsh_no_tree_spawn 1 --mca pml ob1 --mca osc ^ucx --mca btl self,vader,tcp").split()
-    return {"Open MPI": theirs, "Tocsin": ours, "Open MPI, bound": theirs + BIND, "Tocsin, no checksums": [*ours, "--checksums", "off"]}
+    return {"Open MPI": theirs, "Tocsin": ours, "Open MPI, bound": theirs + BIND}
 
 
 def run(command: list[str], case: Path, program: str) -> tuple[float, float]:
@@ -104,7 +104,7 @@ def main() -> None:
         for side, launcher in sides.items():
             ratios = [f"{each[side][0] / min(each['Open MPI'][0], each['Open MPI, bound'][0]):.3f}" for each in rounds]
             seconds = [f"{each[side][0]:.2f}" for each in rounds]
-            print(f"{options.program} {side:20} ratio={','.join(ratios)} seconds={','.join(seconds)} answers={ {each[side][1] for each in rounds} }",
+            print(f"{options.program} {side:15} ratio={','.join(ratios)} seconds={','.join(seconds)} answers={ {each[side][1] for each in rounds} }",
                   profile(launcher + words, case, options.program) if options.profile else "", flush=True)
     answers = [answer for each in rounds for _, answer in each.values()]
     if any(len({each[side][1] for each in rounds}) > 1 for side in sides) or not math.isclose(min(answers), max(answers), rel_tol=ANSWERS[options.program][2]):

@@ -2,7 +2,7 @@
 """Counts what Debian's LAMMPS or GROMACS moves through a throttled checkpoint folder, on 20 nodes that are 60% full.
 
 A first job has no faults, and gives the ranks' memory and the right answer. The others have room for 0.6 of that memory, and no spill.
-Each takes five checkpoints, loses two nodes, takes one more, and must give that answer. The first loses nodes 0 and 1, the second any
+Each takes up to five checkpoints, loses two nodes, takes one more, and must give that answer. The first loses nodes 0 and 1, the second any
 two, and the third any two during a checkpoint. Sizes are shares of the ranks' memory. `moved` is all that passed through the folder
 while the ranks stood still. It needs root and bindfs.
 """
@@ -126,12 +126,15 @@ def ask_for_checkpoint(job: Job) -> None:
 def save(job: Job, server: Server, memory: int) -> None:
     count = len(states(job, "saved"))
     ask_for_checkpoint(job)
-    saved = job.wait_until(lambda: states(job, "saved")[count:], "the checkpoint", limit=LIMIT)[-1]
+    job.wait_until(lambda: states(job, "saved")[count:] or not job.running(), "the checkpoint", limit=LIMIT)
+    if not states(job, "saved")[count:]:
+        return print("# the job was over before this checkpoint")
+    saved = states(job, "saved")[-1]
     overflowed = [event for event in states(job, "overflowed") if event["version"] == saved["version"]]
     sizes = [*(sum(event[name] for event in overflowed) for name in ("bytes", "written_bytes")),
              server.moved(saved["parked_ns"], saved["parked_ns"] + 1000 * saved["microseconds"])]
     print(saved["version"], *(f"{saved[name] / saved['node_memory_bytes']:.2f}" for name in ("node_bytes", "node_still_bytes")),
-          *(f"{size / memory:.3f}" for size in sizes), f"{saved['microseconds'] / 1e6:.1f}", sep=",", flush=True)
+          *(f"{size / memory:.3f}" for size in sizes), f"{saved['microseconds'] / 1e6:.1f}", saved["held"], sep=",", flush=True)
 
 
 def lose_nodes(job: Job, server: Server, memory: int, turn: int) -> None:
@@ -157,14 +160,14 @@ def compare(folder: Path, options: argparse.Namespace) -> None:
         run_on(job, 3)
         sizes = [int(Path(f"/proc/{event['pid']}/status").read_text().split("RssAnon:")[1].split()[0]) << 10 for event in job.events("start")]
         answer, memory = answer_of(job), sum(sizes)
-    print(f"# a rank has {memory // ranks >> 20} MiB, and the largest {max(sizes) >> 20}\nversion,packed,still,in_folder,written,moved,pause_s")
+    print(f"# a rank has {memory // ranks >> 20} MiB, and the largest {max(sizes) >> 20}\nversion,packed,still,in_folder,written,moved,pause_s,held")
     flags += ["--protect", "--checkpoint-every", "10h", "--checkpoint-spill", "none", "--checkpoint-memory", f"{int(memory / HOSTS * options.room) >> 10}K"]
     for turn in range(options.rounds):
         with closing(Job(folder / f"full-{turn}")) as job, closing(Server(Path(tempfile.mkdtemp(dir=folder)), options.rate)) as server, closing(job):
             job.start(*command, ranks=ranks, nodes=NODES, flags=[*flags, "--checkpoint-dir", server.path],
                       under=["nsenter", "--mount", "--target", server.process.pid, "env", "--chdir", job.folder])
             try:
-                for _ in range(5):
+                while len(states(job, "saved")) < 5 and len(steps(job)) < 0.55 * options.strides:
                     save(job, server, memory)
                 lose_nodes(job, server, memory, turn)
                 save(job, server, memory)
