@@ -141,6 +141,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [await](await.md) | When a file can no longer go back, and how `tocsin await` learns it without asking the job |
 | [lustre-and-gpfs](lustre-and-gpfs.md) | The code against what Lustre and GPFS document |
 | [flood-model](flood-model.md) | An example that is bitwise reproducible on any number of ranks |
+| [gone-inputs](gone-inputs.md) | Work that is done again after somebody has taken away a file that it had read or listed |
 | [readers-and-archivers](readers-and-archivers.md) | Outputs that others read, lock or take away |
 | [resuming-after-a-lost-majority](resuming-after-a-lost-majority.md) | Going on from the folder, with nobody awake |
 

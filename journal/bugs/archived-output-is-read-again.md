@@ -8,6 +8,6 @@
 
 **Fix.** A file that was there at the checkpoint, and that the job has read since, is missed like an edited one, even if the job has seen it change before: the job ends before it changes a file, and names it. One that has both come and gone since then is still passed over, as a `STOP` file needs.
 
-**Left.** The job ends, where it could hold such a file and put it back. A resume only names the outputs that have gone, since it does not read what was opened after its checkpoint. And no rollback compares a listing. Those two stay a known issue.
+**Left.** The job ends, where it could hold such a file and put it back. Resumes and listings [came later](resume-redoes-work-without-archived-output.md).
 
 **Test.** `tests/jobs/protected_runs/test_protect_gone_inputs.py`.

@@ -36,7 +36,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
       owned_(residents_, exemptions_, std::bind_front(&NodeFiles::held_files, this)),
       views_(journals_, residents_, exemptions_, ledger_, owned_, staged_,
              {.has_read_in = std::bind_front(&Inputs::has_read_in, &inputs_), .on_kept = report}),
-      read_log_(journals_.home(), settings.job, settings.host),
+      read_log_(journals_.home(), settings),
       inputs_(journals_, exemptions_, residents_, owned_, staged_, read_log_,
               [this](Reread reread) {
                 reread.host = host_;
@@ -69,6 +69,9 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
 }
 
 void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
+  const auto* open = std::get_if<change::Open>(&change);
+  const bool only_reads = open != nullptr && (open->flags & O_ACCMODE) == O_RDONLY;
+  if (!only_reads) read_log_.write_back();
   outputs_.before_recording(change);
   if (std::holds_alternative<change::Write>(change)) return;
   if (const auto* gone = std::get_if<change::Remove>(&change)) {
@@ -86,8 +89,7 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
     links_.before(change, *node);
     owned_.before(change, *node);
     inputs_.before(change, *node);
-    const auto* open = std::get_if<change::Open>(&change);
-    if (notes_software_ && open != nullptr && (open->flags & O_ACCMODE) == O_RDONLY)
+    if (notes_software_ && only_reads)
       software_.before_use(open->file, open->as_given, *node, version_);
     views_.before(change, *node);
     if (const auto* move = std::get_if<change::Rename>(&change)) {
@@ -129,17 +131,22 @@ bool NodeFiles::stands_in_for(const change::Change& change, pid_t thread) {
 }
 
 Tracer::Views NodeFiles::views_for(std::span<const NodeRecord> records) {
-  if (!views_.begin(records, !outputs_.states().cleaned().empty())) return {};
-  return {.answer =
-              [this](const Lookup& lookup, pid_t thread) {
-                const std::optional<NodeId> node = node_of(thread);
-                return node ? views_.answer(lookup, *node) : LookupAnswer{};
-              },
-          .is_unlisted =
-              [this](const std::string& path, pid_t thread) {
-                const std::optional<NodeId> node = node_of(thread);
-                return node && views_.is_unlisted(path, *node);
-              }};
+  const bool has_views = views_.begin(records, !outputs_.states().cleaned().empty());
+  // This is asked about each entry that a listing is about to show.
+  Tracer::Views views{.is_unlisted = [this, has_views](const std::string& path, pid_t thread) {
+    const std::optional<NodeId> node = node_of(thread);
+    if (node && has_views && views_.is_unlisted(path, *node)) return true;
+    const bool is_hidden = path[path.rfind('/') + 1] == '.';
+    if (node && !is_hidden && !is_kernel_interface(path) && !is_in_python(path))
+      read_log_.note_seen(*node, version_, path);
+    return false;
+  }};
+  if (!has_views) return views;
+  views.answer = [this](const Lookup& lookup, pid_t thread) {
+    const std::optional<NodeId> node = node_of(thread);
+    return node ? views_.answer(lookup, *node) : LookupAnswer{};
+  };
+  return views;
 }
 
 void NodeFiles::on_lookup(const Lookup& lookup, pid_t thread) {
@@ -310,8 +317,9 @@ NodeFiles::Work NodeFiles::on(const Expect& expect) {
 
 NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
   if (!checks_) return {};  // A host that gets no ranks has had no Expect.
-  const std::optional<InputChecks::Objection> objection =
+  std::optional<InputChecks::Objection> objection =
       check.is_before_undo ? checks_->check_ahead(*forecast_) : checks_->check(tracer_.renewals());
+  if (!objection && check.is_before_undo) objection = check_earlier_reads();
   if (objection)
     return {.answer = {.error = objection->reason, .is_host_unfit = objection->is_about_host}};
   if (check.is_before_undo) return {};
@@ -326,6 +334,53 @@ NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
   if (!checks_->additions().empty()) inputs_.watch(checks_->additions());
   checks_.reset();
   return work;
+}
+
+// With nothing to undo, no result can be lost. And the guests' views answer for other hosts' disks
+// and for cleaned ones.
+std::optional<InputChecks::Objection> NodeFiles::check_earlier_reads() {
+  for (const NodeRecord& record : checks_->records()) {
+    const std::vector<ReadLog::Note> notes = read_log_.read_earlier(record.node, quiesced_version_);
+    if (notes.empty() || !forecast_->has_untouched_work()) continue;
+    const auto is_excused = [&](NodeId, const std::string& path) {
+      return record.first_disks.differ_at(path, residents_.disks()) ||
+             record.present_disks.differ_at(path, residents_.disks()) ||
+             exemptions_.may_be_cleaned(path);
+    };
+    if (const std::optional<std::string> path = gone_.find_read(notes, is_excused, *forecast_)) {
+      return InputChecks::Objection{fmt::format(
+          "somebody else has removed {} since the job read it, and the job would now read it "
+          "again\n  Put it back, or name it with --same-files to do that work without it.",
+          *path)};
+    }
+    gone_.check_seen(notes, is_excused, *forecast_);
+  }
+  return std::nullopt;
+}
+
+// For a rollback: takes up what the nodes that now run here have read since the checkpoint.
+void NodeFiles::take_reads(const Quiesce& quiesce, std::span<const Quiesce::Block> blocks) {
+  Forecast forecast(journals_, job_, quiesce.version, {});
+  std::map<NodeId, Disks> disks_of_host;
+  const auto is_excused = [&](NodeId host, const std::string& path) {
+    if (!disks_of_host.contains(host))
+      disks_of_host[host] = residents_.first_record_of(host).first_disks;
+    return inputs_.has_changed(path) || disks_of_host[host].differ_at(path, residents_.disks());
+  };
+  for (const Quiesce::Block& block : blocks) {
+    if (!may_have_run_) residents_.on_first_placed(block.node);
+    std::vector<ReadLog::Note> notes = read_log_.take(block.node, quiesce.version);
+    gone_.check_seen(notes, is_excused, forecast);
+    std::erase_if(notes, [this](const ReadLog::Note& note) { return note.host == host_; });
+    inputs_.adopt(notes, block.node);
+    software_.adopt(notes, block.node);
+    for (const Reread& reread : quiesce.rereads) {
+      const auto* input = std::get_if<Input>(&reread.subject);
+      if (input != nullptr && reread.node == block.node && reread.host != host_ &&
+          reread.version >= quiesce.version)
+        inputs_.adopt(std::array{ReadLog::Note{reread.host, *input}}, block.node);
+    }
+  }
 }
 
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
@@ -349,19 +404,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
     if (const auto* summary = std::get_if<SurveySummary>(&reread.subject))
       residents_.learn(reread.host, *summary);
   }
-  for (const Quiesce::Block& block : blocks) {
-    if (!may_have_run_) residents_.on_first_placed(block.node);
-    const std::vector<ReadLog::Note> notes = read_log_.read_foreign(block.node, quiesce.version);
-    inputs_.adopt(notes, block.node);
-    software_.adopt(notes, block.node);
-    read_log_.remove_after(block.node, quiesce.version);
-    for (const Reread& reread : quiesce.rereads) {
-      const auto* input = std::get_if<Input>(&reread.subject);
-      if (input != nullptr && reread.node == block.node && reread.host != host_ &&
-          reread.version >= quiesce.version)
-        inputs_.adopt(std::array{ReadLog::Note{reread.host, *input}}, block.node);
-    }
-  }
+  take_reads(quiesce, blocks);
   Work work;
   if (const std::optional<std::string> path =
           inputs_.find_changed_since(quiesce.version, quiesce.needs_all_inputs)) {
@@ -478,7 +521,9 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
                    tracer_.missing_names());
   recorder_.orders() = std::move(orders);
   tracer_.set_renewals(std::move(renewals));
+  for (const Quiesce::Block& block : blocks_) read_log_.remove_after(block.node, quiesced_version_);
   std::vector<std::string> warnings;
+  if (const auto warning = gone_.after_undo(runs_rank_zero_)) warnings.push_back(*warning);
   try {
     reconciler_.reconcile(warnings);
   } catch (const NoRoom&) {

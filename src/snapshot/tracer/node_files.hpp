@@ -3,6 +3,7 @@
 #include "snapshot/files/journal/record_budget.hpp"
 #include "snapshot/files/journal/releases.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
+#include "snapshot/files/recording/gone_inputs.hpp"
 #include "snapshot/files/recording/held_inodes.hpp"
 #include "snapshot/files/recording/input_checks.hpp"
 #include "snapshot/files/recording/inputs.hpp"
@@ -36,6 +37,7 @@ class NodeFiles {
 
   [[nodiscard]] Tracer& tracer() { return tracer_; }
   [[nodiscard]] Contents& contents() { return recorder_.contents(); }
+  [[nodiscard]] ReadLog& read_log() { return read_log_; }
   // False while the request has to wait for a call that is under way. Throws Error.
   [[nodiscard]] bool can_serve(const Request& request);
   // Empty if the home journal can be used.
@@ -84,6 +86,8 @@ class NodeFiles {
   void adopt_contents(const std::string& folder, NodeId node);
   [[nodiscard]] bool stands_in_for(const change::Change& change, pid_t thread);
   [[nodiscard]] Tracer::Views views_for(std::span<const NodeRecord> records);
+  void take_reads(const Quiesce& quiesce, std::span<const Quiesce::Block> blocks);
+  [[nodiscard]] std::optional<InputChecks::Objection> check_earlier_reads();
   void on_lookup(const Lookup& lookup, pid_t thread);
   void on_change(const Journal& journal, const std::string& path);
   // Empty for a process that is still being restored.
@@ -127,6 +131,7 @@ class NodeFiles {
   Reconciler reconciler_{journals_, ledger_, exemptions_, job_};
   ReadLog read_log_;
   Inputs inputs_;
+  GoneInputs gone_{journals_, exemptions_};
   Software software_{residents_, exemptions_, owned_, staged_, read_log_};
   Outputs outputs_;
   Recorder recorder_;

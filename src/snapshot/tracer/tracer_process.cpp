@@ -146,8 +146,11 @@ class TracerProcess {
   void on_child_signal() {
     signalfd_siginfo unused{};
     std::ignore = ::read(signal_watch_.get(), &unused, sizeof unused);
-    if (files_) held_time().begin();
-    if (files_ && !files_->tracer().poll()) ::raise(SIGCHLD);
+    if (!files_) return;
+    held_time().begin();
+    if (!files_->tracer().poll()) ::raise(SIGCHLD);
+    files_->read_log().flush();
+    if (files_->read_log().lags() && !read_log_timer_.running()) read_log_timer_.start(1s);
   }
 
   void end_idle_bursts() {
@@ -263,6 +266,7 @@ class TracerProcess {
   IoWatcher signal_watch_{loop_, child_signals(), EPOLLIN,
                           [this](std::uint32_t) { on_child_signal(); }};
   IoWatcher enlisting_watch_;  // Set once the settings have come.
+  Timer read_log_timer_{loop_, [this] { files_->read_log().write_back(); }};
   Timer burst_timer_{loop_, [this] { end_idle_bursts(); }};
   Timer removal_timer_{loop_, [this] { let_go_of_removed(); }};
   Timer grant_timer_{loop_, [this] { collect_covered_writes(); }};

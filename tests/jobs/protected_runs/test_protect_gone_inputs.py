@@ -1,12 +1,14 @@
-"""A rollback never lets the job compute again without a file that was there at the checkpoint, and that it has read since."""
+"""A job never silently does work again without a file that was there at the checkpoint, and that it has used since."""
 
+import ctypes
 import os
 import signal
+import subprocess
 
 import pytest
 from protecting import kill_rank, needs_images, pid_of
-from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, save_at
-from test_protect_resuming import next_run  # noqa: F401
+from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, needs_root, save_at, stop_at
+from test_protect_resuming import disk, next_run  # noqa: F401
 
 pytestmark = needs_images
 
@@ -40,11 +42,13 @@ class ResultChanged(Exception):
     pass
 
 
-# Known issue (wrong): If you take away older outputs that the job has used since its checkpoint, it can make a result anew without
-# them, with status 0: after a resume, which only names them as gone, or after a rollback if it had only listed them.
-# Take a checkpoint first.
-@pytest.mark.xfail(raises=ResultChanged, strict=True, reason="a known issue")
-@pytest.mark.parametrize("use, resumes", [("cat day?", True), ("echo day?", False)], ids=["read", "listed"])
+# Known issue (wrong): If you take away a file that the job has seen since its checkpoint, but not read, a restore makes a result
+# such as a list of files anew without it, with status 0. The job says so and keeps the earlier result, unless it saw the file only by
+# `stat` and has no `--checkpoint-dir`.
+@pytest.mark.parametrize("use, resumes", [
+    ("cat day?", True),
+    pytest.param("echo day?", False, marks=pytest.mark.xfail(raises=ResultChanged, strict=True, reason="a known issue")),
+], ids=["read", "listed"])
 def test_nor_after_a_resume_or_if_it_has_only_listed_them(next_run, use, resumes):
     def run():
         return next_run().start(STEPS, "0:echo 1 > day1; echo 2 > day2", "@a", f"0:{use} > month", "@b", flags=ON_DISK)
@@ -80,3 +84,173 @@ def test_nor_is_one_that_the_job_has_removed_itself(job):
     kill_rank(job, 1)
     (job.folder / "b").touch()
     assert job.wait() == 0 and (job.folder / "month").read_text() == "1\n"
+
+
+DAYS = "0:mkdir out; echo 1 > out/day1; echo 2 > out/day2"
+REMOVAL = "somebody else has removed"
+WAIT_BEFORE = 1  # SYNC_FILE_RANGE_WAIT_BEFORE
+
+
+@pytest.fixture
+def run(next_run):
+    """Starts or resumes a job of two nodes. Node 0 writes the days, and `step` runs between the gates a and b."""
+    return lambda step, *flags: next_run().start(STEPS, DAYS, "@a", step, "@b", ranks=2, nodes=2, flags=[*ON_DISK, *flags])
+
+
+def shell(job, script):
+    subprocess.run(["sh", "-ec", script], cwd=job.folder, check=True)
+
+
+def reach_b(job):
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    return job
+
+
+def kept_results(job):
+    return [path.read_text() for path in job.folder.glob("tocsin-kept-*/month.earlier-*")]
+
+
+@pytest.mark.parametrize("step, away, back", [
+    ("0:cat out/day? > month", "gzip out/day1", "gunzip out/day1"),
+    ("1:cat out/day? > month", "mv out/day1 .", "mv day1 out"),
+    ("1:cat out/day? > month", "mv out archive", "mv archive out"),
+    ("1:python3 -c \"import glob; print(*[open(p).read() for p in sorted(glob.glob('out/*'))], sep='', end='')\" > month",
+     "mv out/day1 .", "mv day1 out"),
+], ids=["gzip", "another-node", "folder", "python"])
+@pytest.mark.parametrize("ending", ["crash", "refused-rollback"])
+def test_a_resume_is_refused_until_what_the_job_had_read_is_back(run, step, away, back, ending):
+    job = reach_b(run(step))
+    shell(job, away)
+    if ending == "crash":
+        kill_all(job)
+    else:
+        os.kill(pid_of(job, 1), signal.SIGKILL)
+        assert job.wait() == 1
+    (job.folder / "b").touch()
+    for _ in range(2):
+        refused = run(step)
+        assert refused.wait() == 1 and f"{REMOVAL} {job.folder}/out/day1" in refused.stderr
+        assert (job.folder / "month").read_text() == "1\n2\n"
+    shell(job, back)
+    assert run(step).wait() == 0 and (job.folder / "month").read_text() == "1\n2\n" and not kept_results(job)
+
+
+def test_or_until_the_user_says_that_it_may_do_without(run):
+    job = reach_b(run(step := "1:cat out/day? > month"))
+    kill_all(job)
+    shell(job, "rm out/day1; touch b")
+    assert run(step, "--same-files", "out/day1").wait() == 0 and (job.folder / "month").read_text() == "2\n"
+
+
+def test_a_stop_leaves_no_work_to_do_again(run):
+    job = reach_b(run(step := "1:cat out/day? > month"))
+    stop_at(job, "b")
+    shell(job, "rm out/day1")
+    job = run(step)
+    assert job.wait() == 0 and (job.folder / "month").read_text() == "1\n2\n" and REMOVAL not in job.stderr
+
+
+@pytest.mark.parametrize("step, meanwhile", [
+    ("1:cat out/day2 > month", "rm out/day1"),
+    ("1:cat out/day? > month; rm out/day1", "true"),
+    ("1:mv out old; cat old/day? > month", "true"),
+    ("1:echo 3 > out/day3; cat out/day3 > month", "rm out/day3"),
+], ids=["unused", "removed-by-job", "renamed-by-job", "newer"])
+def test_a_resume_misses_no_other_file(run, step, meanwhile):
+    job = reach_b(run(step))
+    result = (job.folder / "month").read_text()
+    kill_all(job)
+    shell(job, f"{meanwhile}; touch b")
+    job = run(step)
+    assert job.wait() == 0 and (job.folder / "month").read_text() == result and REMOVAL not in job.stderr
+
+
+def after_fault(job, fault, resume):
+    """Returns the job that does the work again, once it has succeeded."""
+    if fault == "resume":
+        kill_all(job)
+        job = resume()
+    else:
+        kill_rank(job, 1)
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+    return job
+
+
+@pytest.mark.parametrize("look", [
+    "echo out/day?",
+    "python3 -c \"import os; print(sorted(os.listdir('out')))\"",
+    "python3 -c \"import os; print(os.path.exists('out/day1'))\"",
+    "stat -c %s out/day1 || echo none",
+], ids=["glob", "listdir", "exists", "stat"])
+@pytest.mark.parametrize("fault, away", [("rollback", "rm out/day1"), ("resume", "rm out/day1"), ("resume", "mv out archive; mkdir out")])
+def test_a_result_from_names_that_have_gone_is_kept(run, look, fault, away):
+    job = reach_b(run(step := f"1:({look}) > month"))
+    result = (job.folder / "month").read_text()
+    shell(job, away)
+    job = after_fault(job, fault, lambda: run(step))
+    assert job.stderr.count(f"{REMOVAL} {job.folder}/out/day1, which the job had seen") == 1
+    assert kept_results(job) == [result] and "month.earlier-" in job.stderr
+
+
+@pytest.mark.parametrize("fault", ["rollback", "resume"])
+def test_so_is_one_from_a_file_that_looks_new_for_its_mode(run, fault):
+    save_at(job := run(step := "1:cat out/day1 out/day2 > month || true"), "a")
+    shell(job, "chmod a-w out/day1")
+    go_on(job, "a", to="b")
+    shell(job, "rm -f out/day1")
+    if fault == "resume":
+        kill_all(job)
+        job = run(step)
+    else:
+        os.kill(pid_of(job, 1), signal.SIGKILL)
+    (job.folder / "b").touch()
+    job.wait()  # The kernel's clock is coarse, so the ctime may yet pass for older. Then the restore is refused.
+    assert "1\n2\n" in [(job.folder / "month").read_text(), *kept_results(job)]
+
+
+def test_so_it_is_if_the_node_that_has_listed_them_is_lost(job):
+    start(job, DAYS, "@a", "1:echo out/day? > month", "@b")
+    go_on(job, "a", to="b")
+    shell(job, "rm out/day1")
+    job.kill_nodes(1)
+    job.wait_until(lambda: REMOVAL in job.stderr, "the rollback")
+    (job.folder / "b").touch()
+    assert job.wait_for_exit(job.launchers[0]) == 0 and kept_results(job) == ["out/day1 out/day2\n"]
+
+
+@pytest.mark.parametrize("fault", ["rollback", "resume"])
+def test_a_job_that_lists_its_results_at_each_step_loses_nothing_to_an_archiver(run, fault):
+    job = reach_b(run(step := "1:for day in 3 4 5; do ls -l out > /dev/null; echo $day > out/day$day; done"))
+    shell(job, "rm out/day1")
+    job = after_fault(job, fault, lambda: run(step))
+    assert sorted(os.listdir(job.folder / "out")) == ["day2", "day3", "day4", "day5"] and not list(job.folder.glob("tocsin-kept-*"))
+
+
+@pytest.mark.parametrize("fault", ["rollback", "resume"])
+def test_nothing_is_kept_for_names_that_the_job_has_itself_removed(run, fault):
+    job = reach_b(run(step := "1:ls out > month; date +%N >> month; rm out/day1"))
+    job = after_fault(job, fault, lambda: run(step))
+    assert REMOVAL not in job.stderr and not list(job.folder.glob("tocsin-kept-*"))
+
+
+@needs_root
+def test_a_read_is_on_record_after_a_loss_of_power(next_run, disk):
+    def run():
+        return next_run().start(STEPS, DAYS, f"@{gates}/a", "0:cat out/day? > month; sync month", f"@{gates}/b", under=disk.enter(gates),
+                                flags=[*ON_DEMAND, "--wdir", disk.folder / "work", "--checkpoint-dir", gates / "saved"])
+
+    gates, work = next_run().folder, disk.view / "work"
+    work.mkdir()
+    save_at(job := run(), f"{gates}/a")
+    go_on(job, f"{gates}/a", to=f"{gates}/b")
+    for log in work.glob(".tocsin-undo-*/reads.*/*"):
+        with open(log) as file:  # This waits for the writes that have begun, and begins none.
+            assert ctypes.CDLL(None).sync_file_range(file.fileno(), ctypes.c_long(0), ctypes.c_long(0), WAIT_BEFORE) == 0
+    subprocess.run(["sh", "-ec", "rm out/day1; sync out"], cwd=work, check=True)
+    disk.cut_power(job.pids())
+    job.close()
+    (gates / "b").touch()
+    refused = run()
+    assert refused.wait() == 1 and REMOVAL in refused.stderr and (work / "month").read_text() == "1\n2\n"

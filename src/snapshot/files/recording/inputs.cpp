@@ -109,8 +109,10 @@ void Inputs::note_outcome(const Lookup& lookup, NodeId node, pid_t rank) {
   if (lookup.kind == Lookup::Kind::tests) listings_.on_test(lookup);
   if (lookup.kind == Lookup::Kind::discards) listings_.on_discard(lookup, node, rank);
   absences_.note_name(lookup.path);
-  if (lookup.kind == Lookup::Kind::discards || cached_status_of(lookup.path)) {
+  if (lookup.kind == Lookup::Kind::discards) return absences_.forget(lookup.path);
+  if (const std::optional<Status> found = cached_status_of(lookup.path)) {
     absences_.forget(lookup.path);
+    if (!lookup.opens_file || !found->is_regular()) note_seen(lookup.path, *found, node);
   } else if (is_absence(errno)) {
     exemptions_.covers(lookup.path) ? absences_.on_missing_exempt(lookup, rank)
                                     : absences_.on_missing(lookup, node, rank);
@@ -273,7 +275,7 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
   const FileEdition old = entry.input.edition;
   if (!is_new && old.has_stamp_of(*edition) && (old.is_settled != 0 || old.checksum == 0)) {
     if (is_logged || entry.is_code) return;
-    log_.append(node, version_, entry.input, owned_.belongs_to(path, node));
+    log_opened(entry.input, node);
     note_reread(entry.input, node);
     return;
   }
@@ -297,8 +299,24 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
   entry.progress = {};
   const bool is_news = !is_logged || has_other_bytes || !old.has_stamp_of(*edition);
   if (!is_news || entry.is_code) return;
-  log_.append(node, version_, entry.input, owned_.belongs_to(path, node));
+  log_opened(entry.input, node);
   if (!is_new) note_reread(entry.input, node);
+}
+
+void Inputs::log_opened(const Input& input, NodeId node) {
+  const bool is_older = is_before_version(input.edition.changed_ns);
+  log_.append(node, version_, input, owned_.belongs_to(input.path, node), is_older);
+  // A new mode or link moves the ctime, and so does a move to this name. Either may have happened.
+  if (!is_older) note_seen(input.path, cached_status_of(input.path).value_or(Status{}), node);
+}
+
+void Inputs::note_seen(const std::string& path, const Status& found, NodeId node) {
+  const std::int64_t since_ns = found.born_ns != 0 ? found.born_ns : found.stamp.modified_ns;
+  if (is_before_version(since_ns) && !is_in_python(path)) log_.note_seen(node, version_, path);
+}
+
+bool Inputs::is_before_version(std::int64_t time_ns) const {
+  return time_ns < version_began_.time_since_epoch() / 1ns;
 }
 
 // Each report is flooded, so they are limited to one in a version, for a few hundred files.
@@ -452,7 +470,7 @@ void Inputs::save(NodeRecord& record) const {
 void Inputs::adopt(std::span<const ReadLog::Note> notes, NodeId node) {
   constexpr std::uint64_t after_any_checkpoint = UINT64_MAX;
   std::map<NodeId, Disks> disks_of_host;
-  for (const auto& [host, subject, is_own] : notes) {
+  for (const auto& [host, subject, is_own, is_older] : notes) {
     if (!disks_of_host.contains(host))
       disks_of_host[host] = residents_.first_record_of(host).first_disks;
     if (const auto* alias = std::get_if<Alias>(&subject))
@@ -476,7 +494,7 @@ std::optional<std::string> Inputs::find_changed_since(std::uint64_t version, boo
     if (entry.is_code) return;
     // An edit in the very tick of the open is one that the first reading could have met too.
     const std::optional<FileEdition> found = edition_at(path);
-    const bool is_older = input.edition.changed_ns < version_began_.time_since_epoch() / 1ns;
+    const bool is_older = is_before_version(input.edition.changed_ns);
     if (!found && ((is_thorough && !input.is_live) || is_older)) changed.push_back(path);
     if (!found || input.is_live || found->has_stamp_of(input.edition)) return;
     if (!input.allows(input.edition.compare(open_to_read(path).get()))) changed.push_back(path);

@@ -51,6 +51,8 @@ class Inputs {
   void note_outcome(const Lookup& lookup, NodeId node, pid_t rank);
   // Whether a node that began on the disk of `node` has read a file at or under `path`.
   [[nodiscard]] bool has_read_in(const std::string& path, NodeId node) const;
+  // Whether this host has changed `path` since the last checkpoint.
+  [[nodiscard]] bool has_changed(const std::string& path) const { return changed_.contains(path); }
   // The call may leave the bytes as they are, so the file stays an input until a cut shows
   // otherwise.
   void on_changed_by_job(const std::string& path);
@@ -98,6 +100,9 @@ class Inputs {
   void before_reading(const std::string& path, NodeId node);
   void check_guest(const std::string& path, NodeId node) const;
   void note_opened(const std::string& path, NodeId node);
+  void log_opened(const Input& input, NodeId node);
+  void note_seen(const std::string& path, const Status& found, NodeId node);
+  [[nodiscard]] bool is_before_version(std::int64_t time_ns) const;
   void note_reread(const Input& input, NodeId node);
   void note_alias(Alias alias, NodeId node);
   void note_made_name(const change::Change& change);

@@ -4,13 +4,17 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "base/checksum.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
-// Precedes each note. Only the job that wrote a log reads it, so it needs no format number.
+constexpr std::string_view folder_prefix = "reads.";
+constexpr const char* taken_suffix = ".taken";
+
+// Precedes each note. One that has another release's format ends the log.
 struct Header {
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
@@ -27,20 +31,47 @@ std::optional<ReadLog::Note> take_note(ByteView& rest) {
   return checksum(body) == header.checksum ? wire::decode<ReadLog::Note>(body) : std::nullopt;
 }
 
+// The paths of the logs in `folder`, by version.
+std::multimap<std::uint64_t, std::string> logs_in(const std::string& folder) {
+  std::multimap<std::uint64_t, std::string> logs;
+  for (const std::string& name : list_folder(folder))
+    logs.emplace(std::strtoull(name.c_str(), nullptr, 10), join(folder, name));
+  return logs;
+}
+
+void read_notes(const std::string& path, std::vector<ReadLog::Note>& notes) {
+  const std::optional<Status> status = status_of(path);
+  if (!status) return;
+  const Bytes log = read_at(open_file(path, O_RDONLY).get(), 0, status->stamp.size, path);
+  ByteView rest(log);
+  while (std::optional<ReadLog::Note> note = take_note(rest)) notes.push_back(std::move(*note));
+}
+
 }  // namespace
 
+ReadLog::ReadLog(const Journal& home, const Settings& settings)
+    : home_(home), job_(settings.job), host_(settings.host), durable_(settings.durable) {
+  if (!durable_) return;
+  earlier_names_ = list_folder(home.path());
+  std::erase_if(earlier_names_, [this](const std::string& name) {
+    return !name.starts_with(folder_prefix) || name.find(job_name(job_)) != std::string::npos;
+  });
+}
+
 std::string ReadLog::folder_of(NodeId node) const {
-  return home_.path("reads." + writer_name(job_, node));
+  return home_.path(std::string(folder_prefix) + writer_name(job_, node));
 }
 
-std::map<std::uint64_t, std::string> ReadLog::files_of(NodeId node) const {
-  std::map<std::uint64_t, std::string> files;
-  for (const std::string& name : list_folder(folder_of(node)))
-    files[std::strtoull(name.c_str(), nullptr, 10)] = join(folder_of(node), name);
-  return files;
+std::vector<std::string> ReadLog::earlier_folders_of(NodeId node) const {
+  std::vector<std::string> folders;
+  for (const std::string& name : earlier_names_) {
+    if (name.ends_with('-' + std::to_string(index_of(node)))) folders.push_back(home_.path(name));
+  }
+  return folders;
 }
 
-void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool is_own) {
+void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool is_own,
+                     bool is_older) {
   Descriptor& file = files_[node];
   if (!file) {
     ::mkdir(folder_of(node).c_str(), S_IRWXU);
@@ -48,39 +79,80 @@ void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool i
     file = Descriptor(
         ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   }
+  const bool is_urgent = home_.is_networked() && !std::holds_alternative<Seen>(subject);
   Bytes frame(sizeof(Header));
-  wire::Writer(frame).put(Note{host_, std::move(subject), is_own});
+  wire::Writer(frame).put(Note{host_, std::move(subject), is_own, is_older});
   const ByteView body = ByteView(frame).subspan(sizeof(Header));
   const Header header{body.size(), checksum(body)};
   std::memcpy(frame.data(), &header, sizeof header);
-  if (::write(file.get(), frame.data(), frame.size()) > 0 && home_.is_networked())
+  if (::write(file.get(), frame.data(), frame.size()) > 0) lags_ = home_.is_synchronous();
+  if (is_urgent) write_back();
+}
+
+void ReadLog::note_seen(NodeId node, std::uint64_t version, const std::string& path) {
+  if (seen_.insert(std::hash<std::string>()(path) + index_of(node)).second)
+    unflushed_[{node, version}].push_back(path);
+}
+
+void ReadLog::flush() {
+  for (auto& [key, paths] : std::exchange(unflushed_, {}))
+    append(key.first, key.second, std::move(paths));
+}
+
+void ReadLog::write_back() {
+  if (!std::exchange(lags_, false)) return;
+  for (const Descriptor& file : files_ | std::views::values)
     ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
-std::vector<ReadLog::Note> ReadLog::read_foreign(NodeId node, std::uint64_t version) const {
+void ReadLog::close() {
+  flush();
+  write_back();
+  files_.clear();
+  seen_.clear();
+}
+
+// If the job ends before its undo, a resume still needs them.
+std::vector<ReadLog::Note> ReadLog::take(NodeId node, std::uint64_t version) const {
   std::vector<Note> notes;
-  for (const auto& [number, path] : files_of(node)) {
-    const std::optional<Status> status = number >= version ? status_of(path) : std::nullopt;
-    if (!status) continue;
-    const Bytes log = read_at(open_file(path, O_RDONLY).get(), 0, status->stamp.size, path);
-    ByteView rest(log);
-    while (std::optional<Note> note = take_note(rest)) {
-      if (note->host != host_) notes.push_back(std::move(*note));
+  for (const auto& [number, path] : logs_in(folder_of(node))) {
+    if (number < version || path.ends_with(taken_suffix)) continue;
+    read_notes(path, notes);
+    if (!durable_ || ::rename(path.c_str(), (path + taken_suffix).c_str()) != 0)
+      ::unlink(path.c_str());
+  }
+  return notes;
+}
+
+std::vector<ReadLog::Note> ReadLog::read_earlier(NodeId node, std::uint64_t version) const {
+  std::vector<Note> notes;
+  for (const std::string& folder : earlier_folders_of(node)) {
+    for (const auto& [number, path] : logs_in(folder)) {
+      if (number >= version) read_notes(path, notes);
     }
   }
   return notes;
 }
 
-void ReadLog::remove_before(NodeId node, std::uint64_t version) const {
-  for (const auto& [number, path] : files_of(node)) {
-    if (number < version) ::unlink(path.c_str());
+void ReadLog::remove_if(NodeId node, const std::function<bool(std::uint64_t)>& is_obsolete) const {
+  const auto remove_in = [&](const std::string& folder) {
+    for (const auto& [number, path] : logs_in(folder)) {
+      if (is_obsolete(number)) ::unlink(path.c_str());
+    }
+  };
+  remove_in(folder_of(node));
+  for (const std::string& folder : earlier_folders_of(node)) {
+    remove_in(folder);
+    ::rmdir(folder.c_str());
   }
 }
 
+void ReadLog::remove_before(NodeId node, std::uint64_t version) const {
+  remove_if(node, [&](std::uint64_t number) { return number < version; });
+}
+
 void ReadLog::remove_after(NodeId node, std::uint64_t version) const {
-  for (const auto& [number, path] : files_of(node)) {
-    if (number >= version) ::unlink(path.c_str());
-  }
+  if (durable_) remove_if(node, [&](std::uint64_t number) { return number >= version; });
 }
 
 }  // namespace tocsin::snapshot::files

@@ -1,52 +1,77 @@
 #pragma once
 
 #include <map>
+#include <unordered_set>
 #include <variant>
 
 #include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/messages.hpp"
 #include "snapshot/files/recording/node_record.hpp"
 
 namespace tocsin::snapshot::files {
 
-// The inputs that each logical node has opened since a checkpoint, in the home journal as
-// reads.JOB-NODE/VERSION. If its host is lost, the host that takes the node over compares them.
+// The inputs that each logical node has opened since a checkpoint, and the names that it has seen,
+// in the home journal as reads.JOB-NODE/VERSION. If its host is lost, the host that takes the node
+// over compares them, and so does a job that resumes (gone_inputs.hpp).
 //
-// A note is sent to the file server at once, but the open does not wait for it, nor for room on a
-// full disk. A rollback that lacks a note ends as if the host had been lost just before that open.
+// The note of an open is sent to a file server at once, and others before the host's next change to
+// a file, or after a second. No call waits for that, nor for room on a full disk. A restore that
+// lacks a note ends as if the host had been lost just before that call.
 class ReadLog {
  public:
-  using Subject = std::variant<Input, Alias, UsedSoftware>;
+  // Paths that a listing or a `stat` has shown to be there.
+  using Seen = std::vector<std::string>;
+  using Subject = std::variant<Input, Alias, UsedSoftware, Seen>;
 
   struct Note {
     NodeId host{};  // On whose disks the path was looked up.
     Subject subject;
-    bool is_own = false;  // The node has made that file, on a local disk.
+    bool is_own = false;    // The node has made that file, on a local disk.
+    bool is_older = false;  // That input was already there at the last checkpoint.
 
-    static auto fields(auto& self) { return std::tie(self.host, self.subject, self.is_own); }
+    static auto fields(auto& self) {
+      return std::tie(self.host, self.subject, self.is_own, self.is_older);
+    }
   };
 
-  ReadLog(const Journal& home, JobId job, NodeId host) : home_(home), job_(job), host_(host) {}
+  // Throws Error.
+  ReadLog(const Journal& home, const Settings& settings);
 
-  void append(NodeId node, std::uint64_t version, Subject subject, bool is_own = false);
+  void append(NodeId node, std::uint64_t version, Subject subject, bool is_own = false,
+              bool is_older = false);
+  // Notes each path once in a version. The note is appended by the next `flush`.
+  void note_seen(NodeId node, std::uint64_t version, const std::string& path);
+  void flush();
+  // Starts to write all notes to the disk or the file server, if they must outlive this host.
+  void write_back();
+  [[nodiscard]] bool lags() const { return lags_; }  // Whether that has anything to do.
   // At the end of each version. A file server cannot remove a file that is open.
-  void close() { files_.clear(); }
+  void close();
 
-  // What other hosts have noted for `node` after checkpoint `version`, oldest first. Throws Error.
-  [[nodiscard]] std::vector<Note> read_foreign(NodeId node, std::uint64_t version) const;
+  // For a rollback: what this job has noted for `node` after checkpoint `version`, oldest first. No
+  // later rollback gets these notes, since an undo may have run by then. Throws Error.
+  [[nodiscard]] std::vector<Note> take(NodeId node, std::uint64_t version) const;
+  // For a resume: the same of earlier jobs, taken or not. Throws Error.
+  [[nodiscard]] std::vector<Note> read_earlier(NodeId node, std::uint64_t version) const;
   // It may run on another thread.
   void remove_before(NodeId node, std::uint64_t version) const;
-  // At a rollback to `version`. The older notes stay, since the job may yet go back further.
+  // After an undo to `version`. The older notes stay, since the job may yet go back further.
   void remove_after(NodeId node, std::uint64_t version) const;
 
  private:
   [[nodiscard]] std::string folder_of(NodeId node) const;
-  // The paths of the node's files, by version.
-  [[nodiscard]] std::map<std::uint64_t, std::string> files_of(NodeId node) const;
+  [[nodiscard]] std::vector<std::string> earlier_folders_of(NodeId node) const;
+  void remove_if(NodeId node, const std::function<bool(std::uint64_t version)>& is_obsolete) const;
 
   const Journal& home_;
   JobId job_;
   NodeId host_;
+  bool durable_;
+  std::vector<std::string> earlier_names_;  // Of the folders that earlier jobs have left.
   std::map<NodeId, Descriptor> files_;
+  bool lags_ = false;
+  std::unordered_set<std::size_t> seen_;  // The hashes of this version's paths, with their nodes.
+  std::map<std::pair<NodeId, std::uint64_t>, Seen> unflushed_;
 };
 
 }  // namespace tocsin::snapshot::files

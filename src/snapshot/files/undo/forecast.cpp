@@ -91,6 +91,29 @@ bool Forecast::may_change(const std::string& path) {
   }
 }
 
+bool Forecast::explains_absence(const std::string& path) try {
+  if (!changed_paths_) {
+    std::set<std::string> paths;
+    for (const History& history : histories()) {
+      for (const History::Step& step : history.steps) {
+        if (!std::holds_alternative<Locked>(step.entry)) add_changed_paths(step, paths);
+      }
+    }
+    changed_paths_ = std::move(paths);
+  }
+  return changed_paths_->contains(path) || may_change(path);
+} catch (const Error&) {
+  return true;  // The undo will say what is wrong.
+}
+
+bool Forecast::has_untouched_work() try {
+  const auto has_steps = [](const History& history) { return !history.steps.empty(); };
+  const auto is_begun = [](const History& history) { return !history.interruptions.empty(); };
+  return std::ranges::any_of(histories(), has_steps) && std::ranges::none_of(histories(), is_begun);
+} catch (const Error&) {
+  return false;
+}
+
 bool Forecast::has_others_change(const std::string& path, const image::FileEdition& noted,
                                  bool is_as_at_checkpoint) try {
   if (std::ranges::any_of(histories(),

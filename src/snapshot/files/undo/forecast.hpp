@@ -22,6 +22,10 @@ class Forecast {
 
   // True when in doubt.
   [[nodiscard]] bool may_change(const std::string& path);
+  // The same, but quick for the many paths that a job may have made or removed.
+  [[nodiscard]] bool explains_absence(const std::string& path);
+  // Whether there is anything to undo, and no earlier undo has begun with it. False when in doubt.
+  [[nodiscard]] bool has_untouched_work();
   // See masked_changes.hpp. `is_as_at_checkpoint` says that no call of the job's has moved the
   // file's ctime between `noted` and the checkpoint. False when in doubt.
   [[nodiscard]] bool has_others_change(const std::string& path, const image::FileEdition& noted,
@@ -47,6 +51,7 @@ class Forecast {
   std::uint64_t version_;
   Hints hints_;
   std::optional<std::vector<History>> histories_;
+  std::optional<std::set<std::string>> changed_paths_;  // Those that the histories name.
   InodeCache inodes_;
   bool has_asked_to_hold_ = false;
 };

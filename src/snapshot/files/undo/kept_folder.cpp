@@ -22,6 +22,8 @@ namespace {
 constexpr std::uint32_t note_format = 2;
 constexpr std::string_view claim_prefix = ".claim.";
 constexpr std::string_view hold_name = ".hold";
+constexpr std::string_view missed_name = ".missed";
+constexpr std::string_view result_infix = ".earlier-";
 constexpr std::string_view replaced_infix = ".replaced-";
 constexpr std::string_view removed_folder = ".removed";
 constexpr std::string_view path_suffix = ".path";
@@ -145,11 +147,12 @@ void KeptFolder::drop(const std::string& entry) const {
 
 // The copy is hidden until it is whole.
 KeptFile KeptFolder::keep_bytes(int file, const Extents& extents, const Names& names,
-                                bool is_held) {
+                                Reason reason) {
   make();
   const std::string entry =
-      fmt::format("{}.{:08x}", stem_of(names.front()), std::random_device()());
-  const Note note{.names = names, .extents = extents.runs(), .is_held = is_held};
+      fmt::format("{}{}{:08x}", stem_of(names.front()),
+                  reason == Reason::result ? result_infix : ".", std::random_device()());
+  const Note note{.names = names, .extents = extents.runs(), .is_held = reason == Reason::held};
   const std::string draft = join(path_, ".bytes." + journal_.writer());
   try {
     const Descriptor copy = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
@@ -340,7 +343,23 @@ void KeptFolder::ask_to_hold() const {
   open_file(join(path_, hold_name), O_RDONLY | O_CREAT).reset();
 }
 
-bool KeptFolder::is_asked_to_hold() const { return status_of(join(path_, hold_name)).has_value(); }
+void KeptFolder::ask_to_keep_results(const std::string& missed) const {
+  ::mkdir(path_.c_str(), S_IRWXU);
+  std::ignore = status_of(path_);  // This node's cache may say that it is missing.
+  std::ignore = ::symlink(missed.c_str(), join(path_, missed_name).c_str());
+}
+
+std::optional<KeptFolder::Reason> KeptFolder::reason_to_keep_all() const {
+  if (!status_of(path_)) return std::nullopt;
+  if (status_of(join(path_, missed_name))) return Reason::result;
+  return status_of(join(path_, hold_name)) ? std::optional(Reason::held) : std::nullopt;
+}
+
+std::optional<std::string> KeptFolder::take_missed() const {
+  const std::string link = join(path_, missed_name);
+  const std::optional<std::string> missed = status_of(link) ? read_link(link) : std::nullopt;
+  return missed && ::unlink(link.c_str()) == 0 ? missed : std::nullopt;
+}
 
 bool KeptFolder::claim(std::string_view occasion) const {
   const std::string job = journal_.writer().substr(0, journal_.writer().find('-'));
@@ -503,7 +522,9 @@ KeptFile KeptFolder::describe(const std::string& entry, const std::optional<Note
         "a rollback took {} bytes out of {}, {}. They are in {}, at their old offsets from {} on",
         kept.size, kept.path,
         note->is_held ? "which the last run wrote after its checkpoint"
-                      : "which may be somebody else's",
+        : entry.find(result_infix) != std::string::npos
+            ? "which the job had written before a file went"
+            : "which may be somebody else's",
         kept.place, note->extents.empty() ? 0 : note->extents.front().begin);
   }
   return kept;

@@ -2,6 +2,7 @@
 // folder `kept` of their journal, and moves out of there as `tocsin-kept-JOB` when the job is over.
 //
 //   NAME.TAG            Bytes of the file NAME, at their old offsets, with holes between them.
+//   NAME.earlier-TAG    The same, of a result that the job may not make alike again.
 //   NAME.replaced-INODE The file itself, whose place a copy has taken. Somebody may have it open.
 //   .removed/INODE      A file that an undo has emptied and removed, and that somebody may have
 //   open.
@@ -13,6 +14,8 @@
 //   .ENTRY.note         What one of those is, and what would show that it is not needed.
 //   .claim.OCCASION     Whoever creates it looks through the folder on that occasion.
 //   .hold               The resume that is under way may be refused after its undo.
+//   .missed             A symbolic link to something that the job has seen since the checkpoint,
+//                       and that has gone (recording/gone_inputs.hpp).
 //
 // Most of it is the job's after all. So bytes are dropped once their file has them again, and a
 // replaced file is dropped at the end if nobody else has written to it, or has it open for
@@ -32,6 +35,12 @@ class KeptFolder {
   // The names that a file has had. The user is told the first.
   using Names = std::vector<std::string>;
 
+  enum class Reason : std::uint8_t {
+    unproven,  // The bytes may be somebody else's.
+    held,      // They are the job's, and go as soon as it has got to a checkpoint.
+    result,    // They are the job's, but it will make them again without a file that it had.
+  };
+
   // A file whose time an undo sets back, though somebody else may have edited it.
   struct Time {
     std::string path;
@@ -43,9 +52,9 @@ class KeptFolder {
 
   explicit KeptFolder(const Journal& journal);
 
-  // Copies those bytes of `file`, and syncs them. If they are only `held`, they are the job's own,
-  // and go as soon as it has got to a checkpoint.
-  KeptFile keep_bytes(int file, const Extents& extents, const Names& names, bool is_held = false);
+  // Copies those bytes of `file`, and syncs them.
+  KeptFile keep_bytes(int file, const Extents& extents, const Names& names,
+                      Reason reason = Reason::unproven);
   // Gives `file` a name here, before a copy takes its own. `writes` are the job's, of which a lost
   // node's may yet arrive. Returns the entry, or nothing if the file system has no links.
   std::optional<std::string> keep_file(int file, const std::vector<const Written*>& writes,
@@ -71,7 +80,13 @@ class KeptFolder {
 
   // Asks the next undo to hold what it destroys, though that be the job's.
   void ask_to_hold() const;
-  [[nodiscard]] bool is_asked_to_hold() const;
+  // Asks it to keep that until the job has written it again, since `missed` has gone. On a full
+  // disk it may do nothing.
+  void ask_to_keep_results(const std::string& missed) const;
+  // What either asks for, if anything.
+  [[nodiscard]] std::optional<Reason> reason_to_keep_all() const;
+  // Withdraws the second request after the undo. Returns its path, to only one of the nodes.
+  [[nodiscard]] std::optional<std::string> take_missed() const;
 
   // Drops what is no longer needed, now that the job has confirmed `version`. It may run on another
   // thread, beside anything but an undo.

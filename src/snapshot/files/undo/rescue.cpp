@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <thread>
@@ -57,7 +58,7 @@ Rescue::Rescue(const Journal& journal, const Authorship& authorship, bool discar
       authorship_(authorship),
       folder_(journal),
       discards_(discards),
-      holds_(folder_.is_asked_to_hold()) {}
+      reason_to_keep_all_(folder_.reason_to_keep_all()) {}
 
 const Lineage::File& Rescue::file_of(const Step& step) const {
   const File* file = authorship_.file_of(step);
@@ -92,12 +93,23 @@ void Rescue::keep_bytes(const File& file, int opened, const Extents& bytes,
 void Rescue::rescue(const File& file, int opened, const std::string& path, bool loses_all) {
   const Authorship::Verdict verdict = authorship_.examine(file, opened, loses_all);
   if (!verdict.unproven.empty()) keep_bytes(file, opened, verdict.unproven, path);
-  if (!holds_ || verdict.at_risk.empty()) return;
-  try {
-    folder_.keep_bytes(opened, verdict.at_risk, names_of(file, path), true);
-  } catch (const Error&) {
-    holds_ = false;  // These are the job's, and a resume must not fail for lack of room for them.
-  }
+  if (reason_to_keep_all_ && !verdict.at_risk.empty())
+    keep_own(file, opened, verdict.at_risk, path);
+}
+
+// The job must not fail for lack of room for these. It will need as much again for its new results.
+void Rescue::keep_own(const File& file, int opened, const Extents& bytes,
+                      const std::string& path) try {
+  const bool is_result = reason_to_keep_all_ == KeptFolder::Reason::result;
+  struct statvfs disk {};
+  if (is_result && ::fstatvfs(opened, &disk) == 0 && disk.f_blocks != 0 &&
+      disk.f_bavail * disk.f_frsize < 2 * (results_size_ + size_of(bytes.runs())))
+    return;
+  KeptFile kept = folder_.keep_bytes(opened, bytes, names_of(file, path), *reason_to_keep_all_);
+  results_size_ += kept.size;
+  if (is_result) kept_.push_back(std::move(kept));
+} catch (const Error&) {
+  reason_to_keep_all_.reset();
 }
 
 // The last look at the file's stamp comes after the lease, so no write can follow that look.

@@ -47,6 +47,7 @@ class Rescue {
   [[nodiscard]] KeptFolder::Names names_of(const File& file, const std::string& path) const;
   [[nodiscard]] bool is_rescued(const File& file, const Status& status) const;
   void keep_bytes(const File& file, int opened, const Extents& bytes, const std::string& path);
+  void keep_own(const File& file, int opened, const Extents& bytes, const std::string& path);
   void lease(int handle, FileId id);
   void rescue_and_lease(const File& file, int handle, const std::string& path, bool loses_all);
   void rescue(const File& file, int opened, const std::string& path, bool loses_all);
@@ -55,8 +56,9 @@ class Rescue {
   const Authorship& authorship_;
   KeptFolder folder_;
   bool discards_;
-  bool holds_;
-  File unknown_file_;  // For a step that the lineage has no file for.
+  std::optional<KeptFolder::Reason> reason_to_keep_all_;
+  std::uint64_t results_size_ = 0;  // Of those that it has kept for that reason.
+  File unknown_file_;               // For a step that the lineage has no file for.
   std::map<std::pair<const File*, FileId>, Stamp> rescued_;  // As the undo has left each.
   std::set<FileId> held_open_;  // By other processes, for longer than `lease` waits.
   std::vector<KeptFile> kept_;

@@ -1,0 +1,37 @@
+# Files that go after the job has used them
+
+**Problem.** A restore does again what the job had done since its checkpoint. If somebody has taken away a file meanwhile, that work may come out differently.
+Promise 19 alone allows it, since a slower run would have missed the file too. But the user may have removed the days *because* the month was there, and the undo then destroys the only right month.
+Promise 27 pulls the other way: an archiver must not end a job.
+
+## A file that was read
+
+The job will certainly read it again, so the restore is refused before it changes anything (`recording/gone_inputs.hpp`). A resume learns of the reads from the earlier jobs' `reads.*` logs.
+
+- A rollback used to remove those logs at its first step, since a second rollback must not judge them after an undo. Now it renames them, and they go when the undo has ended.
+- A resume with nothing to undo, as after a clean stop, looks at nothing. Nor does one whose undo had already begun.
+- An edited file is still not compared at a resume: the user may have mended the input that crashed the job.
+- The log is not synced. Its write-back starts before the host's next change to a file, or after a second, and nobody waits for it. A `fdatasync` there would be one more for each file that a job makes after a read.
+
+## A name that was only seen
+
+Nothing tells whether a result depends on a listing. OpenFOAM lists its case at every step, and its users archive the time folders all the time.
+
+| Option | Verdict |
+|---|---|
+| Refuse, as for a read | It ends every archived OpenFOAM run at its next fault |
+| Refuse unless the folder is polled | A wrapper's one `ls`, or Python's search for a module, would end the job. A count of files at each step would still change |
+| Go on, and fail at the end if a result differs | Any log with a time in it differs |
+| Show the job the gone names, for as many listings as it had made | It alone would give the same result. But `ls -l` and `du` go on to `stat`, which needs the status of every entry. To note that takes a `stat` for each entry, or a stop for each `stat`, in every job. Not built |
+| **Go on, name the file, and keep what the undo destroys until the job has written the same again** | Chosen. A job whose results are the same keeps nothing at its end |
+
+The names come from the buffer that the tracer already reads for each `getdents64`, and each is logged once between two checkpoints.
+
+## What is left
+
+- The new result stands under the old name, with status 0. That is [a known issue](../README.md#known-issues).
+- Without `--checkpoint-dir` a `stat` is not noted, since on most hosts it does not stop for the tracer.
+- Nothing is kept on a disk that lacks room for twice as much, nor on another host's own disk. Hidden names in a listing are not noted.
+- The notes of a lost host need a shared hidden folder, and those of its last second may be missing.
+- After an archiver, a rollback copies what the job has written since the checkpoint, and a log with times in it stays in the kept folder.
+- A host reads all hosts' undo records if a name that it has seen has gone, even if another host of the job has removed it.
