@@ -17,6 +17,10 @@ The record is a new kind, since a run that begins afresh reads the logs of an ea
 At first that refused a second rollback of an unchanged file. An undo that removes a link moves the file's ctime, and lists only the folder. So a ctime also passes if it is no later than one that an undo has left on another inode: that restore had judged all before it.
 A link costs one more `stat`, and on a file server only for a file of over 64 MiB.
 
-**Left.** By reading, such an edit still passes if the file had several names at the checkpoint, if the job writes it, if it came after the job had removed one of its names, or if an undo was interrupted.
+**Later still.** An edit passed in all five tries in which the file had several names at the checkpoint, or the job had removed one of them. Both had been left out, in case some call had no record.
+But without the job's call such a file is refused for any new ctime, so that doubt spared nobody. A removal now accounts for the ctimes up to a second after the time that it left on its folder. The test is `test_a_large_input_on_a_server_that_has_had_other_names`.
+
+**Left.** Such an edit passes if the job writes to the file, which is a known issue. The ctimes would show one before the first write or after the last, but only a checksum one in the midst of them.
+By reading, it also passes within that second, or if an undo was interrupted.
 
 Reproducers: edit-with-old-time-passes-before-chmod

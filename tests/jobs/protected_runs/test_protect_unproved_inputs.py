@@ -70,6 +70,48 @@ def test_a_large_input_on_a_server_that_the_job_links(job, before, after, edit, 
         assert job.wait() == status and ("no checksum to tell by" in job.stderr) == bool(status)
 
 
+def status_after(job, setup, before, edit, after):
+    """The job has the input open, and makes one call `before` the user's edit and one `after` it. Then it rolls back twice."""
+    shell(job, f"mkdir server served; truncate -s 65M server/input; touch -d 2020-01-01 server/input; {setup}")
+    with Mount(job.folder / "server", job.folder / "served", by_paths=True) as mount:
+        job.start("sh", "-c", 'exec "$@" 5<served/input', "sh", STEPS, "@a", f"0:{before}", "@b", f"0:{after}", "@c", flags=ON_DEMAND,
+                  under=mount.enter(job.folder))
+        save_at(job, "a")
+        go_on(job, "a", "b")
+        if edit:  # A removal accounts for any ctime in the next second.
+            shell(job, "sleep 1.2; touch -r server/input old_time; echo 2 | dd of=server/input conv=notrunc; touch -r old_time server/input")
+        go_on(job, "b", "c")
+        job.kill_rank(0)
+        if not edit:
+            job.wait_for_output("^at c", count=2)
+            job.kill_rank(0)
+        (job.folder / "c").touch()
+        return job.wait()
+
+
+LINKED, CHMOD, RELINKED = "ln server/input server/old", "chmod 600 served/input", "ln served/input served/twin; rm served/twin"
+
+
+@pytest.mark.parametrize("setup, before, after", [
+    (LINKED, "true", CHMOD), (LINKED, CHMOD, "true"), (LINKED, "rm served/old", "true"), ("true", RELINKED, "true"), ("true", RELINKED, CHMOD),
+], ids=["mode after", "mode before", "older link removed", "own link removed", "link removed and mode"])
+@pytest.mark.parametrize("edit", [True, False], ids=["edited", "unchanged"])
+def test_a_large_input_on_a_server_that_has_had_other_names(job, setup, before, after, edit):
+    assert status_after(job, setup, before, edit, after) == edit and ("no checksum to tell by" in job.stderr) == edit
+
+
+class EditPassed(Exception):
+    pass
+
+
+# Known issue (wrong): On a file server, a rollback misses an edit of an input of over 64 MiB if you set its time back and keep its
+# size, and the job also writes to that file.
+@pytest.mark.xfail(raises=EditPassed, strict=True, reason="a known issue")
+def test_a_large_input_on_a_server_that_the_job_adds_to(job):
+    if status_after(job, "true", "echo x >> served/input", True, "echo x >> served/input") == 0:
+        raise EditPassed()
+
+
 @pytest.mark.parametrize("edit, status", [("echo new >input", 1), ("touch input", 0)], ids=["edited", "touched"])
 def test_an_input_that_a_lost_host_with_its_own_working_folder_had_read_again(job, edit, status):
     shell(job, "mkdir work disk0 disk1 disk2; echo old >input")

@@ -21,10 +21,14 @@ bool is_call_on(const Step& step, std::uint64_t inode) {
   return found != nullptr && found->inode == inode;
 }
 
-// The ctime that the call left that file with. A removal has no record of it.
+// The ctime that the call left that file with. A removal has a record only of its folder's time,
+// which the kernel sets a moment earlier.
 std::optional<std::int64_t> left_by(const Step& step, std::uint64_t inode) {
   if (step.made && step.made->inode == inode) return step.made->changed_ns;
   if (step.left && step.left->inode == inode) return step.left->changed_ns;
+  constexpr std::int64_t moment_ns = 1'000'000'000;
+  if (std::holds_alternative<Removed>(step.entry) && step.folders_left_ns)
+    return *step.folders_left_ns + moment_ns;
   return std::nullopt;
 }
 
@@ -37,11 +41,11 @@ bool may_change_otherwise(const Step& step, std::uint64_t inode) {
   return step.made ? step.made->inode == inode : step.outcome == History::Outcome::unknown;
 }
 
-// For a file that had one name, and that the job has linked. Its calls on different names are in no
-// order, so the newest ctime counts.
+// For a file that has had several names. The job's calls on different names are in no order, so the
+// newest ctime counts.
 bool has_change_after_links(std::span<const History> histories, const std::string& path,
                             std::uint64_t inode) {
-  std::uint32_t links = 1;
+  bool has_had_links = false;
   std::int64_t known_ns = 0;
   const Status now = status_of(path).value_or(Status());
   for (const History& history : histories) {
@@ -51,10 +55,11 @@ bool has_change_after_links(std::span<const History> histories, const std::strin
       const std::optional<std::int64_t> left_ns = left_by(step, inode);
       if (!left_ns || found_by(step)->stamp != now.stamp) return false;
       known_ns = std::max(known_ns, *left_ns);
-      if (std::holds_alternative<Created>(step.entry)) ++links;
+      has_had_links |=
+          std::holds_alternative<Created>(step.entry) || found_by(step)->has_other_names;
     }
   }
-  return links > 1 && now.id.inode == inode && now.links == links && now.changed_ns > known_ns;
+  return has_had_links && now.id.inode == inode && now.changed_ns > known_ns;
 }
 
 }  // namespace
@@ -74,8 +79,6 @@ bool has_change_before_call(const History& history, const image::FileEdition& no
     calls.push_back(&step);
   }
   std::ranges::stable_sort(calls, {}, [](const Step* call) { return found_by(*call)->changed_ns; });
-  // A call on a name that the job has not made may have no record.
-  if (!calls.empty() && found_by(*calls.front())->has_other_names) return false;
   std::int64_t known_ns = noted.changed_ns;
   for (const Step* call : calls) {
     const std::int64_t found_ns = found_by(*call)->changed_ns;
