@@ -210,6 +210,16 @@ def test_so_is_one_from_a_file_that_looks_new_for_its_mode(run, fault):
     assert "1\n2\n" in [(job.folder / "month").read_text(), *kept_results(job)]
 
 
+def test_the_name_is_given_after_a_refusal_for_another_file(run):
+    job = reach_b(run(step := "1:echo out/day? > month; cat out/day1 >> month"))
+    shell(job, "mv out/day1 .")
+    os.kill(pid_of(job, 1), signal.SIGKILL)
+    assert job.wait() == 1
+    shell(job, "mv day1 out; rm out/day2; touch b")
+    assert (job := run(step)).wait() == 0 and f"{REMOVAL} {job.folder}/out/day2" in job.stderr
+    assert kept_results(job) == ["out/day1 out/day2\n1\n"]
+
+
 def test_so_it_is_if_the_node_that_has_listed_them_is_lost(job):
     start(job, DAYS, "@a", "1:echo out/day? > month", "@b")
     go_on(job, "a", to="b")

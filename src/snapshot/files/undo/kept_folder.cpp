@@ -346,7 +346,10 @@ void KeptFolder::ask_to_hold() const {
 void KeptFolder::ask_to_keep_results(const std::string& missed) const {
   ::mkdir(path_.c_str(), S_IRWXU);
   std::ignore = status_of(path_);  // This node's cache may say that it is missing.
-  std::ignore = ::symlink(missed.c_str(), join(path_, missed_name).c_str());
+  const std::string link = join(path_, missed_name);
+  // A restore that was refused may have left one, for a file that is back by now.
+  if (status_of(link) && status_of(read_link(link).value_or(""))) ::unlink(link.c_str());
+  std::ignore = ::symlink(missed.c_str(), link.c_str());
 }
 
 std::optional<KeptFolder::Reason> KeptFolder::reason_to_keep_all() const {
