@@ -27,6 +27,16 @@ Nothing tells whether a result depends on a listing. OpenFOAM lists its case at 
 
 The names come from the buffer that the tracer already reads for each `getdents64`, and each is logged once between two checkpoints.
 
+**It is not free.** `os.listdir` of 20,000 files took these times, as the medians of five runs on an overloaded machine. The versions were not timed alternately.
+
+| Version | First listing | Later ones |
+|---|---|---|
+| No names noted | 12 ms | 11 ms |
+| The first draft | 29 ms | 24 ms |
+| With no allocation for each entry, and the filters after the look-up | 23 ms | 15 ms |
+
+The rest is a hash and a look-up for each entry. A hook for each buffer could skip one that it has seen before.
+
 ## What is left
 
 - The new result stands under the old name, with status 0. That is [a known issue](../README.md#known-issues).

@@ -133,6 +133,7 @@ void ListingAdditions::begin(pid_t thread, const std::string& folder,
 }
 
 bool ListingAdditions::has(pid_t thread, const std::string& path) const {
+  if (listings_.empty()) return false;
   const auto found = listings_.find(parent_of(path));
   return found != listings_.end() && std::ranges::any_of(found->second, [&](const auto& each) {
            return std::ranges::binary_search(each.second.entries, path, {}, &AddedEntry::path) &&

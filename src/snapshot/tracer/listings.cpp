@@ -56,9 +56,10 @@ void edit_listing(pid_t thread, user_regs_struct registers,
   if (!Tracee(thread, {}).read(registers.rsi, std::as_writable_bytes(std::span(entries)))) return;
   const std::string descriptor = Tracee(thread, {}).descriptor(static_cast<int>(registers.rdi));
   const std::string folder = read_link(descriptor).value_or("");
-  const auto is_hidden = [&](std::string_view name) {
+  std::string path = folder == "/" ? folder : folder + '/';  // Reused, to spare allocations.
+  const auto is_hidden = [&, name_offset = path.size()](std::string_view name) {
     return is_hidden_from_job(folder, name) ||
-           (is_unlisted && is_unlisted(join(folder, name), thread));
+           (is_unlisted && is_unlisted(path.erase(name_offset).append(name), thread));
   };
   std::optional<std::string> shown = as_shown(is_hidden, entries, pids);
   if (!shown || shown == entries) return;

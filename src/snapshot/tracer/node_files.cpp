@@ -137,8 +137,7 @@ Tracer::Views NodeFiles::views_for(std::span<const NodeRecord> records) {
     const std::optional<NodeId> node = node_of(thread);
     if (node && has_views && views_.is_unlisted(path, *node)) return true;
     const bool is_hidden = path[path.rfind('/') + 1] == '.';
-    if (node && !is_hidden && !is_kernel_interface(path) && !is_in_python(path))
-      read_log_.note_seen(*node, version_, path);
+    if (node && !is_hidden) read_log_.note_seen(*node, version_, path);
     return false;
   }};
   if (!has_views) return views;

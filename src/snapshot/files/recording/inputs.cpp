@@ -312,7 +312,7 @@ void Inputs::log_opened(const Input& input, NodeId node) {
 
 void Inputs::note_seen(const std::string& path, const Status& found, NodeId node) {
   const std::int64_t since_ns = found.born_ns != 0 ? found.born_ns : found.stamp.modified_ns;
-  if (is_before_version(since_ns) && !is_in_python(path)) log_.note_seen(node, version_, path);
+  if (is_before_version(since_ns)) log_.note_seen(node, version_, path);
 }
 
 bool Inputs::is_before_version(std::int64_t time_ns) const {

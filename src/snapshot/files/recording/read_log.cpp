@@ -7,6 +7,8 @@
 #include <ranges>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/recording/exemptions.hpp"
+#include "snapshot/files/tracee.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -90,7 +92,8 @@ void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool i
 }
 
 void ReadLog::note_seen(NodeId node, std::uint64_t version, const std::string& path) {
-  if (seen_.insert(std::hash<std::string>()(path) + index_of(node)).second)
+  if (seen_.insert(std::hash<std::string>()(path) + index_of(node)).second &&
+      !is_kernel_interface(path) && !is_in_python(path))
     unflushed_[{node, version}].push_back(path);
 }
 

@@ -39,7 +39,8 @@ class ReadLog {
 
   void append(NodeId node, std::uint64_t version, Subject subject, bool is_own = false,
               bool is_older = false);
-  // Notes each path once in a version. The note is appended by the next `flush`.
+  // Notes each path once in a version, but none of the kernel's or of Python's. The note is
+  // appended by the next `flush`.
   void note_seen(NodeId node, std::uint64_t version, const std::string& path);
   void flush();
   // Starts to write all notes to the disk or the file server, if they must outlive this host.
