@@ -66,7 +66,7 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as top, Guests(Path(top), 1 + len(CLIENTS)) as guests:
         command = prepare(Path(top, "case"), options)
-        guests.empty_temporary_folders().start_nfs()
+        guests.start_nfs()
         digests, plain = set(), 0
         for number, side in enumerate(list(SIDES) * options.rounds):
             counts, digest = run(guests, f"run-{number}", SIDES[side], command, options)
