@@ -33,15 +33,11 @@ def test_a_login_node_may_use_finished_files(job, new_guests, version):
     holds = f"touch {job.folder}/held; until [ -e {job.folder}/enough ]; do sleep 0.1; done"
     on_login_node(f"(exec 3<out/day0 4<out/day1; flock -s 3; flock -s 4; {holds}; cat <&3 >seen; cat <&4 >>seen; touch {job.folder}/read) &>/dev/null &")
     job.wait_until((job.folder / "held").exists, "the reader's locks")
+    # It moves the files as soon as they are closed, while the tracer still waits for more writes.
+    on_login_node(f"(until [ $(grep -c '^at b' {job.launchers[0].output}) = 2 ]; do sleep 0.05; done; mv out/day? archive; touch {job.folder}/moved) &>/dev/null &")
     roll_back(2)
-    on_login_node("mv out/day? archive")
-    try:
-        roll_back(3)
-    except AssertionError:
-        if "It has gone" not in job.stderr:
-            raise
-        # Known issue (ends): On NFS, a rollback sometimes fails to put back a finished output that another host has moved shortly before.
-        pytest.xfail("a known issue: it shows in about half of the runs on a busy machine")
+    job.wait_until((job.folder / "moved").exists, "the move")
+    roll_back(3)
     on_login_node(f"touch {job.folder}/enough; until [ -e {job.folder}/read ]; do sleep 0.1; done")
     (job.folder / "b").touch()
     assert job.wait() == 0 and "kept" not in job.stderr

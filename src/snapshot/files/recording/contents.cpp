@@ -601,7 +601,7 @@ void Contents::end_burst(FileId id) {
     file.journal->append_outcome(BurstLeft{flushed ? inode_state_of(*flushed) : file.left});
   }
   file.journal->append_outcome(BurstEnd{id.inode, file.has_written, file.left.stamp.size});
-  if (file.has_written) needed_.after_burst(id);
+  if (file.has_written) needed_.after_burst(id, handle.get());
 }
 
 void Contents::end_idle_bursts(Instant now) {

@@ -120,26 +120,27 @@ void NeededFiles::before_write(FileId id, const std::string& link) {
   if (held_.at(id).writers.insert(thread).second) add_holder(id, thread);
 }
 
-void NeededFiles::after_burst(FileId id) {
+void NeededFiles::after_burst(FileId id, int handle) {
   if (!held_.contains(id)) return;
   Held& held = held_.at(id);
   const std::set<pid_t> writers = std::exchange(held.writers, {});
-  if (!held.holders.empty() || stamp_of(held) == held.closed_as) return;
+  if (!held.holders.empty() || stamp_of(held, handle) == held.closed_as) return;
   for (const pid_t thread : writers) add_holder(id, thread);
-  note_if_closed(id);
+  note_if_closed(id, handle);
 }
 
-Stamp NeededFiles::stamp_of(const Held& held) {
-  return (held.file ? status_of(held.file.get()) : status_of(held.path)).value_or(Status()).stamp;
+Stamp NeededFiles::stamp_of(const Held& held, int handle) {
+  if (held.file) handle = held.file.get();
+  return (handle >= 0 ? status_of(handle) : status_of(held.path)).value_or(Status()).stamp;
 }
 
-void NeededFiles::note_if_closed(FileId id) {
+void NeededFiles::note_if_closed(FileId id, int handle) {
   if (!held_.contains(id)) return;
   Held& held = held_.at(id);
   if (!std::ranges::all_of(held.holders, [&](pid_t each) { return has_closed(each, id); })) return;
   held.holders.clear();
   watch_.remove(id, IN_CLOSE_WRITE);
-  held.closed_as = stamp_of(held);
+  held.closed_as = stamp_of(held, handle);
   log(*held.journal, {Usage::Kind::closed, held.path, {id.inode, held.closed_as}});
 }
 

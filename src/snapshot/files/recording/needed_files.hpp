@@ -33,11 +33,12 @@ class NeededFiles {
   void before_rename(const std::string& path, const std::string& to);
   // `link` is the writer's descriptor in /proc.
   void before_write(FileId id, const std::string& link);
-  void note_if_closed(FileId id);
+  void note_if_closed(FileId id, int handle = -1);
   // A process that ends with status 0 is done with its files.
   void on_finished(pid_t process);
-  // A file that the job opens for each line is looked at again only here.
-  void after_burst(FileId id);
+  // A file that the job opens for each line is looked at again only here. Only the burst's
+  // `handle` still leads to one that has been moved on a file server.
+  void after_burst(FileId id, int handle);
 
   // Starts to copy the closed files that have been removed.
   void review();
@@ -57,7 +58,7 @@ class NeededFiles {
     Stamp closed_as;
   };
 
-  [[nodiscard]] static Stamp stamp_of(const Held& held);
+  [[nodiscard]] static Stamp stamp_of(const Held& held, int handle);
   void add_holder(FileId id, pid_t thread, Usage::Kind kind = Usage::Kind::reopened);
   void log(const Journal& journal, Usage use);
   void log_deferred(const Journal& journal);
