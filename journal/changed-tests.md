@@ -853,11 +853,15 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | Test | Change | As strict? |
 |---|---|---|
 | `test_a_login_node_may_use_finished_files` | **It failed in four runs of eight** under load, when the rollback after the `mv` ended the job. The cause is unknown. That one outcome is now expected, as a known issue | **No**, until it is fixed |
-| Four tests in `test_unleased_files.py` | Their reader has read to the end, since [one at position zero now keeps its file](bugs/copy-is-cut-short.md) | Yes: the same path, and the same assertions |
+| The same | [It is fixed](bugs/moved-output-seems-reopened-on-nfs.md), and that outcome fails again. The move comes as soon as the files are closed | Stricter |
+| `test_a_file_that_another_host_has_renamed_keeps_its_writes` (82c0065f, fa65217e) | Its old form is one of six cases. In the others a look-up overtakes the save, or the new file is read. None is expected to fail | Stricter. It does not check that the look-up came |
+| `test_protect_nfs_faults.py` (6ad78c33), `test_protect_names.py` (de2cc2b4) | A freeze returns only once it has struck, and a skip for want of root asks `HAS_ROOT` | Yes |
+| Two tests of shifted clocks, in `test_protect_stored_time.py` and `test_protect_identities.py` | They also wait in `futex_waitv` | Stricter |
+| Four tests in `test_unleased_files.py` | Their reader has read to the end, since [one at position zero now keeps its file](bugs/copy-is-cut-short.md) | Yes: the same path, and the same assertions. A second reader agrees |
 | `test_a_serial_step_that_meets_the_time_limit…` | Its `scontrol` lingers, so that SIGINT comes meanwhile. **It failed once** that way, since `std::system` ignored the signal | Stricter |
 | `unreachable-extra-host-stops-resume` | It is cured, and in `test_launcher_links.py` | Yes |
 | Two waits for "waited 10 s", in `test_protect_shared_hosts.py` and `test_protect_full_nodes.py` | They take any number of seconds, since a third such test met "11 s" under load | Yes, but for that time |
-| `test_protect_nfs_faults.py` | Its guests have empty temporary folders too, and its jobs have `--same-files` for the tree. **`test_the_clients_share_an_undo` failed twice**: its checkpoint surveyed the tests' own clone in `/tmp`, over 9p, for 160 s | Yes: the same job, faults and limits |
+| `test_protect_nfs_faults.py` | Its guests have empty temporary folders too, and its jobs have `--same-files` for the tree. **`test_the_clients_share_an_undo` failed twice**: its checkpoint surveyed the tests' own clone in `/tmp`, over 9p, for 160 s | Yes: the same job, faults and limits. A second reader agrees |
 | `their_number_is_bounded`, in `shared_reductions.cpp` | It frees the parent of its duplicates too, since a parent now keeps spare ids and so a segment | Slightly weaker |
 | `test_a_host_that_comes_back_keeps_a_file_that_is_still_being_written` | The host joins only once the other program has written after the lag of 1 s. **It failed once**, at a load of 230, probably since that program had had no core since then | Yes: only the set-up has changed |
 | `test_a_new_submission_goes_on…` | The second job's log now gets the step's earlier output, so it must have each rank's first line once, and not never | Yes |

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "snapshot/family/stopped_call.hpp"
+#include "snapshot/image/call_timeout.hpp"
 #include "snapshot/image/priority_futex.hpp"
 #include "snapshot/image/timers.hpp"
 
@@ -43,9 +44,9 @@ bool shift_timer(pid_t thread, user_regs_struct& call, const ClockLeads& leads) 
 }  // namespace
 
 bool uses_clock(const user_regs_struct& call) {
-  constexpr auto numbers = std::to_array<std::uint64_t>({SYS_clock_gettime, SYS_getrusage,
-                                                         SYS_times, SYS_clock_nanosleep, SYS_futex,
-                                                         SYS_timer_settime, SYS_timerfd_settime});
+  constexpr auto numbers = std::to_array<std::uint64_t>(
+      {SYS_clock_gettime, SYS_getrusage, SYS_times, SYS_clock_nanosleep, SYS_futex,
+       image::futex_waitv_number, SYS_timer_settime, SYS_timerfd_settime});
   return std::ranges::count(numbers, call.orig_rax) > 0;
 }
 
@@ -63,6 +64,9 @@ bool put_host_times(pid_t thread, user_regs_struct& call, const ClockLeads& lead
     case SYS_futex:
       return has_monotonic_deadline(static_cast<int>(call.rsi)) &&
              shift_deadline(thread, call, call.r10, lead_of(CLOCK_MONOTONIC, leads));
+    case image::futex_waitv_number:
+      return call.r10 != 0 && shift_deadline(thread, call, call.r10,
+                                             lead_of(static_cast<clockid_t>(call.r8), leads));
     case SYS_timer_settime:
     case SYS_timerfd_settime:
       return is_absolute && shift_timer(thread, call, leads);

@@ -12,7 +12,9 @@
 
 namespace tocsin::image {
 
-inline constexpr long epoll_pwait2_number = 441;  // Older headers lack it.
+// Older headers lack these.
+inline constexpr long epoll_pwait2_number = 441;
+inline constexpr long futex_waitv_number = 449;
 
 class CallTimeout {
  public:

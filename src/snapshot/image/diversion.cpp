@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "snapshot/image/call_filter.hpp"
+#include "snapshot/image/call_timeout.hpp"
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/hidden_links.hpp"
 #include "snapshot/image/image.hpp"
@@ -116,6 +117,7 @@ constexpr auto rules = std::to_array<Rule>({
     for_priority_futex(FUTEX_UNLOCK_PI),
     {Use::waits_until, 2, {SYS_clock_nanosleep, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
     {Use::waits_until, 3, {SYS_futex, {{{1, futex_bitset_operations}, {3, UINT32_MAX}}}}},
+    {Use::waits_until, 3, {futex_waitv_number, {{{3, UINT32_MAX}}}}},
     {Use::sets_timer, 2, {SYS_timer_settime, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
     {Use::sets_timer, 2, {SYS_timerfd_settime, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
     {Use::returns_status, 1, {SYS_stat}},
@@ -140,7 +142,7 @@ constexpr auto rules = std::to_array<Rule>({
 // The other calls with a deadline may give it in processor time, which is always behind.
 bool needs_shifted_clocks(const Rule& rule) {
   return rule.pattern.number == SYS_timerfd_settime ||
-         (rule.use == Use::waits_until && rule.pattern.number == SYS_futex);
+         (rule.use == Use::waits_until && rule.pattern.number != SYS_clock_nanosleep);
 }
 
 // These calls are diverted only for the numbers that a signalfd has had.
@@ -177,7 +179,9 @@ long wait_until(SystemCall call, std::size_t index, Caller caller) {
   if (is_futex && (call.arguments[1] & 0x7f) == FUTEX_CMP_REQUEUE_PI) {
     return tocsin_system_call(&call);  // It has a count where the others have a deadline.
   }
-  const auto clock = is_futex ? CLOCK_MONOTONIC : static_cast<clockid_t>(call.arguments[0]);
+  const auto named =
+      static_cast<clockid_t>(call.arguments[call.number == futex_waitv_number ? 4 : 0]);
+  const clockid_t clock = is_futex ? CLOCK_MONOTONIC : named;
   const timespec deadline = *reinterpret_cast<const timespec*>(call.arguments[index]);
   do {
     const timespec host_deadline = to_host_time(deadline, added_to_clock(clock));

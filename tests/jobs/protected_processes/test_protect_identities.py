@@ -184,6 +184,7 @@ assert sum(os.times()[2:4]) >= 0.27
 # It is given an instant of the near past. Each of its waits is for a short time, unless the deadline is a day off.
 WAITS = r"""#define _GNU_SOURCE
 #include <assert.h>
+#include <errno.h>
 #include <linux/futex.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -205,6 +206,9 @@ int main(int count, char** words) {
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL);
   deadline = advance();
   syscall(SYS_futex, &count, FUTEX_WAIT_BITSET_PRIVATE, count, &deadline, NULL, -1);
+  deadline = advance();
+  long waiter[] = {count, (long)&count, 0x82};  // For futex_waitv, which is from Linux 5.16.
+  if (syscall(449, waiter, 1, 0, &deadline, CLOCK_MONOTONIC) < 0 && errno == ENOSYS) usleep(30000);
   int timer = timerfd_create(CLOCK_MONOTONIC, 0);
   timerfd_settime(timer, TFD_TIMER_ABSTIME, &(struct itimerspec){.it_value = advance()}, NULL);
   assert(read(timer, &deadline, 8) == 8);

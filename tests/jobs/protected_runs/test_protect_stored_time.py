@@ -12,7 +12,7 @@ STAY = 2
 
 # Each clock is read between two readings of the time of day, so that no delay can fail a check.
 SCENARIO = f"""
-import functools, threading
+import errno, functools, threading
 mpi.MPI_Wtime.restype = ctypes.c_double
 KINDS = time.CLOCK_MONOTONIC, time.CLOCK_MONOTONIC_RAW, time.CLOCK_BOOTTIME
 CLOCKS = [mpi.MPI_Wtime, *(functools.partial(time.clock_gettime, kind) for kind in KINDS)]
@@ -33,6 +33,12 @@ for _ in range(3):
 
     deadline = time.monotonic() + 0.05
     assert not threading.Event().wait(0.05) and deadline <= time.monotonic()
+
+    # futex_waitv, which is from Linux 5.16.
+    word, deadline = ctypes.c_uint32(), time.monotonic_ns() + 50_000_000
+    waiter, until = struct.pack("QQII", 0, ctypes.addressof(word), 0x82, 0), struct.pack("qq", *divmod(deadline, 10**9))
+    libc.syscall(449, waiter, 1, 0, until, time.CLOCK_MONOTONIC)
+    assert ctypes.get_errno() == errno.ENOSYS or deadline <= time.monotonic_ns()
 """
 
 
