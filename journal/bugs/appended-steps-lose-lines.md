@@ -14,3 +14,12 @@
 
 `until mpiexec --step …; do :; done >table` had the first try's lines twice, since a file that is not appended to was taken to be empty. Every file now gets only the lines that it lacks.
 A pipe cannot be read back, so such a loop into one pipe still repeats them. The test is `test_a_step_that_is_tried_again_within_one_redirection_prints_once`.
+
+## A new case in the first place
+
+`for case in 2 3; do mpiexec … --if-finished skip; done >table` was run again with `1 2 3`. Case 2 lost each line that case 1 had printed too, since all that came before its place was unchanged: nothing.
+
+The note now also has the file's checksum at the job's end. If that has changed, the run prints all its lines again, unless the file has every one of them, as after `sort -o`.
+The test is `test_and_where_a_new_case_has_taken_the_first_place`.
+
+**Left.** The new case may print every one of them too, and the file's contents cannot tell that from a second try. To have a run void its neighbours' notes would miss folders that are not neighbours, and cost each run a look at all of them.

@@ -12,3 +12,4 @@ Comparing the two finishes would refuse steps that a script runs side by side.
 **Test.** `tests/jobs/protected_runs/test_protect_steps.py`.
 
 **Left.** The comparison is of two files' times, so a copy of the folders that does not keep those may be refused. Outside Slurm, or within one allocation, a step that is put in between two finished ones counts as the last.
+To count only the steps that were passed since their own predecessors was considered. In `mesh; a; mesh; b; merge` it would leave `a` out of those of `merge`, and it misses a step that is put first.

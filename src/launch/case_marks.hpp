@@ -35,12 +35,14 @@ struct Inherited {
   std::optional<std::uint64_t> input_start;  // The same for a file and for a pipe that brings it.
   // Of an input that is no stream, what agent::InputRecord would have noted of one.
   std::vector<agent::InputDigest> input_digests;
-  std::string variables;           // See `list_variables`.
-  bool needs_transcripts = false;  // Its streams do: see replay.hpp.
+  std::string variables;                  // See `list_variables`.
+  bool needs_transcripts = false;         // Its streams do: see replay.hpp.
+  std::vector<std::uint64_t> printed_to;  // These two are as in agent::ProtectSettings.
+  bool has_new_output = false;
 
   static auto fields(auto& self) {
     return std::tie(self.input, self.input_start, self.input_digests, self.variables,
-                    self.needs_transcripts);
+                    self.needs_transcripts, self.printed_to, self.has_new_output);
   }
 };
 

@@ -26,7 +26,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* keeping_mark = ".tocsin-printed-is-kept";
 // The run has printed to a file. This has the size and checksum of what that file
-// held before.
+// held before, and then of what it held when a job last ended.
 constexpr std::string_view stream_start_prefix = ".tocsin-printed-from.";
 
 enum class Target : std::uint8_t { device, pipe, fresh_file, appended_file };
@@ -102,27 +102,48 @@ std::string_view take_line(std::string_view& text) {
   return line;
 }
 
+// What a stream's file holds before the place where the next line goes.
+struct Printed {
+  explicit Printed(int stream) {
+    const std::string link = fmt::format("/proc/self/fd/{}", stream);
+    size = target_of(stream) == Target::appended_file
+               ? fs::file_size(link)
+               : static_cast<std::size_t>(::lseek(stream, 0, SEEK_CUR));
+    // Somebody else's shell may have opened the file.
+    if (::access(link.c_str(), R_OK) == 0) text = map_text(link, mappings).substr(0, size);
+  }
+
+  [[nodiscard]] std::uint64_t checksum_before(std::size_t end) const {
+    return checksum(std::as_bytes(std::span(text.substr(0, end))));
+  }
+
+  std::vector<Mapping> mappings;
+  std::size_t size = 0;
+  std::string_view text;
+};
+
+fs::path note_of(int stream, const RunOptions& options) {
+  const fs::path name = fs::read_symlink(fmt::format("/proc/self/fd/{}", stream));
+  return fs::path(options.job.protect->folder) /
+         name_of_note(stream_start_prefix, fmt::format("{} {}", stream, name.string()));
+}
+
 // Removes from `pieces` each line that the stream's file has got since the run first printed there.
 // Lines are counted, and not compared in order, since those of different nodes may pass each other.
-void drop_lines_in_file(int stream, const fs::path& note, std::vector<Piece>& pieces) {
-  std::vector<Mapping> mappings;
-  const std::string link = fmt::format("/proc/self/fd/{}", stream);
-  // What lies beyond the position is about to be overwritten.
-  const std::size_t size = target_of(stream) == Target::appended_file
-                               ? fs::file_size(link)
-                               : static_cast<std::size_t>(::lseek(stream, 0, SEEK_CUR));
-  // Somebody else's shell may have opened the file.
-  const std::string_view text =
-      ::access(link.c_str(), R_OK) == 0 ? map_text(link, mappings).substr(0, size) : "";
-  const auto checksum_before = [&](std::size_t end) {
-    return checksum(std::as_bytes(std::span(text.substr(0, end))));
-  };
-  std::size_t start = size;
-  std::uint64_t noted_checksum = 0;
-  if (!pieces.empty()) std::ifstream(note) >> start >> noted_checksum;
+// Returns whether the file may have any output of the run's.
+bool drop_lines_in_file(int stream, const fs::path& note, std::vector<Piece>& pieces) {
+  const Printed file(stream);
+  std::size_t start = file.size;
+  std::size_t end = 0;
+  std::uint64_t start_checksum = 0;
+  std::uint64_t end_checksum = 0;
+  std::ifstream noted(note);
+  noted >> start >> start_checksum;
+  const bool is_changed = noted >> end >> end_checksum && file.checksum_before(end) != end_checksum;
   // In a file that has been made anew, that place may be amid the lines of another step.
-  const bool is_same_file = start < text.size() && checksum_before(start) == noted_checksum;
-  const std::string_view held = is_same_file ? text.substr(start) : "";
+  const bool is_same_file =
+      start < file.text.size() && file.checksum_before(start) == start_checksum;
+  const std::string_view held = is_same_file ? file.text.substr(start) : "";
   std::unordered_map<std::string_view, std::ptrdiff_t> counts;
   for (std::string_view rest = held; !rest.empty();) ++counts[take_line(rest)];
 
@@ -138,8 +159,13 @@ void drop_lines_in_file(int stream, const fs::path& note, std::vector<Piece>& pi
       has_any |= is_held;
     }
   }
-  if (!has_any) std::ofstream(note) << size << ' ' << checksum_before(size);
-  pieces = std::move(missing);
+  // Or it may be where another run now begins, which prints some of the same lines.
+  if (has_any && (!is_changed || missing.empty())) {
+    pieces = std::move(missing);
+  } else {
+    std::ofstream(note) << file.size << ' ' << file.checksum_before(file.size);
+  }
+  return is_same_file || (start < file.size && target_of(stream) == Target::appended_file);
 }
 
 }  // namespace
@@ -176,29 +202,29 @@ void keep_transcript(const agent::AgentSettings& job, std::size_t node,
   output.keep_transcript(folder + '/' + name);
 }
 
-void replay_output(const RunOptions& options) try {
+void replay_output(RunOptions& options) try {
   if (!needs_transcripts(options) || options.joins) return;
   const std::string& folder = options.job.protect->folder;
   make_checkpoint_folder(folder);
   std::vector<Mapping> mappings;
   std::vector<Piece> all;
-  if (options.requeues ? has_saved_anything(options) : has_finished(options))
-    all = read_pieces(options, mappings);
+  const bool goes_on = options.requeues ? has_saved_anything(options) : has_finished(options);
+  if (goes_on) all = read_pieces(options, mappings);
   std::vector<Piece> due;
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
     if (!is_replayed(stream, options)) continue;
-    const std::string link = fmt::format("/proc/self/fd/{}", stream);
-    const std::string note = name_of_note(
-        stream_start_prefix, fmt::format("{} {}", stream, fs::read_symlink(link).string()));
-    const bool is_due = options.is_step || fs::exists(fs::path(folder) / note);
-    if (!is_due) std::ignore = leave_mark(folder, note);
+    const fs::path note = note_of(stream, options);
+    const bool is_due = options.is_step || fs::exists(note);
+    if (!is_due) std::ignore = leave_mark(folder, note.filename());
     std::vector<Piece> pieces;
     std::ranges::copy_if(all, std::back_inserter(pieces), [&](const Piece& piece) {
       return is_due && piece.header.stream == stream;
     });
     if (!pieces.empty()) agent::forget_unprinted_lines(folder, stream);
-    if (target_of(stream) != Target::pipe)
-      drop_lines_in_file(stream, fs::path(folder) / note, pieces);
+    const bool is_new =
+        target_of(stream) == Target::pipe || !drop_lines_in_file(stream, note, pieces);
+    if (stream == STDOUT_FILENO)
+      options.inherited.has_new_output = options.is_step && !goes_on && is_new;
     due.insert(due.end(), pieces.begin(), pieces.end());
   }
   std::ranges::stable_sort(due, {}, [](const Piece& piece) { return piece.header.time_ns; });
@@ -211,6 +237,33 @@ void replay_output(const RunOptions& options) try {
     throw Error(in_words(reply));
 } catch (const fs::filesystem_error& error) {
   throw Error(fmt::format("cannot print the run's earlier output again: {}", error.what()));
+}
+
+void note_end_of_output(const RunOptions& options) try {
+  if (!has_checkpoint_folder(options.job) || options.joins) return;
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (!is_replayed(stream, options) || target_of(stream) == Target::pipe) continue;
+    const fs::path note = note_of(stream, options);
+    std::size_t start = 0;
+    std::uint64_t start_checksum = 0;
+    if (!(std::ifstream(note) >> start >> start_checksum)) continue;
+    const Printed file(stream);
+    const std::string text = fmt::format("{} {} {} {}\n", start, start_checksum, file.size,
+                                         file.checksum_before(file.size));
+    // It is not emptied first, so a full disk leaves the start there.
+    std::fstream(note, std::ios::in | std::ios::out) << text;
+  }
+} catch (const std::exception&) {
+  // The note of the start still stands.
+}
+
+std::vector<std::uint64_t> inodes_of_streams() {
+  std::vector<std::uint64_t> inodes;
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    struct stat status {};
+    if (::fstat(stream, &status) == 0 && S_ISREG(status.st_mode)) inodes.push_back(status.st_ino);
+  }
+  return inodes;
 }
 
 }  // namespace tocsin::launch

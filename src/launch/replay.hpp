@@ -25,8 +25,13 @@ void prepare_transcripts(const std::string& folder, const RunOptions& options, b
 void keep_transcript(const agent::AgentSettings& job, std::size_t node,
                      agent::OutputForwarder& output);
 
-// Call it before the run starts, resumes or is skipped. Throws Error.
-void replay_output(const RunOptions& options);
+// Call it before the run starts, resumes or is skipped. It sets `has_new_output`. Throws Error.
+void replay_output(RunOptions& options);
+// Call it once the job has printed all.
+void note_end_of_output(const RunOptions& options);
+
+// Of standard output and error, if those are files.
+[[nodiscard]] std::vector<std::uint64_t> inodes_of_streams();
 
 inline constexpr std::string_view replay_prefix = ".tocsin-printed";  // Of all its files.
 

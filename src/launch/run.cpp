@@ -10,6 +10,7 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <fstream>
 #include <sstream>
 
 #include "agent/bootstrap/bootstrap.hpp"
@@ -18,6 +19,7 @@
 #include "agent/children/process_table.hpp"
 #include "agent/limits.hpp"
 #include "agent/protect/file_rollback.hpp"
+#include "agent/protect/rollback_mark.hpp"
 #include "base/error.hpp"
 #include "base/run_briefly.hpp"
 #include "launch/addresses.hpp"
@@ -235,6 +237,15 @@ void prepare_to_run(RunOptions& options, std::size_t first) {
   if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
   if (!options.output_folder.empty())
     options.output_folder = prepare_output_folder(options.output_folder);
+  if (job.protect) job.protect->printed_to = options.inherited.printed_to;
+  if (options.inherited.has_new_output && !job.protect->markers_at_launch.empty()) {
+    job.protect->has_new_output = true;
+    // This copy does have the earlier output.
+    if (first == 0 || options.is_started_alone()) {
+      std::ofstream(fmt::format("{}/node-{}.out", options.output_folder, first), std::ios::app)
+          << as_message(agent::RollbackMark::text_for(0));
+    }
+  }
   if (!options.working_folder.empty()) {
     checked(::chdir(options.working_folder.c_str()), "enter " + options.working_folder);
     // Only shells check the inherited one. It comes first, so that `-x PWD=...` still counts.

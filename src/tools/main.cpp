@@ -82,6 +82,7 @@ launch::Ending start_or_resume(launch::RunOptions options, launch::Words given) 
     return {skips ? EXIT_SUCCESS : EXIT_FAILURE};
   }
   if (has_checkpoint_folder(options.job)) launch::replay_output(options);
+  if (options.job.protect) options.inherited.printed_to = launch::inodes_of_streams();
   if (has_checkpoint_folder(options.job) && options.is_first_host()) {
     if (const std::string text = launch::describe_allowed_variables(options); !text.empty())
       fmt::print(stderr, "{}", launch::as_message(text));
@@ -111,6 +112,7 @@ int run(std::string_view command, launch::Words given) {
   launch::check_not_in_protected_job();
   return launch::run_and_requeue(options, [&] {
     const launch::Ending ending = start_or_resume(options, given);
+    launch::note_end_of_output(options);
     if (options.is_step && ending.status == EXIT_SUCCESS) launch::pass_step(options);
     return ending;
   });

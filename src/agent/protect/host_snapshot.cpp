@@ -243,6 +243,7 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
     part.stage = Stage::saving;
   }
   flush_output();
+  cut.printed_to = services_.context.settings.protect->printed_to;
   carried_.cut(cut, predicted_bytes() - services_.files.carried_bytes(),
                [this](const snapshot::files::Answer& answer) {
                  notes_ = {.job = services_.context.settings.job,

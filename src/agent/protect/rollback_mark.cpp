@@ -22,17 +22,19 @@ void RollbackMark::print_for_earlier_run(std::uint64_t stamp) const {
   const std::set<std::uint64_t>& saved = settings.journal_state.versions;
   const bool has_stopped_there = settings.was_stopped && saved.upper_bound(stamp) == saved.end();
   if (!has_stopped_there && (stamp != 0 || !settings.markers_at_launch.empty()))
-    print(label_of(stamp), true);
+    print(label_of(stamp), true, stamp != 0 || !settings.has_new_output);
 }
 
-void RollbackMark::print(std::uint32_t label, bool marks_errors) const {
+std::string RollbackMark::text_for(std::uint32_t label) {
+  return fmt::format("rollback to {}; output from there on is repeated",
+                     label != 0 ? fmt::format("checkpoint {}", label) : "the start");
+}
+
+void RollbackMark::print(std::uint32_t label, bool marks_errors, bool marks_output) const {
   if (!output_) return;
-  const std::string text =
-      fmt::format("rollback to {}; output from there on is repeated",
-                  label != 0 ? fmt::format("checkpoint {}", label) : "the start");
-  if (marks_errors) context_.print(text);
-  const std::string line = as_message("mpiexec", text);
-  std::ignore = ::write(output_.get(), line.data(), line.size());
+  if (marks_errors) context_.print(text_for(label));
+  const std::string line = as_message("mpiexec", text_for(label));
+  if (marks_output) std::ignore = ::write(output_.get(), line.data(), line.size());
 }
 
 }  // namespace tocsin::agent

@@ -427,6 +427,7 @@ Ending launch_job(RunOptions options, Words words) {
   Launcher launcher{.time_limit = end_of_allocation(options)};
   ::sigprocmask(SIG_BLOCK, nullptr, &launcher.first_mask);
   JobEnd end = launch_once(options, words, launcher);
+  options.inherited.has_new_output = false;
   // The folder may be held, or a port taken, by nodes of the last job that have yet to give up.
   Instant give_up;
   for (Comeback comeback; end.comeback || (end.has_failed_to_start && Clock::now() < give_up);) {

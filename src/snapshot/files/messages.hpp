@@ -89,9 +89,11 @@ struct Cut {
   bool precedes_departure = false;  // This node signs each journal that it can reach.
   bool is_leaving = false;          // The answer has the paths that its processes hold.
   std::vector<FamilyNode> families;
+  std::vector<std::uint64_t> printed_to;  // As in agent::ProtectSettings.
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.precedes_departure, self.is_leaving, self.families);
+    return std::tie(self.version, self.precedes_departure, self.is_leaving, self.families,
+                    self.printed_to);
   }
 };
 

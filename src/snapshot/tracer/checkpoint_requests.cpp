@@ -105,6 +105,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   ledger_.on_cut(cut.version, records_);
   for (NodeRecord& record : records_) held_inodes_.save(held, record);
   is_leaving_ = cut.is_leaving;
+  held_list_.inodes = cut.printed_to;
   return {
       .answer = {.manifest = note_manifest(cut.version),
                  .outputs = save_outputs(cut),
@@ -121,9 +122,8 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
 std::uint64_t NodeFiles::note_held_if_awaited(std::uint64_t version) {
   const std::optional<std::uint64_t> wanted = releases_.wanted_floor();
   if (!wanted || held_list_.node_count == 0) return wanted.value_or(0);
-  held_list_.inodes.clear();
   std::set<pid_t> processes = tracer_.processes();
-  processes.insert(::getppid());  // The agent has the job's standard output.
+  processes.insert(::getppid());  // The agent has the files of --output-dir.
   for (const pid_t process : processes) {
     for (const std::string& descriptor : descriptors_of(process)) {
       const Status status = cached_status_of(descriptor).value_or(Status{});

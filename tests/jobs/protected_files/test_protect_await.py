@@ -107,6 +107,19 @@ def test_a_file_that_any_node_still_holds_is_not_released(job, hold, ignored):
     release(job, "control", "out")
 
 
+@pytest.mark.parametrize("layout", [[], ["--local-nodes", 2], ["--hosts", "127.0.0.1,127.0.0.2"]], ids=["one node", "two", "two hosts"])
+def test_nor_is_one_that_takes_the_jobs_standard_output_or_error(job, layout):
+    command = gating.model(job.folder, HELPERS + "print('first', file=sys.stderr); write('control'); gate()")
+    launcher = job.launch("sh", "-c", 'exec "$@" >result 2>errors', "sh", tool("mpiexec"), "--protect", "--checkpoint-every", "200ms",
+                          "-n", 2, *layout, *command)
+    job.wait_until(lambda: processes.text_of(job.folder / "result").count("at gate 1") == 2, "the gate")
+    (job.folder / "control").touch()  # It is now the youngest of the three.
+    assert wait_for(job, "control").returncode == 0
+    assert look(job, "result") == look(job, "errors") == PENDING
+    open_gate(job, 1)
+    assert job.wait_for_exit(launcher) == 0 and wait_for(job, "result", "errors").returncode == 0
+
+
 CHANGES = {
     "appended": ("write('days/out', 'more', 'a')", "days/out"),
     "folder renamed": ("os.rename('days', 'done')", "done/out"),

@@ -109,6 +109,15 @@ def test_a_step_that_is_put_in_makes_the_later_ones_stale(job):
     assert run_steps(job, "one", "two", "three", batch=3) == 1
 
 
+# Known issue (wrong): Outside Slurm, or within one allocation, a step that you put into a script
+# [counts as its last](journal/bugs/stale-step-skipped-on-second-try.md), so later steps keep their old results. Remove their folders.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+@pytest.mark.parametrize("batch", [None, 1], ids=["outside Slurm", "one allocation"])
+def test_so_it_does_without_a_new_batch_job(job, batch):
+    run_steps(job, "one", "three", batch=batch)
+    assert run_steps(job, "one", "two", "three", batch=batch) == 1
+
+
 def test_the_steps_of_other_jobs_in_the_same_folder_do_not(job):
     for batch, case in enumerate("abab", 1):
         assert run_steps(job, f"{case}1", f"{case}2", batch=batch) == 0
@@ -150,6 +159,47 @@ def test_so_they_are_in_a_new_log_where_their_lines_have_moved(job):
     for _ in range(3):
         assert job.wait_for_exit(job.launch("sh", "-c", f"rm -f log; {steps}")) == 0
         assert processes.text_of(job.folder / "log").count("converged") == 4
+
+
+def sweep(job, form, cases, text):
+    runs = f"for case in {cases}; do {MPIEXEC} --step saved/$case --if-finished skip -n 1 printf '{text}' $case; done"
+    job.wait_for_exit(job.launch("sh", "-c", form.format(runs)))
+    return processes.text_of(job.folder / "table")
+
+
+@pytest.mark.parametrize("form", ["{} >table", "rm -f table; {} >>table"])
+@pytest.mark.parametrize("text", ["head\\ncase %s\\nconverged\\n", "head\\n%s"], ids=["lines", "an unfinished line"])
+def test_and_where_a_new_case_has_taken_the_first_place(job, form, text):
+    for cases in "2 3", "1 2 3", "1 2 3":
+        assert sweep(job, form, cases, text) == "".join(text % case for case in cases.split()).replace("\\n", "\n")
+
+
+# Known issue (loss): A skipped run does not print its output again if its file has been emptied, and a new run has printed
+# [all the same lines in its place](journal/bugs/appended-steps-lose-lines.md#a-new-case-in-the-first-place).
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_even_if_that_prints_just_the_same(job):
+    sweep(job, "{} >table", "2", "passed\\n%.0s")
+    assert sweep(job, "{} >table", "1 2", "passed\\n%.0s") == "passed\n" * 2
+
+
+def test_a_log_that_has_only_been_sorted_gets_nothing_again(job):
+    for _ in range(2):
+        assert sweep(job, "{} >>table; sort -o table table", "2", "z\\n%s\\n") == "2\nz\n"
+
+
+@pytest.mark.parametrize("form, is_repeat", [
+    ("for try in 1 2; do {} >table; done", False), ("for try in 1 2; do {} | cat >table; done", False),
+    ("for try in 1 2; do rm -f table; {} >>table; done", False),
+    ("for try in 1 2; do {} >>table; done", True), ("for try in 1 2; do {}; done >table", True)])
+@pytest.mark.parametrize("flags", ["", "--local-nodes 2", "--hosts 127.0.0.1,127.0.0.2"])
+def test_a_step_that_begins_again_marks_only_output_that_it_repeats(job, form, is_repeat, flags):
+    step = f"{MPIEXEC} --step saved {flags} -n 2 sh -c '[ $TOCSIN_RANK = 1 ] || {{ echo 42; exit $(cat status); }}'"
+    marked = "42\nmpiexec: rollback to the start; output from there on is repeated\n42\n"
+    assert job.wait_for_exit(job.launch("sh", "-c", form.format(f"{{ echo $((2 - try)) >status; {step}; }}"))) == 0
+    assert processes.text_of(job.folder / "table") == (marked if is_repeat else "42\n")
+    assert processes.text_of(job.folder / "saved/output/node-0.out") == marked
+    assert job.wait_for_exit(job.launch("sh", "-c", f"{step} >again")) == 0 and "has already finished" in job.stderr
+    assert is_repeat or processes.text_of(job.folder / "again") == "42\n"
 
 
 @pytest.mark.parametrize("flags", ["--step saved", "--protect --checkpoint-dir saved --if-finished skip"])
