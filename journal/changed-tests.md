@@ -934,3 +934,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | `test_a_scalapack_tester_finds_no_failure` | **`xdsep` failed once**, in the orthogonality of one case on a grid of three. BLACS sums such a row in the order of arrival, and Debian's MPICH failed the same case in 10 of 363 runs. Four such cases may now fail that check. Putting them on grids of two changed the seeds, and `xssep` then failed each time | Their residuals are checked more strictly, and their orthogonality **not at all**. The other 104 cases are as before |
 | All in `tests/jobs/in_guests` | Each guest boots with an empty `/tmp`, and has the tree as a network mount. **`test_covered_writes_are_undone…` failed once**, when a survey of this machine's `/tmp` over 9p took 80 s | Yes: no assertion or limit changes |
 | `test_ranks_that_leap_a_hundred_times…` | **It failed once**, at leap 60, which met an empty store: a late brake had sent the node [back to the eighth](memory-limits.md#the-brake). No rank was killed. That is now a known issue, reported after all 100 leaps | For kills, yes. Leaps after such a brake test less |
+| `test_and_so_is_one_of_a_very_large_file`, `test_and_if_a_killed_child_has_used_the_error_up` | They are no longer expected to fail | Stricter |

@@ -133,8 +133,15 @@ The job destroys that edit without a fault too. What a rollback adds is that the
 | Read the file every millisecond, and ask the page tables whether the job has stored | The job may answer within the millisecond |
 | Write-protect the job's mapping | Only a trap at every store is sure, at thousands of times its cost. And a `read` into that memory would fail with `EFAULT` |
 
-On a file server the same holds for a `write`, since the job's next one hides the edit's time. There the sure way is to fetch every block before it is overwritten, which costs a call to the server for each write.
-The tracer does that only where it is cheap: [for a small file that the job opens again, and after a pause in which the time has moved](bugs/rollback-reverts-users-edit-of-rewritten-file.md). `test_overwritten_edits.py` shows what is kept.
+The same goes for an edit that a `write` overtakes, after the tracer's look or while the write is in a client's cache. The job had chosen those bytes before the edit, so they are no answer to it.
+
+Any other `write` is no limit, since the tracer can read what it is about to replace. [It does](bugs/rollback-reverts-users-edit-of-rewritten-file.md#large-and-busy-files), but for two cases, on a file server or with several writing nodes, that are a known issue.
+In both the job is busy with the file, so that its own writes hide the edit's time:
+
+| The job then | A look would cost |
+|---|---|
+| Overwrites bytes that this process has not yet written: another host's new ones, or old ones that have been saved ahead | A stop and a call to the server for each write of ranks that fill a file together |
+| Removes or replaces a file over 64 KiB that it has made. After a pause, only the removing host's part is read | Fetching each temporary file back |
 
 ## A checkpoint of a hang, or of a doomed rank
 

@@ -11,11 +11,26 @@ The undo compares every later save with all nodes' hashes, and keeps and reports
 
 **Test.** `test_overwritten_edits.py`.
 
-**Cost.** Rewriting a small file on NFS takes three or four more calls. Files of up to 64 KiB are saved by blocks of 4 KiB. A larger local file that other nodes change is saved up to four more times between two checkpoints.
+**Cost.** Rewriting a small file on NFS takes three or four more calls. Files of up to 64 KiB are saved by blocks of 4 KiB.
 
-**Large files on a server** were left out at first. There a time that differs from the one which the node's last burst left now has it save again what it had changed itself, up to four times.
-To suspect the whole file would make hosts that fill one together copy each other's parts. The undo also keeps such an edit if the hashes have been folded. Hosts that rewrite one file of up to 64 MiB several times between two checkpoints pay with those copies.
+## Large and busy files
 
-**Left.** [An edit that only a read before every write would find](../limits.md#an-edit-that-the-job-overwrites).
+Those were left out at first. The second fix saved a node's parts again after a pause in which the time had moved, up to four times and up to 64 MiB. Beyond either cap the edit was lost, and so was any while the job was busy.
+
+**Rule.** A node knows the hashes of what it has left (`own_bytes.hpp`). Where the time has moved or cannot tell, it reads what a write or a truncation is about to replace, and saves only what differs. A cap can only make it forget a hash, and then it saves.
+A rank's write that goes back over its own blocks stops for that look, unless the disk is local and the file's time is as the rank has left it.
+The undo always judges the saved bytes that their node has overwritten. A fold keeps the hashes that this needs, and what cannot be proven is kept.
+
+| Other way | Against it |
+|---|---|
+| Save every block that is rewritten | The log would grow with each pass over a file |
+| Read through the client's cache | It hides an edit. And NFS writes back the whole of a page that it has read, over other hosts' bytes |
+| Look before every write below the file's end | Ranks that fill a file together write into holes |
+
+**Cost.** Appends, and one process's rewrites on a local disk, cost what they did. On a file server, a second write of the same bytes between two checkpoints now stops and reads them, and so does a truncation.
+One of a part of a block read them before too. Hosts that rewrite their own parts no longer copy them. A host that truncates what others have written copies that each time, and no longer only the first.
+A scattered first write into a large old file saves 4 KiB, and not 512 bytes. The hashes take 16 bytes for each block, and 64 MiB at most.
+
+**Left.** [Two cases in which the look would slow ordinary jobs](../limits.md#an-edit-that-the-job-overwrites).
 
 Reproducers: rollback-reverts-users-edit-of-rewritten-file

@@ -63,6 +63,17 @@ class Extents {
     return {std::max(held->second, offset), held->first};
   }
 
+  // The parts of `range` that are in the set, in ascending order.
+  [[nodiscard]] std::vector<Extent> within(Extent range) const {
+    std::vector<Extent> parts;
+    for (Extent run = first_from(range.begin); run.begin < range.end; run = first_from(run.end))
+      parts.push_back({run.begin, std::min(run.end, range.end)});
+    return parts;
+  }
+
+  // One more than the greatest offset. Zero if there is none.
+  [[nodiscard]] std::uint64_t end() const { return empty() ? 0 : begin_by_end_.rbegin()->first; }
+
   void remove(Extent removed) {
     if (removed.begin >= removed.end) return;
     add(removed);

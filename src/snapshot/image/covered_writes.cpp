@@ -219,9 +219,14 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write,
   const std::uint64_t end = planned.offset + write.size;
   // Then the tracer has to log the bytes that the write displaces (files/journal/pieces.hpp).
   const auto splits_block = [&](std::uint64_t at) { return at % block_size != 0 && at < size; };
-  if (offset < 0 || planned.offset < grant.covered_from || splits_block(planned.offset) ||
-      splits_block(end) ||
+  grant.may_hide_edit |= grant.left.stx_mask != 0 && !is_as_left(file, grant.left);
+  const bool may_destroy_edit = grant.may_hide_edit && planned.offset < size &&
+                                planned.offset / block_size < grant.written_blocks;
+  if (offset >= 0) grant.note_written(end);
+  if (offset < 0 || may_destroy_edit || planned.offset < grant.covered_from ||
+      splits_block(planned.offset) || splits_block(end) ||
       !std::all_of(write.pieces.begin(), write.pieces.begin() + write.piece_count, is_readable)) {
+    grant.may_hide_edit = true;  // That write will move the time.
     return {.has_grant = true};
   }
   if (planned.time_ns > lane.lease_end_ns ||
@@ -336,7 +341,11 @@ Attempt write_while_locked(const Write& write, bool may_ask) {
     attempt.result = complete(write, *attempt.result);
   if (attempt.has_grant || !may_ask) return attempt;
   credit_of(write.descriptor) = 0;
-  ask_tracer({.descriptor = write.descriptor, .size = static_cast<std::uint32_t>(write.size)});
+  ask_tracer({.descriptor = write.descriptor,
+              .size = static_cast<std::uint32_t>(write.size),
+              .offset = static_cast<std::uint64_t>(appends        ? -1
+                                                   : write.offset ? *write.offset
+                                                                  : offset_of(write.descriptor))});
   return write_while_locked(write, false);
 }
 

@@ -10,6 +10,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -38,8 +39,17 @@ struct WriteLane {
     std::uint64_t covered_from;
 
     // The rank sets these.
-    bool is_inexact;    // A write has failed, or has not landed where its note says.
+    bool is_inexact;  // A write has failed, or has not landed where its note says.
+    // The file's time cannot show that nobody else has changed it. Then a write into its first
+    // `written_blocks` has to stop, for the tracer to look (files/recording/possible_edits.hpp).
+    bool may_hide_edit;
+    std::uint32_t written_blocks;
     struct statx left;  // The file after the last write. Its mask is zero until then.
+
+    void note_written(std::uint64_t end) {
+      written_blocks = static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
+          (end + block_size - 1) / block_size, written_blocks, UINT32_MAX));
+    }
   };
 
   // A write of less than a block is followed by its bytes, padded to a multiple of 8. A longer one
@@ -84,7 +94,8 @@ struct GrantQuery {
   };
 
   int descriptor = -1;
-  std::uint32_t size = 0;  // Of the write that the rank is about to make.
+  std::uint32_t size = 0;             // Of the write that the rank is about to make.
+  std::uint64_t offset = UINT64_MAX;  // Of that write, unless it appends.
   Trouble trouble = Trouble::none;
 
   // The answer: the lane that has the grant, or would have it. The path is empty if there is none.

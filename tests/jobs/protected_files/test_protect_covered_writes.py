@@ -1,5 +1,6 @@
 """A write that destroys nothing does not stop for the tracer, and is undone and proved like any other."""
 
+import contextlib
 import os
 import subprocess
 from pathlib import Path
@@ -88,6 +89,31 @@ def test_a_write_is_undone_though_another_thread_swaps_its_descriptor(job, way):
     kill_rank(job, 0)
     (job.folder / "stop").touch()
     assert job.wait() == 0 and not list(job.folder.glob("tocsin-kept-*"))
+
+
+@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+@pytest.mark.parametrize("size", [4096, 1 << 20])
+@pytest.mark.parametrize("is_served", [False, True], ids=["local", "served"])
+def test_a_rewrite_does_not_pass_an_edit_unseen(job, tmp_path, is_served, size, is_edited):
+    (disk := tmp_path / "disk").mkdir()
+    (folder := tmp_path / "mounted").mkdir()
+    with Mount(disk, folder) if is_served else contextlib.nullcontext() as mount:
+        job.start(program("rewritten_blocks"), (folder if is_served else disk) / "state", size,
+                  flags=["--protect", "--checkpoint-every", "1h"], under=mount.enter(job.folder) if mount else [])
+        job.wait_for_output("^wrote a")
+        while is_edited:  # Until the edit has a tick of its own.
+            changed = (disk / "state").stat().st_ctime_ns
+            with open(disk / "state", "r+b", buffering=0) as file:
+                os.pwrite(file.fileno(), b"dt=25", 500_000)
+                if os.fstat(file.fileno()).st_ctime_ns > changed:
+                    break
+        (job.folder / "edited").touch()
+        job.wait_for_output("^wrote b")
+        kill_rank(job, 0)
+        (job.folder / "stop").touch()
+        assert job.wait() == 0
+    kept = [path.read_bytes() for place in (disk, job.folder) for path in place.glob("tocsin-kept-*/**/state*") if path.is_file()]
+    assert [b"dt=25" in each for each in kept] == [True] * is_edited
 
 
 COUNTER = b"""#define _GNU_SOURCE

@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -85,10 +86,10 @@ def test_an_edit_back_to_an_earlier_value_of_the_jobs_is_kept(new_cluster, folde
     assert state.read_text() == "new" and cluster.end_run() == {state: b"run"}
 
 
-def edit_in_a_later_tick(path, text):
+def edit_in_a_later_tick(path, text, offset=0):
     changed = path.stat().st_ctime_ns
     with open(path, "r+b", buffering=0) as file:
-        wait_until(lambda: os.pwrite(file.fileno(), text, 0) and path.stat().st_ctime_ns > changed)
+        wait_until(lambda: os.pwrite(file.fileno(), text, offset) and path.stat().st_ctime_ns > changed)
 
 
 @pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
@@ -168,10 +169,6 @@ def test_an_edit_of_a_large_file_is_kept_though_the_job_has_rewritten_that(clust
     assert {path: kept[:5] for path, kept in cluster.end_run().items()} == ({folder / "state": b"dt=25"} if is_edited else {})
 
 
-# Known issue (loss): An edit that the job then overwrites is [not kept](journal/limits.md#an-edit-that-the-job-overwrites) by a
-# rollback, if the file is on a file server or has several writing nodes, and is large or the job is busy with it.
-@pytest.mark.parametrize("cluster", [
-    "local", pytest.param("served", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))], indirect=True)
 def test_and_so_is_one_of_a_very_large_file(cluster, folder):
     state = cluster.disk / "state"
     state.write_bytes(b"0" * 4096)
@@ -184,6 +181,106 @@ def test_and_so_is_one_of_a_very_large_file(cluster, folder):
     cluster[0].shell("printf later 1<>state")
     cluster.roll_back(0)
     assert [kept[:5] for kept in cluster.end_run().values()] == [b"dt=25"]
+
+
+def kept_edits(cluster):
+    """If there is no edit among the kept bytes, then all of those."""
+    kept = list(cluster.end_run().values())
+    return sorted(re.findall(rb"dt=\d\d", b"".join(kept))) or kept
+
+
+@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+@pytest.mark.parametrize("writers", [[0], [0, 1]], ids=["one node", "two nodes"])
+@pytest.mark.parametrize("rewrite", [
+    "os.pwrite(file, bytes([{}]) * (1 << 20), 0)", "os.pwrite(file, bytes([{}]) * 100, 499_950)",
+    "os.ftruncate(file, 0); os.pwrite(file, bytes([{}]) * (1 << 20), 0)"], ids=["whole", "a few bytes", "truncating"])
+def test_each_edit_of_a_large_file_is_kept_while_the_job_is_busy_with_that(cluster, rewrite, writers, is_edited):
+    state = cluster.disk / "state"
+    state.write_bytes(b"-" * (1 << 20))
+    workers = [cluster[node].worker() for node in writers]
+    for worker in workers:
+        worker("file = os.open('state', os.O_RDWR)")
+    edits = [f"dt={turn}".encode() for turn in range(10, 50) if is_edited]
+    for turn in range(41):
+        assert workers[turn % len(workers)](f"{rewrite.format(128 + turn)}; os.fsync(file)") is None
+        if edits[turn:]:
+            edit_in_a_later_tick(state, edits[turn], 500_000)
+    cluster.roll_back(0)
+    assert state.read_bytes() == b"-" * (1 << 20)
+    assert kept_edits(cluster) == (edits if is_edited else [])
+
+
+@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+@pytest.mark.parametrize("writers", [[0], [0, 1]], ids=["one node", "two nodes"])
+def test_so_it_is_after_the_hashes_have_been_folded(cluster, writers, is_edited):
+    state = cluster.disk / "state"
+    state.write_bytes(b"-" * (1 << 17))
+    workers = [cluster[node].worker() for node in writers]
+    for turn, worker in enumerate(workers * 2):
+        worker("file = os.open('state', os.O_RDWR)\n"
+               "for _ in range(400): os.pwrite(file, os.urandom(4000), 0)\nos.close(file)")
+        if is_edited and turn == 0:
+            edit_in_a_later_tick(state, b"dt=25")
+    cluster.roll_back(0)
+    assert kept_edits(cluster) == ([b"dt=25"] if is_edited else [])
+
+
+def test_an_edit_back_to_an_earlier_value_is_kept_though_the_job_is_busy(cluster):
+    worker = cluster[0].worker()
+    worker("file = os.open('state', os.O_RDWR | os.O_CREAT); os.pwrite(file, b'dt=10', 0); os.pwrite(file, b'dt=20', 0); os.fsync(file)")
+    edit_in_a_later_tick(cluster.disk / "state", b"dt=10")
+    worker("os.pwrite(file, b'dt=30', 0)")
+    cluster.roll_back(0)
+    assert kept_edits(cluster) == [b"dt=10"]
+
+
+GROWS = "file = os.open('state', os.O_RDWR | os.O_CREAT); os.pwrite(file, b'-' * (1 << 20), {} << 20); os.fsync(file)".format
+
+
+@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+@pytest.mark.parametrize("before", ["a pause", "an open"])
+def test_an_edit_of_what_another_node_has_appended_is_kept(cluster, folder, before, is_edited):
+    workers = [node.worker() for node in cluster.nodes]
+    workers[0](GROWS(0) + "; os.close(file)" * (before == "a pause"))
+    if before == "a pause":
+        wait_until(lambda: has_ended_burst(cluster, cluster[0], folder / "state"))
+    workers[1](GROWS(1))
+    if is_edited:
+        edit_in_a_later_tick(cluster.disk / "state", b"dt=25", 1_500_000)
+    workers[0](GROWS(1))
+    cluster.roll_back(0)
+    assert kept_edits(cluster) == ([b"dt=25"] if is_edited else [])
+
+
+@pytest.mark.parametrize("cluster", ["served"], indirect=True)
+def test_bytes_that_nobody_has_edited_are_not_saved_again(cluster, folder):
+    (cluster.disk / "state").write_bytes(b"-" * (2 << 20))
+    workers = [node.worker() for node in cluster.nodes]
+    for turn in range(3):
+        for node, worker in enumerate(workers):
+            worker(f"file = os.open('state', os.O_RDWR); os.pwrite(file, bytes([{turn}]) * 1_000_000, {node} * 1_000_000); os.close(file)")
+        wait_until(lambda: all(has_ended_burst(cluster, node, folder / "state") for node in cluster.nodes))
+    assert sum(log.stat().st_size for log in cluster.disk.glob(f"{JOURNAL}/0/log.*")) < 2_100_000
+
+
+# Known issue (loss): A rollback does [not keep](journal/limits.md#an-edit-that-the-job-overwrites) an edit made while the job is busy with
+# a file on a file server or with several writing nodes, if a process that has not yet written those bytes overwrites them, or if the file is large and is removed.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+@pytest.mark.parametrize("cluster", ["served"], indirect=True)
+@pytest.mark.parametrize("offset, ending", [(1_500_000, "os.pwrite(file, bytes(1 << 20), 1 << 20)"), (500_000, "os.unlink('state')")],
+                         ids=["another's bytes", "removed"])
+def test_and_so_it_should_be_with_no_pause_and_no_open(cluster, offset, ending):
+    workers = [node.worker() for node in cluster.nodes]
+    workers[0](f"""import threading, time; times = [time.monotonic()]; done = threading.Event(); {GROWS(0)}
+def stay_busy():
+    while not done.wait(0.01): os.pwrite(file, b'-', 0); times.append(time.monotonic())
+threading.Thread(target=stay_busy).start()""")
+    workers[1](GROWS(1))
+    edit_in_a_later_tick(cluster.disk / "state", b"dt=25", offset)
+    if workers[0](f"done.set(); {ending}; result = max(b - a for a, b in zip(times, times[1:] + [time.monotonic()]))") > 0.45:
+        pytest.skip("the machine has made the job pause")
+    cluster.roll_back(0)
+    assert kept_edits(cluster) == [b"dt=25"]
 
 
 def test_of_a_store_through_another_mapping_all_that_the_job_has_left_is_kept(new_cluster, folder):

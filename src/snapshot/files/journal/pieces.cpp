@@ -89,11 +89,12 @@ bool may_displace(const Written& write, std::uint64_t size) {
   return write.size > 0 && (cuts_head || cuts_tail);
 }
 
-void read_displaced(Written& write, int file) {
+void read_displaced(Written& write, const ReadBytes& read) {
   const auto under_piece_at = [&](std::uint64_t offset) {
     const std::uint64_t size = piece_size_at(offset, write.end());
     if (size == piece_size_max) return Bytes();
-    return without_last_zeros(read_at(file, offset, size, path_through(file)));
+    Bytes bytes(size);
+    return without_last_zeros(ByteView(bytes).first(read(offset, bytes)));
   };
   write.displaced_head = under_piece_at(write.offset);
   const std::uint64_t last = block_of(write.end() - 1);
@@ -113,6 +114,13 @@ std::vector<Extent> MatchedBlock::runs(bool is_proven) const {
     found.back().end = offset + index + 1;
   }
   return found;
+}
+
+Mask MatchedBlock::mask_for(Extent range) const {
+  const auto index_of = [&](std::uint64_t at) {
+    return std::clamp(at, offset, offset + piece_size_max) - offset;
+  };
+  return mask_of(index_of(range.begin), index_of(range.end) - index_of(range.begin));
 }
 
 struct PieceMatcher::Piece {

@@ -24,8 +24,7 @@
 namespace tocsin::snapshot::files {
 
 inline constexpr std::uint64_t piece_size_max = 4096;
-// Up to this size, hashes alone are asked whether somebody has edited a file between two of the
-// job's writes. A larger file has to show that by its time. See recording/possible_edits.hpp.
+// Up to this size, all of a file is checked for edits. See recording/possible_edits.hpp.
 inline constexpr std::uint64_t small_file_size_max = 16 * piece_size_max;
 
 // Fills `out` with a write's bytes from `from` on, and returns how many there are.
@@ -40,8 +39,8 @@ using ReadBytes = std::function<std::size_t(std::uint64_t from, std::span<std::b
 
 // Whether `write` can displace bytes that another piece needs, in a file of `size` bytes.
 [[nodiscard]] bool may_displace(const Written& write, std::uint64_t size);
-// Fills those in from `file`, as it is before the write. Throws Error.
-void read_displaced(Written& write, int file);
+// Fills those in. `read` has the whole file, as it is before the write. Throws Error.
+void read_displaced(Written& write, const ReadBytes& read);
 
 // What the records say about one block of a file.
 struct MatchedBlock {
@@ -58,6 +57,7 @@ struct MatchedBlock {
 
   // The ranges of the file, in this block, that are proven, or those that are not.
   [[nodiscard]] std::vector<Extent> runs(bool is_proven) const;
+  [[nodiscard]] Mask mask_for(Extent range) const;
 };
 
 // Compares a file with the job's writes to it. Members throw Error.

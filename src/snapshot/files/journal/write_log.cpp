@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <ranges>
 
@@ -89,7 +90,7 @@ bool WriteLog::should_fold(FileKey file, std::uint64_t size, bool is_closing) co
 }
 
 // The old records stay true, so it does not matter when they leave the log.
-bool WriteLog::fold(FileKey file, int opened, bool keeps_moved) {
+bool WriteLog::fold(FileKey file, int opened, bool keeps_moved, bool keeps_old) {
   File& state = files_.at(file);
   if (!state.done) return true;
   state.folded_bytes = state.log_bytes;  // A fold that fails is not tried again at once.
@@ -113,7 +114,14 @@ bool WriteLog::fold(FileKey file, int opened, bool keeps_moved) {
   append(log_, next, done);
   flush();
   next.folded_bytes = next.log_bytes;
-  folded_away_ += std::exchange(state, std::move(next)).log_bytes;
+  next.kept = std::move(state.kept);
+  // Another node that has overwritten some of the bytes has saved them too.
+  if (keeps_old || (!folded.is_whole && !keeps_moved)) {
+    std::ranges::copy(state.offsets, std::back_inserter(next.kept));
+  } else {
+    folded_away_ += state.log_bytes;
+  }
+  state = std::move(next);
   if (folded_away_ > std::max(log_.size() / 2, rewrite_size_min)) drop_folded_records();
   return folded.is_whole;
 }
@@ -129,6 +137,10 @@ void WriteLog::drop_folded_records() {
       File& file = files[key] = {.folded_bytes = old.folded_bytes};
       // An empty write stands for those that are dropped.
       if (old.folded_bytes > 0) log.append(0, 0, Written{.file = key});
+      for (const std::uint64_t offset : old.kept) {
+        file.kept.push_back(log.size());
+        log.buffer(0, 0, reader.record_at(offset).entry);
+      }
       for (const std::uint64_t offset : old.offsets)
         append(log, file, reader.record_at(offset).entry);
       if (old.done) append(log, file, *old.done);

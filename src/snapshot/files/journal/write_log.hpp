@@ -37,11 +37,13 @@ class WriteLog {
   [[nodiscard]] bool should_fold(FileKey file, std::uint64_t size, bool is_closing) const;
   // Replaces them by fewer, with the help of `opened`, which reads that file. No write to it may be
   // under way. Returns false if some of the bytes are now unproven.
-  bool fold(FileKey file, int opened, bool keeps_moved);
+  // With `keeps_old` they stay in the log, since they may prove bytes that the journal has saved.
+  bool fold(FileKey file, int opened, bool keeps_moved, bool keeps_old);
 
  private:
   struct File {
     std::vector<std::uint64_t> offsets;  // Of its Written records in the log.
+    std::vector<std::uint64_t> kept;     // Of those that have been folded, but have to stay.
     std::uint64_t log_bytes = 0;         // That those and its WritesDone records take.
     std::uint64_t written_bytes = 0;     // That those cover, some of them many times over.
     std::uint64_t folded_bytes = 0;      // `log_bytes` after the last fold.

@@ -70,7 +70,10 @@ class Contents {
   // For a write that may land anywhere, since its offset cannot be fixed.
   void save_whole(const std::string& file);
   // Saves the whole file, which is about to be removed and cannot be kept.
-  void before_removal(const std::string& file);
+  void before_removal(const std::string& file, FileId id) {
+    if (files_.contains(id)) files_.at(id).hashes.edits().before_removal();
+    before_removal(file);
+  }
   // Records what the file is like now, so that it can be told from somebody else's by any name.
   void identify(const std::string& file);
   [[nodiscard]] NeededFiles& needed() { return needed_; }
@@ -154,7 +157,7 @@ class Contents {
     void on_changed_on_server(const Status& now, const Journals& journals);
     // Empty if all the old bytes under `write` have been saved.
     [[nodiscard]] Extent to_save_for(Extent write) const;
-    [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get()}; }
+    [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get(), saved}; }
   };
 
   // Why a burst starts.
@@ -165,6 +168,7 @@ class Contents {
     naming,    // The file only gains or loses a name, and the burst ends at once.
   };
 
+  void before_removal(const std::string& file);
   File* continue_burst(const std::string& file, FileId& id, Cause cause = Cause::write);
   File* start_burst(const std::string& file, FileId& id, Cause cause);
   // Takes the target's handle.
@@ -195,7 +199,10 @@ class Contents {
   EditWatch edit_watch_;
   NeededFiles needed_{journals_, edit_watch_};
   Grants grants_{{.on_written = std::bind_front(&Contents::on_covered_write, this),
-                  .on_ended = std::bind_front(&Contents::after_grant, this)}};
+                  .on_ended = std::bind_front(&Contents::after_grant, this),
+                  .end_if_rewritten = [this](FileId id, Extent range) {
+                    return files_.at(id).hashes.edits().end_if_rewritten(range);
+                  }}};
   std::map<FileId, Descriptor> mapped_read_only_;
   // Files that were ignored or had no name when they were mapped. True if for writing.
   std::map<FileId, bool> unwatched_mappings_;

@@ -36,6 +36,7 @@ void Grants::open_lane(pid_t process, Journal* journal, image::GrantQuery& query
     lane = &lanes_.emplace_back(Lane{process, journal, ++lane_count_, std::move(file)});
   }
   WriteLane& shared = lane->file->lane();
+  lane->asked = {query.offset, saturated_sum(query.offset, query.size)};
   log_notes(*lane, shared.noted);
   shared.noted = 0;
   shared.returned = 0;
@@ -70,6 +71,11 @@ void Grants::grant(pid_t process, Journal* journal, int descriptor, const Terms&
   const std::int64_t now_ns = wall_clock_ns();
   if (journal != nullptr) journal->check_fence();
   shared.lease_end_ns = now_ns + lease_ns;
+  if (journal != nullptr) {
+    shared.grants[index].may_hide_edit |= journal->is_networked();
+    shared.grants[index].note_written(
+        handlers_.end_if_rewritten(terms.file, std::exchange(lane->asked, {})));
+  }
   shared.grants[index].covered_from = terms.covered_from;
   shared.grants[index].is_for_sole_writer = terms.is_for_sole_writer;
   shared.grants[index].is_valid = true;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "snapshot/files/extents.hpp"
 #include "snapshot/files/journal/journal.hpp"
 #include "snapshot/files/journal/lane_file.hpp"
 
@@ -19,6 +20,7 @@ class Grants {
     std::function<void(FileId, const Written&)> on_written;
     // No more writes can follow under one grant. `left` is the file after the last, if any.
     std::function<void(FileId, bool is_exact, const std::optional<InodeState>& left)> on_ended;
+    std::function<std::uint64_t(FileId, Extent)> end_if_rewritten;  // As in PossibleEdits.
   };
   struct Terms {
     FileId file;
@@ -61,6 +63,7 @@ class Grants {
     std::uint64_t number = 0;
     std::unique_ptr<LaneFile> file;
     std::map<std::size_t, FileId> granted;  // By the grant's index.
+    Extent asked;                           // Of the write for which the process has last asked.
   };
 
   [[nodiscard]] Lane* find_lane(pid_t process, const Journal* journal);

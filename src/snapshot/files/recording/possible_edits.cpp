@@ -5,10 +5,7 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-// A large file that changes more often than this is shared with other nodes, and each change could
-// cost a copy of it.
-constexpr unsigned large_changes_max = 4;
-constexpr std::size_t latest_max = 64;
+constexpr std::uint64_t read_size_max = 1 << 20;
 
 Extent in_whole_blocks(Extent range) {
   return {range.begin - range.begin % piece_size_max,
@@ -17,59 +14,92 @@ Extent in_whole_blocks(Extent range) {
 
 }  // namespace
 
-void PossibleEdits::on_changed(std::uint64_t size) {
-  Extents whole;
-  whole.add({0, size});
-  on_changed(size, whole);
-}
-
-void PossibleEdits::on_changed(std::uint64_t size, const Extents& parts) {
-  latest_.clear();  // An edit may have put back what one of those writes had left.
-  blocks_ = {};
-  end_ = 0;
-  if (size > small_file_size_max && ++large_change_count_ > large_changes_max) return;
-  for (const auto [begin, end] : parts.runs()) {
-    if (begin >= size) break;
-    const Extent blocks = in_whole_blocks({begin, std::min(end, size)});
-    end_ = std::min(blocks.end, size);
-    blocks_.add({blocks.begin, end_});
-  }
+// The other old bytes have yet to be saved anyway.
+void PossibleEdits::on_changed(std::uint64_t size, const Extents& also) {
+  has_other_writers_ = true;
+  suspect_ = saved_ != nullptr ? *saved_ : also;
+  suspect_.add({first_size_.value_or(0), size});
+  suspect_.remove({size, UINT64_MAX});
 }
 
 void PossibleEdits::on_doubt(std::uint64_t size) {
-  if (size > small_file_size_max) return;
-  blocks_ = {};
-  blocks_.add({0, size});
-  end_ = size;
+  if (size <= small_file_size_max) return on_changed(size);
+  if (!has_had_grant_) suspect_.add({size_left_, size});
 }
 
-void PossibleEdits::on_written(const Written& write) {
-  if (write.offset >= small_file_size_max) return;
-  if (latest_.size() == latest_max) latest_.erase(latest_.begin());
-  latest_.push_back(write);
+void PossibleEdits::on_burst(std::uint64_t size) {
+  size_left_ = size;
+  if (first_size_) return;
+  first_size_ = size;
+  own_ = OwnBytes(size);
+}
+
+void PossibleEdits::before_change(const Extents& saved, bool is_cached, bool is_grant) {
+  saved_ = &saved;
+  is_cached_ = is_cached;
+  has_had_grant_ |= is_grant;
+}
+
+std::uint64_t PossibleEdits::end_if_rewritten(Extent range) const {
+  return own_.written().within(range).empty() ? 0 : own_.written().end();
 }
 
 std::vector<Extent> PossibleEdits::take(Extent range) {
-  range.end = std::min(range.end, end());
-  if (range.begin >= range.end) return {};
-  range = in_whole_blocks(range);
+  const bool is_removal = std::exchange(is_being_removed_, false);
+  const bool is_write = range.end != UINT64_MAX;
+  if (is_write) range.end -= std::min(bytes_under_way_, range.end - range.begin);
+  due_ = {};
+  read_ = {};
+  if (is_untracked_ || range.begin >= range.end) return {};
+  // One host that removes what many have written must not copy all of that.
+  const bool spares_others = is_removal && is_cached_ && end() > small_file_size_max;
+  for (const Extent run : suspect_.within(range)) {
+    for (const Extent part : spares_others ? own_.written().within(run) : std::vector{run})
+      due_.add(part);
+  }
+  suspect_.remove(range);
+  if (!is_removal && (is_cached_ || has_other_writers_ || (has_had_grant_ && is_write))) {
+    for (const Extent run : own_.written().within(range)) due_.add(run);
+  }
+  // Old bytes of a large file are saved in smaller units than another node's hashes can judge. A
+  // write that goes on from saved bytes reads ahead by itself.
+  const Extent old{range.begin, std::min(range.end, first_size_.value_or(0))};
+  if (!is_small() && old.begin < old.end &&
+      (saved_ == nullptr || (!saved_->contains(old) && saved_->run_before(old.begin) == 0))) {
+    if (old.begin % piece_size_max != 0) due_.add({old.begin, old.begin + 1});
+    if (is_write && range.end % piece_size_max != 0) due_.add({old.end - 1, old.end});
+  }
+  Extents blocks;
+  for (const Extent run : due_.runs()) blocks.add(in_whole_blocks(run));
   std::vector<Extent> taken;
-  for (Extent run = blocks_.first_from(range.begin); run.begin < range.end;
-       run = blocks_.first_from(run.end))
-    taken.push_back({run.begin, std::min(run.end, range.end)});
-  blocks_.remove(range);
+  for (const auto [begin, end] : blocks.runs()) {
+    for (std::uint64_t offset = begin; offset < end; offset += read_size_max)
+      taken.push_back({offset, std::min(offset + read_size_max, end)});
+  }
   return taken;
 }
 
-bool PossibleEdits::is_own(int file, Extent range) const {
-  if (range.end > small_file_size_max || latest_.empty()) return false;
-  std::vector<const Written*> writes(latest_.size());
-  std::ranges::transform(latest_, writes.begin(), [](const Written& write) { return &write; });
-  bool is_proven = true;
-  PieceMatcher(file, std::move(writes)).match(range, [&](const MatchedBlock& block) {
-    is_proven = is_proven && block.proven.count() == block.bytes.size();
-  });
-  return is_proven;
+bool PossibleEdits::is_own(int file, Extent blocks) {
+  const std::vector<Extent> due = due_.within(blocks);
+  if (!is_untracked_ && std::ranges::all_of(due, [&](Extent run) { return own_.knows(run); })) {
+    read_from_ = blocks.begin;
+    read_ = read_at(file, blocks.begin, blocks.end - blocks.begin, path_through(file));
+    if (std::ranges::all_of(due, [&](Extent run) { return own_.confirm(run, read_from_, read_); }))
+      return true;
+  }
+  suspect_.remove(blocks);
+  has_saved_own_ |= !own_.written().within(blocks).empty();
+  return false;
+}
+
+ReadBytes PossibleEdits::take_read_bytes(Extent range) {
+  Bytes bytes = std::exchange(read_, {});
+  if (range.begin < read_from_ || range.end > read_from_ + bytes.size()) return {};
+  return
+      [bytes = std::move(bytes), first = read_from_](std::uint64_t from, std::span<std::byte> out) {
+        std::ranges::copy(ByteView(bytes).subspan(from - first, out.size()), out.begin());
+        return out.size();
+      };
 }
 
 }  // namespace tocsin::snapshot::files

@@ -2,37 +2,72 @@
 
 #include <vector>
 
-#include "snapshot/files/journal/pieces.hpp"
+#include "snapshot/files/recording/own_bytes.hpp"
 
 namespace tocsin::snapshot::files {
 
 // A node saves each old byte once between two cuts. So if somebody edits a file between two of the
 // job's writes, the second write would destroy that edit without a trace, though the job may have
-// read it and acted on it, as with a steering file. This follows where one file may hold such an
-// edit, so that those blocks are saved once more. Only an undo has all nodes' hashes, and can tell
-// whose the bytes were (Authorship::find_overwritten).
+// read it and acted on it, as with a steering file. So these bytes are read before they are
+// overwritten, and saved once more unless they are as this node has left them:
+//
+//   After a pause in which the file's time has moved       All
+//   If the time cannot tell, as on a file server           Those that this node has written
+//   ... and the job has come back to the file by its name  Also those that others have appended,
+//                                                          and all of a small file
+//
+// Only an undo has all nodes' hashes, and can tell whose the bytes were
+// (Authorship::find_overwritten).
 class PossibleEdits {
  public:
   // Somebody other than this node has changed the file, which now has `size` bytes.
-  void on_changed(std::uint64_t size);
-  // The same, if only an edit of those `parts` is worth saving.
-  void on_changed(std::uint64_t size, const Extents& parts);
+  void on_changed(std::uint64_t size, const Extents& also = {});
   // Somebody may have, but the file's time cannot tell, as on a file server.
   void on_doubt(std::uint64_t size);
-  void on_written(const Written& write);
+  // To read a large file that is only being removed would slow every job with temporary files.
+  void before_removal() { is_being_removed_ = true; }
+
+  void on_burst(std::uint64_t size);
+  // Before a call or a grant. `saved` has to outlive this object.
+  void before_change(const Extents& saved, bool is_cached, bool is_grant);
+  // `bytes_under_way` is how much further the next range for `take` reaches than its write.
+  void on_calls(std::uint64_t bytes_under_way) { bytes_under_way_ = bytes_under_way; }
+  void on_written(const Written& write) { own_.add(write); }
+  void on_left(std::uint64_t size) { size_left_ = size; }
+  // Nothing can be proven of such a file, as of one that is mapped.
+  void on_unseen_changes() { is_untracked_ = true; }
 
   // No write before this offset may go unseen.
-  [[nodiscard]] std::uint64_t end() const { return blocks_.empty() ? 0 : end_; }
-  // Returns the blocks that a write to `range` has to save, and forgets them.
+  [[nodiscard]] std::uint64_t end() const { return suspect_.end(); }
+  // If a write to `range` replaces some of this node's bytes, the end of all of those. Else zero.
+  [[nodiscard]] std::uint64_t end_if_rewritten(Extent range) const;
+  // Returns the runs of blocks that a write to `range` has to save, unless `is_own` says otherwise.
   [[nodiscard]] std::vector<Extent> take(Extent range);
-  // Whether this node's latest writes account for all of `range` in `file`. Throws Error.
-  [[nodiscard]] bool is_own(int file, Extent range) const;
+  // Throws Error.
+  [[nodiscard]] bool is_own(int file, Extent blocks);
+  // Reads `range` from what `is_own` has just read. Empty if that lacks a part of it.
+  [[nodiscard]] ReadBytes take_read_bytes(Extent range);
+  // Whether bytes that this node may have written have been saved, since the last call.
+  [[nodiscard]] bool take_has_saved_own() { return std::exchange(has_saved_own_, false); }
 
  private:
-  Extents blocks_;
-  std::uint64_t end_ = 0;
-  unsigned large_change_count_ = 0;
-  std::vector<Written> latest_;  // Oldest first, and only near the file's start.
+  [[nodiscard]] bool is_small() const { return first_size_.value_or(0) <= small_file_size_max; }
+
+  OwnBytes own_;
+  const Extents* saved_ = nullptr;
+  std::optional<std::uint64_t> first_size_;
+  std::uint64_t size_left_ = 0;  // By this node's last write.
+  std::uint64_t bytes_under_way_ = 0;
+  Extents suspect_;
+  Extents due_;  // The bytes that the last `take` has asked about.
+  std::uint64_t read_from_ = 0;
+  Bytes read_;
+  bool is_cached_ = false;
+  bool has_other_writers_ = false;
+  bool has_had_grant_ = false;
+  bool is_being_removed_ = false;
+  bool is_untracked_ = false;
+  bool has_saved_own_ = false;
 };
 
 }  // namespace tocsin::snapshot::files

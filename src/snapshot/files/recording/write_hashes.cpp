@@ -43,9 +43,11 @@ WriteHashes::Call WriteHashes::plan(Handle handle, const change::Write& write,
                               written_.first_from(planned.offset).begin < planned.end());
     if (write.effect == Effect::copies) written_.add({planned.offset, end_max});
   }
-  if (const Descriptor file = displaces ? open_to_read(handle.descriptor) : Descriptor()) {
+  const ReadBytes known = edits_.take_read_bytes({planned.offset, planned.end()});
+  const Descriptor file = displaces && !known ? open_to_read(handle.descriptor) : Descriptor();
+  if (displaces && (known || file)) {
     try {
-      read_displaced(planned, file.get());
+      read_displaced(planned, known ? known : bytes_of_file(file.get()));
     } catch (const Error&) {
       // The call will fail too, or else an undo keeps the rest of those blocks.
     }
@@ -65,6 +67,7 @@ std::uint64_t WriteHashes::log(Handle handle, const Written& write, const change
 
 WriteHashes::Call WriteHashes::start(Handle handle, Call call) {
   const change::Write& write = call.change;
+  edits_.before_change(handle.saved, handle.journal.is_networked(), false);
   if (write.effect == Effect::copies && write.source.read) {
     Written ahead = call.planned;
     if (write.source.size_in_file && ahead.size > copy_hashed_ahead_max) {
@@ -74,6 +77,7 @@ WriteHashes::Call WriteHashes::start(Handle handle, Call call) {
   }
   if (write.effect == Effect::zeroes) {
     handle.journal.writes().add(call.planned);
+    edits_.on_written(call.planned);
   } else if (call.hashed == 0) {  // The log must still show that a call is under way.
     handle.journal.writes().add(WritesDone{file_});
   }
@@ -84,6 +88,7 @@ WriteHashes::Call WriteHashes::start(Handle handle, Call call) {
 
 WriteHashes::Call WriteHashes::before(Handle handle, const change::Write& write,
                                       std::uint64_t begin) {
+  edits_.on_calls(bytes_under_way_ = saturated_sum(bytes_under_way_, write.size));
   return start(handle, plan(handle, write, begin));
 }
 
@@ -109,7 +114,9 @@ void WriteHashes::after(Handle handle, const Call& call, std::optional<long> res
   } else if (result > 0 && effect == Effect::copies) {
     log_result(handle, call, result.value(), left);
   }
+  edits_.on_left(left.stamp.size);
   if (under_way_ > 0) return;
+  edits_.on_calls(bytes_under_way_ = 0);
   handle.journal.writes().add(
       WritesDone{.file = file_, .is_exact = is_exact_ && is_idle(), .left = left});
   fold(handle, left.stamp.size, false);
@@ -149,6 +156,7 @@ void WriteHashes::read_back(Handle handle, const Written& write) {
 
 void WriteHashes::before_unseen_changes(Handle handle) {
   is_exact_ = false;
+  edits_.on_unseen_changes();
   handle.journal.writes().add(WritesDone{file_});
   commit(handle);
 }
@@ -169,6 +177,7 @@ void WriteHashes::before_grant(Handle handle, bool is_new) {
     // A loss of power cannot leave an older record that passes for the file's last, if none exists.
     if (!is_new || call_count_ > 0 || handle.journal.is_networked()) commit(handle);
   }
+  edits_.before_change(handle.saved, handle.journal.is_networked(), true);
   ++grant_count_;
   ++call_count_;  // A call that is under way is no longer alone.
 }
@@ -196,7 +205,8 @@ void WriteHashes::fold(Handle handle, std::uint64_t size, bool is_closing) {
   WriteLog& log = handle.journal.writes();
   if (!is_idle() || !log.should_fold(file_, size, is_closing)) return;
   const Descriptor file = open_to_read(handle.descriptor);
-  if (file && !log.fold(file_, file.get(), !is_exact_)) is_exact_ = false;
+  if (file && !log.fold(file_, file.get(), !is_exact_, edits_.take_has_saved_own()))
+    is_exact_ = false;
 }
 
 }  // namespace tocsin::snapshot::files

@@ -14,7 +14,8 @@ class WriteHashes {
   // The file, as the burst that is under way holds it.
   struct Handle {
     Journal& journal;
-    int descriptor = -1;  // Opened with O_PATH.
+    int descriptor = -1;   // Opened with O_PATH.
+    const Extents& saved;  // Its old bytes that the journal has.
   };
 
   // A call that has been logged, and has yet to return.
@@ -30,7 +31,7 @@ class WriteHashes {
   WriteHashes() = default;
   explicit WriteHashes(FileKey file) : file_(file) {}
 
-  void on_burst(const Status& status) { size_at_burst_ = status.stamp.size; }
+  void on_burst(const Status& status) { edits_.on_burst(size_at_burst_ = status.stamp.size); }
   // `begin` is the result of the write's `offset`.
   [[nodiscard]] Call before(Handle handle, const change::Write& write, std::uint64_t begin);
   [[nodiscard]] Call before(Handle handle, const change::Truncate& truncate);
@@ -73,6 +74,7 @@ class WriteHashes {
   FileKey file_;
   bool is_exact_ = true;  // As in WritesDone.
   unsigned under_way_ = 0;
+  std::uint64_t bytes_under_way_ = 0;  // As in Contents.
   unsigned grant_count_ = 0;
   std::uint64_t call_count_ = 0;
   std::uint64_t size_at_burst_ = 0;

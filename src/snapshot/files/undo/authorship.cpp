@@ -7,6 +7,7 @@
 
 #include "base/checksum.hpp"
 #include "snapshot/files/journal/pieces.hpp"
+#include "snapshot/files/undo/write_index.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -73,7 +74,8 @@ class Restoration {
 };
 
 // For a file that somebody else has changed, and so may have given back an earlier value.
-MatchedBlock by_newest_writes(MatchedBlock block) {
+MatchedBlock by_newest_writes(MatchedBlock block, Extent range = {0, UINT64_MAX}) {
+  block.superseded &= block.mask_for(range);
   block.contested |= block.proven & block.superseded;
   block.proven &= ~block.superseded;
   return block;
@@ -92,19 +94,37 @@ void judge(const MatchedBlock& block, Restoration& restoration, Authorship::Verd
   }
 }
 
-// The file's OldBytes steps that may hold something other than what it had at the checkpoint.
-std::vector<const Step*> find_later_saves(const File& file) {
-  std::vector<const Step*> later;
+// An OldBytes step that may hold something other than what the file had at the checkpoint.
+struct LaterSave {
+  const Step* step = nullptr;
+  bool precedes_own_writes = false;  // Its log has no earlier write of those bytes.
+};
+
+std::vector<LaterSave> find_later_saves(const File& file) {
+  std::vector<LaterSave> later;
   Extents changed;
   changed.add({file.is_old ? burst_of(file.bursts.front()).before.size : 0, UINT64_MAX});
+  std::map<std::size_t, Extents> changed_by_log;
+  for (const Step* step : file.bursts) {
+    if (!changed_by_log.contains(step->log))
+      changed_by_log[step->log].add({burst_of(step).before.size, UINT64_MAX});
+  }
   for (const Step* step : file.steps) {
     const auto* old = std::get_if<OldBytes>(&step->entry);
-    if (old != nullptr &&
-        size_of(changed.add({old->offset, saturated_sum(old->offset, step->old_size)})) <
-            step->old_size)
-      later.push_back(step);
+    if (old == nullptr) continue;
+    const Extent range{old->offset, saturated_sum(old->offset, step->old_size)};
+    const bool is_first_of_log = size_of(changed_by_log[step->log].add(range)) == step->old_size;
+    if (size_of(changed.add(range)) < step->old_size) later.push_back({step, is_first_of_log});
   }
   return later;
+}
+
+Extents common_to(const Extents& first, const Extents& second) {
+  Extents common;
+  for (const Extent run : first.runs()) {
+    for (const Extent part : second.within(run)) common.add(part);
+  }
+  return common;
 }
 
 // Whether a file in the state `found` has been changed after the last write of all those bursts. A
@@ -133,12 +153,15 @@ bool follows_foreign_change(const File& file, const Step& save) {
       earlier | std::views::filter([&](const Step* step) { return step != *own; }), found);
 }
 
-// A block counts as whole if the record reaches the end of a file of `size` bytes. A small file is
-// saved by whole blocks.
-Extent whole_blocks_in(const OldBytes& old, std::uint64_t size) {
-  const std::uint64_t end = old.offset + old.bytes.size();
-  return {(old.offset + piece_size_max - 1) / piece_size_max * piece_size_max,
-          end >= size || size <= small_file_size_max ? end : end - end % piece_size_max};
+// A block counts as whole if the record reaches the file's end. Only the first save of a large
+// file's bytes can end elsewhere in a block, and then at a multiple of 512.
+Extent whole_blocks_in(const Step& save) {
+  const std::uint64_t begin = std::get<OldBytes>(save.entry).offset;
+  const std::uint64_t end = begin + save.old_size;
+  const std::uint64_t size = save.seen.stamp.size;
+  const bool is_at_end = end >= size || size <= small_file_size_max || end % 512 != 0;
+  return {(begin + piece_size_max - 1) / piece_size_max * piece_size_max,
+          is_at_end ? end : end - end % piece_size_max};
 }
 
 }  // namespace
@@ -178,13 +201,6 @@ std::vector<const Written*> Authorship::writes_to(const File& file) const {
   for (const Logged* logged : logged_for(file)) {
     for (const Written& write : logged->writes.writes) writes.push_back(&write);
   }
-  return writes;
-}
-
-// The job may have read an edit, and written the same bytes back.
-std::vector<const Written*> Authorship::writes_before(const Step& save, const File& file) const {
-  std::vector<const Written*> writes = writes_to(file);
-  std::erase_if(writes, [&](const Written* write) { return write->time_ns > save.saved_ns; });
   return writes;
 }
 
@@ -289,38 +305,38 @@ bool Authorship::follows_foreign_write(const Step& save, const File& file) const
 
 void Authorship::find_overwritten(const File& file, const std::function<Descriptor()>& open,
                                   const std::function<void(int, const Extents&)>& keep) const {
-  constexpr std::size_t comparisons_max = 1 << 20;  // Of a record with a write.
   if (file.is_untracked || file.bursts.empty()) return;
-  std::vector<const Step*> saves = find_later_saves(file);
+  const std::vector<LaterSave> saves = find_later_saves(file);
   if (saves.empty()) return;
-  // A lone writer of a local file saves bytes again only after somebody else's change. In any other
-  // case the hashes decide, so they have to be complete, unless the times show such a change.
+  // A lone writer of a local file saves bytes again only after somebody else's change.
   const bool is_alone = has_one_writer(history_, file);
   const bool is_shown_by_time = is_alone && !file.bursts.front()->is_cached;
-  const std::vector<const Logged*> logs = logged_for(file);
-  const bool is_exact =
-      std::ranges::all_of(logs, [](const Logged* each) { return each->writes.is_exact; });
-  const bool is_folded =
-      std::ranges::any_of(logs, [](const Logged* each) { return each->writes.lacks_overwritten; });
-  std::erase_if(saves, [&](const Step* step) {
-    const bool can_be_judged =
-        is_exact && (!is_folded || is_shown_by_time || follows_foreign_change(file, *step));
-    return !can_be_judged && !follows_foreign_write(*step, file);
-  });
+  bool is_exact = true;
+  bool is_folded = false;
+  WriteIndex index;
+  for (const Logged* logged : logged_for(file)) {
+    is_exact = is_exact && logged->writes.is_exact;
+    is_folded = is_folded || logged->writes.lacks_overwritten;
+    index.add(logged->log, logged->writes.writes);
+  }
   std::set<Stamp> own_stamps;
   for (const InodeState& left : states_left_by_job(file)) own_stamps.insert(left.stamp);
   Restoration restoration(history_, file, false);
-  const std::size_t write_count = writes_to(file).size();
-  std::size_t comparisons = 0;
   std::set<std::pair<std::uint64_t, std::uint64_t>> edits;  // Their offsets and checksums.
-  for (const Step* step : saves | std::views::reverse) {
+  for (const auto& [step, precedes_own_writes] : saves | std::views::reverse) {
     const bool was_changed = is_shown_by_time ? !own_stamps.contains(step->seen.stamp)
                                               : follows_foreign_change(file, *step);
-    // Another node may have been writing those bytes while they were saved.
-    if (!is_alone && !was_changed && step->seen.stamp.size > small_file_size_max) continue;
+    // What the saving node has overwritten is always judged. For the rest of the record the hashes
+    // have to be complete, and no other node may have been writing it while it was saved.
+    const bool may_be_torn =
+        !is_alone && !was_changed && step->seen.stamp.size > small_file_size_max;
+    const bool judges_all =
+        !may_be_torn && (follows_foreign_write(*step, file) ||
+                         (is_exact && (!is_folded || is_shown_by_time || was_changed)));
+    Extent blocks = whole_blocks_in(*step);
+    const Extents& overwritten = index.written_by(step->log);
+    if (blocks.begin >= blocks.end || (!judges_all && overwritten.within(blocks).empty())) continue;
     const OldBytes old = read_old_bytes(history_, *step);
-    const Extent blocks = whole_blocks_in(old, step->seen.stamp.size);
-    if (blocks.begin >= blocks.end) continue;
     // Each node that maps the file has saved the edit, whether or not the job overwrote it later.
     if (step->follows_others_write) {
       const Descriptor present = open();
@@ -331,15 +347,33 @@ void Authorship::find_overwritten(const File& file, const std::function<Descript
     const Descriptor copy(
         checked(::memfd_create("overwritten", MFD_CLOEXEC), "examine " + old.path));
     write_at(copy.get(), old.offset, old.bytes, old.path);
-    Verdict verdict;
-    const std::vector<const Written*> writes =
-        is_alone || was_changed ? writes_before(*step, file) : writes_to(file);
-    PieceMatcher(copy.get(), writes).match(blocks, [&](const MatchedBlock& block) {
-      judge(was_changed ? by_newest_writes(block) : block, restoration, verdict);
-    });
-    if (!verdict.unproven.empty()) keep(copy.get(), verdict.unproven);
-    comparisons += write_count;
-    if (comparisons > comparisons_max && !is_shown_by_time) return;
+    // The job may have read an edit, and written the same bytes back.
+    const auto may_precede = [&, save = step,
+                              is_first = precedes_own_writes](const IndexedWrite& each) {
+      if (each.log == save->log && is_first) return false;
+      return each.write->time_ns <= save->saved_ns ||
+             (each.log != save->log && !is_alone && !was_changed);
+    };
+    // One node's writes land in order, unless they are under way at once.
+    const Extent next = is_alone ? index.first_after(blocks, step->saved_ns) : Extent();
+    const auto find_unproven = [&](const std::vector<const Written*>& writes) {
+      Verdict verdict;
+      PieceMatcher matcher(copy.get(), writes);
+      matcher.match(blocks, [&](const MatchedBlock& block) {
+        judge(was_changed ? by_newest_writes(block) : by_newest_writes(block, next), restoration,
+              verdict);
+      });
+      if (!is_exact) matcher.find_moved(verdict.unproven);
+      return verdict.unproven;
+    };
+    std::vector<const Written*> writes = index.around(blocks, step->saved_ns, may_precede);
+    // The record may end only where the file did when this node first wrote it.
+    if (may_be_torn && precedes_own_writes) blocks.end -= blocks.end % piece_size_max;
+    Extents unproven = find_unproven(writes);
+    const bool is_searched = unproven.empty() || index.widen(writes, blocks, may_precede);
+    if (!unproven.empty() && is_searched) unproven = find_unproven(writes);
+    if (!judges_all || !is_searched) unproven = common_to(unproven, overwritten);
+    if (!unproven.empty()) keep(copy.get(), unproven);
   }
 }
 

@@ -69,9 +69,6 @@ class Authorship {
   };
 
   [[nodiscard]] std::vector<const Logged*> logged_for(const File& file) const;
-  // Those that can have put the bytes there which an OldBytes step has saved.
-  [[nodiscard]] std::vector<const Written*> writes_before(const History::Step& save,
-                                                          const File& file) const;
   // Whether the saving node had just seen a write that was not its own, nor can be another node's.
   [[nodiscard]] bool follows_foreign_write(const History::Step& save, const File& file) const;
   [[nodiscard]] std::vector<InodeState> states_left_by_job(const File& file) const;
