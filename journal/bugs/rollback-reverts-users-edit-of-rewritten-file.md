@@ -28,7 +28,8 @@ The undo always judges the saved bytes that their node has overwritten. A fold k
 | Look before every write below the file's end | Ranks that fill a file together write into holes |
 
 **Cost.** Appends, and one process's rewrites on a local disk, cost what they did. On a file server, a second write of the same bytes between two checkpoints now stops and reads them, and so does a truncation.
-One of a part of a block read them before too. Hosts that rewrite their own parts no longer copy them. A host that truncates what others have written copies that each time, and no longer only the first.
+With `file_calls 2000 append overwrite overwrite` on an overloaded machine, that second write of 4 KiB took 891 to 998 µs on the tests' FUSE server, against 48 to 362 before. On a local disk it took 6 to 11, against 5 to 7. Real NFS was not timed.
+A rank's write below its own highest one stops there too, even into a hole. A rewrite of a part of a block read its bytes before too. Hosts that rewrite their own parts no longer copy them. A host that truncates what others have written copies that each time, and no longer only the first.
 A scattered first write into a large old file saves 4 KiB, and not 512 bytes. The hashes take 16 bytes for each block, and 64 MiB at most.
 
 **Left.** [Two cases in which the look would slow ordinary jobs](../limits.md#an-edit-that-the-job-overwrites).
