@@ -178,6 +178,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [scale](scale.md) | Where a crash's latency goes on up to 128 machines |
 | [baseline](baseline.md) | The commit that later performance is measured against |
 | [measuring-0.4](measuring-0.4.md) | Every run behind the figures of version 0.4.0 |
+| [measuring-real-programs](measuring-real-programs.md) | Against their own MPI, with ADIOS2, on NFS, and on full nodes |
 | [fault-free](fault-free.md) | Performance while nothing fails, against MPICH and Open MPI |
 | [generated-file-jobs](generated-file-jobs.md) | The same random calls on files, unprotected, protected and under faults |
 | [generated-processes](generated-processes.md) | The same random family of processes, unprotected, saved and restored |

@@ -24,11 +24,13 @@ The estimate loses its points to the 5 s of detection, to a restore of 3.7 copie
 | A node's loss | 1.5 | 1.8 to 4.7 | 1.5 to 2.3 | **Missed** |
 | Written to disk while memory is spare | Nothing | 107 GiB | Nothing | Met |
 | [LAMMPS's memory packs to](packing.md) | 0.7 | 1.03 | 0.52 | Met, by the codec alone |
-| [What goes through the folder](shard-plan.md), with room for 0.6 | 0.1 | All | 0.13 to 0.22 | **Missed**, with ranks of under 20 MiB |
+| [What a checkpoint waits to move through the folder](../docs/performance.md#full-nodes), with room for 0.6; a rollback | 0.1 | All | 0.12 to 0.34; 0.16 to 0.34 | **Missed** |
+| LAMMPS and GROMACS lose two of those 20 nodes | The same answer | | The same, in six runs | Met, on one machine |
 | [Kills in 100 leaps](memory-limits.md) from 30 to 85% of a cgroup | 0 | | 0 | Met. One call of `MAP_POPULATE` can still be killed |
 | [Real nodes that are 60% full](scale-0.4.md), with no disk or folder | The same ratios | Refused at 55% | Refused; 55% runs | **Missed** |
 
 A kill and a node's loss miss because a restored rank gets the small pages that it had. With huge pages they take 1.8 and 1.1.
+A checkpoint writes about a tenth to the folder, but [the agent reads it all back for its checksum](measuring-real-programs.md#full-nodes) while the ranks wait.
 
 ## Files
 
@@ -38,9 +40,11 @@ A kill and a node's loss miss because a restored rank gets the small pages that 
 | With a folder | 1.1 | 6.5 | 2.9 | **Missed** |
 | A model's ordinary output | 1.03 | 1.23 | 1.22 | **Missed** |
 | A model with netCDF-4 | 1.05 | 2.0 to 2.7 | 2.0 to 2.5 | **Missed** |
-| One with ADIOS2; calls to a real NFS server | 1.05; 1.5 | | | **Not measured** |
+| One with ADIOS2; with a folder | 1.05 | | 1.43 to 1.75; 1.65 to 1.77 | **Missed** |
+| OpenFOAM's calls to a real NFS server; with a folder | 1.5 | | 5.1 to 5.2; 5.8 to 5.9 | **Missed** |
 
 [One thread still serves a node's calls by path](new-files.md#what-stands-in-the-way), and the one record for a new folder was taken back, since it gave a wrong answer.
+ADIOS2's ranks [stop about three times for each write](measuring-real-programs.md#adios2). On NFS, most of the added calls [ask for attributes or write](measuring-real-programs.md#calls-to-an-nfs-server).
 
 ## Scale and MPI
 
@@ -53,7 +57,9 @@ A kill and a node's loss miss because a restored rank gets the small pages that 
 | [Times as fast as Open MPI 5](../docs/performance.md#after-a-crash): last survivor; first allreduce | 6; 20 | 2.8; 14 | 3.2; 15 | **Missed** |
 | [The sweep](../docs/performance.md#with-no-faults), on 1 and 8 nodes: mean | 0.6 | 0.81; 0.86 | 0.63; 0.80 | **Missed** |
 | Its worst case | 1.25 | 49; 5.6 | 3.6; 2.5 | **Missed** |
-| Three real programs on 8 nodes, over their own MPI | 0.9 | | | **Not measured** |
+| [Three real programs on 8 nodes](../docs/performance.md#with-no-faults), over their own MPI: LAMMPS; GROMACS; OpenFOAM | 0.9 | | 0.94; 0.93; 0.86 | **Missed**, but for OpenFOAM |
+
+Most of what LAMMPS and GROMACS still spend outside their own code is [in the library, where ranks wait](measuring-real-programs.md#against-their-own-mpi).
 
 ## Racks, a lab's run, and the release
 

@@ -120,4 +120,4 @@ The manual has the means. These cases were over 1.25:
 
 ## Not measured
 
-There was no time for goodput with numbers that pack, for what [writing behind](write-behind.md) gains by itself, or for real programs against their own MPI.
+There was no time for goodput with numbers that pack. Real programs, ADIOS2, NFS and writing behind [were measured later](measuring-real-programs.md).

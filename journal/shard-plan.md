@@ -62,7 +62,7 @@ A rank's file took six syncs by the agent. It takes one now, a kept segment none
 LAMMPS then lost two nodes, and was restored from its newest checkpoint. Both runs were cut short, so their answers were not compared.
 
 The goal was a tenth, and these runs miss it. A column may be 0.48, so 0.10 to 0.13 must overflow. Ranks this small also make no still segment, and each is planned with 1 MiB of slack, which for LAMMPS is 0.06.
-Ranks of hundreds of MiB should have neither cost, but were not run.
+Ranks of hundreds of MiB should have neither cost, but were not run. [Later runs](measuring-real-programs.md#full-nodes) had up to 131 MiB, and compared their answers.
 
 ## Wrong guesses
 
