@@ -22,4 +22,9 @@ A pipe cannot be read back, so such a loop into one pipe still repeats them. The
 The note now also has the file's checksum at the job's end. If that has changed, the run prints all its lines again, unless the file has every one of them, as after `sort -o`.
 The test is `test_and_where_a_new_case_has_taken_the_first_place`.
 
-**Left.** The new case may print every one of them too, and the file's contents cannot tell that from a second try. To have a run void its neighbours' notes would miss folders that are not neighbours, and cost each run a look at all of them.
+The new case may print every one of them too, and the file's contents cannot tell that from a second try. So the note has the file's times as well.
+The lines are printed again if the file has another time of birth, if `>` opened it and it has been written since, or if it has the same bytes and a later time.
+A second try within one `>` thus repeats its lines if something else has printed there in between, as it would without Tocsin.
+
+**Left.** A log that `: >log` has emptied, and that new runs have filled with the same bytes and more, looks like one that has only grown.
+To have a run void its neighbours' notes would miss folders that are not neighbours. An extended attribute on the log would miss NFS 3, and stay on the user's file.

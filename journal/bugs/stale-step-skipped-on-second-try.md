@@ -11,5 +11,17 @@ Comparing the two finishes would refuse steps that a script runs side by side.
 
 **Test.** `tests/jobs/protected_runs/test_protect_steps.py`.
 
-**Left.** The comparison is of two files' times, so a copy of the folders that does not keep those may be refused. Outside Slurm, or within one allocation, a step that is put in between two finished ones counts as the last.
-To count only the steps that were passed since their own predecessors was considered. In `mesh; a; mesh; b; merge` it would leave `a` out of those of `merge`, and it misses a step that is put first.
+**Left.** The comparison is of two files' times, so a copy of the folders that does not keep those may be refused.
+
+## A step that is put in
+
+Outside Slurm, or within one allocation, a step that was put in between two finished ones counted as the last, since nothing told one run of the script from the next.
+A step now notes the processes above its `mpiexec`, up to an interactive shell or the end of the session. Those that were not there at its last visit are this run's.
+A neighbour that this run has passed, and that has finished since that visit but not in the same run, was put in before it.
+
+| Considered | Against it |
+|---|---|
+| Count only the steps that were passed since their own predecessors | In `mesh; a; mesh; b; merge` it leaves `a` out of those of `merge`, and it misses a step that is put first |
+| Take the parent, or the process group, for the run | `$(…)`, `timeout` and a shell's last command have others, and a driver's scripts share one group |
+
+Steps that are typed one by one at a prompt are no script, and keep the order in which they first finished.

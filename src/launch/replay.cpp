@@ -26,7 +26,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* keeping_mark = ".tocsin-printed-is-kept";
 // The run has printed to a file. This has the size and checksum of what that file
-// held before, and then of what it held when a job last ended.
+// held before, and its time of birth. Then come the same of when a job last ended, with the time of
+// the last write.
 constexpr std::string_view stream_start_prefix = ".tocsin-printed-from.";
 
 enum class Target : std::uint8_t { device, pipe, fresh_file, appended_file };
@@ -109,6 +110,10 @@ struct Printed {
     size = target_of(stream) == Target::appended_file
                ? fs::file_size(link)
                : static_cast<std::size_t>(::lseek(stream, 0, SEEK_CUR));
+    struct statx status {};
+    ::statx(stream, "", AT_EMPTY_PATH, STATX_MTIME | STATX_BTIME, &status);
+    born = fmt::format("{}.{}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+    written = fmt::format("{}.{}", status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
     // Somebody else's shell may have opened the file.
     if (::access(link.c_str(), R_OK) == 0) text = map_text(link, mappings).substr(0, size);
   }
@@ -120,6 +125,7 @@ struct Printed {
   std::vector<Mapping> mappings;
   std::size_t size = 0;
   std::string_view text;
+  std::string born, written;
 };
 
 fs::path note_of(int stream, const RunOptions& options) {
@@ -137,9 +143,16 @@ bool drop_lines_in_file(int stream, const fs::path& note, std::vector<Piece>& pi
   std::size_t end = 0;
   std::uint64_t start_checksum = 0;
   std::uint64_t end_checksum = 0;
+  std::string born, written;
   std::ifstream noted(note);
-  noted >> start >> start_checksum;
-  const bool is_changed = noted >> end >> end_checksum && file.checksum_before(end) != end_checksum;
+  noted >> start >> start_checksum >> born;
+  const bool is_changed =
+      noted >> end >> end_checksum >> written && file.checksum_before(end) != end_checksum;
+  // Other runs may have printed the very same into a file that was emptied or made anew. `>` does
+  // that in each run of the script, and a second try would repeat its lines there in any case.
+  const bool may_be_emptied =
+      target_of(stream) == Target::fresh_file || (file.size == end && !is_changed);
+  const bool may_be_others = born != file.born || (may_be_emptied && written != file.written);
   // In a file that has been made anew, that place may be amid the lines of another step.
   const bool is_same_file =
       start < file.text.size() && file.checksum_before(start) == start_checksum;
@@ -160,10 +173,10 @@ bool drop_lines_in_file(int stream, const fs::path& note, std::vector<Piece>& pi
     }
   }
   // Or it may be where another run now begins, which prints some of the same lines.
-  if (has_any && (!is_changed || missing.empty())) {
+  if (has_any && !may_be_others && (!is_changed || missing.empty())) {
     pieces = std::move(missing);
   } else {
-    std::ofstream(note) << file.size << ' ' << file.checksum_before(file.size);
+    std::ofstream(note) << file.size << ' ' << file.checksum_before(file.size) << ' ' << file.born;
   }
   return is_same_file || (start < file.size && target_of(stream) == Target::appended_file);
 }
@@ -246,10 +259,11 @@ void note_end_of_output(const RunOptions& options) try {
     const fs::path note = note_of(stream, options);
     std::size_t start = 0;
     std::uint64_t start_checksum = 0;
-    if (!(std::ifstream(note) >> start >> start_checksum)) continue;
+    std::string born;
+    if (!(std::ifstream(note) >> start >> start_checksum >> born)) continue;
     const Printed file(stream);
-    const std::string text = fmt::format("{} {} {} {}\n", start, start_checksum, file.size,
-                                         file.checksum_before(file.size));
+    const std::string text = fmt::format("{} {} {} {} {} {}\n", start, start_checksum, born,
+                                         file.size, file.checksum_before(file.size), file.written);
     // It is not emptied first, so a full disk leaves the start there.
     std::fstream(note, std::ios::in | std::ios::out) << text;
   }

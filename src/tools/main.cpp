@@ -113,7 +113,7 @@ int run(std::string_view command, launch::Words given) {
   return launch::run_and_requeue(options, [&] {
     const launch::Ending ending = start_or_resume(options, given);
     launch::note_end_of_output(options);
-    if (options.is_step && ending.status == EXIT_SUCCESS) launch::pass_step(options);
+    if (options.is_step && ending.status == EXIT_SUCCESS) launch::note_success_of_step(options);
     return ending;
   });
 }

@@ -267,11 +267,15 @@ std::map<pid_t, Offspring> offspring_of_children() {
   return all;
 }
 
-Instant start_time_of(pid_t pid) {
+std::int64_t start_tick_of(pid_t pid) {
   constexpr int fields_between = 19;  // From the command's name to the start time, in proc(5).
-  std::istringstream fields = stat_fields(pid, fields_between);
   std::int64_t ticks = 0;
-  fields >> ticks;
+  stat_fields(pid, fields_between) >> ticks;
+  return ticks;
+}
+
+Instant start_time_of(pid_t pid) {
+  const std::int64_t ticks = start_tick_of(pid);
   timespec uptime{};
   ::clock_gettime(CLOCK_BOOTTIME, &uptime);
   const Instant boot =

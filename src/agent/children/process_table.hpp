@@ -71,6 +71,8 @@ struct Offspring {
   bool is_busy = false;  // Some thread of theirs is running, or waiting for a disk.
 };
 [[nodiscard]] std::map<pid_t, Offspring> offspring_of_children();
+// Since the boot. It tells a process from an earlier one with its pid.
+[[nodiscard]] std::int64_t start_tick_of(pid_t pid);
 // Up to a tick of the kernel's clock too early.
 [[nodiscard]] Instant start_time_of(pid_t pid);
 [[nodiscard]] std::string command_of(pid_t pid);

@@ -1,5 +1,6 @@
 """Job scripts of several steps, and the same run under other ways of launching."""
 
+import itertools
 import os
 import re
 import shutil
@@ -109,13 +110,37 @@ def test_a_step_that_is_put_in_makes_the_later_ones_stale(job):
     assert run_steps(job, "one", "two", "three", batch=3) == 1
 
 
-# Known issue (wrong): Outside Slurm, or within one allocation, a step that you put into a script
-# [counts as its last](journal/bugs/stale-step-skipped-on-second-try.md), so later steps keep their old results. Remove their folders.
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 @pytest.mark.parametrize("batch", [None, 1], ids=["outside Slurm", "one allocation"])
-def test_so_it_does_without_a_new_batch_job(job, batch):
-    run_steps(job, "one", "three", batch=batch)
-    assert run_steps(job, "one", "two", "three", batch=batch) == 1
+@pytest.mark.parametrize("names, stale", [("one new two three", "two"), ("new one two three", "one"), ("one new newer two three", "two")])
+def test_so_it_does_without_a_new_batch_job(job, batch, names, stale):
+    names = names.split()
+    assert run_steps(job, "one", "two", "three", batch=batch) == 0
+    for _ in range(2):
+        assert run_steps(job, *names, batch=batch) == 1 and f"{stale} had finished before new" in job.stderr
+    for name in names[names.index(stale):]:
+        shutil.rmtree(job.folder / "saved" / name)
+    for _ in range(2):
+        assert run_steps(job, *names, batch=batch) == 0
+
+
+def test_and_if_the_script_was_cancelled_after_it(job):
+    assert run_steps(job, "one", "three") == run_steps(job, "one", "two") == 0
+    assert run_steps(job, "one", "two", "three") == 1
+
+
+def test_and_if_one_driver_runs_both_scripts_and_the_steps_are_wrapped(job):
+    def script(*names):
+        return "sh -ec '" + "; ".join(f"x=$(timeout 1h {MPIEXEC} --step saved/{name} -n 1 true)" for name in names) + "'"
+
+    assert job.wait_for_exit(job.launch("sh", "-c", f"{script('one', 'three')} && ! {script('one', 'two', 'three')}")) == 0
+    assert "three had finished before two" in job.stderr
+
+
+@pytest.mark.parametrize("scripts", [["a b", "a b c", "a b c"], ["a b", "b a", "a b"], ["a b", "a c", "a b", "a c"]],
+                         ids=["added at the end", "side by side", "two scripts"])
+def test_but_no_other_step_does(job, scripts):
+    for names in scripts:
+        assert run_steps(job, *names.split()) == 0
 
 
 def test_the_steps_of_other_jobs_in_the_same_folder_do_not(job):
@@ -174,12 +199,14 @@ def test_and_where_a_new_case_has_taken_the_first_place(job, form, text):
         assert sweep(job, form, cases, text) == "".join(text % case for case in cases.split()).replace("\\n", "\n")
 
 
-# Known issue (loss): A skipped run does not print its output again if its file has been emptied, and a new run has printed
-# [all the same lines in its place](journal/bugs/appended-steps-lose-lines.md#a-new-case-in-the-first-place).
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-def test_even_if_that_prints_just_the_same(job):
-    sweep(job, "{} >table", "2", "passed\\n%.0s")
-    assert sweep(job, "{} >table", "1 2", "passed\\n%.0s") == "passed\n" * 2
+# Known issue (loss): A skipped run does not print its output again to a log that was emptied in place and is appended to, if new
+# runs have printed [the same lines in its place, and more](journal/bugs/appended-steps-lose-lines.md#a-new-case-in-the-first-place).
+@pytest.mark.parametrize("form, cases", [
+    *itertools.product(["{} >table", "rm -f table; {} >>table"], ["1 2", "0 1 2"]), (": >table; {} >>table", "1 2"),
+    pytest.param(": >table; {} >>table", "0 1 2", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))])
+def test_even_if_that_prints_just_the_same(job, form, cases):
+    sweep(job, form, "2", "passed\\n%.0s")
+    assert sweep(job, form, cases, "passed\\n%.0s") == "passed\n" * len(cases.split())
 
 
 def test_a_log_that_has_only_been_sorted_gets_nothing_again(job):
