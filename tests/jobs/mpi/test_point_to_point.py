@@ -1,5 +1,7 @@
 """Transfers between ranks, over shared memory (one node) and over TCP (a node for each rank)."""
 
+import os
+
 import pytest
 from harness import SANITIZED
 
@@ -75,7 +77,8 @@ def test_faults(scenario, scenario_name, deaths):
     scenario("transfer_faults", scenario_name, 3, deaths)
 
 
-def test_a_flood_of_unexpected_messages_takes_bounded_memory(scenario):
+def test_a_flood_of_unexpected_messages_takes_bounded_memory(scenario, monkeypatch):
+    monkeypatch.setenv("ASAN_OPTIONS", os.environ["ASAN_OPTIONS"] + ":quarantine_size_mb=0")  # Or freed memory would count.
     job = scenario("transfers", "flood_is_held_back", 4)
     assert max(record["kibibytes"] for record in job.records("held")) < (128 if SANITIZED else 80) << 10
 
