@@ -26,6 +26,7 @@ The estimate loses its points to the 5 s of detection, to a restore of 3.7 copie
 | [LAMMPS's memory packs to](packing.md) | 0.7 | 1.03 | 0.52 | Met, by the codec alone |
 | [What a checkpoint waits to move through the folder](../docs/performance.md#full-nodes), with room for 0.6; a rollback | 0.1 | All | 0.12 to 0.34; 0.16 to 0.34 | **Missed** |
 | LAMMPS and GROMACS lose two of those 20 nodes | The same answer | | The same, in six runs | Met, on one machine |
+| [Writing behind](write-behind.md#what-it-gains-by-itself), by itself, on a full port: the pause; lost to the program | None set | 1.9; 1.9 s without it | 0.09; 1.66 s | A small gain |
 | [Kills in 100 leaps](memory-limits.md) from 30 to 85% of a cgroup | 0 | | 0 | Met. One call of `MAP_POPULATE` can still be killed |
 | [Real nodes that are 60% full](scale-0.4.md), with no disk or folder | The same ratios | Refused at 55% | Refused; 55% runs | **Missed** |
 
@@ -42,6 +43,7 @@ A checkpoint writes about a tenth to the folder, but [the agent reads it all bac
 | A model with netCDF-4 | 1.05 | 2.0 to 2.7 | 2.0 to 2.5 | **Missed** |
 | One with ADIOS2; with a folder | 1.05 | | 1.43 to 1.75; 1.65 to 1.77 | **Missed** |
 | OpenFOAM's calls to a real NFS server; with a folder | 1.5 | | 5.1 to 5.2; 5.8 to 5.9 | **Missed** |
+| Those of a model's ordinary output | 1.5 | | 5.7 to 6.5; 8.6 to 9.5 | **Missed** |
 
 [One thread still serves a node's calls by path](new-files.md#what-stands-in-the-way), and the one record for a new folder was taken back, since it gave a wrong answer.
 ADIOS2's ranks [stop about three times for each write](measuring-real-programs.md#adios2). On NFS, most of the added calls [ask for attributes or write](measuring-real-programs.md#calls-to-an-nfs-server).

@@ -120,4 +120,4 @@ The manual has the means. These cases were over 1.25:
 
 ## Not measured
 
-There was no time for goodput with numbers that pack. Real programs, ADIOS2, NFS and writing behind [were measured later](measuring-real-programs.md).
+There was no time for goodput with numbers that pack. [Real programs, ADIOS2, NFS](measuring-real-programs.md) and [writing behind](write-behind.md#what-it-gains-by-itself) were measured later.

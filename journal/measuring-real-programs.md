@@ -47,6 +47,7 @@ So there are three stops for each write. A stop takes the tracer 17 calls, five 
 | Calls | Unprotected | `--protect` | With a folder |
 |---|---|---|---|
 | `openfoam --length 0.05`, on 4 ranks | 2,221, 2,237, 2,222 | 11,463, 11,393, 11,461 | 13,076, 13,075, 12,854 |
+| `ocean --length 0.5 --ranks 2` | 610, 570, 570 | 3,457, 3,625, 3,683 | 5,236, 5,435, 5,183 |
 | `netcdf --length 0.1 --ranks 2`, stopped for time in its second round | 419, 418 | 5,695 | 7,708 |
 | `ocean --length 0.02`, on 4 ranks, once | 74 | 752 | 1,827 |
 
