@@ -16,8 +16,8 @@ os.environ["TOCSIN_EMULATED_FABRIC"] = "1"
 # Hundreds of tests leave a --checkpoint-dir behind, and each would hold 20 MB. Those of upgrades turn it on.
 os.environ.setdefault("TOCSIN_KEEP_RUNTIME", "0")
 # LeakSanitizer guesses the bounds of a thread's dynamic variables, and crashes at exit if they happen
-# to begin 16 bytes into a page. It reaches those blocks without the guess.
-os.environ["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":intercept_tls_get_addr=0"
+# to begin 16 bytes into a page. It reaches those blocks without the guess. And tests preload stand-ins before it.
+os.environ["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":intercept_tls_get_addr=0:verify_asan_link_order=0"
 # Under nohup, jobs would inherit an ignored SIGHUP. A handler is reset by exec, so install one. That happens before
 # the workers start, since only a main thread may do it, and a worker may run its tests in another.
 if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:

@@ -195,7 +195,7 @@ def test_a_stale_handle_in_the_listing_of_a_flush_fails_nothing(job, run, tmp_pa
     assert run(TABLE, tmp_path / "saved", 1).status == 0
     subprocess.run(["cc", "-shared", "-fPIC", f'-DMARK="{job.folder}/stale"', "-xc", "-", "-o", "stale.so"], input=STALE_ONCE, text=True,
                    cwd=job.folder, check=True)
-    preload = 'ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD="$PWD/stale.so $LD_PRELOAD" exec "$@"'
+    preload = 'LD_PRELOAD="$PWD/stale.so $LD_PRELOAD" exec "$@"'
     job.start(TABLE, tmp_path / "saved", 0, under=["sh", "-c", preload, "sh"])
     assert job.wait() == 0 and (job.folder / "stale").exists() and "Stale" not in job.stderr
 

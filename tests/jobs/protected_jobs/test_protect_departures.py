@@ -349,7 +349,7 @@ int statvfs(const char* path, struct statvfs* disk) {
 def test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised(job):
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", job.folder / "quota.so"], input=HIDES_THE_LIMIT, text=True, check=True)
     mounted = ('mkdir spill && mount -t tmpfs -o size=1m none spill && echo $$ >namespace && '
-               'ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD="$PWD/quota.so $LD_PRELOAD" exec "$@"')
+               'LD_PRELOAD="$PWD/quota.so $LD_PRELOAD" exec "$@"')
     job.start(ORDINARY, "holds_much", ranks=4, nodes=4, under=["unshare", "--mount", "sh", "-c", mounted, "sh"],
               flags=[*ON_DEMAND, "--checkpoint-memory", "110M", "--checkpoint-spill", job.folder / "spill"])
     await_steps(job)

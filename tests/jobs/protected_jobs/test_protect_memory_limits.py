@@ -234,6 +234,15 @@ def test_memory_may_run_short_at_any_moment_of_checkpoints_and_rollbacks(job, se
         if turn % 15 == 14:
             confirmed = await_checkpoint(job)
             assert kill_rank(job, turn // 15)["version"] >= confirmed
+
+    def has_braked():
+        """On a slow machine, every shortage that was drawn may have met a store with nothing to give back."""
+        for spare in () if job.events("brake") else (800, 800, 10):
+            show_spare(job, spare)
+            await_checkpoint(job)
+        return job.events("brake")
+
+    job.wait_until(has_braked, "a brake")
     finish(job, 4)
-    assert job.events("brake") and len(job.events("rollback")) == 4 * 4
+    assert len(job.events("rollback")) == 4 * 4
     assert not [event for event in job.events("checkpoint") if event["state"] == "bad_copy"]

@@ -19,8 +19,7 @@ PARKING = program("parking")
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
 BLOCKING_SIGTERM = [sys.executable, "-c",
                     "import os, signal, sys; signal.pthread_sigmask(0, [signal.SIGTERM]); os.execv(sys.argv[1], sys.argv[1:])"]
-OLD_KERNEL = {"LD_PRELOAD": BUILD / "tests/libold_kernel.so",
-              "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+OLD_KERNEL = {"LD_PRELOAD": BUILD / "tests/libold_kernel.so"}
 
 
 def checkpoint(job):
