@@ -938,3 +938,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | `test_so_it_does_without_a_new_batch_job`, `test_even_if_that_prints_just_the_same` | They were expected to fail. Each now has more cases, of which one is still expected to fail | Stricter |
 | `test_a_flood_of_unexpected_messages…` | **It failed under ASan**, with 132 MiB for 128, of which 30 were freed memory in the sanitizer's quarantine. That is now off for this test | Yes: the same limits |
 | `test_memory_may_run_short_at_any_moment…` | **It failed once** with sanitized agents, where no shortage that it drew had needed the brake. It then makes more, until one has | Yes: it still asks for a brake |
+| `test_a_large_input_on_a_server_that_the_job_adds_to` | It is no longer expected to fail, and has ten cases. The edit waits until the tracer has ended its burst of writes. An edit within a burst has [its own test](limits.md#an-edit-amid-the-jobs-writes) | Stricter |

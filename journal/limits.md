@@ -1,6 +1,6 @@
 # Limits that no runtime can lift
 
-Each of these was listed as a bug that loses data. Each argument names two histories that look alike and need different answers.
+Each of these was listed as a bug that loses data or gives a wrong answer. Each argument names two histories that look alike and need different answers.
 A second reader (a model) tried to refute it, and what stood is [stated with the promises](../docs/promises.md#what-follows-and-what-does-not).
 
 ## A thawed rank without `--protect`
@@ -142,6 +142,23 @@ In both the job is busy with the file, so that its own writes hide the edit's ti
 |---|---|
 | Overwrites bytes that this process has not yet written: another host's new ones, or old ones that have been saved ahead | A stop and a call to the server for each write of ranks that fill a file together |
 | Removes or replaces a file over 64 KiB that it has made. After a pause, only the removing host's part is read | Fetching each temporary file back |
+
+## An edit amid the job's writes
+
+The job has an input of over 64 MiB open on a file server, and adds to it. In one history somebody changes a byte in place between two of those writes, and in the other nobody does.
+The second write replaces both times, so the two differ only in that byte. The job has not read it, and no checksum has it.
+
+That the job's write hides *every* edit was **refuted**: [one before, between or after its bursts is now refused](bugs/edit-with-old-time-passes-before-chmod.md). A burst ends one or two seconds after its last write, and has no end if its node is lost.
+
+| Attempt to refute the rest | Why it fails |
+|---|---|
+| Look at the ctime before each write | That is a flush and a call to the server for each write, and the edit may come between the look and the write |
+| Count the changes, by NFS 4's attribute or NFS 3's times from before a write | Linux shows neither to a program |
+| Take a checksum before the first write | The job waits while all of the file is read. One that is taken in the background may already have the edit |
+| Refuse every such rollback | That ends the second history, an ordinary job |
+
+The result is one that a run without faults gives too. The undo takes back the job's writes and leaves the edit, so processes and file are as if the job had paused at its checkpoint while the edit was made.
+`test_an_edit_amid_the_writes_acts_as_one_just_after_the_checkpoint` makes both runs. That would not hold if the undo took back a part of the edit. It was tried with an edit of two bytes, one of them on or beside the job's own write, and those rollbacks were refused.
 
 ## A checkpoint of a hang, or of a doomed rank
 

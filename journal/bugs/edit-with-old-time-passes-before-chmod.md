@@ -20,7 +20,10 @@ A link costs one more `stat`, and on a file server only for a file of over 64 Mi
 **Later still.** An edit passed in all five tries in which the file had several names at the checkpoint, or the job had removed one of them. Both had been left out, in case some call had no record.
 But without the job's call such a file is refused for any new ctime, so that doubt spared nobody. A removal now accounts for the ctimes up to a second after the time that it left on its folder. The test is `test_a_large_input_on_a_server_that_has_had_other_names`.
 
-**Left.** Such an edit passes if the job writes to the file, which is a known issue. The ctimes would show one before the first write or after the last, but only a checksum one in the midst of them.
-By reading, it also passes within that second, or if an undo was interrupted.
+**Writes.** Such an edit also passed whenever the job had written to the file. A burst's records already had the ctime that it found and the one that it left, so these are now compared too, at no new cost.
+A ctime that equals the time is never blamed, since a write that reaches the server late gives that. The test is `test_a_large_input_on_a_server_that_the_job_adds_to`, whose five edits had all passed.
+
+**Left.** An edit within a burst passes, which is [a limit](../limits.md#an-edit-amid-the-jobs-writes).
+By reading, one also passes in the second after a removal, or if an undo was interrupted.
 
 Reproducers: edit-with-old-time-passes-before-chmod

@@ -1,6 +1,8 @@
 """An edited input is noticed even where the usual evidence is lacking: a checksum, or the lost host's notes."""
 
 import contextlib
+import glob
+import os
 
 import pytest
 from harness.shared_folder import Mount
@@ -70,6 +72,14 @@ def test_a_large_input_on_a_server_that_the_job_links(job, before, after, edit, 
         assert job.wait() == status and ("no checksum to tell by" in job.stderr) == bool(status)
 
 
+def has_burst(job):
+    """The tracer holds the input until its record of the job's writes has ended."""
+    links = [link for pid in job.pids() for link in glob.glob(f"/proc/{pid}/fd/*") if not link.endswith("/5")]
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return any(os.readlink(link).endswith("served/input") for link in links)
+    return True
+
+
 def status_after(job, setup, before, edit, after):
     """The job has the input open, and makes one call `before` the user's edit and one `after` it. Then it rolls back twice."""
     shell(job, f"mkdir server served; truncate -s 65M server/input; touch -d 2020-01-01 server/input; {setup}")
@@ -79,6 +89,7 @@ def status_after(job, setup, before, edit, after):
         save_at(job, "a")
         go_on(job, "a", "b")
         if edit:  # A removal accounts for any ctime in the next second.
+            job.wait_until(lambda: not has_burst(job), "the end of the writes")
             shell(job, "sleep 1.2; touch -r server/input old_time; echo 2 | dd of=server/input conv=notrunc; touch -r old_time server/input")
         go_on(job, "b", "c")
         job.kill_rank(0)
@@ -100,16 +111,40 @@ def test_a_large_input_on_a_server_that_has_had_other_names(job, setup, before, 
     assert status_after(job, setup, before, edit, after) == edit and ("no checksum to tell by" in job.stderr) == edit
 
 
-class EditPassed(Exception):
-    pass
+ADD = "echo x >> served/input"
 
 
-# Known issue (wrong): On a file server, a rollback misses an edit of an input of over 64 MiB if you set its time back and keep its
-# size, and the job also writes to that file.
-@pytest.mark.xfail(raises=EditPassed, strict=True, reason="a known issue")
-def test_a_large_input_on_a_server_that_the_job_adds_to(job):
-    if status_after(job, "true", "echo x >> served/input", True, "echo x >> served/input") == 0:
-        raise EditPassed()
+@pytest.mark.parametrize("before, after", [
+    ("true", ADD), (ADD, "true"), (ADD, ADD), (f"{CHMOD}; {ADD}", f"{ADD}; chmod 640 served/input"), (f"{ADD}; touch -d 2021-01-01 served/input", ADD),
+], ids=["write after", "write before", "both", "with modes", "own time"])
+@pytest.mark.parametrize("edit", [True, False], ids=["edited", "unchanged"])
+def test_a_large_input_on_a_server_that_the_job_adds_to(job, before, after, edit):
+    assert status_after(job, "true", before, edit, after) == edit and ("no checksum to tell by" in job.stderr) == edit
+
+
+@pytest.mark.parametrize("fault", [True, False], ids=["rollback", "no fault"])
+def test_an_edit_amid_the_writes_acts_as_one_just_after_the_checkpoint(job, fault):
+    """No ctime shows it (journal/limits.md). The job has read a byte before its checkpoint, and reads the next one after it."""
+    shell(job, "mkdir server served; printf ab > server/input; truncate -s 65M server/input")
+    edit = "touch -r server/input old_time; printf AB | dd of=server/input conv=notrunc; touch -r old_time server/input"
+    read = "0:dd bs=1 count=1 <&5 >>result"
+    adds = f"0:until [ -e enough ]; do {ADD}; echo adding; sleep 0.05; done; {ADD}"
+    with Mount(job.folder / "server", job.folder / "served", by_paths=True) as mount:
+        job.start("sh", "-c", 'exec "$@" 5<served/input', "sh", STEPS, read, "@a", read, adds, "@b",
+                  flags=ON_DEMAND, under=mount.enter(job.folder))
+        save_at(job, "a")
+        if fault:
+            (job.folder / "a").touch()
+            job.wait_for_output("^adding")
+        shell(job, f"{edit}; touch enough")
+        go_on(job, "a", "b")
+        if fault:
+            job.kill_rank(0)
+        (job.folder / "b").touch()
+        # On a busy machine the writes may pause for a second, and then the edit shows.
+        is_refused = job.wait() != 0
+        assert (fault and "no checksum to tell by" in job.stderr) if is_refused else (job.folder / "result").read_text() == "aB"
+    assert (job.folder / "server/input").read_bytes()[:2] == b"AB"
 
 
 @pytest.mark.parametrize("edit, status", [("echo new >input", 1), ("touch input", 0)], ids=["edited", "touched"])

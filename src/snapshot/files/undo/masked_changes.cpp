@@ -32,7 +32,7 @@ std::optional<std::int64_t> left_by(const Step& step, std::uint64_t inode) {
   return std::nullopt;
 }
 
-// A write or a call in an ignored folder moves the ctime too, and has no record of the new one.
+// A write or a call in an ignored folder moves the ctime too, and `left_by` does not know it.
 bool may_change_otherwise(const Step& step, std::uint64_t inode) {
   if (const auto* renamed = std::get_if<Renamed>(&step.entry)) return renamed->crosses_edge;
   if (const auto* burst = std::get_if<BurstStart>(&step.entry))
@@ -62,6 +62,40 @@ bool has_change_after_links(std::span<const History> histories, const std::strin
   return has_had_links && now.id.inode == inode && now.changed_ns > known_ns;
 }
 
+// Whether the job may have given the file that ctime. A burst's end has the ctime that it left.
+bool may_have_left(const Step& step, std::uint64_t inode, std::int64_t changed_ns) {
+  if (const auto* burst = std::get_if<BurstStart>(&step.entry)) {
+    return burst->inode == inode && step.may_have_written && burst->found.changed_ns < changed_ns &&
+           (!step.burst_left || changed_ns <= step.burst_left->changed_ns);
+  }
+  if (!is_call_on(step, inode)) return may_change_otherwise(step, inode);
+  return may_change_otherwise(step, inode) ||
+         (found_by(step)->changed_ns < changed_ns &&
+          changed_ns <= left_by(step, inode).value_or(INT64_MAX));
+}
+
+// For a file that the job has written. A write leaves the ctime equal to the time, whenever it
+// reaches the server, and an edit that sets the time back does not.
+bool has_change_between_bursts(const History& history, const image::FileEdition& noted,
+                               const std::function<bool(std::int64_t)>& may_be_of_undo) {
+  const auto is_others = [&](const InodeState& found) {
+    const auto is_its = [&](const Step& step) {
+      return may_have_left(step, noted.inode, found.changed_ns);
+    };
+    return found.inode == noted.inode &&
+           found.changed_ns > std::max(noted.changed_ns, found.stamp.modified_ns) &&
+           std::ranges::none_of(history.steps, is_its) && !may_be_of_undo(found.changed_ns);
+  };
+  const BurstStart* last = nullptr;
+  for (const Step& step : history.steps) {
+    const auto* burst = std::get_if<BurstStart>(&step.entry);
+    if (burst == nullptr || burst->inode != noted.inode || !step.may_have_written) continue;
+    if (is_others(burst->found)) return true;
+    last = burst;
+  }
+  return last != nullptr && is_others(inode_state_of(status_of(last->path).value_or(Status())));
+}
+
 }  // namespace
 
 bool has_call_on(const History& history, std::uint64_t inode) {
@@ -73,7 +107,8 @@ bool has_change_before_call(const History& history, const image::FileEdition& no
                             const std::function<bool(std::int64_t)>& may_be_of_undo) {
   std::vector<const Step*> calls;
   for (const Step& step : history.steps) {
-    if (may_change_otherwise(step, noted.inode)) return false;
+    if (may_change_otherwise(step, noted.inode))
+      return has_change_between_bursts(history, noted, may_be_of_undo);
     if (!is_call_on(step, noted.inode)) continue;
     if (found_by(step)->stamp != Stamp{noted.modified_ns, noted.size}) return false;
     calls.push_back(&step);

@@ -1,7 +1,8 @@
-// An input with no checksum is known by its ctime alone. The job moves that when it renames the
-// file, links it or gives it attributes, which would mask somebody else's edit that has kept the
-// size and the time. But each such call has a record of the ctime that it found, and of the one
-// that it left. These look for a ctime that no call accounts for. They give false when in doubt.
+// An input with no checksum is known by its ctime alone. The job moves that when it writes the
+// file, renames it, links it or gives it attributes, which would mask somebody else's edit that has
+// kept the size and the time. But each such call, and each burst of writes, has a record of the
+// ctime that it found, and of the one that it left. These look for a ctime that none accounts for.
+// They give false when in doubt.
 #pragma once
 
 #include <functional>
