@@ -35,7 +35,17 @@ The names come from the buffer that the tracer already reads for each `getdents6
 | The first draft | 29 ms | 24 ms |
 | With no allocation for each entry, and the filters after the look-up | 23 ms | 15 ms |
 
-The rest is a hash and a look-up for each entry. A hook for each buffer could skip one that it has seen before.
+`perf` then showed a fifth of the time in the look-ups, which miss the processor's cache. So a buffer's names are now only gathered while the program waits. Afterwards they get one look-up together, and one each only if that finds them new.
+These are the processor times of the program and the tracer together, as the least, the median and the greatest of nine runs in turn, on the same overloaded machine:
+
+| Version | First listing | Later ones |
+|---|---|---|
+| 0.3.1, which notes no names | 9.7, 12.5, 20.5 ms | 8.7, 12.0, 19.5 ms |
+| The last one above | 22.9, 29.4, 38.5 ms | 16.6, 23.3, 28.6 ms |
+| With open addressing, and the folder logged once (in another round) | 13.2, 19.2, 29.3 ms | 11.5, 18.4, 38.6 ms |
+| **And one look-up for a buffer that repeats** | 12.9, 18.9, 22.0 ms | 10.6, 13.2, 17.0 ms |
+
+A first listing still pays for the table and the log. And the tracer finds the caller's node for each entry, which takes a system call if a restored process lists from a second thread.
 
 ## What is left
 

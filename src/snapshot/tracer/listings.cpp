@@ -20,6 +20,7 @@ std::optional<std::string> as_shown(const std::function<bool(std::string_view na
                                     const std::optional<family::IdView>& pids) {
   constexpr std::size_t name_offset = offsetof(dirent64, d_name);
   std::string shown;
+  shown.reserve(entries.size());
   while (!entries.empty()) {
     decltype(dirent64::d_reclen) size = 0;
     if (entries.size() <= name_offset) return std::nullopt;

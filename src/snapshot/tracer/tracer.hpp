@@ -45,10 +45,10 @@ class Tracer {
     std::function<void(pid_t process)> on_executed;
   };
 
-  // Both are empty unless threads see different entries (recording/own_views.hpp).
   struct Views {
+    // Empty unless threads see different entries (recording/own_views.hpp).
     std::function<LookupAnswer(const Lookup&, pid_t thread)> answer;
-    IsUnlisted is_unlisted;
+    IsUnlisted is_unlisted;  // Is asked about each entry of each listing, and notes those it shows.
   };
 
   Tracer(Recorder& recorder, NameLocks& locks, const Settings& settings, OffsetTable offsets,

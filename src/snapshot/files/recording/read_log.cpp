@@ -41,13 +41,28 @@ std::multimap<std::uint64_t, std::string> logs_in(const std::string& folder) {
   return logs;
 }
 
+void for_each_name(const ReadLog::Names& listed, const auto& visit) {
+  const std::string_view names = listed.names;
+  for (std::size_t at = 0, end = 0; (end = names.find('/', at)) != names.npos; at = end + 1)
+    visit(names.substr(at, end - at));
+}
+
 void read_notes(const std::string& path, std::vector<ReadLog::Note>& notes) {
   const std::optional<Status> status = status_of(path);
   if (!status) return;
   const Bytes log = read_at(open_file(path, O_RDONLY).get(), 0, status->stamp.size, path);
   ByteView rest(log);
-  while (std::optional<ReadLog::Note> note = take_note(rest)) notes.push_back(std::move(*note));
+  while (std::optional<ReadLog::Note> note = take_note(rest)) {
+    if (const auto* listed = std::get_if<ReadLog::Names>(&note->subject)) {
+      ReadLog::Seen paths;
+      for_each_name(*listed, [&](auto name) { paths.emplace_back(listed->folder).append(name); });
+      note->subject = std::move(paths);
+    }
+    notes.push_back(std::move(*note));
+  }
 }
+
+std::uint64_t hash_of(std::string_view text) { return checksum(std::as_bytes(std::span(text))); }
 
 }  // namespace
 
@@ -81,7 +96,7 @@ void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool i
     file = Descriptor(
         ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   }
-  const bool is_urgent = home_.is_networked() && !std::holds_alternative<Seen>(subject);
+  const bool is_urgent = home_.is_networked() && !std::holds_alternative<Names>(subject);
   Bytes frame(sizeof(Header));
   wire::Writer(frame).put(Note{host_, std::move(subject), is_own, is_older});
   const ByteView body = ByteView(frame).subspan(sizeof(Header));
@@ -91,15 +106,45 @@ void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool i
   if (is_urgent) write_back();
 }
 
-void ReadLog::note_seen(NodeId node, std::uint64_t version, const std::string& path) {
-  if (seen_.insert(std::hash<std::string>()(path) + index_of(node)).second &&
-      !is_kernel_interface(path) && !is_in_python(path))
-    unflushed_[{node, version}].push_back(path);
+bool ReadLog::Hashes::insert(std::uint64_t hash) {
+  constexpr std::size_t slots_min = 1024;
+  if (2 * count_ >= slots_.size()) {
+    count_ = 0;
+    const std::size_t size = std::max(slots_min, 4 * slots_.size());
+    for (const std::uint64_t old : std::exchange(slots_, std::vector<std::uint64_t>(size))) {
+      if (old != 0) insert(old);
+    }
+  }
+  const std::size_t mask = slots_.size() - 1;
+  std::size_t index = hash & mask;
+  while (slots_[index] != 0 && slots_[index] != hash) index = (index + 1) & mask;
+  if (std::exchange(slots_[index], hash) == hash) return false;
+  ++count_;
+  return true;
 }
 
+void ReadLog::note_seen(NodeId node, std::uint64_t version, const std::string& path) {
+  const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+  const std::string_view folder(path.data(), name.data());
+  if (unflushed_.empty() || unflushed_.back().node != node ||
+      unflushed_.back().version != version || unflushed_.back().all.folder != folder)
+    unflushed_.push_back({node, version, {std::string(folder)}});
+  unflushed_.back().all.names.append(name).push_back('/');
+}
+
+// Each look-up misses the processor's cache, so a listing that repeats gets one for all its names.
 void ReadLog::flush() {
-  for (auto& [key, paths] : std::exchange(unflushed_, {}))
-    append(key.first, key.second, std::move(paths));
+  for (const auto& [node, version, all] : std::exchange(unflushed_, {})) {
+    const std::uint64_t seed = hash_of(all.folder) + index_of(node);
+    if (is_kernel_interface(all.folder) || is_in_python(all.folder) ||
+        !seen_.insert(seed + hash_of(all.names)))
+      continue;
+    Names fresh{all.folder};
+    for_each_name(all, [&](std::string_view name) {
+      if (seen_.insert(seed + hash_of(name))) fresh.names.append(name).push_back('/');
+    });
+    if (!fresh.names.empty()) append(node, version, std::move(fresh));
+  }
 }
 
 void ReadLog::write_back() {
@@ -112,7 +157,7 @@ void ReadLog::close() {
   flush();
   write_back();
   files_.clear();
-  seen_.clear();
+  seen_ = {};
 }
 
 // If the job ends before its undo, a resume still needs them.

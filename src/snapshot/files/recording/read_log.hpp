@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <unordered_set>
 #include <variant>
 
 #include "snapshot/files/journal/journal.hpp"
@@ -21,7 +20,14 @@ class ReadLog {
  public:
   // Paths that a listing or a `stat` has shown to be there.
   using Seen = std::vector<std::string>;
-  using Subject = std::variant<Input, Alias, UsedSoftware, Seen>;
+  // The log's form of those of one folder. A reader gets it as a Seen.
+  struct Names {
+    std::string folder;  // With a slash at its end.
+    std::string names;   // Likewise, each of them.
+
+    static auto fields(auto& self) { return std::tie(self.folder, self.names); }
+  };
+  using Subject = std::variant<Input, Alias, UsedSoftware, Seen, Names>;
 
   struct Note {
     NodeId host{};  // On whose disks the path was looked up.
@@ -60,6 +66,23 @@ class ReadLog {
   void remove_after(NodeId node, std::uint64_t version) const;
 
  private:
+  // With open addressing, since an allocation for each name would double the time of a listing.
+  class Hashes {
+   public:
+    bool insert(std::uint64_t hash);  // False if it was there.
+
+   private:
+    std::vector<std::uint64_t> slots_;
+    std::size_t count_ = 0;
+  };
+
+  // Successive paths of one folder, as from one call of getdents64.
+  struct Sight {
+    NodeId node{};
+    std::uint64_t version = 0;
+    Names all;
+  };
+
   [[nodiscard]] std::string folder_of(NodeId node) const;
   [[nodiscard]] std::vector<std::string> earlier_folders_of(NodeId node) const;
   void remove_if(NodeId node, const std::function<bool(std::uint64_t version)>& is_obsolete) const;
@@ -71,8 +94,8 @@ class ReadLog {
   std::vector<std::string> earlier_names_;  // Of the folders that earlier jobs have left.
   std::map<NodeId, Descriptor> files_;
   bool lags_ = false;
-  std::unordered_set<std::size_t> seen_;  // The hashes of this version's paths, with their nodes.
-  std::map<std::pair<NodeId, std::uint64_t>, Seen> unflushed_;
+  Hashes seen_;  // Of this version's paths and sights, with their nodes.
+  std::vector<Sight> unflushed_;
 };
 
 }  // namespace tocsin::snapshot::files
