@@ -38,6 +38,32 @@ It stands only for a write that goes past the C library, from a program that ign
 
 The result is also not wrong by promise 19: the file came after the listing, so a run without faults misses it too. The best is to say so, which `tests/jobs/protected_runs/test_protect_resume_notices.py` checks.
 
+## A name that was only seen, and has gone
+
+A job lists a folder after its checkpoint, and writes a file. Somebody removes an older entry, and the job is restored. In one history that file is a list of the entries.
+In the other it is a log with times in it, and the job is OpenFOAM beside an archiver, which promise 27 lets go on. The calls are the same, and in both the new file differs from the old.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| Refuse, at once or when a result differs | That ends the second history |
+| Put the earlier result back | The job's memory and its later files come from the second listing, so they would be of two runs |
+| Show the gone name for as many listings as the job had made | That gives the earlier result only if the job repeats its calls. One that lists by the clock is shown the name later, and fails when it opens it. And `ls -l` needs the status too, which only a stop for each `stat` can note |
+| Do the work twice, with the name and without, to learn whether it matters | Times differ in any two runs |
+
+The result is one that a run without faults gives too: one that pauses at its checkpoint while the file goes. `test_protect_gone_names.py` makes both runs.
+That does not cover a user who took the file *because* the result was there, which is why [the earlier result is kept](gone-inputs.md).
+
+Nothing is kept if the job saw the name only by a `stat` and has no `--checkpoint-dir`. That call does not stop for the tracer, and leaves no trace in the file system, so the history looks like one in which the job never saw the file.
+
+| Attempt to refute that | Why it fails |
+|---|---|
+| Keep the results whenever a folder that the job uses has lost a name | An editor's backup that goes would set an ordinary job's log aside. It needs each such folder's names at each checkpoint, and the `stat` may be in any other folder |
+| Stop for `stat` only after the rollback, and watch for a miss | The undo has run by then, and a miss of a gone file looks like a poll for `STOP` |
+| Stand in for `stat` in the C library | Each call of each job pays to resolve and note its path, and static programs and `glob` pass by |
+| Note it on a host with an NFS client, where `stat` stops anyway | **This would work there**, for a look-up in each such stop. It has not been built |
+
+These were reasoned through, and none was built.
+
 ## One copy, and the OOM killer
 
 The store has room for one version and a little more. At some moment the old version stops being whole, and the store then holds no more of the new one than that little.
