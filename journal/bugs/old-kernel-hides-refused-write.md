@@ -37,6 +37,11 @@ These kernels lack `pidfd_getfd`, so the writer is made to send the descriptor a
 
 A second SIGKILL ends that stop on such a kernel, so the tracer also syncs before each that the job sends. One from outside causes a rollback anyway.
 
+The tracer could end that stop itself, unseen, if SIGKILL came while it handled another stop of that thread, and the output was lost again. It now asks `waitid` before it resumes a thread.
+A kill between those two calls is found at the process's end, and counts as lost writes. That rule alone would have cost a rollback for most kills of a busy writer.
+
+**Left.** A writer with no descriptor to spare, or in its own network namespace, cannot send the copy. A job that killed such a writer each time went back 20 times, and then ended, blaming a full disk.
+
 **Test.** `test_a_death_by_any_signal_causes_a_rollback_just_if_writes_are_lost` and those after it, and `test_on_such_a_kernel_a_job_that_kills_its_writer_goes_back_just_if_data_is_lost`.
 
-**Cost.** Only on those kernels: six more stops and a sync of clean pages for each descriptor that is written on NFS or FUSE, and one stop as a thread ends.
+**Cost.** Only on those kernels: six more stops and a sync of clean pages for each descriptor that is written on NFS or FUSE, one stop as a thread ends, and a `waitid` at each stop.

@@ -10,12 +10,16 @@
 
 namespace tocsin::snapshot::files {
 
+// Whether SIGKILL has taken the thread on to its stop at PTRACE_EVENT_EXIT, which WriterSyncs needs
+// and has yet to learn of. To resume the thread would end that stop unseen.
+[[nodiscard]] bool has_reached_needed_exit(pid_t thread);
+
 inline void resume(pid_t thread, long signal = 0) {
-  ::ptrace(PTRACE_CONT, thread, nullptr, signal);
+  if (!has_reached_needed_exit(thread)) ::ptrace(PTRACE_CONT, thread, nullptr, signal);
 }
 
 inline void resume_until_return(pid_t thread) {
-  ::ptrace(PTRACE_SYSCALL, thread, nullptr, nullptr);
+  if (!has_reached_needed_exit(thread)) ::ptrace(PTRACE_SYSCALL, thread, nullptr, nullptr);
 }
 
 [[nodiscard]] inline std::optional<user_regs_struct> registers_of(pid_t thread) {

@@ -97,6 +97,8 @@ bool Tracer::handle_stops() {
     } else {
       if (const auto ending = families_.on_ended(thread, status)) {
         if (status == 0) recorder_.contents().needed().on_finished(thread);
+        if (WIFSIGNALED(status) && !ending->is_fault)
+          attempt(0, [&] { writer_syncs_.on_killed_by_job(thread); });
         handlers_.on_exit({thread, ending->first, status, ending->is_fault});
       }
       on_gone(thread);

@@ -23,8 +23,9 @@ void WriterCopies::add(pid_t process, int descriptor, const std::string& file, D
   auto copies = of(process);
   const auto known = std::ranges::find(copies, descriptor, &Copy::descriptor);
   if (known == copies.end()) {
+    last_path_ = last_name_of(file);
     copies_.emplace(process, Copy{std::move(copy), cached_status_of(file).value_or(Status()).id,
-                                  last_name_of(file), descriptor});
+                                  last_path_, descriptor});
   } else if (!(*known).opened) {
     (*known).opened = std::move(copy);
   }
@@ -103,6 +104,10 @@ void WriterCopies::before_death(pid_t thread) {
     if (owner != process) sync(copy);
   }
   close_all(process);
+}
+
+void WriterCopies::after_unseen_death() const {
+  if (!last_path_.empty()) recover_lost_writes(last_path_);
 }
 
 void WriterCopies::sync(const Copy& copy) {

@@ -33,6 +33,8 @@ class WriterCopies {
   void on_forked(pid_t thread, pid_t child);
   // For a thread at PTRACE_EVENT_EXIT, whose process is about to close all its files unasked.
   void before_death(pid_t thread);
+  // Nobody can tell any more which files that process had open, so writes count as lost.
+  void after_unseen_death() const;
   // Those of one process, or of all.
   void sync(std::optional<pid_t> process = std::nullopt) const;
   void close_all(pid_t process);
@@ -56,6 +58,7 @@ class WriterCopies {
 
   Grants& grants_;
   std::multimap<pid_t, Copy> copies_;  // By process.
+  std::string last_path_;              // Of any copy so far.
 };
 
 }  // namespace tocsin::snapshot::files

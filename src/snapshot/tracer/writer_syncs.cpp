@@ -50,6 +50,13 @@ bool is_folder(pid_t thread, int descriptor) {
 
 }  // namespace
 
+bool has_reached_needed_exit(pid_t thread) {
+  siginfo_t next{};
+  return WriterSyncs::are_needed() &&
+         ::waitid(P_PID, thread, &next, WSTOPPED | WNOHANG | WNOWAIT | __WALL) == 0 &&
+         next.si_status >> 8 == PTRACE_EVENT_EXIT;
+}
+
 bool WriterSyncs::are_needed() {
   static const bool are_needed = hides_refused_writes() && has_nfs_client();
   return are_needed;
@@ -213,7 +220,9 @@ void WriterSyncs::on_forked(pid_t thread, pid_t child) {
 
 void WriterSyncs::on_exiting(pid_t thread) {
   unsigned long status = 0;
-  if (copies_.is_empty() || ::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &status) != 0) return;
+  if (!are_needed() || ::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &status) != 0) return;
+  if (WIFSIGNALED(status)) seen_dying_.insert(process_of(thread));
+  if (copies_.is_empty()) return;
   const user_regs_struct call = registers_of(thread).value_or(user_regs_struct());
   // The signal may have come during a call that has used the error up.
   const int error = -static_cast<int>(call.rax);
@@ -226,7 +235,12 @@ void WriterSyncs::on_exiting(pid_t thread) {
     copies_.before_death(thread);
 }
 
+void WriterSyncs::on_killed_by_job(pid_t process) {
+  if (!seen_dying_.contains(process)) copies_.after_unseen_death();
+}
+
 void WriterSyncs::on_gone(pid_t thread) {
+  seen_dying_.erase(thread);
   threads_.erase(thread);
   copies_.close_all(thread);
 }

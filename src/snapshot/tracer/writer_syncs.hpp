@@ -46,6 +46,8 @@ class WriterSyncs {
   [[nodiscard]] bool lacks_copy(pid_t thread, int descriptor) const;
   void on_forked(pid_t thread, pid_t child);
   void on_exiting(pid_t thread);
+  // For one that has died of a signal which is no fault, so that nothing else causes a rollback.
+  void on_killed_by_job(pid_t process);
   void on_gone(pid_t thread);
 
  private:
@@ -69,6 +71,7 @@ class WriterSyncs {
   AddedFilters& filters_;
   WriterCopies copies_;
   std::map<pid_t, Thread> threads_;
+  std::set<pid_t> seen_dying_;  // Processes that a signal has brought to PTRACE_EVENT_EXIT.
 };
 
 }  // namespace tocsin::snapshot::files

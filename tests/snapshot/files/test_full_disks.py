@@ -163,9 +163,9 @@ def test_and_if_a_killed_child_has_used_the_error_up(disk, folder, tmp_path):
 
 
 @pytest.fixture
-def old_client(disk, folder, tmp_path):
-    """A worker that ignores `old-nfs`, and its node."""
-    old_kernel = preloading(OLD_KERNEL + HAS_NFS + FINDS_ROOM, tmp_path / "old.so")
+def old_client(request, disk, folder, tmp_path):
+    """A worker that ignores `old-nfs`, and its node. The parameter is more code for the tracer."""
+    old_kernel = preloading(OLD_KERNEL + HAS_NFS + FINDS_ROOM + getattr(request, "param", ""), tmp_path / "old.so")
     with (Mount(disk.folder, folder, enter=disk.enter("/")) as mount,
           contextlib.closing(Node(folder, 0, ignored=[folder / "old-nfs"], enter=[*mount.enter(folder), *old_kernel])) as node):
         worker = node.worker()
@@ -212,6 +212,51 @@ def child(prepare=int):
     node.request("cut", version=1)
     assert ("lost_writes" in node.room_events) == is_full and not node.refusals
     assert is_full or (disk.view / "old-nfs").read_bytes() == DATA
+
+
+# A thread that has stopped in `close(777)` is killed as by RLIMIT_CPU, and stops at its exit, just before the tracer makes that request.
+KILLS_BEFORE = """
+#include <signal.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+long ptrace(int request, int thread, void* address, void* data) {
+  struct user_regs_struct call;
+  static int kills;
+  if (request == %d && !kills && !syscall(SYS_ptrace, 12, thread, 0, &call) && call.orig_rax == SYS_close && call.rdi == 777 &&
+      !syscall(SYS_prlimit64, thread, 0, (long[]){0, 0}, 0) && (kills = !kill(thread, 9)))
+    waitid(P_PID, thread, &(siginfo_t){}, WEXITED | WNOWAIT | __WALL);
+  long word;
+  if (request > 0 && request < 4) return syscall(SYS_ptrace, request, thread, address, &word) ? -1 : (errno = 0, word);
+  return syscall(SYS_ptrace, request, thread, address, data);
+}
+"""
+GETREGS, CONT = 12, 7
+
+
+@pytest.mark.parametrize("old_client, is_full, goes_back", [
+    (KILLS_BEFORE % GETREGS, True, True), (KILLS_BEFORE % GETREGS, False, False), (KILLS_BEFORE % CONT, True, True),
+], indirect=["old_client"], ids=["full", "with room", "as it is resumed"])
+def test_so_it_is_if_the_signal_comes_during_another_stop(disk, old_client, is_full, goes_back):
+    worker, node = old_client
+    if is_full:
+        disk.fill()
+    assert worker("""if os.fork() == 0: os.write(file, data); libc.close(777)
+result = os.WIFSIGNALED(os.wait()[1])""") is True
+    disk.free()
+    node.request("cut", version=1)
+    assert ("lost_writes" in node.room_events) == goes_back and not node.refusals
+
+
+# Known issue (ends): Before Linux 5.2, a job goes back whenever it kills a process that has written to NFS with no descriptor to spare, or from
+# its own network namespace. [After 20 times](journal/bugs/old-kernel-hides-refused-write.md#a-process-that-a-signal-kills) it ends.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_and_if_the_writer_has_no_descriptor_to_spare(old_client):
+    worker, node = old_client
+    worker("""import resource
+if os.fork() == 0: resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0)); os.write(file, data); os.kill(os.getpid(), 15)
+os.wait()""")
+    node.request("cut", version=1)
+    assert "lost_writes" not in node.room_events
 
 
 MAPS = "os.ftruncate(file, 4096); libc.mmap.restype = ctypes.c_void_p; view = ctypes.c_void_p(libc.mmap(None, 4096, 3, 1, file, 0))\n"
