@@ -169,6 +169,22 @@ In both the job is busy with the file, so that its own writes hide the edit's ti
 | Overwrites bytes that this process has not yet written: another host's new ones, or old ones that have been saved ahead | A stop and a call to the server for each write of ranks that fill a file together |
 | Removes or replaces a file over 64 KiB that it has made. After a pause, only the removing host's part is read | Fetching each temporary file back |
 
+Nor can the tracer look into a file whose mode forbids that. It ends the job there only at a sign of an edit, since to do so at each rewrite [refused sound jobs](bugs/rollback-reverts-users-edit-of-rewritten-file.md#on-real-nfs).
+
+**No way without that cost was found.** Take two histories of a busy file, one with an edit that keeps its size. The job's next flush gives both the same time, so they differ only in those bytes on the server, and then not at all.
+Whoever tells them apart has to ask the server between the edit and that flush, or hold on to the bytes. That has to be done in the history without an edit too, which is the ordinary job. That shows a price, and no limit.
+
+| Attempt | Why it fails |
+|---|---|
+| Ask only for the file's time before each write | It is still a call for each, and other hosts' writes move the time too |
+| Read ahead, once for many writes | It misses an edit that comes after that read |
+| Keep a link to the removed file, as for an older one | All temporary files would take room until the next checkpoint |
+| Hash what the job reads, since only then can it answer an edit | Each `read` would stop, and HDF5 and MPI-IO open their outputs for reading too |
+| Have the server tell, by a delegation | NFS 3 has none, and two writing hosts get none |
+
+Promise 19 covers a part. If the job has not read the edit, and repeats its write or removal after the rollback, the files end as in a run without faults in which the edit came just before that call.
+If it has read the edit, its answer is undone too. If it takes another course, the edit would have stayed. No run without faults ends like those two, and the tracer cannot tell them from the first, so the issue stays whole.
+
 ## An edit amid the job's writes
 
 The job has an input of over 64 MiB open on a file server, and adds to it. In one history somebody changes a byte in place between two of those writes, and in the other nobody does.

@@ -28,9 +28,28 @@ The undo always judges the saved bytes that their node has overwritten. A fold k
 | Look before every write below the file's end | Ranks that fill a file together write into holes |
 
 **Cost.** Appends, and one process's rewrites on a local disk, cost what they did. On a file server, a second write of the same bytes between two checkpoints now stops and reads them, and so does a truncation.
-With `file_calls 2000 append overwrite overwrite` on an overloaded machine, that second write of 4 KiB took 891 to 998 µs on the tests' FUSE server, against 48 to 362 before. On a local disk it took 6 to 11, against 5 to 7. Real NFS was not timed.
+With `file_calls 2000 append overwrite overwrite` on an overloaded machine, that second write of 4 KiB took 891 to 998 µs on the tests' FUSE server, against 48 to 362 before. On a local disk it took 6 to 11, against 5 to 7.
 A rank's write below its own highest one stops there too, even into a hole. A rewrite of a part of a block read its bytes before too. Hosts that rewrite their own parts no longer copy them. A host that truncates what others have written copies that each time, and no longer only the first.
 A scattered first write into a large old file saves 4 KiB, and not 512 bytes. The hashes take 16 bytes for each block, and 64 MiB at most.
+
+## On real NFS
+
+These are all calls of a job to an NFS 4.2 server in the guests, with one rank on each of two clients, and one run each. About 450 are for its start and end.
+
+| Each rank | With no look | As first built | Now |
+|---|---|---|---|
+| Writes its file of 1 MiB five times in place, by 8 KiB | 642 | 5,751 | 3,305 |
+| The same, but truncates it first | 758 | 789 | |
+| Appends 200 blocks, and rewrites a header of 4 KiB after each | 522 | 2,893 | 2,107 |
+| The same, with a header of 96 bytes | 2,104 | 2,843 | 2,286 |
+| Writes its stripes of one file three times with MPI-IO | 1,647 | 1,842 | 1,440 |
+| Fills holes of one file | 1,276 | 1,096 | |
+| Runs `bench/writers/tiles.c`, with netCDF | 1,136 | 1,197 | |
+
+Each look opened the file again and asked for its status. It now reads through the descriptor that the burst has anyway.
+What remains for each rewrite is one `READ`, and one `WRITE`, since that read makes the client flush. To read ahead would save both, but lose an edit that comes in between.
+
+The look also ended a job that rewrote a file of mode 0200, even on a local disk. Such a file is now passed over, unless there is a sign of an edit (`test_a_file_that_may_not_be_read_can_be_rewritten`).
 
 **Left.** [Two cases in which the look would slow ordinary jobs](../limits.md#an-edit-that-the-job-overwrites).
 

@@ -52,3 +52,17 @@ def test_a_follower_a_late_writer_and_an_edit_come_through_a_rollback(job, new_g
     guests.run(0, f"cd {job.folder}; touch ended; until [ -e written -a -e read ]; do sleep 0.1; done")
     assert (job.folder / "followed").read_text() == guests.run(0, "cat /disk/export/?/log")
     assert guests.run(0, "cd /disk/export; tail -qn1 ?/new; find . -name '.?*' -o -name 'tocsin*'") == "late\n" * 2
+
+
+def test_an_edit_is_kept_though_the_job_has_rewritten_it_with_no_pause(job, new_guests):
+    guests = new_guests(2).start_nfs()
+    client = types.SimpleNamespace(addresses=guests.addresses[1:2], enter=lambda _: guests.enter(1))
+    job.start_nodes(program("rewritten_blocks"), "/nfs4/state", 1 << 16, ranks=1, nodes=1, network=client, flags=FLAGS)
+    job.wait_for_output("^wrote a")
+    guests.run(0, "printf dt=25 | dd of=/disk/export/state bs=5 seek=100000 conv=notrunc")
+    (job.folder / "edited").touch()
+    job.wait_for_output("^wrote b")
+    await_rollback(job, lambda: guests.run(1, f"kill -9 {pid_of(job, 0)}"))
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    assert guests.run(0, f"grep -raho dt=25 $(find /disk/export {job.folder} -name 'tocsin-kept-*') /dev/null") == "dt=25\n"

@@ -116,6 +116,14 @@ def test_a_rewrite_does_not_pass_an_edit_unseen(job, tmp_path, is_served, size, 
     assert [b"dt=25" in each for each in kept] == [True] * is_edited
 
 
+def test_a_file_that_may_not_be_read_can_be_rewritten(job):
+    (job.folder / "state").touch(0o200)
+    for name in ("edited", "stop"):
+        (job.folder / name).touch()
+    job.start(program("rewritten_blocks"), "state", 1024, flags=["--protect", "--checkpoint-every", "1h"])
+    assert job.wait() == 0
+
+
 COUNTER = b"""#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdio.h>

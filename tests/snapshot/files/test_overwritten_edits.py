@@ -265,6 +265,7 @@ def test_bytes_that_nobody_has_edited_are_not_saved_again(cluster, folder):
 
 # Known issue (loss): A rollback does [not keep](journal/limits.md#an-edit-that-the-job-overwrites) an edit made while the job is busy with
 # a file on a file server or with several writing nodes, if a process that has not yet written those bytes overwrites them, or if the file is large and is removed.
+# So it is with any overwritten edit of a busy file that the job may not read.
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 @pytest.mark.parametrize("cluster", ["served"], indirect=True)
 @pytest.mark.parametrize("offset, ending", [(1_500_000, "os.pwrite(file, bytes(1 << 20), 1 << 20)"), (500_000, "os.unlink('state')")],

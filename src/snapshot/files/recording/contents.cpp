@@ -35,18 +35,6 @@ bool Contents::File::has_been_changed(const Status& now) const {
   return is_exact() && hashes.is_idle() && now.stamp != left.stamp;
 }
 
-// The change may be another host's. Hosts that fill one large file together must not copy it for
-// that, so only what this node has changed is in doubt, and nothing of a very large file.
-void Contents::File::on_changed_on_server(const Status& now, const Journals& journals) {
-  constexpr std::uint64_t shared_size_max = 64 << 20;
-  Extents changed;
-  if (now.stamp.size <= shared_size_max || !journals.has_other_hosts()) {
-    changed = hashes.written_to_server();
-    for (const Extent run : saved.runs()) changed.add(run);
-  }
-  hashes.edits().on_changed(now.stamp.size, changed);
-}
-
 Extent Contents::File::to_save_for(Extent write) const {
   write.end = std::min(write.end, first_size);
   if (saved.contains(write)) return {};
@@ -238,7 +226,7 @@ void Contents::save_edits_of_mapped() {
     const std::uint64_t size = cached_status_of(file.handle.get()).value_or(Status()).stamp.size;
     if (++file.edit_count > std::max(copies_min, bytes_max / std::max(size, small_file_size_max)))
       continue;
-    save(id, {0, size}, true);
+    save(id, {0, size}, Occasion::others_write);
     file.journal->commit();
   }
 }
@@ -291,7 +279,7 @@ void Contents::before_removal(const std::string& file) {
   FileId id;
   File* state = continue_burst(file, id, Cause::naming);
   if (state == nullptr) return;
-  save(id, {0, UINT64_MAX});
+  save(id, {0, UINT64_MAX}, Occasion::removal);
   end_burst_if_idle(id);
 }
 
@@ -372,7 +360,7 @@ void Contents::await_hidden_files(const std::string& path) {
 void Contents::before_revisit(const Status& status) {
   const auto found = files_.find(status.id);
   if (found != files_.end() && !found->second.is_exact())
-    found->second.hashes.edits().on_doubt(status.stamp.size);
+    found->second.hashes.edits().on_doubt(status.stamp.size, found->second.saved);
 }
 
 void Contents::on_created(const std::string& file) {
@@ -478,11 +466,12 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
              .first_size = status.stamp.size,
              .hashes = WriteHashes({id.inode, status.born_ns})};
   } else if (state.journal->is_networked()) {
-    if (status.stamp != state.flushed) state.on_changed_on_server(status, journals_);
-    state.hashes.edits().on_doubt(status.stamp.size);
+    if (status.stamp != state.flushed)
+      state.hashes.edits().on_changed(status.stamp.size, state.saved);
+    state.hashes.edits().on_doubt(status.stamp.size, state.saved);
   } else if (status.stamp != state.left.stamp) {
     state.is_new = false;
-    state.hashes.edits().on_changed(status.stamp.size);
+    state.hashes.edits().on_changed(status.stamp.size, state.saved);
   }
   if (cause != Cause::creation && cause != Cause::naming && !state.is_new && !target->is_removed) {
     needed_.hold(target->path, 0);
@@ -506,11 +495,21 @@ void Contents::follow(File& file, Target& target) {
   has_met_moved_file_ = has_met_moved_file_ || target.is_moved;
 }
 
-void Contents::save(FileId id, Extent extent, bool follows_others_write) {
+void Contents::save(FileId id, Extent extent, Occasion occasion) {
   File& file = files_.at(id);
+  const bool follows_others_write = occasion == Occasion::others_write;
+  // Without a sign of an edit, a file that may not be read is no reason to end the job.
+  const bool is_suspect = follows_others_write || file.hashes.edits().end() > extent.begin;
+  Extent replaced = extent;
+  if (extent.end != UINT64_MAX) replaced.end -= std::min(file.bytes_under_way, extent.end);
   std::vector<Extent> parts =
-      follows_others_write ? std::vector{extent} : file.hashes.edits().take(extent);
+      follows_others_write
+          ? std::vector{extent}
+          : file.hashes.edits().take(replaced, file.saved, occasion == Occasion::removal);
   const Extent unsaved = file.to_save_for(extent);
+  // On NFS each further `open` or status would be a call to the server, for each rewrite.
+  const bool has_looked = file.opened && file.journal->caching() == Caching::nfs &&
+                          file.hashes.edits().try_to_drop_own(file.opened.get(), parts);
   if (parts.empty() && unsaved.end == 0) return;
 
   std::optional<Target> target = find_again(file.handle.get(), id, *file.journal, journals_);
@@ -518,8 +517,9 @@ void Contents::save(FileId id, Extent extent, bool follows_others_write) {
   if (target->is_moved) follow(file, *target);
   // A close-to-open client drops its stale pages only when the file is opened anew.
   const Descriptor source(open_undelegated(path_through(file.handle.get()), O_RDONLY));
+  if (!source && errno == EACCES && unsaved.end == 0 && !is_suspect) return;
   if (!source) throw_system_error("read the old contents of " + target->path);
-  std::erase_if(parts, [&](Extent part) { return file.hashes.edits().is_own(source.get(), part); });
+  if (!has_looked) std::ignore = file.hashes.edits().try_to_drop_own(source.get(), parts);
   for (const Extent& part : parts)
     file.saved.add({part.begin, std::min(part.end, file.first_size)});
   const bool may_hold_edit = !parts.empty() || file.first_size <= small_file_size_max;

@@ -70,10 +70,7 @@ class Contents {
   // For a write that may land anywhere, since its offset cannot be fixed.
   void save_whole(const std::string& file);
   // Saves the whole file, which is about to be removed and cannot be kept.
-  void before_removal(const std::string& file, FileId id) {
-    if (files_.contains(id)) files_.at(id).hashes.edits().before_removal();
-    before_removal(file);
-  }
+  void before_removal(const std::string& file);
   // Records what the file is like now, so that it can be told from somebody else's by any name.
   void identify(const std::string& file);
   [[nodiscard]] NeededFiles& needed() { return needed_; }
@@ -153,11 +150,9 @@ class Contents {
     [[nodiscard]] bool is_exact() const;
     // By another node or an outsider, since this node's last write.
     [[nodiscard]] bool has_been_changed(const Status& now) const;
-    // By another host or an outsider, since this node's last burst.
-    void on_changed_on_server(const Status& now, const Journals& journals);
     // Empty if all the old bytes under `write` have been saved.
     [[nodiscard]] Extent to_save_for(Extent write) const;
-    [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get(), saved}; }
+    [[nodiscard]] WriteHashes::Handle held() const { return {*journal, handle.get()}; }
   };
 
   // Why a burst starts.
@@ -168,7 +163,8 @@ class Contents {
     naming,    // The file only gains or loses a name, and the burst ends at once.
   };
 
-  void before_removal(const std::string& file);
+  enum class Occasion { change, removal, others_write };
+
   File* continue_burst(const std::string& file, FileId& id, Cause cause = Cause::write);
   File* start_burst(const std::string& file, FileId& id, Cause cause);
   // Takes the target's handle.
@@ -176,7 +172,7 @@ class Contents {
   void note_unwatched_mapping(const change::Map& map);
   void note_if_removed(const std::string& file, FileId id);
   [[nodiscard]] bool holds(FileId id) const;
-  void save(FileId id, Extent extent, bool follows_others_write = false);
+  void save(FileId id, Extent extent, Occasion occasion = Occasion::change);
   static void log_old_checksum(FileId id, File& file);
   void flush(File& file);
   void probe_servers();

@@ -15,15 +15,15 @@ Extent in_whole_blocks(Extent range) {
 }  // namespace
 
 // The other old bytes have yet to be saved anyway.
-void PossibleEdits::on_changed(std::uint64_t size, const Extents& also) {
+void PossibleEdits::on_changed(std::uint64_t size, const Extents& saved) {
   has_other_writers_ = true;
-  suspect_ = saved_ != nullptr ? *saved_ : also;
+  suspect_ = saved;
   suspect_.add({first_size_.value_or(0), size});
   suspect_.remove({size, UINT64_MAX});
 }
 
-void PossibleEdits::on_doubt(std::uint64_t size) {
-  if (size <= small_file_size_max) return on_changed(size);
+void PossibleEdits::on_doubt(std::uint64_t size, const Extents& saved) {
+  if (size <= small_file_size_max) return on_changed(size, saved);
   if (!has_had_grant_) suspect_.add({size_left_, size});
 }
 
@@ -34,8 +34,7 @@ void PossibleEdits::on_burst(std::uint64_t size) {
   own_ = OwnBytes(size);
 }
 
-void PossibleEdits::before_change(const Extents& saved, bool is_cached, bool is_grant) {
-  saved_ = &saved;
+void PossibleEdits::before_change(bool is_cached, bool is_grant) {
   is_cached_ = is_cached;
   has_had_grant_ |= is_grant;
 }
@@ -44,10 +43,8 @@ std::uint64_t PossibleEdits::end_if_rewritten(Extent range) const {
   return own_.written().within(range).empty() ? 0 : own_.written().end();
 }
 
-std::vector<Extent> PossibleEdits::take(Extent range) {
-  const bool is_removal = std::exchange(is_being_removed_, false);
+std::vector<Extent> PossibleEdits::take(Extent range, const Extents& saved, bool is_removal) {
   const bool is_write = range.end != UINT64_MAX;
-  if (is_write) range.end -= std::min(bytes_under_way_, range.end - range.begin);
   due_ = {};
   read_ = {};
   if (is_untracked_ || range.begin >= range.end) return {};
@@ -64,8 +61,8 @@ std::vector<Extent> PossibleEdits::take(Extent range) {
   // Old bytes of a large file are saved in smaller units than another node's hashes can judge. A
   // write that goes on from saved bytes reads ahead by itself.
   const Extent old{range.begin, std::min(range.end, first_size_.value_or(0))};
-  if (!is_small() && old.begin < old.end &&
-      (saved_ == nullptr || (!saved_->contains(old) && saved_->run_before(old.begin) == 0))) {
+  if (!is_small() && old.begin < old.end && !saved.contains(old) &&
+      saved.run_before(old.begin) == 0) {
     if (old.begin % piece_size_max != 0) due_.add({old.begin, old.begin + 1});
     if (is_write && range.end % piece_size_max != 0) due_.add({old.end - 1, old.end});
   }
@@ -90,6 +87,19 @@ bool PossibleEdits::is_own(int file, Extent blocks) {
   suspect_.remove(blocks);
   has_saved_own_ |= !own_.written().within(blocks).empty();
   return false;
+}
+
+bool PossibleEdits::try_to_drop_own(int file, std::vector<Extent>& runs) {
+  std::vector<Extent> others;
+  try {
+    std::ranges::remove_copy_if(runs, std::back_inserter(others),
+                                [&](Extent blocks) { return is_own(file, blocks); });
+  } catch (const Error&) {
+    read_ = {};
+    return false;
+  }
+  runs = std::move(others);
+  return true;
 }
 
 ReadBytes PossibleEdits::take_read_bytes(Extent range) {

@@ -20,18 +20,15 @@ namespace tocsin::snapshot::files {
 // (Authorship::find_overwritten).
 class PossibleEdits {
  public:
-  // Somebody other than this node has changed the file, which now has `size` bytes.
-  void on_changed(std::uint64_t size, const Extents& also = {});
+  // Somebody other than this node has changed the file, which now has `size` bytes. `saved` are its
+  // old bytes that the journal has.
+  void on_changed(std::uint64_t size, const Extents& saved);
   // Somebody may have, but the file's time cannot tell, as on a file server.
-  void on_doubt(std::uint64_t size);
-  // To read a large file that is only being removed would slow every job with temporary files.
-  void before_removal() { is_being_removed_ = true; }
+  void on_doubt(std::uint64_t size, const Extents& saved);
 
   void on_burst(std::uint64_t size);
-  // Before a call or a grant. `saved` has to outlive this object.
-  void before_change(const Extents& saved, bool is_cached, bool is_grant);
-  // `bytes_under_way` is how much further the next range for `take` reaches than its write.
-  void on_calls(std::uint64_t bytes_under_way) { bytes_under_way_ = bytes_under_way; }
+  // Before a call or a grant.
+  void before_change(bool is_cached, bool is_grant);
   void on_written(const Written& write) { own_.add(write); }
   void on_left(std::uint64_t size) { size_left_ = size; }
   // Nothing can be proven of such a file, as of one that is mapped.
@@ -41,23 +38,23 @@ class PossibleEdits {
   [[nodiscard]] std::uint64_t end() const { return suspect_.end(); }
   // If a write to `range` replaces some of this node's bytes, the end of all of those. Else zero.
   [[nodiscard]] std::uint64_t end_if_rewritten(Extent range) const;
-  // Returns the runs of blocks that a write to `range` has to save, unless `is_own` says otherwise.
-  [[nodiscard]] std::vector<Extent> take(Extent range);
-  // Throws Error.
-  [[nodiscard]] bool is_own(int file, Extent blocks);
-  // Reads `range` from what `is_own` has just read. Empty if that lacks a part of it.
+  // Returns the runs of blocks that a write to `range` has to save, unless they are this node's.
+  // To read a large file that is only being removed would slow every job with temporary files.
+  [[nodiscard]] std::vector<Extent> take(Extent range, const Extents& saved, bool is_removal);
+  // Drops those runs that are as this node has left them. False if `file` cannot be read.
+  [[nodiscard]] bool try_to_drop_own(int file, std::vector<Extent>& runs);
+  // Reads `range` from what that has just read. Empty if that lacks a part of it.
   [[nodiscard]] ReadBytes take_read_bytes(Extent range);
   // Whether bytes that this node may have written have been saved, since the last call.
   [[nodiscard]] bool take_has_saved_own() { return std::exchange(has_saved_own_, false); }
 
  private:
+  [[nodiscard]] bool is_own(int file, Extent blocks);
   [[nodiscard]] bool is_small() const { return first_size_.value_or(0) <= small_file_size_max; }
 
   OwnBytes own_;
-  const Extents* saved_ = nullptr;
   std::optional<std::uint64_t> first_size_;
   std::uint64_t size_left_ = 0;  // By this node's last write.
-  std::uint64_t bytes_under_way_ = 0;
   Extents suspect_;
   Extents due_;  // The bytes that the last `take` has asked about.
   std::uint64_t read_from_ = 0;
@@ -65,7 +62,6 @@ class PossibleEdits {
   bool is_cached_ = false;
   bool has_other_writers_ = false;
   bool has_had_grant_ = false;
-  bool is_being_removed_ = false;
   bool is_untracked_ = false;
   bool has_saved_own_ = false;
 };

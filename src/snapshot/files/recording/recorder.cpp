@@ -346,7 +346,7 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   if (keep == Keep::a_link && !status.is_folder() && !is_new) keep_file(*target, removed, call);
   const bool is_kept = removed.kept || removed.spare;
   if (status.is_regular() && is_kept) contents_.identify(path);
-  if (status.is_regular() && !is_kept) contents_.before_removal(path, status.id);
+  if (status.is_regular() && !is_kept) contents_.before_removal(path);
   if (status.is_regular()) contents_.let_go_of(status.id, path);
   if (status.is_folder()) contents_.await_hidden_files(path);
   if (!is_kept && !is_new) record_extended_attributes(path, call);

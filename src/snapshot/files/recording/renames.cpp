@@ -204,7 +204,7 @@ void Recorder::record_departure(const std::string& path, const Status& status, C
   if (!status.is_regular() && !status.is_folder()) return;
   call.journal->append(OldAttributes{path, status.attributes, sighting_of(status)}, call.number);
   record_extended_attributes(path, call);
-  if (status.is_regular()) contents_.before_removal(path, status.id);
+  if (status.is_regular()) contents_.before_removal(path);
   if (status.is_folder()) record_emptying(path, call);
 }
 

@@ -67,7 +67,7 @@ std::uint64_t WriteHashes::log(Handle handle, const Written& write, const change
 
 WriteHashes::Call WriteHashes::start(Handle handle, Call call) {
   const change::Write& write = call.change;
-  edits_.before_change(handle.saved, handle.journal.is_networked(), false);
+  edits_.before_change(handle.journal.is_networked(), false);
   if (write.effect == Effect::copies && write.source.read) {
     Written ahead = call.planned;
     if (write.source.size_in_file && ahead.size > copy_hashed_ahead_max) {
@@ -88,7 +88,6 @@ WriteHashes::Call WriteHashes::start(Handle handle, Call call) {
 
 WriteHashes::Call WriteHashes::before(Handle handle, const change::Write& write,
                                       std::uint64_t begin) {
-  edits_.on_calls(bytes_under_way_ = saturated_sum(bytes_under_way_, write.size));
   return start(handle, plan(handle, write, begin));
 }
 
@@ -116,7 +115,6 @@ void WriteHashes::after(Handle handle, const Call& call, std::optional<long> res
   }
   edits_.on_left(left.stamp.size);
   if (under_way_ > 0) return;
-  edits_.on_calls(bytes_under_way_ = 0);
   handle.journal.writes().add(
       WritesDone{.file = file_, .is_exact = is_exact_ && is_idle(), .left = left});
   fold(handle, left.stamp.size, false);
@@ -177,7 +175,7 @@ void WriteHashes::before_grant(Handle handle, bool is_new) {
     // A loss of power cannot leave an older record that passes for the file's last, if none exists.
     if (!is_new || call_count_ > 0 || handle.journal.is_networked()) commit(handle);
   }
-  edits_.before_change(handle.saved, handle.journal.is_networked(), true);
+  edits_.before_change(handle.journal.is_networked(), true);
   ++grant_count_;
   ++call_count_;  // A call that is under way is no longer alone.
 }

@@ -14,8 +14,7 @@ class WriteHashes {
   // The file, as the burst that is under way holds it.
   struct Handle {
     Journal& journal;
-    int descriptor = -1;   // Opened with O_PATH.
-    const Extents& saved;  // Its old bytes that the journal has.
+    int descriptor = -1;  // Opened with O_PATH.
   };
 
   // A call that has been logged, and has yet to return.
@@ -45,7 +44,6 @@ class WriteHashes {
   // Of the hashes so far, and of the records by which an undo finds them.
   static void commit(Handle handle);
 
-  [[nodiscard]] const Extents& written_to_server() const { return written_; }
   // See ChangedRanges::written.
   [[nodiscard]] std::optional<Extents> exactly_written() const {
     return is_exact_ ? std::optional(written_) : std::nullopt;
@@ -74,7 +72,6 @@ class WriteHashes {
   FileKey file_;
   bool is_exact_ = true;  // As in WritesDone.
   unsigned under_way_ = 0;
-  std::uint64_t bytes_under_way_ = 0;  // As in Contents.
   unsigned grant_count_ = 0;
   std::uint64_t call_count_ = 0;
   std::uint64_t size_at_burst_ = 0;
