@@ -361,14 +361,18 @@ std::optional<InputChecks::Objection> NodeFiles::check_earlier_reads() {
 void NodeFiles::take_reads(const Quiesce& quiesce, std::span<const Quiesce::Block> blocks) {
   Forecast forecast(journals_, job_, quiesce.version, {});
   std::map<NodeId, Disks> disks_of_host;
-  const auto is_excused = [&](NodeId host, const std::string& path) {
+  const auto is_elsewhere = [&](NodeId host, const std::string& path) {
     if (!disks_of_host.contains(host))
       disks_of_host[host] = residents_.first_record_of(host).first_disks;
-    return inputs_.has_changed(path) || disks_of_host[host].differ_at(path, residents_.disks());
+    return disks_of_host[host].differ_at(path, residents_.disks());
+  };
+  const auto is_excused = [&](NodeId host, const std::string& path) {
+    return inputs_.has_changed(path) || is_elsewhere(host, path);
   };
   for (const Quiesce::Block& block : blocks) {
     if (!may_have_run_) residents_.on_first_placed(block.node);
     std::vector<ReadLog::Note> notes = read_log_.take(block.node, quiesce.version);
+    if (!gone_read_) gone_read_ = gone_.find_read_in_renamed(notes, is_elsewhere, forecast);
     gone_.check_seen(notes, is_excused, forecast);
     std::erase_if(notes, [this](const ReadLog::Note& note) { return note.host == host_; });
     inputs_.adopt(notes, block.node);
@@ -406,7 +410,8 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   take_reads(quiesce, blocks);
   Work work;
   if (const std::optional<std::string> path =
-          inputs_.find_changed_since(quiesce.version, quiesce.needs_all_inputs)) {
+          gone_read_ ? gone_read_
+                     : inputs_.find_changed_since(quiesce.version, quiesce.needs_all_inputs)) {
     work.answer.error = fmt::format(
         "somebody else has {} {} since the job read it, and the job would now read it again\n"
         "  If it may go on with that file as it is, name it with --same-files.",

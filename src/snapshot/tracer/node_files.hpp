@@ -132,6 +132,7 @@ class NodeFiles {
   ReadLog read_log_;
   Inputs inputs_;
   GoneInputs gone_{journals_, exemptions_};
+  std::optional<std::string> gone_read_;  // Its note has been taken, but all rollbacks must fail.
   Software software_{residents_, exemptions_, owned_, staged_, read_log_};
   Outputs outputs_;
   Recorder recorder_;

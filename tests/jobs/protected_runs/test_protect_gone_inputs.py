@@ -178,6 +178,43 @@ def after_fault(job, fault, resume):
     return job
 
 
+@pytest.mark.parametrize("step, day", [
+    ("1:cat out/day? > month; mv out done", "done/day1"),
+    ("1:mv out done; cat done/day? > month", "done/day1"),
+    ("1:mv out work; cat work/day? > month; mv work out", "out/day1"),
+    ("1:cat out/day? > month; mkdir year; mv out year/may; mv year done", "done/may/day1"),
+    ("1:cat out/day? > month; mv out done; mkdir out; echo 3 > out/day1", "done/day1"),
+], ids=["after", "before", "and-back", "twice", "name-used-again"])
+@pytest.mark.parametrize("fault", ["rollback", "resume"])
+def test_a_file_is_missed_in_a_folder_that_the_job_has_renamed(run, step, day, fault):
+    job = reach_b(run(step))
+    shell(job, f"mv {day} archived")
+    if fault == "resume":
+        kill_all(job)
+        job = run(step)
+    else:
+        os.kill(pid_of(job, 1), signal.SIGKILL)
+    (job.folder / "b").touch()
+    assert job.wait() == 1 and f"{REMOVAL} {job.folder}/{day}" in job.stderr and (job.folder / "month").read_text() == "1\n2\n"
+    shell(job, f"mv archived {day}")
+    assert run(step).wait() == 0 and (job.folder / "month").read_text() == "1\n2\n"
+
+
+@pytest.mark.parametrize("then", [
+    "mv out done",
+    "mv out done; rm -r done",
+    "mv out done; mv done/day1 .",
+    "rm out/day1; mv out done",
+    "mv out done; mkdir out; mv out empty",
+    "mv out done; mkdir done/more; mv done/day1 done/more/first",
+])
+@pytest.mark.parametrize("fault", ["rollback", "resume"])
+def test_but_not_for_what_the_job_has_done_there_itself(run, then, fault):
+    job = reach_b(run(step := f"1:cat out/day? > month; {then}"))
+    job = after_fault(job, fault, lambda: run(step))
+    assert REMOVAL not in job.stderr and (job.folder / "month").read_text() == "1\n2\n"
+
+
 @pytest.mark.parametrize("look", [
     "echo out/day?",
     "python3 -c \"import os; print(sorted(os.listdir('out')))\"",

@@ -40,6 +40,31 @@ std::optional<std::string> GoneInputs::find_read(std::span<const ReadLog::Note> 
         is_taken_away(input->path, forecast))
       return input->path;
   }
+  return find_read_in_renamed(notes, is_excused, forecast);
+}
+
+std::optional<std::string> GoneInputs::find_read_in_renamed(std::span<const ReadLog::Note> notes,
+                                                            const IsExcused& is_excused,
+                                                            Forecast& forecast) const {
+  std::map<std::string, const Input*> absent;
+  for (const ReadLog::Note& note : notes) {
+    const auto* input = std::get_if<Input>(&note.subject);
+    if (input == nullptr || !note.is_older || is_excused(note.host, input->path) ||
+        exemptions_.covers(input->path) ||
+        cached_status_of(input->path).value_or(Status{}).changed_ns == input->edition.changed_ns)
+      continue;
+    const auto folder = forecast.find_renamed(parent_of(input->path), input->folder_inode);
+    if (!folder) continue;
+    const std::string path = *folder + input->path.substr(input->path.rfind('/'));
+    const bool is_gone = !exemptions_.covers(path) && is_absent(path);
+    if (is_gone && status_of(*folder).value_or(Status{}).id.inode == input->folder_inode)
+      absent[path] = input;
+  }
+  // Another host's ranks may still have been running, and have removed one since that reading.
+  if (!absent.empty()) forecast.forget();
+  for (const auto& [path, input] : absent) {
+    if (!forecast.may_change_entry(path, input->folder_inode, input->edition)) return path;
+  }
   return std::nullopt;
 }
 

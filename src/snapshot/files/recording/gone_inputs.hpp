@@ -9,7 +9,7 @@
 //   undo
 //                                keeps what it destroys until the job has written the same again.
 //
-// For a rollback, inputs.hpp makes the first check. See journal/gone-inputs.md.
+// For a rollback, inputs.hpp makes most of the first check. See journal/gone-inputs.md.
 #pragma once
 
 #include <span>
@@ -33,6 +33,9 @@ class GoneInputs {
   [[nodiscard]] std::optional<std::string> find_read(std::span<const ReadLog::Note> notes,
                                                      const IsExcused& is_excused,
                                                      Forecast& forecast) const;
+  // The same for those in folders that the job has renamed. Returns where the file should be now.
+  [[nodiscard]] std::optional<std::string> find_read_in_renamed(
+      std::span<const ReadLog::Note> notes, const IsExcused& is_excused, Forecast& forecast) const;
   // Likewise. If one that was seen has gone, this asks the undo to keep the job's results.
   void check_seen(std::span<const ReadLog::Note> notes, const IsExcused& is_excused,
                   Forecast& forecast);

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <ranges>
 
+#include "base/overloaded.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/kept_folder.hpp"
 #include "snapshot/files/undo/masked_changes.hpp"
@@ -29,6 +30,27 @@ bool may_touch(const History& history, const std::string& path, const std::strin
            return moves_a_namesake(step, real, cache) ||
                   (removed != nullptr && is_at_or_under(removed->place, real));
          });
+}
+
+// The paths that what was once at `folder` may have now. Empty if no rename concerns it.
+std::set<std::string> follow_renames(const History& history, const std::string& folder) {
+  std::set<std::string> places{folder};
+  bool is_concerned = false;
+  for (const History::Step& step : history.steps) {
+    const auto* renamed = std::get_if<Renamed>(&step.entry);
+    if (renamed == nullptr || renamed->seen.type() != S_IFDIR) continue;
+    std::vector<std::string> moved;
+    for (auto place = places.lower_bound(renamed->path);
+         place != places.end() && place->starts_with(renamed->path); ++place) {
+      if (is_at_or_under(*place, renamed->path))
+        moved.push_back(renamed->to + place->substr(renamed->path.size()));
+    }
+    if (moved.empty() && !is_at_or_under(folder, renamed->to)) continue;
+    if (renamed->crosses_edge) return {};  // Changes in an ignored place have no records.
+    is_concerned = true;
+    places.insert(moved.begin(), moved.end());
+  }
+  return is_concerned ? places : std::set<std::string>();
 }
 
 }  // namespace
@@ -104,6 +126,47 @@ bool Forecast::explains_absence(const std::string& path) try {
   return changed_paths_->contains(path) || may_change(path);
 } catch (const Error&) {
   return true;  // The undo will say what is wrong.
+}
+
+std::optional<std::string> Forecast::find_renamed(const std::string& folder,
+                                                  std::uint64_t inode) try {
+  const auto [known, is_new] = renamed_.try_emplace(folder);
+  for (const History& history : is_new ? std::span(histories()) : std::span<const History>()) {
+    for (const std::string& place : follow_renames(history, folder)) {
+      if (const auto status = status_of(place)) known->second[status->id.inode] = place;
+    }
+  }
+  const auto found = known->second.find(inode);
+  return found != known->second.end() ? std::optional(found->second) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+bool Forecast::may_change_entry(const std::string& path, std::uint64_t folder_inode,
+                                const image::FileEdition& read) try {
+  const std::string ending = path.substr(path.rfind('/'));
+  const auto is_entry = [&](const std::string& other, const std::optional<Sighting>& folder) {
+    return other.ends_with(ending) && (!folder || folder->inode == folder_inode);
+  };
+  const auto is_file = [&](const Sighting& seen) {
+    return seen.inode == read.inode && seen.stamp.modified_ns == read.modified_ns;
+  };
+  const auto changes = Overloaded{
+      [&](const Created& made) { return is_entry(made.path, made.folder); },
+      [&](const Removed& gone) { return is_entry(gone.path, gone.folder); },
+      [&](const Renamed& move) {
+        return is_entry(move.path, move.folder) || is_entry(move.to, move.to_folder);
+      },
+      [&](const BurstStart& burst) { return is_file(burst.seen()); },
+      [&](const OldAttributes& old) { return is_file(old.seen); },
+      [](const auto&) { return false; }};
+  return is_arriving(path) || std::ranges::any_of(histories(), [&](const History& history) {
+           return std::ranges::any_of(history.steps, [&](const History::Step& step) {
+             return std::visit(changes, step.entry);
+           });
+         });
+} catch (const Error&) {
+  return true;
 }
 
 bool Forecast::has_untouched_work() try {
