@@ -13,7 +13,7 @@ A program that misses an optional input takes its default, and a resumed one wou
 - A program, a script or a library that the job has sought in several folders, as along `PATH`.
 - A file that the job itself has made or tried to remove, one in a folder that it has renamed, and the exempt files above.
 
-A result that the job had looked for, and that somebody else has made since, passes for an input too. An example is `out.1.gz`, after `test -e out.1.gz || make out.1`.
+A result that the job had looked for, and that somebody else has made since, passes for an input too. The exception is the [compressed form](bugs/compressed-result-refuses-resume.md) of a file that the job has written, such as `out.1.gz` after `test -e out.1.gz || make out.1`.
 
 ## Folders that were listed
 

@@ -61,6 +61,16 @@ void Absences::forget(const std::string& path) {
   while (entry != entries_.end() && entry->first.first == path) entry = entries_.erase(entry);
 }
 
+void Absences::forget_compressed(const std::string& path) {
+  constexpr auto endings = std::to_array<std::string_view>({".gz", ".bz2", ".xz", ".zst"});
+  const std::string stem = path + '.';
+  auto entry = entries_.lower_bound({stem, NodeId{}});
+  while (entry != entries_.end() && entry->first.first.starts_with(stem)) {
+    const std::string_view ending = std::string_view(entry->first.first).substr(path.size());
+    entry = std::ranges::count(endings, ending) > 0 ? entries_.erase(entry) : std::next(entry);
+  }
+}
+
 void Absences::cut() {
   at_cut_.clear();
   std::set<std::string> awaited;

@@ -32,6 +32,8 @@ class Absences {
   void note_name(const std::string& path);
   // For a file that some process of the job has found, or is making.
   void forget(const std::string& path);
+  // For a file that the job writes: its compressed form is a result too. OpenFOAM looks for that.
+  void forget_compressed(const std::string& path);
   [[nodiscard]] bool contains(const std::string& path, NodeId node) const {
     return entries_.contains({path, node});
   }

@@ -335,6 +335,7 @@ void Inputs::note_reread(const Input& input, NodeId node) {
 void Inputs::on_changed_by_job(const std::string& path) {
   absences_.forget(path);
   if (!changed_.insert(path).second) return;
+  absences_.forget_compressed(path);
   for (auto entry = entries_.lower_bound({path, NodeId{}});
        entry != entries_.end() && entry->first.first == path; ++entry)
     touch(entry->second);
