@@ -23,7 +23,7 @@ Nothing tells whether a result depends on a listing. OpenFOAM lists its case at 
 | Refuse unless the folder is polled | A wrapper's one `ls`, or Python's search for a module, would end the job. A count of files at each step would still change |
 | Go on, and fail at the end if a result differs | Any log with a time in it differs |
 | Show the job the gone names, for as many listings as it had made | It alone would give the same result. But `ls -l` and `du` go on to `stat`, which needs the status of every entry. To note that takes a `stat` for each entry, or a stop for each `stat`, in every job. Not built |
-| **Go on, name the file, and keep what the undo destroys until the job has written the same again** | Chosen. A job whose results are the same keeps nothing at its end |
+| **Go on, name the file, and keep what the undo destroys until the job has written the same again** | Chosen. A job whose results are the same keeps only [scratch files](bugs/removed-scratch-files-are-kept.md) |
 
 The names come from the buffer that the tracer already reads for each `getdents64`, and each is logged once between two checkpoints.
 

@@ -101,6 +101,11 @@ void Rescue::rescue(const File& file, int opened, const std::string& path, bool 
 void Rescue::keep_own(const File& file, int opened, const Extents& bytes,
                       const std::string& path) try {
   const bool is_result = reason_to_keep_all_ == KeptFolder::Reason::result;
+  const auto is_hidden = [this](const auto& name) {
+    return is_at_or_under(name, journal_.folder());
+  };
+  if (is_result && &file != &unknown_file_ && std::ranges::all_of(file.names, is_hidden))
+    return;  // The job has removed it.
   struct statvfs disk {};
   if (is_result && ::fstatvfs(opened, &disk) == 0 && disk.f_blocks != 0 &&
       disk.f_bavail * disk.f_frsize < 2 * (results_size_ + size_of(bytes.runs())))
