@@ -199,6 +199,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [checkpoints-against-0.2](checkpoints-against-0.2.md) | The pause, the confirmation and the rollback, on an idle machine |
 | [changed-tests](changed-tests.md) | Whether the tests that were changed are as strict, and what the others had stopped reaching |
 | [promise-check-0.4](promise-check-0.4.md) | The promises of 0.4.0, checked from outside through 5,687 faults |
+| [check-of-gone-inputs](check-of-gone-inputs.md) | LAMMPS, OpenFOAM and a Python model through faults, while an archiver takes their output |
 | [earlier-checks](earlier-checks.md) | The history checker's runs before release 0.2.0, and the search for planted bugs |
 | [renaming](renaming.md) | Why the names changed after version 0.1, with a table of old and new |
 | [goals-0.4](goals-0.4.md) | Each goal of version 0.4 beside its figure |

@@ -8,7 +8,8 @@ The rollback said nothing, and neither kept the earlier result.
 **Cause.** A folder's rename counted as the job's own change of every path below its old and its new name, so it explained any absence there.
 
 **Fix.** The check follows the folder through the job's renames, and knows it by its inode. A file that was read has to be in it, unless the job has itself changed that name or that file.
+If the folder has gone too, the file has to be at one of the paths to which those renames lead.
 
 **Test.** `test_a_file_is_missed_in_a_folder_that_the_job_has_renamed`.
 
-**Left.** A name that was only listed has no note of its folder's inode, and a read through a new hard link is not logged. Both are known issues.
+**Left.** A name that was only listed has no note of its folder's inode, and a file that the job has linked or given a mode passes for one that the undo will bring back. These are a known issue.

@@ -68,6 +68,24 @@ def test_nor_after_a_resume_or_if_it_has_only_listed_them(next_run, use, resumes
         raise ResultChanged()
 
 
+# Known issue (wrong): A restore makes a result anew without a file that you have taken away, with status 0 and keeping nothing, if the
+# job has linked it or changed its mode since the checkpoint, or has only listed it, in a folder that it has renamed.
+@pytest.mark.xfail(raises=ResultChanged, strict=True, reason="a known issue")
+@pytest.mark.parametrize("step, day", [
+    ("1:mkdir work; ln out/day? work; cat work/day? > month; rm -r work", "out/day1"),
+    ("1:chmod a-w out/day?; cat out/day? > month", "out/day1"),
+    ("1:ls out > month; mv out done", "done/day1"),
+], ids=["linked", "chmod", "listed"])
+def test_nor_if_the_job_has_given_them_other_names_or_modes(run, step, day):
+    job = reach_b(run(step))
+    result = (job.folder / "month").read_text()
+    (job.folder / day).unlink()
+    os.kill(pid_of(job, 1), signal.SIGKILL)
+    (job.folder / "b").touch()
+    if job.wait() == 0 and result not in [(job.folder / "month").read_text(), *kept_results(job)]:
+        raise ResultChanged()
+
+
 def test_a_file_that_came_and_went_since_the_checkpoint_is_not_missed(job):
     start(job, "@a", "1:cat orders > seen || true", "@b")
     (job.folder / "orders").write_text("report\n")
@@ -94,7 +112,7 @@ WAIT_BEFORE = 1  # SYNC_FILE_RANGE_WAIT_BEFORE
 @pytest.fixture
 def run(next_run):
     """Starts or resumes a job of two nodes. Node 0 writes the days, and `step` runs between the gates a and b."""
-    return lambda step, *flags: next_run().start(STEPS, DAYS, "@a", step, "@b", ranks=2, nodes=2, flags=[*ON_DISK, *flags])
+    return lambda step, *flags, days=DAYS: next_run().start(STEPS, days, "@a", step, "@b", ranks=2, nodes=2, flags=[*ON_DISK, *flags])
 
 
 def shell(job, script):
@@ -200,6 +218,21 @@ def test_a_file_is_missed_in_a_folder_that_the_job_has_renamed(run, step, day, f
     assert run(step).wait() == 0 and (job.folder / "month").read_text() == "1\n2\n"
 
 
+@pytest.mark.parametrize("taken", ["done", "done/may"])
+@pytest.mark.parametrize("fault", ["rollback", "resume"])
+def test_and_so_it_is_if_its_folder_has_gone_with_it(run, taken, fault):
+    step, days = "1:cat year/may/day? > month || true; mv year done", f"{DAYS}; mkdir year; mv out year/may"
+    job = reach_b(run(step, days=days))
+    shell(job, f"mv {taken} archived")
+    if fault == "resume":
+        kill_all(job)
+        job = run(step, days=days)
+    else:
+        os.kill(pid_of(job, 1), signal.SIGKILL)
+    (job.folder / "b").touch()
+    assert job.wait() == 1 and (job.folder / "month").read_text() == "1\n2\n"
+
+
 @pytest.mark.parametrize("then", [
     "mv out done",
     "mv out done; rm -r done",
@@ -280,6 +313,36 @@ def test_nothing_is_kept_for_names_that_the_job_has_itself_removed(run, fault):
     job = reach_b(run(step := "1:ls out > month; date +%N >> month; rm out/day1"))
     job = after_fault(job, fault, lambda: run(step))
     assert REMOVAL not in job.stderr and not list(job.folder.glob("tocsin-kept-*"))
+
+
+class ScratchKept(Exception):
+    pass
+
+
+# Known issue (other): If you take away a file that the job has listed since its checkpoint, a restore leaves the job's scratch files of
+# that moment in `tocsin-kept-*`, though no result differs.
+@pytest.mark.parametrize("removal, later", [
+    ("rm scratch", "true"),
+    pytest.param("true", "rm scratch", marks=pytest.mark.xfail(raises=ScratchKept, strict=True, reason="a known issue")),
+], ids=["removed-before", "removed-after"])
+def test_a_scratch_file_is_no_result(next_run, removal, later):
+    job = reach_b(next_run().start(STEPS, DAYS, "@a", f"1:ls out > /dev/null; echo 3 > new; mv new scratch; cp scratch month",
+                                   f"0:{removal}", "@b", f"1:{later}", ranks=2, nodes=2, flags=ON_DISK))
+    shell(job, "rm out/day1")
+    after_fault(job, "rollback", None)
+    assert REMOVAL in job.stderr and (job.folder / "month").read_text() == "3\n"
+    if list(job.folder.glob("tocsin-kept-*")):
+        raise ScratchKept()
+
+
+@pytest.mark.parametrize("sought, status", [("out/day3.gz", 0), ("out/day3.in", 1), ("out/day4.gz", 1)])
+def test_a_compressed_result_is_no_input_that_the_job_had_missed(run, sought, status):
+    """OpenFOAM looks for NAME.gz before it writes NAME."""
+    job = reach_b(run(step := f"1:test -e {sought} || echo 3 > out/day3"))
+    stop_at(job, "b")
+    shell(job, f"gzip < out/day3 > {sought}; rm out/day3")
+    job = run(step)
+    assert job.wait() == status and (f"has added {job.folder}/{sought}" in job.stderr) == bool(status)
 
 
 @needs_root

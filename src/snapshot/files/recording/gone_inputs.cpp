@@ -43,29 +43,43 @@ std::optional<std::string> GoneInputs::find_read(std::span<const ReadLog::Note> 
   return find_read_in_renamed(notes, is_excused, forecast);
 }
 
+// If somebody has taken away the folder too, the path is the one that the job has read.
+std::optional<std::string> GoneInputs::find_in_renamed(const Input& input,
+                                                       Forecast& forecast) const {
+  if (exemptions_.covers(input.path) ||
+      cached_status_of(input.path).value_or(Status{}).changed_ns == input.edition.changed_ns)
+    return std::nullopt;
+  const Forecast::Places& places = forecast.places_of(parent_of(input.path));
+  const auto path_in = [&](const auto& place) {
+    return place.first + input.path.substr(input.path.rfind('/'));
+  };
+  const auto may_have_it = [&](const auto& place) {
+    return exemptions_.covers(path_in(place)) || (place.second != 0 && !is_absent(path_in(place)));
+  };
+  const auto found =
+      std::ranges::find(places, input.folder_inode, &Forecast::Places::value_type::second);
+  if (places.empty() || input.folder_inode == 0 ||
+      (found != places.end() ? may_have_it(*found) : std::ranges::any_of(places, may_have_it)) ||
+      forecast.may_change_entry(input.path, input.folder_inode, input.edition))
+    return std::nullopt;
+  return found != places.end() ? path_in(*found) : input.path;
+}
+
 std::optional<std::string> GoneInputs::find_read_in_renamed(std::span<const ReadLog::Note> notes,
                                                             const IsExcused& is_excused,
-                                                            Forecast& forecast) const {
-  std::map<std::string, const Input*> absent;
+                                                            Forecast& forecast) const try {
   for (const ReadLog::Note& note : notes) {
     const auto* input = std::get_if<Input>(&note.subject);
     if (input == nullptr || !note.is_older || is_excused(note.host, input->path) ||
-        exemptions_.covers(input->path) ||
-        cached_status_of(input->path).value_or(Status{}).changed_ns == input->edition.changed_ns)
+        !find_in_renamed(*input, forecast))
       continue;
-    const auto folder = forecast.find_renamed(parent_of(input->path), input->folder_inode);
-    if (!folder) continue;
-    const std::string path = *folder + input->path.substr(input->path.rfind('/'));
-    const bool is_gone = !exemptions_.covers(path) && is_absent(path);
-    if (is_gone && status_of(*folder).value_or(Status{}).id.inode == input->folder_inode)
-      absent[path] = input;
-  }
-  // Another host's ranks may still have been running, and have removed one since that reading.
-  if (!absent.empty()) forecast.forget();
-  for (const auto& [path, input] : absent) {
-    if (!forecast.may_change_entry(path, input->folder_inode, input->edition)) return path;
+    // Another host's ranks may have run on since the journals were read, and have taken it.
+    forecast.forget();
+    if (std::optional<std::string> path = find_in_renamed(*input, forecast)) return path;
   }
   return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;  // The undo will say what is wrong.
 }
 
 void GoneInputs::check_seen(std::span<const ReadLog::Note> notes, const IsExcused& is_excused,

@@ -33,7 +33,7 @@ class GoneInputs {
   [[nodiscard]] std::optional<std::string> find_read(std::span<const ReadLog::Note> notes,
                                                      const IsExcused& is_excused,
                                                      Forecast& forecast) const;
-  // The same for those in folders that the job has renamed. Returns where the file should be now.
+  // The same for those in folders that the job has renamed.
   [[nodiscard]] std::optional<std::string> find_read_in_renamed(
       std::span<const ReadLog::Note> notes, const IsExcused& is_excused, Forecast& forecast) const;
   // Likewise. If one that was seen has gone, this asks the undo to keep the job's results.
@@ -44,6 +44,8 @@ class GoneInputs {
 
  private:
   [[nodiscard]] bool is_taken_away(const std::string& path, Forecast& forecast) const;
+  [[nodiscard]] std::optional<std::string> find_in_renamed(const Input& input,
+                                                           Forecast& forecast) const;
 
   Journals& journals_;
   const Exemptions& exemptions_;

@@ -128,22 +128,23 @@ bool Forecast::explains_absence(const std::string& path) try {
   return true;  // The undo will say what is wrong.
 }
 
-std::optional<std::string> Forecast::find_renamed(const std::string& folder,
-                                                  std::uint64_t inode) try {
-  const auto [known, is_new] = renamed_.try_emplace(folder);
-  for (const History& history : is_new ? std::span(histories()) : std::span<const History>()) {
-    for (const std::string& place : follow_renames(history, folder)) {
-      if (const auto status = status_of(place)) known->second[status->id.inode] = place;
-    }
+void Forecast::forget() {
+  histories_.reset();
+  places_.clear();
+}
+
+const Forecast::Places& Forecast::places_of(const std::string& folder) {
+  if (const auto known = places_.find(folder); known != places_.end()) return known->second;
+  Places places;
+  for (const History& history : histories()) {
+    for (const std::string& place : follow_renames(history, folder))
+      places[place] = status_of(place).value_or(Status{}).id.inode;
   }
-  const auto found = known->second.find(inode);
-  return found != known->second.end() ? std::optional(found->second) : std::nullopt;
-} catch (const Error&) {
-  return std::nullopt;
+  return places_[folder] = std::move(places);
 }
 
 bool Forecast::may_change_entry(const std::string& path, std::uint64_t folder_inode,
-                                const image::FileEdition& read) try {
+                                const image::FileEdition& read) {
   const std::string ending = path.substr(path.rfind('/'));
   const auto is_entry = [&](const std::string& other, const std::optional<Sighting>& folder) {
     return other.ends_with(ending) && (!folder || folder->inode == folder_inode);
@@ -151,22 +152,20 @@ bool Forecast::may_change_entry(const std::string& path, std::uint64_t folder_in
   const auto is_file = [&](const Sighting& seen) {
     return seen.inode == read.inode && seen.stamp.modified_ns == read.modified_ns;
   };
-  const auto changes = Overloaded{
-      [&](const Created& made) { return is_entry(made.path, made.folder); },
-      [&](const Removed& gone) { return is_entry(gone.path, gone.folder); },
-      [&](const Renamed& move) {
-        return is_entry(move.path, move.folder) || is_entry(move.to, move.to_folder);
-      },
-      [&](const BurstStart& burst) { return is_file(burst.seen()); },
-      [&](const OldAttributes& old) { return is_file(old.seen); },
-      [](const auto&) { return false; }};
+  const auto changes =
+      Overloaded{[&](const Created& made) { return is_entry(made.path, made.folder); },
+                 [&](const Removed& gone) { return is_entry(gone.path, gone.folder); },
+                 [&](const Renamed& move) {
+                   return is_entry(move.path, move.folder) || is_entry(move.to, move.to_folder);
+                 },
+                 [&](const BurstStart& burst) { return is_file(burst.seen()); },
+                 [&](const OldAttributes& old) { return is_file(old.seen); },
+                 [](const auto&) { return false; }};
   return is_arriving(path) || std::ranges::any_of(histories(), [&](const History& history) {
            return std::ranges::any_of(history.steps, [&](const History::Step& step) {
              return std::visit(changes, step.entry);
            });
          });
-} catch (const Error&) {
-  return true;
 }
 
 bool Forecast::has_untouched_work() try {

@@ -24,15 +24,16 @@ class Forecast {
   [[nodiscard]] bool may_change(const std::string& path);
   // The same, but quick for the many paths that a job may have made or removed.
   [[nodiscard]] bool explains_absence(const std::string& path);
-  // Where the folder that had `inode` at `folder` is now, if the job has renamed it or one above.
-  [[nodiscard]] std::optional<std::string> find_renamed(const std::string& folder,
-                                                        std::uint64_t inode);
+  // The paths that `folder` may have now, each with the inode that is there, or zero. Empty unless
+  // the job has renamed it or one above. Throws Error.
+  using Places = std::map<std::string, std::uint64_t>;
+  [[nodiscard]] const Places& places_of(const std::string& folder);
   // Whether the job has changed the name of `path` in the folder with that inode, wherever that
-  // was, or the file that it had `read` there. True when in doubt.
+  // was, or the file that it had `read` there. Throws Error.
   [[nodiscard]] bool may_change_entry(const std::string& path, std::uint64_t folder_inode,
                                       const image::FileEdition& read);
   // The next question reads the journals anew.
-  void forget() { histories_.reset(); }
+  void forget();
   // Whether there is anything to undo, and no earlier undo has begun with it. False when in doubt.
   [[nodiscard]] bool has_untouched_work();
   // See masked_changes.hpp. `is_as_at_checkpoint` says that no call of the job's has moved the
@@ -61,7 +62,7 @@ class Forecast {
   Hints hints_;
   std::optional<std::vector<History>> histories_;
   std::optional<std::set<std::string>> changed_paths_;  // Those that the histories name.
-  std::map<std::string, std::map<std::uint64_t, std::string>> renamed_;  // By old path, and inode.
+  std::map<std::string, Places> places_;
   InodeCache inodes_;
   bool has_asked_to_hold_ = false;
 };

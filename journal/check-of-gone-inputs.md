@@ -1,0 +1,1 @@
+# Real programs, while an archiver takes their output
