@@ -326,7 +326,7 @@ class ScratchKept(Exception):
     pytest.param("true", "rm scratch", marks=pytest.mark.xfail(raises=ScratchKept, strict=True, reason="a known issue")),
 ], ids=["removed-before", "removed-after"])
 def test_a_scratch_file_is_no_result(next_run, removal, later):
-    job = reach_b(next_run().start(STEPS, DAYS, "@a", f"1:ls out > /dev/null; echo 3 > new; mv new scratch; cp scratch month",
+    job = reach_b(next_run().start(STEPS, DAYS, "@a", "1:ls out > /dev/null; echo 3 > new; mv new scratch; cp scratch month",
                                    f"0:{removal}", "@b", f"1:{later}", ranks=2, nodes=2, flags=ON_DISK))
     shell(job, "rm out/day1")
     after_fault(job, "rollback", None)
