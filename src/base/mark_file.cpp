@@ -10,7 +10,7 @@
 
 #include "base/checksum.hpp"
 #include "base/descriptor.hpp"
-#include "base/undelegated.hpp"
+#include "base/own_entry.hpp"
 
 namespace tocsin {
 namespace {
@@ -19,8 +19,12 @@ std::string suffix_for(const std::string& text) {
   return fmt::format("{:016x}", checksum(std::as_bytes(std::span(text))));
 }
 
-std::string text_of(const std::filesystem::path& path) {
-  const Descriptor file = open_undelegated_in(AT_FDCWD, path.c_str(), O_RDONLY);
+Descriptor open_parent(const std::string& folder) {
+  return Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+std::string text_of(const Descriptor& parent, const std::string& name) {
+  const Descriptor file = open_own_entry(parent.get(), name, O_RDONLY);
   std::string text;
   std::array<char, 4096> block{};
   for (ssize_t size = 0; (size = ::read(file.get(), block.data(), block.size())) > 0;)
@@ -28,9 +32,8 @@ std::string text_of(const std::filesystem::path& path) {
   return text;
 }
 
-bool leave_file(const std::string& folder, const std::string& name, const std::string& text) {
-  const Descriptor parent(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const Descriptor file(::openat(parent.get(), name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+bool leave_file(const Descriptor& parent, const std::string& name, const std::string& text) {
+  const Descriptor file = open_own_entry(parent.get(), name, O_WRONLY | O_CREAT);
   return file &&
          (text.empty() || ::write(file.get(), text.data(), text.size()) == std::ssize(text)) &&
          ::fsync(file.get()) == 0 && ::fsync(parent.get()) == 0;
@@ -39,11 +42,11 @@ bool leave_file(const std::string& folder, const std::string& name, const std::s
 }  // namespace
 
 bool leave_mark(const std::string& folder, const std::string& name) {
-  return leave_file(folder, name, "");
+  return leave_file(open_parent(folder), name, "");
 }
 
 bool remove_mark(const std::string& folder, const std::string& name) {
-  const Descriptor parent(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Descriptor parent = open_parent(folder);
   return (::unlinkat(parent.get(), name.c_str(), 0) == 0 || errno == ENOENT) &&
          ::fsync(parent.get()) == 0;
 }
@@ -54,18 +57,20 @@ std::string name_of_note(std::string_view prefix, const std::string& text) {
 
 bool leave_note(const std::string& folder, std::string_view prefix, const std::string& text) {
   const std::string name = name_of_note(prefix, text);
-  const bool is_there = !text.empty() && text_of(folder + '/' + name) == text;
-  return leave_file(folder, name, is_there ? "" : text);
+  const Descriptor parent = open_parent(folder);
+  const bool is_there = !text.empty() && text_of(parent, name) == text;
+  return leave_file(parent, name, is_there ? "" : text);
 }
 
 std::vector<std::string> read_notes(const std::string& folder, std::string_view prefix) {
   std::vector<std::string> texts;
+  const Descriptor parent = open_parent(folder);
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (!name.starts_with(prefix)) continue;
-    if (std::string text = text_of(entry->path()); name.ends_with(suffix_for(text)))
+    if (std::string text = text_of(parent, name); name.ends_with(suffix_for(text)))
       texts.push_back(std::move(text));
   }
   return texts;

@@ -185,6 +185,20 @@ def test_no_output_folder_is_made_through_another_users_link(job):
 
 
 @needs_root
+def test_the_note_of_a_runs_end_goes_through_no_link_that_another_user_has_planted(job):
+    """In another user's sticky folder no attribute can be set, so the note would go to `.tocsin-undo-ends`."""
+    ends = job.folder / "shared/.tocsin-undo-ends"
+    ends.mkdir(parents=True)
+    mark = ends / f"user.tocsin.finished.{os.geteuid()}"
+    mark.symlink_to(job.folder / "made")
+    for path in mark, ends, ends.parent:
+        os.lchown(path, NOBODY, NOBODY)
+    ends.parent.chmod(0o1777)
+    assert job.start("true", flags=["--protect", "--wdir", "shared"]).wait() == 0
+    assert not (job.folder / "made").exists()
+
+
+@needs_root
 def test_another_users_sockets_do_not_hide_a_job_from_its_owner(job):
     job.start("sh", "-c", "echo ready; until [ -e stop ]; do sleep 0.02; done").wait_for_output("ready")
     name = job.wait_until(lambda: job.events("agent_start"), "the job's id")[0]["job"]

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/mark_file.hpp"
+#include "base/own_entry.hpp"
 #include "snapshot/files/journal/listing.hpp"
 #include "snapshot/files/undo/history.hpp"
 
@@ -24,6 +25,15 @@ std::string end_name(bool has_succeeded) {
 // Makes the file if need be, and gives it the time of its file system.
 void touch(const std::string& path) {
   ::futimens(Descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)).get(), nullptr);
+}
+
+// The working folder may be shared, so `ends_folder` counts only if it is as private as a journal.
+Descriptor open_end_mark(const std::string& folder, bool has_succeeded, int flags) try {
+  const auto ends = JournalFolder::open_private(join(folder, ends_folder));
+  if (!ends) return {};
+  return open_own_entry(open_file(ends->path(), O_PATH).get(), end_name(has_succeeded), flags);
+} catch (const Error&) {
+  return {};
 }
 
 std::int64_t time_of(const std::string& path, std::int64_t if_missing = 0) {
@@ -205,7 +215,7 @@ void note_end(const std::string& folder, bool has_succeeded) {
   const std::string now = std::to_string(time_of(join(folder, ".")));
   const std::string name = end_name(has_succeeded);
   if (::setxattr(folder.c_str(), name.c_str(), now.data(), now.size(), 0) != 0)
-    touch(fmt::format("{}/{}/{}", folder, ends_folder, name));
+    ::futimens(open_end_mark(folder, has_succeeded, O_WRONLY | O_CREAT).get(), nullptr);
 }
 
 std::int64_t last_end_in(const std::string& folder, bool has_succeeded) {
@@ -213,7 +223,8 @@ std::int64_t last_end_in(const std::string& folder, bool has_succeeded) {
   std::array<char, 32> text{};
   if (::getxattr(folder.c_str(), name.c_str(), text.data(), text.size() - 1) > 0)
     return std::strtoll(text.data(), nullptr, 10);
-  return time_of(fmt::format("{}/{}/{}", folder, ends_folder, name));
+  const Descriptor mark = open_end_mark(folder, has_succeeded, O_PATH);
+  return mark ? status_of(mark.get()).value_or(Status{}).stamp.modified_ns : 0;
 }
 
 }  // namespace tocsin::snapshot::files
