@@ -124,7 +124,8 @@ std::optional<std::string> Tracee::read_string(std::uint64_t address) const {
 std::string Tracee::path_as_given(int folder, std::size_t index) const {
   std::string text = read_string(argument(index)).value_or("");
   if (text.empty() || text.starts_with('/')) return text;
-  return join(read_link(descriptor(folder)).value_or(""), text);
+  const std::optional<std::string> start = read_link(descriptor(folder));
+  return start ? join(*start, text) : "";
 }
 
 std::string Tracee::descriptor(int number) const {

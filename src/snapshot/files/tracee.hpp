@@ -43,7 +43,8 @@ class Tracee {
     return value;
   }
   [[nodiscard]] std::optional<std::string> read_string(std::uint64_t address) const;
-  // The path in argument `index`, made absolute, with its symbolic links. Empty if there is none.
+  // The path in argument `index`, made absolute, with its symbolic links. Empty if there is none,
+  // or if `folder` cannot be found, as when the thread has been killed since it stopped.
   [[nodiscard]] std::string path_as_given(int folder, std::size_t index) const;
 
   // These give a `file` as changes.hpp has it. `folder` is a descriptor, or AT_FDCWD.

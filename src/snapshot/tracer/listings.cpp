@@ -57,6 +57,7 @@ void edit_listing(pid_t thread, user_regs_struct registers,
   if (!Tracee(thread, {}).read(registers.rsi, std::as_writable_bytes(std::span(entries)))) return;
   const std::string descriptor = Tracee(thread, {}).descriptor(static_cast<int>(registers.rdi));
   const std::string folder = read_link(descriptor).value_or("");
+  if (folder.empty()) return;  // The thread has been killed, and will see none of these names.
   std::string path = folder == "/" ? folder : folder + '/';  // Reused, to spare allocations.
   const auto is_hidden = [&, name_offset = path.size()](std::string_view name) {
     return is_hidden_from_job(folder, name) ||

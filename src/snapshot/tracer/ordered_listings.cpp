@@ -59,7 +59,7 @@ bool OrderedListings::on_call(pid_t thread, const user_regs_struct& call,
   std::string answer;
   std::size_t index = position - found->first;
   for (; index < entries.size(); ++index) {
-    if (is_unlisted && is_unlisted(join(path, entries[index].name), thread)) continue;
+    if (!path.empty() && is_unlisted(join(path, entries[index].name), thread)) continue;
     const std::string next = encode_entry(entries[index], found->first + index + 1);
     if (answer.size() + next.size() > static_cast<unsigned>(call.rdx)) break;
     answer += next;
