@@ -27,7 +27,6 @@ tests/history/run_generated.py --replay FOLDER/scenario.json --reduce
 | `run.py` | The actions: checkpoints, an outsider's edits, kills, losses, cuts, drains, joins, joins that are cut short, stops and power cuts. A disk comes back intact, emptied, small or with no `$TMPDIR` |
 | `hosts.py` | Hosts in namespaces, or in emulated machines with Linux's NFS |
 | `trial.py` | Compares the runs, and shortens a scenario that fails |
-| `open_bugs.py` | The one list of what is avoided for a bug that is still open |
 
 | Choice | Instead of | Why |
 |---|---|---|

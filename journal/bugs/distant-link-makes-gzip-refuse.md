@@ -9,7 +9,7 @@
 **Fix.** A process that opens a file with such a link is given one more seccomp filter, and `stat` then shows it the count without the journal's links.
 A wider search for the other name would have walked through other people's folders at each removal, and then copied the file.
 
-**Test.** `tests/jobs/protected_files/test_protect_link_counts.py`.
+**Test.** `tests/jobs/protected_files/test_protect_other_names.py`.
 
 **Cost.** Each `open` takes the tracer one more look at the file. That of a file with hard links and a recent ctime lists the journals. A process that has opened such a file stops at each `stat` from then on, and so do its children.
 

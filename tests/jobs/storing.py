@@ -4,9 +4,10 @@ import contextlib
 import ctypes
 import glob
 import os
+import time
 from pathlib import Path
 
-from harness import processes, tool
+from harness import HANG_LIMIT, processes, tool
 from protecting import tocsin
 
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
@@ -72,14 +73,28 @@ def thread_named(pid, name):
     return next(int(task) for task in os.listdir(f"/proc/{pid}/task") if processes.read(pid, f"task/{task}/comm") == name + "\n")
 
 
+def _waits_for_work(pid, thread):
+    """Whether a stopped thread is in its event loop's wait, or on a condition variable. There it holds no lock."""
+    futex, epoll_wait, futex_wait_bitset = "202", "232", 9
+    call, *arguments = processes.read(pid, f"task/{thread}/syscall").split()
+    return call == epoll_wait or (call == futex and int(arguments[1], 16) & 0x7f == futex_wait_bitset)
+
+
 @contextlib.contextmanager
 def thread_held(pid, name):
-    """Stops one thread of a process, as a debugger would."""
+    """Stops one thread of a process between two of its tasks. Elsewhere it might hold a lock, and so stop the others too."""
     seize, interrupt, detach, any_child = 0x4206, 0x4207, 17, 0x40000000
     thread = thread_named(pid, name)
     ptrace = ctypes.CDLL(None).ptrace
-    assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
-    os.waitpid(thread, any_child)
+    deadline = time.monotonic() + HANG_LIMIT
+    while True:
+        assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
+        os.waitpid(thread, any_child)
+        if _waits_for_work(pid, thread):
+            break
+        ptrace(detach, thread, None, None)
+        assert time.monotonic() < deadline, f"the thread {name} is never idle"
+        time.sleep(0.002)
     try:
         yield
     finally:

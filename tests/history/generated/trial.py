@@ -8,8 +8,7 @@ from collections import Counter
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
-from .hosts import Hosts
-from .open_bugs import OPEN_BUGS
+from .hosts import Hosts, NfsHosts
 from .plan import Scenario
 from .run import Run
 
@@ -40,7 +39,7 @@ def run_generated_trial(scenario, new_hosts=Hosts, ways=("protected", "faults"))
             their_records, their_tree, failure = _run(result.scenario, hosts, way, result.counts)
             result.counts["calls"] += len(their_records)
             difference = _compare_calls(records, their_records)
-            if not difference and _is_excused(scenario, failure):
+            if not difference and _is_excused(scenario, hosts, failure):
                 result.counts["no verdict"] += 1
             elif difference := difference or failure or _compare_ends(records, their_records, tree, their_tree):
                 result.difference = f"{way}: {difference}"
@@ -71,10 +70,10 @@ def _run(scenario, hosts, way, counts):
     return sorted(run.records(), key=lambda record: record[:3]), tree, failure
 
 
-def _is_excused(scenario, failure):
-    """Between gates, a checkpoint may meet a rank before `Author._let_go`, and a host may be lost inside a call."""
+def _is_excused(scenario, hosts, failure):
+    """Between gates, a checkpoint may meet a rank before `Author._let_go`, and a host may be lost inside a call to a file server."""
     excuses = ["have the program leave it first", "have the program keep the file open"]
-    excuses += ["lost in the midst of"] if "silent-node-in-rename-ends-job" in OPEN_BUGS else []
+    excuses += ["lost in the midst of"] if isinstance(hosts, NfsHosts) else []
     return any(name == "race" for name, *_ in scenario.actions) and any(excuse in failure for excuse in excuses)
 
 

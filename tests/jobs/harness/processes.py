@@ -133,6 +133,15 @@ def resident_bytes(pid):
     return int(read(pid, "statm").split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
 
+def open_files(pid):
+    """What each of the process's links in /proc leads to. A descriptor that closes meanwhile is left out."""
+    targets = {}
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets[link] = os.readlink(link)
+    return targets
+
+
 def descriptor_count(pid):
     return len(os.listdir(f"/proc/{pid}/fd"))
 

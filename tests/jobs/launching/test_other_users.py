@@ -68,7 +68,7 @@ def test_the_key_shows_nowhere_and_no_rank_holds_it(job):
     places = [Path(f"/proc/{pid}/{name}") for pid in job.pids() for name in ("cmdline", "environ")]
     contents = [place.read_bytes() for place in places]
     for pid in job.pids():
-        assert str(key) not in map(os.path.realpath, Path(f"/proc/{pid}/fd").iterdir())
+        assert str(key) not in processes.open_files(pid).values()
     finish(job, 4)
 
     contents += [file.read_bytes() for file in job.folder.rglob("*") if file.is_file() and file != key]

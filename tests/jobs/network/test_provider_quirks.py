@@ -67,7 +67,7 @@ def test_a_rank_does_not_count_on_psm3_to_wake_it(job, start):
     job.wait_for_output("^quirk long", count=2)
     rank = job.rank_pid(0)
     # The rank's own poller is made before any of the provider's.
-    poller = min(int(link.name) for link in Path(f"/proc/{rank}/fd").iterdir() if "eventpoll" in os.path.realpath(link))
+    poller = min(int(link.name) for link, target in processes.open_files(rank).items() if "eventpoll" in target)
     job.kill_rank(1, signal.SIGSTOP)
     assert [job.wait_until(requested_sleep_ms, "rank 0 to sleep") for _ in range(3)] == [1] * 3
     job.kill_rank(1, signal.SIGCONT)

@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import program
+from harness import processes, program
 from harness.users import PLAINLY
 from protecting import kill_nodes, kill_rank, needs_images, pid_of, tocsin
 
@@ -222,8 +222,9 @@ def test_no_later_file_gets_the_number_of_one_that_gzip_has_taken(job, archive):
     archive("gzip")
     job.wait_until(lambda: any(path.suffix[1:].isdigit() for path in job.folder.glob(f".tocsin-undo-*/*/spare.{number}.*")), "the spare")
     assert tocsin(job, "status").returncode == 0
-    held = [path for pid in job.pids() for path in Path(f"/proc/{pid}/fd").iterdir() if path.resolve().name == "day0 (deleted)"]
-    flags = [int((path.parent.with_name("fdinfo") / path.name).read_text().split()[3], 8) for path in held]
+    held = [path for pid in job.pids() for path, target in processes.open_files(pid).items() if target.endswith("/day0 (deleted)")]
+    infos = [processes.text_of(path.parent.with_name("fdinfo") / path.name) for path in held]
+    flags = [int(info.split()[3], 8) for info in infos if info]
     assert any(each & os.O_PATH for each in flags)  # Those that are open for its contents go with its burst.
     kill_rank(job, 1)
     run_to_the_end(job)
@@ -305,7 +306,7 @@ def test_a_checkpoint_frees_the_space_of_an_archived_file(job, archive):
     await_spare(job)
     assert tocsin(job, "checkpoint").returncode == 0
     job.wait_until(lambda: not list(job.folder.glob(".tocsin-undo-*/*/spare.*")), "the copy to go")
-    assert not [link for pid in job.pids() for link in Path(f"/proc/{pid}/fd").iterdir() if "day0" in os.path.realpath(link)]
+    assert not [target for pid in job.pids() for target in processes.open_files(pid).values() if "day0" in target]
     shutil.rmtree(job.folder / "out")
     (job.folder / "out").mkdir()
     (job.folder / "b").touch()

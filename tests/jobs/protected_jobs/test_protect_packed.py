@@ -1,10 +1,9 @@
 """Images are packed, and their blocks that stay the same are kept once, in still segments."""
 
 import random
-from pathlib import Path
 
 import pytest
-from harness import HAS_ROOT, program
+from harness import HAS_ROOT, processes, program
 from protecting import finish, kill_nodes, kill_rank, needs_images
 from storing import ON_DEMAND, checkpoint, damage, tiers
 
@@ -133,8 +132,8 @@ def test_a_damaged_still_segment_is_made_again_and_does_not_pass_to_the_next_ver
     model = Model(job)
     assert [model.save(kinds) for kinds in ["rrrrrr", "r", "r", "r"]][-1] == (6, 5)
     for node in range(RANKS):  # Too many for the parity to mend.
-        segments = [file for file in Path(f"/proc/{job.agent_pid(node)}/fd").iterdir()
-                    if file.exists() and "memfd:" in str(file.readlink()) and round(file.stat().st_size / FIELD) == 5]
+        segments = [file for file, target in processes.open_files(job.agent_pid(node)).items()
+                    if "memfd:" in target and round(file.stat().st_size / FIELD) == 5]
         assert segments
         for file in segments:
             damage(file, FIELD)

@@ -14,8 +14,10 @@ pytestmark = needs_images
 
 # Made by scripts/build-release.
 RELEASE = ROOT / os.environ.get("TOCSIN_RELEASE", "build-release")
-RELEASE_0_3, RELEASE_0_3_1 = RELEASE / "0.3.0", RELEASE / "0.3.1"
-for_each_release = pytest.mark.parametrize("release", [RELEASE, RELEASE_0_3, RELEASE_0_3_1], ids=["0.2.0", "0.3.0", "0.3.1"])
+LATER_NAMES = ["0.3.0", "0.3.1", "0.4.0-rc"]
+LATER_RELEASES = [RELEASE / name for name in LATER_NAMES]
+RELEASE_0_3 = LATER_RELEASES[0]
+for_each_release = pytest.mark.parametrize("release", [RELEASE, *LATER_RELEASES], ids=["0.2.0", *LATER_NAMES])
 needs_release = pytest.mark.skipif(not (RELEASE / "bin/mpiexec").exists(), reason="scripts/build-release has not been run")
 
 ON_DISK = ["-n", 2, "--local-nodes", 2, "--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]
@@ -97,8 +99,8 @@ def test_a_run_outlives_an_upgrade_in_place(job, model, prefix):
     assert not (job.folder / "saved/.tocsin-runtime").exists()
 
 
-@pytest.mark.parametrize("build", [BUILD, *(pytest.param(release, marks=needs_release) for release in (RELEASE_0_3, RELEASE_0_3_1))],
-                         ids=["this build", "0.3.0", "0.3.1"])
+@pytest.mark.parametrize("build", [BUILD, *(pytest.param(release, marks=needs_release) for release in LATER_RELEASES)],
+                         ids=["this build", *LATER_NAMES])
 def test_a_library_that_a_save_had_open_is_no_input_of_the_run(job, model, prefix, build):
     """A save has each library open for a moment, with these flags. Here one stays so, whenever the tracer looks."""
     install(build, prefix)
@@ -189,8 +191,8 @@ def test_the_last_release_refuses_a_newer_folder(job, model):
 
 
 @needs_release
-@pytest.mark.parametrize("release", [RELEASE_0_3, RELEASE_0_3_1], ids=["0.3.0", "0.3.1"])
-def test_a_run_of_0_3_is_handed_over_to_its_copy(job, model, prefix, release):
+@pytest.mark.parametrize("release", LATER_RELEASES, ids=LATER_NAMES)
+def test_a_run_of_0_3_or_later_is_handed_over_to_its_copy(job, model, prefix, release):
     install(release, prefix)
     model.stop_at("a", prefix / "bin/mpiexec")
     install(BUILD, prefix)
