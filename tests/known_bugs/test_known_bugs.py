@@ -4,6 +4,8 @@ A case is a folder with a `run`, whose first comments describe the issue and wha
 the promise held, 1 if the bug showed, and 2 if it could not set up, which fails the test. A case that holds three
 times in a row has been cured, which fails the test too, unless races.txt lists it. Whoever fixes a bug replaces its
 folder with a short and sure test in tests/jobs, and adds a page to journal/bugs.
+
+A case that takes over half a minute, fills many cores or compares times has the line `# Left to the campaign.`
 """
 
 import os
@@ -22,6 +24,7 @@ from harness.job import ROOT
 known_issues = SimpleNamespace(**runpy.run_path(ROOT / "scripts/known_issues.py"))
 CASES = sorted(run.parent for run in Path(__file__).parent.glob("*/*/run"))
 RACES = Path(__file__).with_name("races.txt").read_text().split()
+LONG = {case.name for case in CASES if "\n# Left to the campaign.\n" in (case / "run").read_text()}
 HELD, SHOWED = 0, 1
 LIMIT = 240  # In seconds.
 # Some cases signal pids that they have read from a log, and some leave processes behind.
@@ -56,13 +59,26 @@ def expected_to_fail(case):
     return pytest.param(case, id=case.name, marks=mark)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-@pytest.mark.parametrize("case", map(expected_to_fail, CASES))
-def test_the_promise_holds(case):
+def check_case(case):
+    if os.geteuid() != 0:
+        pytest.skip("needs root")
     if "TOCSIN_PREVIOUS_BIN" in (case / "run").read_text() and not (ROOT / "build-release/built").exists():
         pytest.skip("scripts/build-release has not been run")
     for _ in range(1 if case.name in RACES else 3):
         run_case(case)
+
+
+@pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES if case.name not in LONG])
+def test_the_promise_holds(case):
+    check_case(case)
+
+
+@pytest.mark.cores(4)
+@pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES if case.name in LONG])
+def test_the_promise_holds_in_a_long_case(case, full):
+    if not full:
+        pytest.skip("needs --full")
+    check_case(case)
 
 
 def test_the_readme_lists_what_the_tests_describe():

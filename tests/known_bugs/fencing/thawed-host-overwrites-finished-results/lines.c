@@ -1,0 +1,1 @@
+../../support/fencing/lines.c

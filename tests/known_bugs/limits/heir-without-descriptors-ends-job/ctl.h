@@ -1,0 +1,1 @@
+../../support/limits/ctl.h

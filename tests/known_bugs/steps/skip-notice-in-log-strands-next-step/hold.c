@@ -1,0 +1,1 @@
+../../support/operating/hold.c

@@ -1,0 +1,1 @@
+../../support/steps/model.c

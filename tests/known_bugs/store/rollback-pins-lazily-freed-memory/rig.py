@@ -1,0 +1,1 @@
+../../support/store/rig.py
