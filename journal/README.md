@@ -59,6 +59,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [idle-cores](idle-cores.md) | Two ranks that share a core beside an idle one |
 | [engine-seam](engine-seam.md) | Running the engine on fake links |
 | [collectives](collectives.md) | Schedules, and the choice of algorithms |
+| [collective-signatures](collective-signatures.md) | Why a collective cannot succeed with wrong data when its ranks disagree |
 | [shared-reductions](shared-reductions.md) | Short allreduces in a node's shared memory |
 | [node-memory](node-memory.md) | Collectives in a node's shared memory |
 | [reduction-order](reduction-order.md) | Bitwise reproducible reductions, wherever the ranks run and on any number of cores |

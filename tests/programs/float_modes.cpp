@@ -50,6 +50,17 @@ void the_mode_changes_before_the_wait() {
   CHECK(sum > 1 && std::fegetround() == FE_DOWNWARD);
 }
 
+// Only rank 1 flushes tiny numbers to zero. Each rank in turn arrives last, on one core.
+void each_rank_arrives_last_in_turn() {
+  if (world_rank == 1) _MM_SET_FLUSH_ZERO_MODE(_MM_FLUSH_ZERO_ON);
+  for (int round = 0; round < 40; ++round) {
+    if (round % world_size == world_rank) usleep(2000);
+    float sum = 1e-39F;
+    CHECK_OK(MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_FLOAT, MPI_SUM, world));
+    if (round >= 20) CHECK(sum > 0);
+  }
+}
+
 void the_target_has_other_modes() {
   double cells[] = {1, 0};
   const double terms[] = {1e-30, 1e-310};
@@ -72,7 +83,8 @@ void the_target_has_other_modes() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv,
-                      {SCENARIO(another_thread_polls), SCENARIO(the_mode_changes_before_the_wait),
-                       SCENARIO(the_target_has_other_modes)});
+  return run_scenario(
+      argc, argv,
+      {SCENARIO(another_thread_polls), SCENARIO(each_rank_arrives_last_in_turn),
+       SCENARIO(the_mode_changes_before_the_wait), SCENARIO(the_target_has_other_modes)});
 }

@@ -1,6 +1,7 @@
 // The calls that complete freed requests and buffered sends, or report that a fault has dropped
 // one.
 #include <algorithm>
+#include <array>
 
 #include "messages.hpp"
 
@@ -69,6 +70,29 @@ void disconnect_cancels_only_the_unmatched() {
 void session_finalize() {
   Session session = begin_session();
   check_completed_by(session.comm, [&] { return MPI_Session_finalize(&session.handle); });
+}
+
+void finalize() {
+  check_completed_by(world, MPI_Finalize);
+  std::printf("passed rank=%d\n", world_rank);
+  std::exit(0);
+}
+
+// Neither half of rank 0's exchange has a match, and only the send of rank 1's.
+void disconnect_gives_up_both_halves_of_an_exchange() {
+  MPI_Comm comm = duplicate();
+  const auto sent = message(length, world_rank);
+  std::array<std::vector<std::uint8_t>, 2> received{sent, sent};
+  MPI_Request request = MPI_REQUEST_NULL;
+  CHECK_OK(MPI_Isendrecv(sent.data(), length, MPI_BYTE, next_rank(), world_rank, received[0].data(),
+                         length, MPI_BYTE, next_rank(), 2, comm, &request));
+  CHECK_OK(MPI_Request_free(&request));
+  if (world_rank == 0) {
+    CHECK_OK(MPI_Irecv(received[1].data(), length, MPI_BYTE, 1, 1, comm, &request));
+    CHECK_OK(MPI_Request_free(&request));
+  }
+  CHECK_OK(MPI_Comm_disconnect(&comm));
+  CHECK(holds(received[0], world_rank) && holds(received[1], 1));
 }
 
 void finalize_with_a_session() {
@@ -220,10 +244,11 @@ void disconnect_reports_a_death() {
 int main(int argc, char** argv) {
   return run_scenario(
       argc, argv,
-      {SCENARIO(disconnect), SCENARIO(session_finalize), SCENARIO(finalize_with_a_session),
-       SCENARIO(another_sessions_request_stays_pending), SCENARIO(each_session_has_its_own_buffer),
-       SCENARIO(a_flush_reports_a_revoke_once), SCENARIO(disconnect_reports_a_death),
-       SCENARIO(disconnect_cancels_only_the_unmatched),
+      {SCENARIO(disconnect), SCENARIO(finalize),
+       SCENARIO(disconnect_gives_up_both_halves_of_an_exchange), SCENARIO(session_finalize),
+       SCENARIO(finalize_with_a_session), SCENARIO(another_sessions_request_stays_pending),
+       SCENARIO(each_session_has_its_own_buffer), SCENARIO(a_flush_reports_a_revoke_once),
+       SCENARIO(disconnect_reports_a_death), SCENARIO(disconnect_cancels_only_the_unmatched),
        SCENARIO(sessions_cancel_only_the_unmatched), SCENARIO(finalize_cancels_only_the_unmatched),
        SCENARIO(disconnect_cancels_after_a_death), SCENARIO(a_session_ends_after_many_frees)});
 }

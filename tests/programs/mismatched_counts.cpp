@@ -96,9 +96,33 @@ void receivers_have_room_to_spare() {
   for (int round = 0; round < 10; ++round) room_to_spare();
 }
 
+// Rank 0's first write is refused, and its second must not pass for that one.
+void one_ranks_write_to_a_file_is_refused() {
+  MPI_File file = MPI_FILE_NULL;
+  CHECK_OK(
+      MPI_File_open(world, "ordered", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file));
+  const auto write = [&](int count) {
+    return MPI_File_write_ordered(file, &world_rank, count, MPI_INT, MPI_STATUS_IGNORE);
+  };
+  if (world_rank == 0) CHECK_EQ(write(-1), MPI_ERR_COUNT);
+  CHECK(write(1) != MPI_SUCCESS);
+}
+
+void a_call_that_is_refused_everywhere_does_no_harm() {
+  for (int round = 0; round < 20; ++round) {
+    MPI_Comm part = MPI_COMM_NULL;
+    CHECK(MPI_Comm_split(world, -7, 0, &part) != MPI_SUCCESS);
+    CHECK_EQ(MPI_Bcast(&round, 1, MPI_INT, world_size, world), MPI_ERR_ROOT);
+    check_works(world);
+    check_works(split(world, world_rank % 2));
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(
-      argc, argv, {SCENARIO(each_rank_differs_in_turn), SCENARIO(receivers_have_room_to_spare)});
+  return run_scenario(argc, argv,
+                      {SCENARIO(each_rank_differs_in_turn), SCENARIO(receivers_have_room_to_spare),
+                       SCENARIO(one_ranks_write_to_a_file_is_refused),
+                       SCENARIO(a_call_that_is_refused_everywhere_does_no_harm)});
 }

@@ -93,6 +93,7 @@ void Collective::start() {
   reopen();
   float_modes_ = FloatModes::current();
   number_ = state_.open();
+  refusals_ = state_.refusals_;
   if (const auto blocking_failure = state_.blocking_failure(number_))
     return finish(*blocking_failure);
   advance();
@@ -113,6 +114,7 @@ const Status& Collective::start_and_wait() {
 void Collective::advance() {
   if (has_turn_ || (owner_ && *owner_ != std::this_thread::get_id())) return;
   if (const auto outcome = take_steps()) return finish(*outcome);
+  if (has_turn_) return;  // The turn needs the schedule, so only it may end the collective.
   if (const auto blocking_failure = state_.blocking_failure(number_)) finish(*blocking_failure);
 }
 
@@ -134,16 +136,19 @@ bool Collective::take(const Step& step) {
     case Step::Kind::send: {
       Outgoing& send = workspace_->sends.push();
       send.data.assign(outcome_.ok() ? step.from : step.from.slice(0, 0));
-      send.transfer.start(state_.context(), CollectiveState::address(number_, step.peer),
-                          send.data.bytes(),
-                          step.among_many ? SendMode::one_of_many : SendMode::standard);
+      send.transfer.start(
+          state_.context(),
+          CollectiveState::address(number_, step.peer,
+                                   outcome_.ok() ? signature_of(step) : Signature::spoiled()),
+          send.data.bytes(), step.among_many ? SendMode::one_of_many : SendMode::standard);
       break;
     }
     case Step::Kind::receive: {
       Incoming& receive = workspace_->receives.push();
       receive.data.assign(step.to);
-      receive.size_min = size_min(step.fit, receive.data.bytes().size());
-      receive.transfer.start(state_.context(), CollectiveState::address(number_, step.peer),
+      receive.size_min = step.allows_spare_room ? 0 : receive.data.bytes().size();
+      receive.transfer.start(state_.context(),
+                             CollectiveState::address(number_, step.peer, signature_of(step)),
                              receive.data.bytes());
       break;
     }
@@ -161,14 +166,19 @@ bool Collective::take(const Step& step) {
           [&] { schedule().reduction().combine(step.from.base, step.right, step.to); });
       break;
     case Step::Kind::node_exchange:
-      return exchange_within_node(schedule().exchange_of(step));
+      return exchange_within_node(step);
     case Step::Kind::wait:
       break;
   }
   return true;
 }
 
-bool Collective::exchange_within_node(const NodeExchange& exchange) {
+Signature Collective::signature_of(const Step& step) const {
+  return step.signature.with(refusals_.value());
+}
+
+bool Collective::exchange_within_node(const Step& step) {
+  const NodeExchange& exchange = schedule().exchange_of(step);
   if (const std::optional<ProcessId> dead = state_.fenced_source(exchange)) [[unlikely]] {
     outcome_ = Status::death_of(*dead);
     return false;
@@ -176,8 +186,10 @@ bool Collective::exchange_within_node(const NodeExchange& exchange) {
   NodeMemory& memory = state_.node_sharing().memory();
   if (!outcome_.ok()) memory.spoil_exchange();
   NodeMemory::Progress progress{};
-  float_modes_.run(
-      [&] { progress = memory.advance(exchange, schedule().reduction(), number_, may_combine()); });
+  float_modes_.run([&] {
+    progress = memory.advance(exchange, schedule().reduction(), {number_, signature_of(step)},
+                              may_combine());
+  });
   if (progress == NodeMemory::Progress::truncated) outcome_.failure = FailureKind::truncated;
   if (progress == NodeMemory::Progress::must_combine) await_turn();
   return progress == NodeMemory::Progress::done || progress == NodeMemory::Progress::truncated;
@@ -204,7 +216,8 @@ bool Collective::transfers_settled() {
     const Status& status = receive->transfer.status();
     if (!status.ok()) outcome_ = {.failure = status.failure, .failed = status.failed};
     if (status.is_fault()) return true;
-    if (outcome_.ok() && status.size < receive->size_min) outcome_.failure = FailureKind::too_short;
+    if (outcome_.ok() && status.size < receive->size_min)
+      outcome_.failure = FailureKind::mismatched;
     receive->data.deliver(std::min(status.size, receive->data.bytes().size()));
   }
   for (auto& sends = workspace_->sends; Outgoing* send = sends.oldest(); sends.pop()) {

@@ -19,8 +19,9 @@ namespace tocsin::messaging::collectives {
 
 // The CollectiveState must outlive it, and once started it must run to completion.
 //
-// A rank that gets a message of the wrong size takes its remaining steps, so that nobody waits for
-// it. But it sends only empty messages from then on, which fails the ranks that depend on it too.
+// A rank that gets a message of the wrong size or signature takes its remaining steps, so that
+// nobody waits for it. But all that it sends from then on is spoiled, which fails the ranks that
+// depend on it too.
 class Collective : public Request, private Observer {
  public:
   // A persistent collective keeps its schedule, and may be started again once it is done.
@@ -46,7 +47,8 @@ class Collective : public Request, private Observer {
   [[nodiscard]] std::optional<Status> take_steps();
   // These return false if the step must be retried later, or has failed as `outcome_` says.
   [[nodiscard]] bool take(const Step& step);
-  [[nodiscard]] bool exchange_within_node(const NodeExchange& exchange);
+  [[nodiscard]] bool exchange_within_node(const Step& step);
+  [[nodiscard]] Signature signature_of(const Step& step) const;
   // Whether all started transfers have completed, or one has failed; `outcome_` holds the failure.
   [[nodiscard]] bool transfers_settled();
   // Whether the reduction may be applied now. If not, a step that needs it must `await_turn`.
@@ -57,6 +59,7 @@ class Collective : public Request, private Observer {
   CollectiveState& state_;
   std::unique_ptr<Workspace> workspace_;
   CollectiveState::SequenceNumber number_ = 0;
+  Signature refusals_;  // The communicator's, at the start.
   std::size_t next_step_ = 0;
   Status outcome_;
   bool is_persistent_;

@@ -17,6 +17,7 @@
 
 #include "messaging/collectives/layout.hpp"
 #include "messaging/collectives/node_sharing.hpp"
+#include "messaging/collectives/signature.hpp"
 #include "messaging/engine/context.hpp"
 #include "messaging/engine/match_key.hpp"
 
@@ -44,6 +45,11 @@ class CollectiveState {
   [[nodiscard]] Team remote() const;
   [[nodiscard]] NodeSharing& node_sharing() { return node_sharing_; }
 
+  [[nodiscard]] std::uint32_t begun_count() const { return next_; }
+  // For a collective that this rank has not begun, since its arguments were invalid. All later ones
+  // are signed with that, so they fail between this rank and one that did begin it.
+  void note_refusal() { refusals_ = refusals_.with(next_); }
+
  private:
   friend class Collective;
   using SequenceNumber = std::uint32_t;
@@ -53,8 +59,8 @@ class CollectiveState {
   const Layout& make_by_home();
 
   [[nodiscard]] SequenceNumber open();
-  [[nodiscard]] static MatchKey address(SequenceNumber number, int peer) {
-    return {peer, static_cast<int>(number & INT32_MAX), MatchClass::collective};
+  [[nodiscard]] static MatchKey address(SequenceNumber number, int peer, Signature signature) {
+    return {peer, static_cast<int>(number & INT32_MAX), MatchClass::collective, signature.value()};
   }
   // The failure that keeps collective `number` from completing, if any.
   [[nodiscard]] std::optional<Status> blocking_failure(SequenceNumber number) const {
@@ -81,6 +87,7 @@ class CollectiveState {
   NodeSharing node_sharing_{*this};
 
   SequenceNumber next_ = 0;
+  Signature refusals_;
   std::vector<SequenceNumber> open_;  // Oldest first.
   // The earliest collective that failed here because of a death, and the dead process. All later
   // collectives fail too.

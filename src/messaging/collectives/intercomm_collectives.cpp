@@ -17,20 +17,22 @@ void IntercommCollectives::broadcast_from(int root, Buffer buffer) {
 }
 
 void IntercommCollectives::gather_from_others(const Blocks& all) {
-  const auto fit = schedule_.accept(Fit::any);
+  const auto fit = schedule_.carry(Fit::whole);
   for (int rank = 0; rank < remote_.size(); ++rank) schedule_.receive(remote_[rank], all[rank]);
 }
 
 void IntercommCollectives::gather_to(int root, ConstBuffer mine) {
+  const auto fit = schedule_.carry(Fit::whole);
   schedule_.send(remote_[root], mine);
 }
 
 void IntercommCollectives::scatter_to_others(const ConstBlocks& all) {
+  const auto fit = schedule_.carry(Fit::whole);
   for (int rank = 0; rank < remote_.size(); ++rank) schedule_.send(remote_[rank], all[rank]);
 }
 
 void IntercommCollectives::scatter_from(int root, Buffer mine) {
-  const auto fit = schedule_.accept(Fit::any);
+  const auto fit = schedule_.carry(Fit::whole);
   schedule_.receive(remote_[root], mine);
 }
 
@@ -57,7 +59,7 @@ void IntercommCollectives::allgather(ConstBuffer mine, const Blocks& all) {
 
   gather_to(0, mine);
   if (leads()) {
-    const auto fit = schedule_.accept(Fit::any);
+    const auto fit = schedule_.carry(Fit::whole);
     each_block([&](int rank, Buffer block) { schedule_.receive(remote_[rank], block); });
   }
   schedule_.wait();

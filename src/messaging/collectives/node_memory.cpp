@@ -8,6 +8,7 @@
 #include "base/copy_bytes.hpp"
 #include "base/prefetch.hpp"
 #include "messaging/collectives/pairwise.hpp"
+#include "messaging/datatypes/float_modes.hpp"
 
 namespace tocsin::messaging::collectives {
 namespace {
@@ -51,6 +52,7 @@ std::uint32_t saturated(std::size_t size) { return std::min<std::size_t>(size, s
 struct NodeMemory::Member {
   alignas(128) std::atomic<std::uint64_t> finished;  // The last round that this rank has finished.
   std::atomic<std::uint64_t> arrivals;  // Of all ranks, in `combine_once`. Only rank 0's is used.
+  FloatModes modes;                     // Rank 0's, as it arrived there.
   std::atomic<std::uint64_t> awaited;   // The post or finish for which this rank last slept.
   // The same as `finished`, rounded down to a multiple of `rounds_per_milestone`. Ranks that are
   // far ahead poll this. If they polled `finished`, the rank that they wait for would have to take
@@ -62,8 +64,7 @@ struct NodeMemory::Member {
 
 struct alignas(64) NodeMemory::Slot {
   std::atomic<std::uint64_t> round;
-  // These two let a reader notice that the program gave the ranks different sizes.
-  std::uint32_t collective;
+  std::uint32_t stamp;
   std::uint32_t left;  // The bytes of the longest part, from this round on.
   union {
     std::array<std::byte, NodeExchange::inline_max> bytes;
@@ -113,16 +114,19 @@ std::size_t NodeMemory::stride_for(const NodeExchange& exchange, std::size_t lef
 }
 
 NodeMemory::Progress NodeMemory::advance(const NodeExchange& exchange, const Reduction& reduction,
-                                         std::uint32_t collective, bool may_combine) {
+                                         Owner owner, bool may_combine) {
+  if (std::exchange(collective_, owner.number) != owner.number) first_round_ = round_;
+  // The factors are odd, so a difference in one of the three always shows.
+  stamp_ = (collective_ * 0x9E3779B1U + first_round_) * 0x85EBCA6BU + owner.signature.value();
   if (exchange.reading == NodeExchange::Reading::combine_once)
-    return combine_once(exchange, reduction, collective, may_combine);
+    return combine_once(exchange, reduction, may_combine);
   do {
     if (!has_posted_ && !exchange.posted.empty()) {
-      if (!post(exchange, collective)) return Progress::waiting;
+      if (!post(exchange)) return Progress::waiting;
       // A rank without sources goes straight on to `finish_round`, which wakes its readers.
       if (exchange.source_count > 0) wake_sleepers_of(self_, post_of(round_));
     }
-    if (!await_sources(exchange, collective)) return Progress::waiting;
+    if (!await_sources(exchange)) return Progress::waiting;
     if (!may_combine && exchange.reading != NodeExchange::Reading::copy)
       return Progress::must_combine;
     if (!is_truncated_) {
@@ -138,24 +142,29 @@ NodeMemory::Progress NodeMemory::advance(const NodeExchange& exchange, const Red
 }
 
 // In a second round, the combining rank posts the result in the slot of rank 0, which does not post
-// then. That slot is free: every rank has arrived, and so has finished all earlier rounds.
+// then. That slot is free: every rank has arrived, and so has finished all earlier rounds. It
+// rounds as rank 0 would, since which rank arrives last must not change a bit.
 NodeMemory::Progress NodeMemory::combine_once(const NodeExchange& exchange,
-                                              const Reduction& reduction, std::uint32_t collective,
-                                              bool may_combine) {
+                                              const Reduction& reduction, bool may_combine) {
   if (!has_arrived_) {
     if (!has_posted_) {
-      if (!post(exchange, collective)) return Progress::waiting;
+      if (!post(exchange)) return Progress::waiting;
+      if (self_ == 0) member(0).modes = FloatModes::current();
       // The additions form a release sequence, so the last rank sees every post.
       is_last_to_arrive_ = ++member(0).arrivals % size_ == 0;
     }
     if (is_last_to_arrive_ && !may_combine) return Progress::must_combine;
     has_arrived_ = true;
     if (is_last_to_arrive_) {
-      if (!await_sources(exchange, collective)) is_truncated_ = true;  // The ranks are out of step.
+      if (!await_sources(exchange)) is_truncated_ = true;  // The ranks are out of step.
       Slot& result = slot(0, round_ + 1);
-      if (!is_truncated_)
-        combine_parts(exchange, reduction,
-                      {result.bytes.data(), exchange.total.count, exchange.total.type});
+      if (!is_truncated_) {
+        member(0).modes.run([&] {
+          combine_parts(exchange, reduction,
+                        {result.bytes.data(), exchange.total.count, exchange.total.type});
+        });
+        result.stamp = stamp_;
+      }
       result.left = is_truncated_ ? spoiled : exchange.longest;
       result.round.store(round_ + 1, std::memory_order_release);
       wake_sleepers_of(0, post_of(round_ + 1));
@@ -164,7 +173,7 @@ NodeMemory::Progress NodeMemory::combine_once(const NodeExchange& exchange,
   }
   const Slot& result = slot(0, round_);
   if (!await_post(0)) return Progress::waiting;
-  const bool sizes_match = result.left == exchange.longest;
+  const bool sizes_match = result.stamp == stamp_ && result.left == exchange.longest;
   if (sizes_match)
     copy({result.bytes.data(), exchange.total.count, exchange.total.type}, exchange.total);
   has_arrived_ = is_truncated_ = false;
@@ -172,7 +181,7 @@ NodeMemory::Progress NodeMemory::combine_once(const NodeExchange& exchange,
   return sizes_match ? Progress::done : Progress::truncated;
 }
 
-bool NodeMemory::post(const NodeExchange& exchange, std::uint32_t collective) {
+bool NodeMemory::post(const NodeExchange& exchange) {
   const std::size_t left = exchange.longest - offset_;
   const std::size_t stride = stride_for(exchange, left);
   const std::size_t size = stride * exchange.part_count;
@@ -202,7 +211,7 @@ bool NodeMemory::post(const NodeExchange& exchange, std::uint32_t collective) {
     }
   });
   if (size_in_area > 0) own.area_offset = area_offset;
-  own.collective = collective;
+  own.stamp = stamp_;
   own.left = is_truncated_ ? spoiled : saturated(left);
   own.round.store(round_, std::memory_order_release);
   has_posted_ = true;
@@ -242,7 +251,7 @@ bool NodeMemory::await_room(std::uint64_t end) {
 }
 
 // Fills `parts_`, and starts to fetch each part as soon as it has been posted.
-bool NodeMemory::await_sources(const NodeExchange& exchange, std::uint32_t collective) {
+bool NodeMemory::await_sources(const NodeExchange& exchange) {
   const Slot* slots = &slot(exchange.first_source, round_);
   for (int source = std::max(sources_ready_ - 1, 0); source < exchange.source_count; ++source)
     __builtin_prefetch(&slots[source]);  // Overlaps the cache misses.
@@ -259,7 +268,7 @@ bool NodeMemory::await_sources(const NodeExchange& exchange, std::uint32_t colle
     const Slot& posted = slots[source];
     if (!await_post(index)) return false;
     const bool fits = exchange.allows_spare_room ? posted.left <= left : posted.left == left;
-    if (posted.collective != collective || !fits) {
+    if (posted.stamp != stamp_ || !fits) {
       is_truncated_ = true;
       continue;
     }

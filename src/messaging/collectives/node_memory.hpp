@@ -18,6 +18,9 @@
 //    between its stores and its loads. So either the sleeper sees the word, or the other rank sees
 //    the sleeper.
 //
+// A program that gives the ranks unlike sizes can put them out of step. So each post is stamped
+// with its collective's number, signature and first round, and a reader refuses any other stamp.
+//
 // There is no lock. If a rank dies, the others wait, as for a message, until they learn of the
 // death. All later collectives on the communicator then fail, so an interrupted round needs no
 // cleanup. The memory is never reused by another communicator, and no rank accesses another's
@@ -32,6 +35,7 @@
 #include <vector>
 
 #include "messaging/collectives/node_exchange.hpp"
+#include "messaging/collectives/signature.hpp"
 #include "messaging/datatypes/reduction.hpp"
 #include "transport/shared_memory/store_policy.hpp"
 
@@ -54,7 +58,13 @@ class NodeMemory {
     waiting,
     must_combine,  // It was not allowed to. Call again, as after `waiting`.
     done,
-    truncated,  // Done, but the ranks' sizes did not match, and so the data is wrong.
+    truncated,  // Done, but the ranks' sizes or stamps did not match, and so the data is wrong.
+  };
+
+  // The collective that an exchange belongs to.
+  struct Owner {
+    std::uint32_t number = 0;
+    Signature signature;
   };
 
   static constexpr int ranks_max = 1024;
@@ -80,9 +90,9 @@ class NodeMemory {
   // here.
   void spoil_exchange() { is_truncated_ = true; }
   // Does as much of the exchange as it can. While the result is `waiting`, call it again with the
-  // same arguments. `collective` is the sequence number of the collective that it belongs to.
+  // same arguments.
   [[nodiscard]] Progress advance(const NodeExchange& exchange, const Reduction& reduction,
-                                 std::uint32_t collective, bool may_combine = true);
+                                 Owner owner, bool may_combine = true);
 
  private:
   struct Member;
@@ -96,11 +106,11 @@ class NodeMemory {
   [[nodiscard]] std::size_t stride_for(const NodeExchange& exchange, std::size_t left) const;
 
   [[nodiscard]] Progress combine_once(const NodeExchange& exchange, const Reduction& reduction,
-                                      std::uint32_t collective, bool may_combine);
+                                      bool may_combine);
   // These return false if they have to wait.
-  [[nodiscard]] bool post(const NodeExchange& exchange, std::uint32_t collective);
+  [[nodiscard]] bool post(const NodeExchange& exchange);
   [[nodiscard]] bool await_room(std::uint64_t end);
-  [[nodiscard]] bool await_sources(const NodeExchange& exchange, std::uint32_t collective);
+  [[nodiscard]] bool await_sources(const NodeExchange& exchange);
   [[nodiscard]] bool await_post(int index);
   template <typename Condition>
   [[nodiscard]] bool await(int index, std::uint64_t event, Condition condition);
@@ -125,7 +135,10 @@ class NodeMemory {
   transport::StorePolicy store_policy_;
 
   // The state of the exchange in progress.
-  std::size_t offset_ = 0;  // The bytes of each part that earlier rounds have moved.
+  std::uint32_t collective_ = 0;
+  std::uint32_t first_round_ = 1;  // Of that collective.
+  std::uint32_t stamp_ = 0;        // What this rank's posts carry, and those that it reads must.
+  std::size_t offset_ = 0;         // The bytes of each part that earlier rounds have moved.
   bool has_posted_ = false;
   bool has_arrived_ = false;  // In `combine_once`.
   bool is_last_to_arrive_ = false;

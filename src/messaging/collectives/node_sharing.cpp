@@ -73,7 +73,7 @@ void NodeSharing::set_up(std::uint32_t next_collective) {
   next_setup_ = never;
   const Layout& layout = state_.by_home();
   if (state_.context().remote() || layout.size() == layout.node_count()) return;
-  if (!map_new_segment()) return;
+  map_new_segment();
 
   constexpr std::uint64_t lacks_memory = 1;
   constexpr std::uint64_t lacks_core = 2;
@@ -97,7 +97,7 @@ void NodeSharing::set_up(std::uint32_t next_collective) {
 }
 
 // Ranks that have nothing to map run an empty collective, to keep their sequence numbers in step.
-bool NodeSharing::map_new_segment() {
+void NodeSharing::map_new_segment() {
   const Team node = state_.by_home().node();
   const bool takes_part = !memory_ && may_share();
   const bool maps = takes_part && segment_count < segments_max;
@@ -120,13 +120,12 @@ bool NodeSharing::map_new_segment() {
     tree_broadcast(announcement.schedule(), state_.by_home().node_tree(0, radix_for(sizeof offer)),
                    writable_buffer_of(std::as_writable_bytes(std::span(&offer, 1))));
   }
-  if (!announcement.run().ok()) return false;
+  if (!announcement.run().ok()) return;  // Whatever has failed this fails the vote too.
 
   if (maps && node.self != 0 && offer.generation == generation)
     segment_ = SharedSegment::join(offer.handle, segment_size());
   if (node.self != 0) fault_in();
   if (maps) segment_ ? void(++header_of(*segment_).ranks_mapped) : release();
-  return true;
 }
 
 void NodeSharing::open() {

@@ -49,8 +49,7 @@ class NodeSharing final : private NodeMemory::Doorbells {
   [[nodiscard]] bool may_share();
   [[nodiscard]] std::size_t area_size();
   [[nodiscard]] std::size_t segment_size();
-  // Returns false if its collective failed.
-  [[nodiscard]] bool map_new_segment();
+  void map_new_segment();
   void open();
   void release();
 

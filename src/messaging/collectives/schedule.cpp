@@ -35,6 +35,8 @@ void Schedule::clear() {
   types_.clear();
   reduction_ = {};
   sharing_ = {};
+  whole_ = {};
+  exact_ = whole_.with(0);
   continuation_ = nullptr;
   scratch_.clear();
 }

@@ -12,22 +12,20 @@
 #include "base/scoped_value.hpp"
 #include "messaging/collectives/node_exchange.hpp"
 #include "messaging/collectives/scratch.hpp"
+#include "messaging/collectives/signature.hpp"
 #include "messaging/datatypes/buffer.hpp"
 #include "messaging/datatypes/reduction.hpp"
 
 namespace tocsin::messaging::collectives {
 
-// Which messages a receive accepts. MPI demands that the ranks' sizes match, but real programs
-// leave room to spare. That is harmless only where no rank cuts up or combines what it receives.
+// What a transfer carries. MPI demands that the ranks' sizes match, but real programs leave room to
+// spare. That is harmless only where no rank cuts up or combines what it receives. Both ends of a
+// transfer must name the same fit.
 enum class Fit : std::uint8_t {
-  exact,
-  spare_room,  // Any but an empty one, by which its sender says that it has failed.
-  any,         // Only for a message that is sent before its sender has received anything.
+  exact,   // Both ends have signed the same sizes, and the message fills its room.
+  whole,   // One rank's whole block, on its way to its final place. Sizes are not compared.
+  pieces,  // As `exact`, even where a nested algorithm takes the pieces for whole blocks.
 };
-
-[[nodiscard]] constexpr std::size_t size_min(Fit fit, std::size_t room) {
-  return fit == Fit::exact ? room : fit == Fit::spare_room && room > 0 ? 1 : 0;
-}
 
 struct Step {
   enum class Kind : std::uint8_t { send, receive, wait, copy, combine, node_exchange };
@@ -36,8 +34,9 @@ struct Step {
 
   Kind kind;
   bool among_many = false;  // See `send_among_many`.
-  Fit fit = Fit::exact;
+  bool allows_spare_room = false;
   int peer;  // An index into the context's members, or else the schedule's exchanges.
+  Signature signature;
   ConstBuffer from;
   const void* right = nullptr;  // `from.base` is the left operand.
   Buffer to;
@@ -51,7 +50,7 @@ class Schedule {
 
   void send(int peer, const ConstBuffer& from) {
     keep(*from.type);
-    assign(add(Step::Kind::send, peer).from, from);
+    assign(add_transfer(Step::Kind::send, peer).from, from);
   }
   // For one of many concurrent sends. A peer on this node copies the data itself, unless it is
   // short.
@@ -61,13 +60,15 @@ class Schedule {
   }
   void receive(int peer, const Buffer& to) {
     keep(*to.type);
-    Step& step = add(Step::Kind::receive, peer);
-    step.fit = fit_;
-    assign(step.to, to);
+    assign(add_transfer(Step::Kind::receive, peer).to, to);
   }
-  // Applies to the receives and exchanges that are added while the result lives.
-  [[nodiscard]] ScopedValue<Fit> accept(Fit fit) { return {fit_, fit}; }
+  // Applies to the sends, receives and exchanges that are added while the result lives.
+  [[nodiscard]] ScopedValue<Fit> carry(Fit fit) { return {fit_, fit_ == Fit::pieces ? fit_ : fit}; }
   [[nodiscard]] Fit fit() const { return fit_; }
+  // Before any step is added: the root, and then each size that MPI makes equal at all ranks. Only
+  // what has been signed may select an algorithm, or say where a message is cut.
+  void sign_root(int root) { exact_ = (whole_ = whole_.with(root)).with(0); }
+  void sign_size(std::size_t size) { exact_ = exact_.with(size); }
   void wait() {
     if (!steps_.empty() && steps_.back().kind != Step::Kind::wait) add(Step::Kind::wait);
   }
@@ -89,10 +90,10 @@ class Schedule {
   }
   // Later steps wait for the exchange. Fill in the result before adding another.
   [[nodiscard]] NodeExchange& exchange_within_node(std::size_t longest) {
-    add(Step::Kind::node_exchange, static_cast<int>(exchanges_.size()));
+    add_transfer(Step::Kind::node_exchange, static_cast<int>(exchanges_.size()));
     NodeExchange& exchange = exchanges_.emplace_back();
     exchange.longest = longest;
-    exchange.allows_spare_room = fit_ != Fit::exact;
+    exchange.allows_spare_room = fit_ == Fit::whole;
     return exchange;
   }
   // For steps that depend on received data: `continuation` adds them once all earlier steps have
@@ -139,6 +140,12 @@ class Schedule {
   // Steps are filled in place, field by field. Copying a whole struct that was just written in
   // parts defeats store-to-load forwarding.
   Step& add(Step::Kind kind, int peer = 0) { return steps_.emplace_back(kind, peer); }
+  Step& add_transfer(Step::Kind kind, int peer) {
+    Step& step = add(kind, peer);
+    step.allows_spare_room = fit_ == Fit::whole;
+    step.signature = fit_ == Fit::whole ? whole_ : exact_;
+    return step;
+  }
   template <typename Memory>
   static void assign(TypedMemory<Memory>& to, const TypedMemory<Memory>& from) {
     to.base = from.base;
@@ -152,6 +159,8 @@ class Schedule {
   Reduction reduction_;
   Sharing sharing_;
   Fit fit_ = Fit::exact;
+  Signature whole_;  // For the transfers of each fit.
+  Signature exact_ = whole_.with(0);
   Continuation continuation_;
   Scratch scratch_;
 };

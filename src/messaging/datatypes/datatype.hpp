@@ -73,6 +73,9 @@ class Datatype : public std::enable_shared_from_this<Datatype> {
     return dense_ && (count <= 1 || extent() == static_cast<std::ptrdiff_t>(size_));
   }
 
+  // Whether any number of items form one packed range that starts at the buffer's base.
+  [[nodiscard]] bool is_array() const { return contiguous(2) && true_bounds_.lower == 0; }
+
   // The number of scalars in the first `bytes` of packed data. Empty if that would split a scalar.
   [[nodiscard]] std::optional<std::size_t> scalars_in(std::size_t bytes) const;
   // The inverse.

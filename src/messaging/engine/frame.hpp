@@ -20,7 +20,7 @@
 
 namespace tocsin::messaging {
 
-enum class FrameKind : std::uint16_t {
+enum class FrameKind : std::uint8_t {
   eager,           // An envelope, with the message as payload.
   rts,             // An envelope and `transfer`.
   cts,             // Asks for the first `size` bytes of `transfer`; 0 after a get.
@@ -33,9 +33,10 @@ enum class FrameKind : std::uint16_t {
 };
 
 struct Frame {
-  FrameKind kind = FrameKind::eager;
-  MatchClass match_class = MatchClass::point_to_point;
-  std::uint8_t exposed = 0;    // In an RTS: whether the receiver may copy the data itself.
+  FrameKind kind : 4 = FrameKind::eager;
+  MatchClass match_class : 3 = MatchClass::point_to_point;
+  bool exposed : 1 = false;  // In an RTS: whether the receiver may copy the data itself.
+  std::uint32_t signature : signature_bits = 0;
   std::uint32_t transfer = 0;  // Numbered by the sender of the message, for each peer.
   ContextId group;
   std::int32_t source = 0;

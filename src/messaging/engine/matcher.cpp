@@ -113,7 +113,7 @@ UnexpectedMessage& Matcher::enqueue_unexpected(ProcessId sender, const Frame& en
   message->sender = sender;
   message->payload.assign(payload.begin(), payload.end());
   unexpected_bytes_ += footprint(*message);
-  if (envelope.exposed != 0) exposed_.push_back(*message);
+  if (envelope.exposed) exposed_.push_back(*message);
   return *message.release();
 }
 

@@ -70,7 +70,7 @@ bool Peer::on_frame(const transport::FrameHeader& header, ByteView payload) {
     case FrameKind::cancel_rts:
       if (matcher_.cancel_rts(process_, frame)) {
         link_->cancel_get(frame.transfer);
-        send_control({.kind = FrameKind::rts_cancelled, .transfer = frame.transfer});
+        send_control(Frame{.kind = FrameKind::rts_cancelled, .transfer = frame.transfer});
       }
       return true;
     case FrameKind::rts_cancelled:

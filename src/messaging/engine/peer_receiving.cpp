@@ -25,7 +25,7 @@ void Peer::on_message(const Frame& envelope, ByteView payload) {
 
 void Peer::accept_rendezvous(Receive& receive, const Frame& rts) {
   receive.match(rts);
-  if (rts.exposed == 0) return send_cts(receive);
+  if (!rts.exposed) return send_cts(receive);
   if (link_->start_get(receive.transfer_, receive.buffer_)) {
     receive.rdma_peer_ = this;
     return awaiting_rdma_.push_back(receive);
@@ -65,13 +65,13 @@ bool Peer::get_exposed() {
 }
 
 void Peer::finish_get(Receive& receive) {
-  send_control({.kind = FrameKind::cts, .transfer = receive.transfer_});
+  send_control(Frame{.kind = FrameKind::cts, .transfer = receive.transfer_});
   receive.finish();
 }
 
 void Peer::send_cts(Receive& receive) {
   send_control(
-      {.kind = FrameKind::cts, .transfer = receive.transfer_, .size = receive.buffer_.size()});
+      Frame{.kind = FrameKind::cts, .transfer = receive.transfer_, .size = receive.buffer_.size()});
   if (receive.buffer_.empty()) return receive.finish();
   receive.bytes_received_ = 0;
   receive.unlink();
@@ -119,11 +119,11 @@ Receive* Peer::find_in(IntrusiveList<Receive>& stage, std::uint32_t transfer) {
 void Peer::throttle_if_full() {
   if (throttling_peer_ || !matcher_.exceeds_budget()) return;
   throttling_peer_ = true;
-  send_control({.kind = FrameKind::throttle});
+  send_control(Frame{.kind = FrameKind::throttle});
 }
 
 void Peer::unthrottle() {
-  if (std::exchange(throttling_peer_, false)) send_control({.kind = FrameKind::unthrottle});
+  if (std::exchange(throttling_peer_, false)) send_control(Frame{.kind = FrameKind::unthrottle});
 }
 
 }  // namespace tocsin::messaging

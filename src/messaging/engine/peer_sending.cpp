@@ -87,8 +87,8 @@ bool Peer::post(Send& send) {
 }
 
 bool Peer::expose(Send& send) {
-  send.envelope_.exposed = static_cast<std::uint8_t>(link_->expose(next_transfer_, send.unsent_));
-  return send.envelope_.exposed != 0;
+  send.envelope_.exposed = link_->expose(next_transfer_, send.unsent_);
+  return send.envelope_.exposed;
 }
 
 bool Peer::send_rts(Send& send, IntrusiveList<Send>& stage) {
@@ -209,12 +209,14 @@ void Peer::move_to(IntrusiveList<Send>& stage, Send& send) {
 }
 
 void Peer::invalidate(Send& send) {
-  if (std::exchange(send.envelope_.exposed, 0) != 0) link_->invalidate(send.envelope_.transfer);
+  if (send.envelope_.exposed) link_->invalidate(send.envelope_.transfer);
+  send.envelope_.exposed = false;
 }
 
 void Peer::finish(Send& send, const Status& status) {
   if (!status.ok()) invalidate(send);
-  if (std::exchange(send.envelope_.exposed, 0) != 0) link_->release(send.envelope_.transfer);
+  if (send.envelope_.exposed) link_->release(send.envelope_.transfer);
+  send.envelope_.exposed = false;
   send.unlink();
   send.peer_ = nullptr;
   send.complete(status);

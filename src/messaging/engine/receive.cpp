@@ -1,5 +1,6 @@
 #include "messaging/engine/receive.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/copy_bytes.hpp"
@@ -70,8 +71,11 @@ void Receive::match(const Frame& envelope) {
   matched_ = true;
   from_.rank = envelope.source;
   from_.tag = envelope.tag;
-  truncated_ = envelope.size > buffer_.size();
-  if (!truncated_) buffer_ = buffer_.first(envelope.size);
+  const bool is_foreign = envelope.signature != from_.signature;
+  misfit_ = envelope.size > buffer_.size() ? FailureKind::truncated
+            : is_foreign                   ? FailureKind::mismatched
+                                           : FailureKind::none;
+  buffer_ = buffer_.first(is_foreign ? 0 : std::min(envelope.size, buffer_.size()));
   transfer_ = envelope.transfer;
   bytes_received_ = 0;
 }
@@ -79,10 +83,7 @@ void Receive::match(const Frame& envelope) {
 void Receive::finish() {
   unlink();
   on_received(buffer_.size());
-  complete({.failure = truncated_ ? FailureKind::truncated : FailureKind::none,
-            .source = from_.rank,
-            .tag = from_.tag,
-            .size = buffer_.size()});
+  complete({.failure = misfit_, .source = from_.rank, .tag = from_.tag, .size = buffer_.size()});
 }
 
 void Receive::fail(Status why) {

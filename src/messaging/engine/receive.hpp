@@ -61,7 +61,7 @@ class Receive : public Request, public ListHook<Receive> {
   MatchKey from_;              // After matching, the message's actual source and tag.
   std::span<std::byte> buffer_;
   bool matched_ = false;
-  bool truncated_ = false;
+  FailureKind misfit_ = FailureKind::none;  // Of the matched message.
   std::uint32_t transfer_ = 0;
   std::size_t bytes_received_ = 0;
 };

@@ -18,7 +18,7 @@ enum class FailureKind : std::uint8_t {
   truncated,           // The message was longer than the buffer, which holds its beginning.
   out_of_context_ids,  // No context id was left for a new communicator.
   no_such_port,        // MPI_Comm_accept or MPI_Comm_connect named a port that is not open.
-  too_short,           // A message of a collective was shorter than this rank needed.
+  mismatched,          // The ranks of a collective gave arguments that do not go together.
   member_has_left,     // A process that a call needs is finalizing, or exiting.
 };
 
@@ -57,6 +57,8 @@ class Request {
 
   // Tries to cancel the operation, as MPI_Cancel does. The status says whether that succeeded.
   virtual void cancel() {}
+  // Cancels every transfer of it that has no match, even if the others have gone through.
+  virtual void give_up() { cancel(); }
   // For a send or a receive that may still lack its match: the processes that could provide that.
   [[nodiscard]] virtual std::vector<ProcessId> partners() const { return {}; }
 

@@ -25,11 +25,12 @@ void Send::start(Context& context, ProcessId receiver, const MatchKey& to, ByteV
 
   engine.agent_client().slot().count_operation();
   reopen();
-  envelope_ = {.match_class = to.match_class,
-               .group = context.context_id(),
-               .source = context.rank() + (point_to_point ? 0 : context.local_offset()),
-               .tag = to.tag,
-               .size = data.size()};
+  envelope_ = Frame{.match_class = to.match_class,
+                    .signature = to.signature,
+                    .group = context.context_id(),
+                    .source = context.rank() + (point_to_point ? 0 : context.local_offset()),
+                    .tag = to.tag,
+                    .size = data.size()};
   unsent_ = data;
   mode_ = mode;
   sent_ = 0;
@@ -48,8 +49,7 @@ ByteView Send::ready_part(std::size_t least) {
 bool Send::awaits_first_contact() const { return peer_ != nullptr && !peer_->link().was_opened(); }
 
 bool Send::may_stream() const {
-  return envelope_.exposed != 0 && mode_ == SendMode::standard &&
-         peer_->suits_streaming(envelope_.size);
+  return envelope_.exposed && mode_ == SendMode::standard && peer_->suits_streaming(envelope_.size);
 }
 
 void Send::offer_to_stream() const { peer_->link().offer_to_stream(envelope_.transfer); }

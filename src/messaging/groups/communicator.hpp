@@ -107,6 +107,10 @@ class Communicator final : public Context,
   // All members start agreements and creations in the same order, so a counter identifies each.
   [[nodiscard]] AgreementKey next_agreement(AgreementSeries series);
   [[nodiscard]] std::uint32_t next_creation() { return creations_++; }
+  // Changes whenever a collective or a creation begins.
+  [[nodiscard]] std::uint32_t collective_calls_begun() {
+    return creations_ + collectives().begun_count();
+  }
 
   [[nodiscard]] collectives::CollectiveState& collectives() { return collectives_; }
   [[nodiscard]] SpareContextIds& spare_ids() { return spare_ids_; }

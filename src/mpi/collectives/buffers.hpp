@@ -84,6 +84,11 @@ std::vector<messaging::TypedMemory<Memory>> to_block_list(Memory* base, IntegerA
   return buffer == MPI_IN_PLACE && !comm.is_inter();
 }
 
+inline void sign_root(messaging::collectives::Schedule& schedule, int root,
+                      const messaging::Communicator& comm) {
+  schedule.sign_root(root == MPI_ROOT ? comm.rank() : root);
+}
+
 [[nodiscard]] inline const messaging::collectives::Layout& layout_of(
     messaging::Communicator& comm) {
   return comm.collectives().local();

@@ -13,6 +13,8 @@ void allgather_into(Schedule& schedule, const void* sendbuf, MPI_Count sendcount
                     MPI_Datatype sendtype, const Blocks& all, Communicator& comm) {
   const messaging::ConstBuffer mine =
       in_place(sendbuf, comm) ? all[comm.rank()] : to_buffer(sendbuf, sendcount, sendtype);
+  for (int rank = 0; rank < (all.equal() ? 1 : comm.peer_count()); ++rank)
+    schedule.sign_size(all[rank].size());
   if (comm.is_inter()) return intercomm_collectives(schedule, comm).allgather(mine, all);
   collectives::allgather(schedule, layout_of(comm), mine, all);
 }
@@ -20,6 +22,7 @@ void allgather_into(Schedule& schedule, const void* sendbuf, MPI_Count sendcount
 // `describe_sent` is not called for MPI_IN_PLACE, where the send arguments are ignored.
 void alltoall_into(Schedule& schedule, const void* sendbuf, auto describe_sent,
                    const Blocks& from_each, Communicator& comm) {
+  if (from_each.equal()) schedule.sign_size(from_each[0].size());
   if (in_place(sendbuf, comm)) {
     return collectives::alltoall(schedule, layout_of(comm), nullptr, from_each);
   }

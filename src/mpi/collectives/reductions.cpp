@@ -1,6 +1,7 @@
-#include <algorithm>
+#include <numeric>
 #include <vector>
 
+#include "messaging/collectives/operands.hpp"
 #include "mpi/calls/collectives.hpp"
 #include "mpi/collectives/buffers.hpp"
 #include "mpi/collectives/operations.hpp"
@@ -8,6 +9,7 @@
 namespace tocsin::mpi {
 namespace {
 
+using collectives::Operands;
 using messaging::Buffer;
 using messaging::Communicator;
 using messaging::ConstBuffer;
@@ -33,10 +35,13 @@ void prefix(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count co
   if (comm.is_inter()) reject(MPI_ERR_COMM, "comm is an intercommunicator, which has no scans");
   schedule.reduce_with(to_reduction(op, datatype));
   const ConstBuffer input = to_input(sendbuf, recvbuf, count, datatype, comm);
-  if (kind == collectives::Prefix::inclusive || comm.rank() > 0)
-    to_result(recvbuf, count, datatype);
-  collectives::scan(schedule, reduction_layout_of(comm), input.base,
-                    {recvbuf, input.count, input.type}, kind);
+  const bool gets_result = kind == collectives::Prefix::inclusive || comm.rank() > 0;
+  if (gets_result) to_result(recvbuf, count, datatype);
+  schedule.sign_size(input.size());
+  const Operands operands(schedule, input, {recvbuf, input.count, input.type});
+  collectives::scan(schedule, reduction_layout_of(comm), operands.input().base, operands.result(),
+                    kind);
+  if (gets_result) operands.deliver();
 }
 
 }  // namespace
@@ -44,31 +49,36 @@ void prefix(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count co
 void reduce(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,
             MPI_Datatype datatype, MPI_Op op, int root, Communicator& comm) {
   if (root == MPI_PROC_NULL) return;
+  sign_root(schedule, root, comm);
   if (root == MPI_ROOT) {
-    return intercomm_collectives(schedule, comm)
-        .reduce_from_others(to_result(recvbuf, count, datatype));
+    const Buffer result = to_result(recvbuf, count, datatype);
+    schedule.sign_size(result.size());
+    return intercomm_collectives(schedule, comm).reduce_from_others(result);
   }
   schedule.reduce_with(to_reduction(op, datatype));
-  if (comm.is_inter()) {
-    return intercomm_collectives(schedule, comm)
-        .reduce_to(root, to_input(sendbuf, count, datatype));
-  }
-  if (comm.rank() != root) {
-    return collectives::reduce(schedule, reduction_layout_of(comm),
-                               to_input(sendbuf, count, datatype), nullptr, root);
-  }
-  const Buffer result = to_result(recvbuf, count, datatype);
-  collectives::reduce(schedule, reduction_layout_of(comm),
-                      to_input(sendbuf, recvbuf, count, datatype, comm), result.base, root);
+  const bool is_root = !comm.is_inter() && comm.rank() == root;
+  const Buffer result = to_result(is_root ? recvbuf : nullptr, is_root ? count : 0, datatype);
+  const ConstBuffer input = is_root ? to_input(sendbuf, recvbuf, count, datatype, comm)
+                                    : to_input(sendbuf, count, datatype);
+  schedule.sign_size(input.size());
+  if (comm.is_inter()) return intercomm_collectives(schedule, comm).reduce_to(root, input);
+  const Operands operands(schedule, input, result);
+  collectives::reduce(schedule, reduction_layout_of(comm), operands.input(), operands.result().base,
+                      root);
+  operands.deliver();
 }
 
 void allreduce(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,
                MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
   schedule.reduce_with(to_reduction(op, datatype));
   const Buffer result = to_result(recvbuf, count, datatype);
-  const void* input = to_input(sendbuf, recvbuf, count, datatype, comm).base;
-  if (comm.is_inter()) return intercomm_collectives(schedule, comm).allreduce(input, result);
-  collectives::allreduce(schedule, reduction_layout_of(comm), input, result);
+  const ConstBuffer input = to_input(sendbuf, recvbuf, count, datatype, comm);
+  schedule.sign_size(input.size());
+  if (comm.is_inter()) return intercomm_collectives(schedule, comm).allreduce(input.base, result);
+  const Operands operands(schedule, input, result);
+  collectives::allreduce(schedule, reduction_layout_of(comm), operands.input().base,
+                         operands.result());
+  operands.deliver();
 }
 
 void reduce_scatter(Schedule& schedule, const void* sendbuf, void* recvbuf,
@@ -76,10 +86,18 @@ void reduce_scatter(Schedule& schedule, const void* sendbuf, void* recvbuf,
                     Communicator& comm) {
   schedule.reduce_with(to_reduction(op, datatype));
   const Buffer result = to_result(recvbuf, counts[comm.rank()], datatype);
-  const void* input = to_input(sendbuf, recvbuf, std::ranges::max(counts), datatype, comm).base;
-  if (comm.is_inter())
-    return intercomm_collectives(schedule, comm).reduce_scatter(input, counts, result);
-  collectives::reduce_scatter(schedule, reduction_layout_of(comm), input, counts, result);
+  for (const MPI_Count count : counts) checked_count(count, "recvcounts");
+  const ConstBuffer input =
+      to_input(sendbuf, recvbuf, std::reduce(counts.begin(), counts.end()), datatype, comm);
+  if (comm.is_inter()) {
+    schedule.sign_size(input.size());  // The two groups have only their totals in common.
+    return intercomm_collectives(schedule, comm).reduce_scatter(input.base, counts, result);
+  }
+  for (const MPI_Count count : counts) schedule.sign_size(count * input.type->size());
+  const Operands operands(schedule, input, {result.base, result.count, input.type});
+  collectives::reduce_scatter(schedule, reduction_layout_of(comm), operands.input().base, counts,
+                              operands.result());
+  operands.deliver();
 }
 
 void reduce_scatter_block(Schedule& schedule, const void* sendbuf, void* recvbuf, MPI_Count count,

@@ -20,6 +20,8 @@ void gather_with(Schedule& schedule, const void* sendbuf, auto mine, auto all, i
   const bool is_root = comm.rank() == root;
   const auto blocks = is_root ? all() : collectives::Blocks();
   const messaging::ConstBuffer own = is_root && in_place(sendbuf, comm) ? blocks[root] : mine();
+  sign_root(schedule, root, comm);
+  if (sizes == Sizes::equal) schedule.sign_size(own.size());
   collectives::gather(schedule, layout_of(comm), own, blocks, root, sizes);
 }
 
@@ -42,6 +44,11 @@ void scatter_with(Schedule& schedule, const void* recvbuf, auto mine, auto all, 
     reject(MPI_ERR_COUNT, "recvcount is for {} bytes, but must match the {} that each rank is sent",
            own.size(), blocks[root].size());
   }
+  sign_root(schedule, root, comm);
+  if (sizes == Sizes::equal) {
+    schedule.sign_size(own.size());
+    schedule.sign_size(is_root ? blocks[root].size() : own.size());
+  }
   collectives::scatter(schedule, layout_of(comm), blocks, own, root, sizes);
 }
 
@@ -51,7 +58,9 @@ void bcast(Schedule& schedule, void* base, MPI_Count count, MPI_Datatype type, i
            Communicator& comm) {
   if (root == MPI_PROC_NULL) return;
   const auto buffer = to_buffer(base, count, type, {"buffer", "count", "datatype"});
-  const auto fit = schedule.accept(collectives::Fit::spare_room);
+  sign_root(schedule, root, comm);
+  schedule.sign_size(buffer.size());
+  const auto fit = schedule.carry(collectives::Fit::whole);
   if (!comm.is_inter()) return collectives::broadcast(schedule, layout_of(comm), buffer, root);
   if (root == MPI_ROOT) return intercomm_collectives(schedule, comm).broadcast_to_others(buffer);
   intercomm_collectives(schedule, comm).broadcast_from(root, buffer);

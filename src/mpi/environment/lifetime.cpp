@@ -122,6 +122,7 @@ void start_library(int level, void (*on_running)()) {
 }
 
 void end_library() {
+  detached_requests().complete([](const messaging::Communicator&) { return true; });
   rendezvous->ports.close_all();
   rendezvous->mailbox.close();
   engine().finalize(agree_to_depart(to_comm(MPI_COMM_WORLD, "comm")));

@@ -33,9 +33,11 @@ Failure failure_of(messaging::Communicator& comm, const messaging::Status& statu
     case messaging::FailureKind::truncated:
       failure.code = MPI_ERR_TRUNCATE;
       break;
-    case messaging::FailureKind::too_short:
+    case messaging::FailureKind::mismatched:
       failure.code = MPI_ERR_COUNT;
-      failure.detail = "the ranks gave counts and datatypes that do not match";
+      failure.detail =
+          "the ranks gave counts, datatypes or roots that do not match, or an earlier "
+          "collective call was refused at only some of them";
       break;
     case messaging::FailureKind::member_has_left:
       failure.code = MPI_ERR_OTHER;

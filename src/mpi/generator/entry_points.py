@@ -6,6 +6,7 @@ from c_header import declaration, is_conversion, signature, symbols
 from table import Call, Parameter
 
 NOTICE = "// Generated from src/mpi/api. Change the table, not this file.\n"
+GROUP_KINDS = ("comm", "file", "win")  # A call can be collective over one of these.
 
 
 @dataclass(frozen=True)
@@ -104,7 +105,7 @@ def passed(call):
 
 def checking_order(parameter):
     """Ranks are checked against the communicator, and memory against its length."""
-    return 0 if parameter.kind_name == "comm" else 1 if parameter.length is None else 2
+    return 0 if parameter.kind_name in GROUP_KINDS and parameter.direction == "in" else 1 if parameter.length is None else 2
 
 
 def error_owner(call):
@@ -150,8 +151,15 @@ def statements(call: Call) -> list[str]:
     if call.fixed_error:
         unused = [f"static_cast<void>(c_{p.name});" for p in call.parameters]
         return [*unused, f"return Result(Failure{{.code = {call.fixed_error}}});"]
-    arguments = {p.name: argument(call, p) for p in sorted(call.parameters, key=checking_order)}
-    return [f"{each.local or each.cpp} {name} = {each.expression};" for name, each in arguments.items()] + invocation(call)
+    parameters = sorted(call.parameters, key=checking_order)
+    arguments = {p.name: argument(call, p) for p in parameters}
+    lines = [f"{each.local or each.cpp} {name} = {each.expression};" for name, each in arguments.items()] + invocation(call)
+    if not call.flags & {"scheduled", "collective", "creates"}:
+        return lines
+    group, is_persistent = parameters[0], "scheduled" in call.flags and "info" in arguments
+    comm = group.name if group.kind_name == "comm" else f"*{group.name}.comm"
+    creates = "communicator" if "creates" in call.flags or is_persistent else "nothing"
+    return [lines[0], f"return noting_refusal<Creates::{creates}>({comm}, [&] {{", *(f"  {line}" for line in lines[1:]), "});"]
 
 
 def entry_point(call):
@@ -176,7 +184,7 @@ def entry_point(call):
 
 def source(chapters):
     headers = [f"calls/{chapter.name}" for chapter in chapters]
-    headers += ["entry/arguments", "entry/enter", "faults/uniform", "tools/enter"]
+    headers += ["collectives/refusal", "entry/arguments", "entry/enter", "faults/uniform", "tools/enter"]
     includes = "".join(f'#include "mpi/{header}.hpp"\n' for header in headers)
     entries = "\n".join(entry_point(call) for chapter in chapters for call in chapter.calls)
     return (

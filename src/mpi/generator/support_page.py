@@ -18,10 +18,11 @@ lists the binary interfaces.
 | Published names | Are known within one job. Its rank 0 keeps them, and answers while it is in an MPI call. Once that rank is dead, these calls report its death |
 | Sessions | Have the process sets `mpi://WORLD` and `mpi://SELF`. None can begin after an `MPI_Finalize` at which none was open. A process with sessions leaves the job in `exit` or `exec`, so `_exit` counts as a death |
 | Persistent collectives | Each takes one communicator's id, and its `_init` call waits for the other ranks |
-| Counts that differ between the ranks of a collective | MPI forbids them. Room to spare is accepted where a block arrives whole. Otherwise the ranks whose data would be wrong get `MPI_ERR_TRUNCATE` or `MPI_ERR_COUNT`, or the call hangs if the sizes select different algorithms |
+| Counts or roots that differ between the ranks of a collective | MPI forbids them. Room to spare is accepted where a block arrives whole. Otherwise a rank whose data would be wrong gets `MPI_ERR_TRUNCATE` or `MPI_ERR_COUNT`, or hangs. Later collectives on that communicator may fail or hang too |
+| A collective call whose arguments are refused at only some ranks | Those ranks have not taken part, so later collectives between them and the others fail or hang. `MPI_Comm_shrink` gives a sound communicator |
 | Freed requests, buffered sends | `MPI_Comm_disconnect`, `MPI_Session_finalize` and `MPI_Finalize` complete them. One that has no match is given up, once its peers have finished with the communicator. If a fault has dropped one, the disconnect reports that, as does the next flush of its buffer. A detach does not |
 | Progress | Within a node, a send of 64 KiB to 2 MiB returns only once its receiver waits or tests |
-| Floating-point modes | A reduction rounds as the thread that started it, and an accumulate as its origin |
+| Floating-point modes | Each step of a reduction rounds as the thread that started it at some rank, and timing never decides which. An accumulate rounds as its origin |
 | Partitioned transfers | The buffer is sent whole, when its last partition is ready |
 | Large counts | A window's `disp_unit` must fit in an `int` |
 | The tool interface | Has no variables, events or categories |

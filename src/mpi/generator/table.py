@@ -6,7 +6,7 @@ from pathlib import Path
 
 from kinds import KINDS, Kind
 
-FLAGS = {"anytime", "extension", "c_only", "deprecated", "fallible", "large", "scheduled", "tool", "variadic", "vendor"}
+FLAGS = {"anytime", "extension", "c_only", "collective", "creates", "deprecated", "fallible", "large", "scheduled", "tool", "variadic", "vendor"}
 
 ROW = re.compile(
     r"(?P<name>\w+)\((?P<parameters>.*)\)"

@@ -1,4 +1,7 @@
 // MPI_Isendrecv: a send and a receive under one request.
+#include <algorithm>
+#include <iterator>
+
 #include "mpi/calls/point_to_point.hpp"
 #include "mpi/point_to_point/transfers.hpp"
 #include "mpi/requests/handles.hpp"
@@ -60,7 +63,15 @@ class ExchangeRequest final : public RequestObject {
   struct Both final : PolledOperation {
     [[nodiscard]] const ProcessId* stalled_by() const override { return receiving.stalled_by(); }
     void cancel() override { receiving.cancel(); }
-    [[nodiscard]] std::vector<ProcessId> partners() const override { return receiving.partners(); }
+    void give_up() override {
+      sending.cancel();
+      receiving.cancel();
+    }
+    [[nodiscard]] std::vector<ProcessId> partners() const override {
+      std::vector<ProcessId> both = receiving.partners();
+      std::ranges::copy(sending.partners(), std::back_inserter(both));
+      return both;
+    }
 
     TypedSend sending;
     TypedReceive receiving;

@@ -68,7 +68,7 @@ void DetachedRequests::complete(const Choice& is_chosen) {
       if (is_over()) break;
       last_messages.await(id, partner, is_over);
     }
-    if (!partners.empty() && !is_over()) request->operation()->cancel();
+    if (!partners.empty() && !is_over()) request->operation()->give_up();
     engine().wait_until(is_over);
   }
   for (const ContextId id : chosen) last_messages.forget(id);

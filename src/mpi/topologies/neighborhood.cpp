@@ -29,7 +29,7 @@ void exchange(Schedule& schedule, const Communicator& comm, auto block_for,
   // in the negative direction, belongs in this rank's block for the positive direction. So on a
   // grid, each pair of receives is posted in reverse order.
   const int swap = std::holds_alternative<messaging::Grid>(topology.shape) ? 1 : 0;
-  const auto fit = schedule.accept(collectives::Fit::any);
+  const auto fit = schedule.carry(collectives::Fit::whole);
   for (int index = 0; index < indegree(comm); ++index) {
     const int source = topology.sources[index ^ swap];
     if (source != messaging::no_neighbor) schedule.receive(source, from_each[index ^ swap]);

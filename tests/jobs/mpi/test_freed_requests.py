@@ -4,14 +4,14 @@ import pytest
 
 
 @pytest.mark.parametrize("nodes", [1, 2])
-@pytest.mark.parametrize("call", ["disconnect", "session_finalize", "finalize_with_a_session"])
+@pytest.mark.parametrize("call", ["disconnect", "session_finalize", "finalize", "finalize_with_a_session"])
 def test_a_freed_transfer_is_completed_by(run_scenario, call, nodes):
     run_scenario("freed_requests", call, ranks=2, nodes=nodes)
 
 
 @pytest.mark.parametrize("scenario", [
     "another_sessions_request_stays_pending", "each_session_has_its_own_buffer", "a_flush_reports_a_revoke_once",
-    "a_session_ends_after_many_frees"])
+    "a_session_ends_after_many_frees", "disconnect_gives_up_both_halves_of_an_exchange"])
 def test_it_holds_that(run_scenario, scenario):
     run_scenario("freed_requests", scenario, ranks=2, nodes=2)
 

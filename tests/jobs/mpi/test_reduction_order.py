@@ -72,11 +72,16 @@ def test_a_reduction_is_as_its_caller_would_compute_it_although(run_scenario, sc
     run_scenario("float_modes", scenario, ranks=2, nodes=nodes)
 
 
+def one_core():
+    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+
+
+def test_no_bit_depends_on_which_rank_arrives_last(run_scenario):
+    run_scenario("float_modes", "each_rank_arrives_last_in_turn", ranks=4, nodes=1, preexec_fn=one_core)
+
+
 @pytest.mark.parametrize("ranks, nodes", [(5, 1), (8, 1), (13, 1), (22, 2)])
 def test_the_hosts_cores_change_no_bit(new_job, ranks, nodes):
-    def one_core():
-        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
-
     oversubscribed = digests_without_faults(new_job(), 1, ranks=ranks, nodes=nodes, preexec_fn=one_core)
     assert digests_without_faults(new_job(), 128, ranks=ranks, nodes=nodes) == oversubscribed
 

@@ -94,8 +94,8 @@ class ScheduleSimulator {
     int wakeups = 0;
   };
   struct Link {
-    std::deque<ConstBuffer> sends;
-    std::deque<Buffer> receives;
+    std::deque<Step> sends;
+    std::deque<Step> receives;
   };
 
   void share_memory(Rank& rank, const Layout& layout, Memory memory) {
@@ -117,8 +117,8 @@ class ScheduleSimulator {
   bool exchange_within_node(Rank& rank, const Step& step) {
     if (std::exchange(rank.is_asleep, true)) return false;
     ++steps_taken_;
-    const NodeMemory::Progress progress =
-        rank.memory->advance(rank.schedule.exchange_of(step), rank.schedule.reduction(), runs_);
+    const NodeMemory::Progress progress = rank.memory->advance(
+        rank.schedule.exchange_of(step), rank.schedule.reduction(), {runs_, step.signature});
     EXPECT_NE(progress, NodeMemory::Progress::truncated);
     if (progress == NodeMemory::Progress::waiting) return false;
     rank.is_asleep = false;
@@ -136,8 +136,8 @@ class ScheduleSimulator {
       if (step.kind == Step::Kind::combine) {
         rank.schedule.reduction().combine(step.from.base, step.right, step.to);
       }
-      if (step.kind == Step::Kind::send) links_[{self, step.peer}].sends.push_back(step.from);
-      if (step.kind == Step::Kind::receive) links_[{step.peer, self}].receives.push_back(step.to);
+      if (step.kind == Step::Kind::send) links_[{self, step.peer}].sends.push_back(step);
+      if (step.kind == Step::Kind::receive) links_[{step.peer, self}].receives.push_back(step);
       if (step.kind == Step::Kind::send || step.kind == Step::Kind::receive) {
         ++rank.pending;
         rank.peers.insert(step.peer);
@@ -152,10 +152,11 @@ class ScheduleSimulator {
     bool moved = false;
     for (auto& [ends, link] : links_) {
       for (; !link.sends.empty() && !link.receives.empty(); moved = true) {
-        const std::size_t sent = link.sends.front().size();
-        const std::size_t room = link.receives.front().size();
+        const std::size_t sent = link.sends.front().from.size();
+        const std::size_t room = link.receives.front().to.size();
         EXPECT_TRUE(spare_room_ ? sent <= room : sent == room) << sent << " bytes into " << room;
-        copy(link.sends.front(), link.receives.front());
+        EXPECT_EQ(link.sends.front().signature, link.receives.front().signature);
+        copy(link.sends.front().from, link.receives.front().to);
         link.sends.pop_front();
         link.receives.pop_front();
         --ranks_[ends.first].pending;

@@ -14,15 +14,16 @@ TEST(Peer, RejectsMalformedFrames) {
     return inbox.on_frame(frame.header(), Bytes(payload_size));
   };
 
-  EXPECT_TRUE(takes({.kind = FrameKind::eager, .size = 8}, 8));
-  EXPECT_FALSE(takes({.kind = FrameKind::eager, .size = 8}, 7));
-  EXPECT_FALSE(takes({.kind = FrameKind::rts, .size = 8}, 8));
-  EXPECT_FALSE(takes({.kind = FrameKind::eager, .match_class = MatchClass{match_class_count}}));
+  EXPECT_TRUE(takes(Frame{.kind = FrameKind::eager, .size = 8}, 8));
+  EXPECT_FALSE(takes(Frame{.kind = FrameKind::eager, .size = 8}, 7));
+  EXPECT_FALSE(takes(Frame{.kind = FrameKind::rts, .size = 8}, 8));
   EXPECT_FALSE(
-      takes({.kind = FrameKind::cancel_rts, .match_class = MatchClass{match_class_count}}));
-  EXPECT_FALSE(takes({.kind = FrameKind::data}));
-  EXPECT_FALSE(takes({.kind = FrameKind::eager_fallback, .size = 8}, 7));
-  EXPECT_FALSE(takes({.kind = FrameKind{99}}));
+      takes(Frame{.kind = FrameKind::eager, .match_class = MatchClass{match_class_count}}));
+  EXPECT_FALSE(
+      takes(Frame{.kind = FrameKind::cancel_rts, .match_class = MatchClass{match_class_count}}));
+  EXPECT_FALSE(takes(Frame{.kind = FrameKind::data}));
+  EXPECT_FALSE(takes(Frame{.kind = FrameKind::eager_fallback, .size = 8}, 7));
+  EXPECT_FALSE(takes(Frame{.kind = FrameKind{15}}));
   EXPECT_TRUE(busy.empty());
 }
 

@@ -69,7 +69,6 @@ void with_shared_memory(Schedule& schedule, const Layout& layout, ConstBuffer mi
     blocks[index] = bytes.subspan(starts[index], starts[index + 1] - starts[index]);
   const std::span<std::byte> own = blocks[node.self];
   if (mine.first_byte() != own.data()) schedule.copy(mine, writable_buffer_of(own));
-  const auto fit = schedule.accept(layout.node_count() == 1 ? Fit::spare_room : Fit::exact);
   node_allgather(schedule, layout, own, blocks, longest_of(blocks));
   if (layout.node_count() == 1) return;
   const BlockOffsets of_nodes = offsets_of_nodes(layout, offsets);
@@ -98,11 +97,14 @@ void allgather(Schedule& schedule, const Layout& layout, ConstBuffer mine, const
   const bool is_shared = all_share_memory(schedule, layout);
   if (!copies_later && !is_shared) schedule.copy(mine, own_block);
   if (is_shared) {
+    // A post tells only the longest block's size, so a reader could not see that another was cut.
+    const auto fit =
+        schedule.carry(layout.node_count() == 1 && all.equal() ? Fit::whole : Fit::exact);
     with_shared_memory(schedule, layout, mine, packed, offsets);
   } else if (to_all) {
     const ConstBuffer own = mine.contiguous() ? mine : ConstBuffer(block_at(own_position));
     const Team team = layout.all();
-    const auto fit = schedule.accept(Fit::spare_room);
+    const auto fit = schedule.carry(Fit::whole);
     for (int distance = 1; distance < team.size(); ++distance) {
       schedule.send_among_many(team.around(distance), own);
     }

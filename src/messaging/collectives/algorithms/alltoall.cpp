@@ -120,7 +120,7 @@ void with_shared_memory(Schedule& schedule, const Layout& layout, ConstBuffer to
     node_by_node(schedule, layout, sent, received);
   } else {
     const std::size_t block_size = received.size() / size;
-    const auto fit = schedule.accept(Fit::spare_room);
+    const auto fit = schedule.carry(Fit::whole);
     node_alltoall(schedule, layout, cut_into_parts(schedule, sent, size, block_size),
                   cut_into_parts(schedule, received, size, block_size), block_size);
   }

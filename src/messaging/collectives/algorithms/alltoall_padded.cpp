@@ -25,12 +25,14 @@ void exchange_padded(Schedule& schedule, const Layout& layout, std::span<const C
     std::memcpy(&sent[rank * padded_size], &length, sizeof length);
     pack(to_each[rank], sent.subspan(rank * padded_size + sizeof length, length));
   }
+  const auto fit = schedule.carry(Fit::pieces);
   const ConstBlocks blocks(buffer_of(sent.first(padded_size)));
   alltoall(schedule, layout, &blocks, Blocks(writable_buffer_of(received.first(padded_size))));
   schedule.then([=](Schedule& rest) {
     for (std::size_t rank = 0; rank < from_each.size(); ++rank) {
       Length length = 0;
       std::memcpy(&length, &received[rank * padded_size], sizeof length);
+      length = std::min<Length>(length, longest);  // After a failure, nothing has been received.
       rest.copy(buffer_of(received.subspan(rank * padded_size + sizeof length, length)),
                 from_each[rank]);
     }

@@ -12,7 +12,7 @@ namespace {
 
 void scatter_and_allgather_by_tree(Schedule& schedule, const Layout& layout, Buffer buffer,
                                    int root) {
-  const auto fit = schedule.accept(Fit::exact);
+  const auto fit = schedule.carry(Fit::pieces);
   // Ranks may describe the message with different datatypes, so it is split as bytes. The allgather
   // writes every byte, and the root's buffer must not be written, so the root works on a copy.
   const bool is_root = layout.self() == root;
@@ -36,7 +36,7 @@ void scatter_and_allgather_by_tree(Schedule& schedule, const Layout& layout, Buf
 
 // For the cores of one node: each phase takes one round, and the root needs no copy.
 void scatter_and_allgather_directly(Schedule& schedule, Team team, Buffer buffer, int root) {
-  const auto fit = schedule.accept(Fit::exact);
+  const auto fit = schedule.carry(Fit::pieces);
   const Buffer bytes =
       buffer.contiguous()
           ? writable_buffer_of({static_cast<std::byte*>(buffer.first_byte()), buffer.size()})

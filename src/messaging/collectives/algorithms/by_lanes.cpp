@@ -62,7 +62,7 @@ Stripes stripes_within_node(const Layout& layout, ConstBuffer input) {
 void broadcast_by_lanes(Schedule& schedule, const Layout& layout, Buffer buffer, int root) {
   // A buffer that could hold a stripe cannot tell one from a whole message.
   const auto fit =
-      schedule.accept(buffer.size() < stripe_min_between_nodes ? schedule.fit() : Fit::exact);
+      schedule.carry(buffer.size() < stripe_min_between_nodes ? schedule.fit() : Fit::pieces);
   const Layout::Location origin = layout.location_of(root);
   const bool is_on_roots_node = origin.node == layout.own_node();
   const std::span<std::byte> bytes = packed_output(schedule, buffer);

@@ -71,7 +71,7 @@ class GatherScatterTree {
                                   mine.size() <= (gathers ? short_message : 8 << 10);
     if (sizes == Sizes::equal && mine.size() == 0) return;
     if (layout.size() <= small_group && !root_is_busy && !is_worth_packing) {
-      const auto fit = schedule.accept(Fit::spare_room);
+      const auto fit = schedule.carry(Fit::whole);
       is_root ? star_root(schedule, layout, all) : star_leaf(schedule, layout.all()[root], mine);
     } else {
       by_tree(schedule, layout, all, mine, root, sizes);
@@ -92,6 +92,11 @@ class GatherScatterTree {
   static void transfer_with_parent(Schedule& schedule, int peer, Own block) {
     transfer_with_child(schedule, peer, block);
     schedule.wait();
+  }
+
+  // A gather's relays pack what they receive, so only a scatter's leaves may have room to spare.
+  static Fit fit_for(const Subtree& ranks) {
+    return !gathers && ranks.size == 1 ? Fit::whole : Fit::exact;
   }
 
   static void star_root(Schedule& schedule, const Layout& layout, const BlocksOf<Memory>& all) {
@@ -152,6 +157,7 @@ class GatherScatterTree {
   static void tree_root(Schedule& schedule, const Tree& tree, std::span<const Block> blocks,
                         const SizeTable& table) {
     for (const Subtree& child : tree.children) {
+      const auto fit = schedule.carry(fit_for(child));
       if (const std::optional<Block> whole = as_one(blocks, table, child)) {
         transfer_with_child(schedule, child.peer, *whole);
         continue;
@@ -172,7 +178,7 @@ class GatherScatterTree {
 
   static void relay(Schedule& schedule, const Tree& tree, Own mine, const SizeTable& table) {
     if (tree.children.empty()) {
-      const auto fit = schedule.accept(table[tree.mine.first] > 0 ? Fit::spare_room : Fit::any);
+      const auto fit = schedule.carry(fit_for(tree.mine));
       return transfer_with_parent(schedule, *tree.parent, mine);
     }
     const Buffer packed = schedule.scratch_bytes(table.total(tree.mine));
@@ -180,6 +186,7 @@ class GatherScatterTree {
     const std::size_t own_size = table[tree.mine.first];
     std::size_t offset = own_size;
     for (const Subtree& child : tree.children) {
+      const auto fit = schedule.carry(fit_for(child));
       const std::size_t size = table.total(child);
       transfer_with_child(schedule, child.peer, Block(packed.slice(offset, size)));
       offset += size;
@@ -197,6 +204,7 @@ bool may_copy_twice(ConstBuffer mine, Sizes sizes) {
 
 void gather_in_shared_memory(Schedule& schedule, const Layout& layout, ConstBuffer mine,
                              const Blocks& all, int root) {
+  const auto fit = schedule.carry(Fit::whole);
   if (layout.self() != root)
     return node_allgather(schedule, layout, packed_input(schedule, mine), {}, mine.size());
   const Buffer whole = all.run(0, layout.size());
@@ -204,7 +212,6 @@ void gather_in_shared_memory(Schedule& schedule, const Layout& layout, ConstBuff
   const Parts blocks = cut_into_parts(schedule, bytes, layout.size(), all[0].size());
   const std::span<std::byte> own = std::exchange(blocks[root], {});
   if (mine.first_byte() != own.data()) schedule.copy(mine, writable_buffer_of(own));
-  const auto fit = schedule.accept(Fit::spare_room);
   node_allgather(schedule, layout, {}, blocks, all[0].size());
   unpack_output(schedule, bytes, whole);
 }
@@ -215,7 +222,7 @@ void node_scatter(Schedule& schedule, const Layout& layout, ConstBuffer whole, B
                   int root) {
   const Team node = layout.node();
   const std::size_t block_size = node.self == root ? whole.size() / node.size() : mine.size();
-  const auto fit = schedule.accept(Fit::spare_room);
+  const auto fit = schedule.carry(Fit::whole);
   if (node.self != root && block_size > shared_block_max) {
     schedule.receive(node[root], mine);
   } else if (node.self != root) {

@@ -44,7 +44,7 @@ void allgather_in_team(Schedule& schedule, Team team, Buffer bytes,
 void exchange_blocks(Schedule& schedule, Team peers, const ConstBlocks& to_each,
                      const Blocks& from_each, std::optional<int> local_size) {
   constexpr int steps_at_once = 32;
-  const auto fit = schedule.accept(Fit::spare_room);
+  const auto fit = schedule.carry(Fit::whole);
   const int steps = std::max(local_size.value_or(0), peers.size());
   const auto wrapped = [steps](int index) { return index < steps ? index : index - steps; };
   for (int first = local_size ? 0 : 1; first < steps; first += steps_at_once) {

@@ -9,8 +9,8 @@
 namespace tocsin::messaging::collectives {
 
 bool combines_in_shared_memory(const Datatype& type) {
-  const bool is_array = type.contiguous(2) && type.true_bounds().lower == 0;
-  return (type.name() || is_array) && std::cmp_less_equal(type.extent(), NodeMemory::unit_max);
+  return (type.name() || type.is_array()) &&
+         std::cmp_less_equal(type.extent(), NodeMemory::unit_max);
 }
 
 void node_broadcast(Schedule& schedule, const Layout& layout, Buffer buffer, int root) {

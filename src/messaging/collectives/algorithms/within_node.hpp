@@ -19,7 +19,8 @@ namespace tocsin::messaging::collectives {
              ? shares_memory(schedule, layout)
              : schedule.sharing().is_on_every_node && layout.size() > layout.node_count();
 }
-// Whether items of `type` can be combined where they lie in shared memory.
+// Whether items of `type` can be combined where they lie in shared memory. All ranks agree on this
+// (see Operands).
 [[nodiscard]] bool combines_in_shared_memory(const Datatype& type);
 
 // These use shared memory where that is possible and pays, and otherwise messages.
