@@ -45,6 +45,7 @@ std::size_t count_sieved(std::span<const Extent> extents) {
 }  // namespace
 
 Outcome read(int file, std::int64_t offset, std::span<std::byte> data) {
+  const ReadsFromServer past_cache(file);
   const Outcome first = transfer_all(file, offset, data, ::pread);
   if (!first.ok() || first.size == std::ssize(data)) return first;
   revalidate_size(file);
@@ -62,6 +63,7 @@ Outcome write(Target target, std::int64_t offset, ByteView data) {
 }
 
 Outcome read(int file, std::span<const Extent> extents, std::span<std::byte> data) {
+  const ReadsFromServer past_cache(file);
   Outcome total;
   Bytes sieve;
   while (!extents.empty()) {

@@ -20,6 +20,8 @@
 namespace tocsin::io {
 namespace {
 
+constexpr int links_max = 40;  // As in the kernel.
+
 constexpr long zfs = 0x2fc12fc1;
 constexpr long lustre = 0x0bd00bd0;
 constexpr long gpfs = 0x47504653;
@@ -31,6 +33,22 @@ constexpr auto coherent =
 bool is_coherent(int file) {
   struct statfs found {};
   return ::fstatfs(file, &found) == 0 && std::ranges::count(coherent, found.f_type) > 0;
+}
+
+bool is_on_nfs(int file) {
+  struct statfs found {};
+  return ::fstatfs(file, &found) == 0 && found.f_type == NFS_SUPER_MAGIC;
+}
+
+// A file that is created through a dangling link appears where that leads.
+std::filesystem::path folder_of_new_file(std::filesystem::path path) {
+  for (int links_left = links_max; links_left > 0; --links_left) {
+    std::error_code is_no_link;
+    const std::filesystem::path target = std::filesystem::read_symlink(path, is_no_link);
+    if (is_no_link) break;
+    path = path.parent_path() / target;
+  }
+  return path.parent_path();
 }
 
 void refresh_attributes(int file) {
@@ -58,7 +76,7 @@ std::string mount_options(int file) {
 bool may_cache_old_bytes(const std::string& path) {
   struct statfs found {};
   const bool is_known = ::statfs(path.c_str(), &found) == 0 ||
-                        ::statfs(std::filesystem::path(path).parent_path().c_str(), &found) == 0;
+                        ::statfs(folder_of_new_file(path).c_str(), &found) == 0;
   return !is_known || std::ranges::count(coherent, found.f_type) == 0;
 }
 
@@ -66,7 +84,7 @@ bool may_cache_old_bytes(const std::string& path) {
 void revalidate_names(const std::string& path) {
   std::filesystem::path walked;
   std::filesystem::path rest = path;
-  for (int links_left = 40; !rest.empty() && links_left > 0; --links_left) {
+  for (int links_left = links_max; !rest.empty() && links_left > 0; --links_left) {
     const std::filesystem::path names = std::exchange(rest, {});
     for (const std::filesystem::path& name : names) {
       if (!rest.empty()) {  // The names after a symbolic link follow its target.
@@ -83,10 +101,8 @@ void revalidate_names(const std::string& path) {
 }
 
 std::uint64_t inode_on_server(int file) {
-  struct statfs system {};
   struct stat status {};
-  const bool is_on_nfs = ::fstatfs(file, &system) == 0 && system.f_type == NFS_SUPER_MAGIC;
-  return is_on_nfs && ::fstat(file, &status) == 0 ? status.st_ino : 0;
+  return is_on_nfs(file) && ::fstat(file, &status) == 0 ? status.st_ino : 0;
 }
 
 // fcntl cannot add O_DSYNC.
@@ -106,6 +122,16 @@ bool write_through_if_cached(int file) {
 void drop_client_cache(int file) {
   refresh_attributes(file);
   ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+}
+
+// Only a file that is written through has O_DSYNC. On NFS, O_DIRECT needs no alignment.
+ReadsFromServer::ReadsFromServer(int file) : file_(file), flags_(::fcntl(file, F_GETFL)) {
+  is_switched_ = (flags_ & (O_DSYNC | O_DIRECT)) == O_DSYNC && is_on_nfs(file) &&
+                 ::fcntl(file, F_SETFL, flags_ | O_DIRECT) == 0;
+}
+
+ReadsFromServer::~ReadsFromServer() {
+  if (is_switched_) ::fcntl(file_, F_SETFL, flags_);
 }
 
 void revalidate_size(int file) {

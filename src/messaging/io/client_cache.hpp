@@ -23,7 +23,22 @@ void revalidate_names(const std::string& path);
 
 // Makes this node ask the server again for the file's size and contents.
 void drop_client_cache(int file);
-// Does the same for the size alone, even where the server is asked only when a file is opened. That
+// That spares a page which another process of this node is writing. So while this object lives, the
+// reads of a writable file on NFS go past the cache. No checkpoint may be taken meanwhile.
+class ReadsFromServer {
+ public:
+  explicit ReadsFromServer(int file);
+  ReadsFromServer(const ReadsFromServer&) = delete;
+  ReadsFromServer& operator=(const ReadsFromServer&) = delete;
+  ~ReadsFromServer();
+
+ private:
+  int file_;
+  int flags_;
+  bool is_switched_;
+};
+
+// As `drop_client_cache`, for the size alone, even where the server is asked only when a file is opened. That
 // costs more, so it is for when the end of the file matters. It does nothing if nothing is cached.
 void revalidate_size(int file);
 

@@ -273,6 +273,7 @@ Result file_close(MPI_File& fh) {
 
 Result file_delete(std::string_view filename, const Info& /*info*/) {
   const std::string path = path_of(filename);
+  if (io::may_cache_old_bytes(path)) io::revalidate_names(path);
   engine().agent_client().await_lease();
   if (::unlink(path.c_str()) < 0) return file_system_failure(errno, path);
   return {};
