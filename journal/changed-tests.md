@@ -939,3 +939,18 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | `test_a_flood_of_unexpected_messages…` | **It failed under ASan**, with 132 MiB for 128, of which 30 were freed memory in the sanitizer's quarantine. That is now off for this test | Yes: the same limits |
 | `test_memory_may_run_short_at_any_moment…` | **It failed once** with sanitized agents, where no shortage that it drew had needed the brake. It then makes more, until one has | Yes: it still asks for a brake |
 | `test_a_large_input_on_a_server_that_the_job_adds_to` | It is no longer expected to fail, and has ten cases. The edit waits until the tracer has ended its burst of writes. An edit within a burst has [its own test](limits.md#an-edit-amid-the-jobs-writes) | Stricter |
+
+## After 2543c105
+
+| Test | Change | As strict? |
+|---|---|---|
+| All that use `thread_held` | It stops the thread only while that waits for work. **`test_sigterm_waits_for_a_slow_last_flush` had hung once**, when the thread was stopped with its queue's lock | Yes |
+| Five that list a process's descriptors | They pass over one that closes meanwhile. **`test_the_key_shows_nowhere…` had failed once** for that | Yes |
+| `test_protect_other_names.py` | It has the five tests that f059c93b had overwritten, as they were at e21f217d | Restored |
+| `test_a_scalapack_tester_finds_no_failure` | The four excused cases need an orthogonality below 10,000, and so no NaN. None failed in 750 runs, so the bound is not from a measured failure | Stricter |
+| The generated jobs | "Lost in the midst of" is excused only on NFS, where it is a known issue. `open_bugs.py` has gone | Stricter |
+| `test_random_operations_are_undone` on FUSE | Seed 78 has a test of its own, so the even seeds from 80 on run again. They begin on a fresh tree | Stricter |
+| `test_a_run_of_0_3_is_handed_over_to_its_copy` | It is `test_a_run_of_0_3_or_later…`, and like the other tests of upgrades also takes 2543c105 | Stricter |
+| `Peer.RejectsMalformedFrames` | The unknown kind is 15 and not 99, since a kind has four bits | Yes |
+| The schedule simulator | It also compares the signatures at both ends of each transfer | Stricter |
+| The fuzzer `status_server` | It runs the agent's loop until the answer comes. **It had failed** on a query for stacks, which needs more than one round | Yes |

@@ -78,8 +78,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     TOCSIN_ASSERT(!receive(caller.socket()));
     return 0;
   }
-  agent.loop.run_once();
-  agent.server.catch_up();
+  // A query for stacks takes several rounds of the agent's loop.
+  for (pollfd answered{.fd = caller.socket(), .events = POLLIN}; ::poll(&answered, 1, 0) <= 0;) {
+    agent.loop.post([] {});  // So that the round does not wait.
+    agent.loop.run_once();
+    agent.server.catch_up();
+  }
   const Bytes reply = receive(caller.socket()).value();
   TOCSIN_ASSERT(wire::decode<status::StatusReply>(
       authenticator.open(StatusAuthenticator::Step::reply, session, reply).value()));

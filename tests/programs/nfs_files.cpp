@@ -33,7 +33,8 @@ void write_through_a_link() {
   MPI_File file = open_file("/disk/link");
   const char letter = static_cast<char>('a' + world_rank);
   for (int step = 0; step < 3; ++step) {
-    CHECK_OK(MPI_File_write_at(file, step * world_size + world_rank, &letter, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    CHECK_OK(MPI_File_write_at(file, step * world_size + world_rank, &letter, 1, MPI_CHAR,
+                               MPI_STATUS_IGNORE));
     CHECK_OK(MPI_Barrier(MPI_COMM_WORLD));
   }
   CHECK_OK(MPI_File_close(&file));
@@ -45,13 +46,15 @@ void read_beside_a_writer() {
   MPI_Datatype own_column = MPI_DATATYPE_NULL;
   CHECK_OK(MPI_Type_create_resized(MPI_INT, 0, world_size * MPI_Aint{sizeof(int)}, &own_column));
   CHECK_OK(MPI_Type_commit(&own_column));
-  CHECK_OK(MPI_File_set_view(file, world_rank * MPI_Offset{sizeof(int)}, MPI_INT, own_column, "native", MPI_INFO_NULL));
+  CHECK_OK(MPI_File_set_view(file, world_rank * MPI_Offset{sizeof(int)}, MPI_INT, own_column,
+                             "native", MPI_INFO_NULL));
   for (int step = 1; step <= 20; ++step) {
     std::array items{step, step};
     CHECK_OK(MPI_File_write_at_all(file, 0, items.data(), 2, MPI_INT, MPI_STATUS_IGNORE));
     for (int note = 0; world_rank % 2 == 0 && note < 5; ++note)
       CHECK_OK(MPI_File_write_at(file, 64, &note, 1, MPI_INT, MPI_STATUS_IGNORE));
-    if (world_rank % 2 == 1) CHECK_OK(MPI_File_read_at(file, 0, items.data(), 2, MPI_INT, MPI_STATUS_IGNORE));
+    if (world_rank % 2 == 1)
+      CHECK_OK(MPI_File_read_at(file, 0, items.data(), 2, MPI_INT, MPI_STATUS_IGNORE));
     CHECK(items[0] == step && items[1] == step);
   }
   CHECK_OK(MPI_File_close(&file));

@@ -38,8 +38,9 @@ class ReadsFromServer {
   bool is_switched_;
 };
 
-// As `drop_client_cache`, for the size alone, even where the server is asked only when a file is opened. That
-// costs more, so it is for when the end of the file matters. It does nothing if nothing is cached.
+// As `drop_client_cache`, for the size alone, even where the server is asked only when a file is
+// opened. That costs more, so it is for when the end of the file matters. It does nothing if
+// nothing is cached.
 void revalidate_size(int file);
 
 // Whether an fcntl lock on the file may fail to exclude other nodes. This takes no lock to find

@@ -16,8 +16,9 @@ TESTERS = sorted({*QUICK_TESTERS, *(path.name for path in SCALAPACK.glob("x[sdcz
 REFERENCE_LIBRARIES = f"{SCALAPACK.parents[1]}/blas:{SCALAPACK.parents[1]}/lapack"
 OPENCOARRAYS = next(SCALAPACK.parents[1].glob("open-coarrays/mpich/bin/OpenCoarrays-*-tests"), None)
 # BLACS adds up a row of three in the order of arrival. For clustered eigenvalues (type 10), a few orders give vectors that are
-# not orthogonal enough, under any MPI. Their residual must still be below 10, where the tester allows 50.
-UNLUCKY_ORDER = r"(?m)^ +27 +[12] +(?:3 +1|1 +3) +10 +N +\S+ +\S+ +\d\.\d+(?:E-\d+)? +\S+ +FAILED"
+# not orthogonal enough, under any MPI. Their residual must still be below 10, where the tester allows 50, and their
+# orthogonality below 10,000, which is under 1e-10 in absolute terms.
+UNLUCKY_ORDER = r"(?m)^ +27 +[12] +(?:3 +1|1 +3) +10 +N +\S+ +\S+ +\d\.\d+(?:E-\d+)? +(?:\d+\.\d*|0\.\d+E\+0[1-4]) +FAILED"
 
 pytestmark = pytest.mark.skipif(SANITIZED, reason="the sanitizer's runtime is not in these programs")
 needs_scalapack = pytest.mark.skipif(not SCALAPACK.exists(), reason="scalapack-mpi-test is missing")

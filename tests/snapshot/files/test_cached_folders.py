@@ -91,12 +91,11 @@ def test_somebody_elses_append_is_named(cluster, server, folder):
         cluster.roll_back(0)
 
 
-@pytest.mark.parametrize("first_seed", range(2))
-def test_random_operations_are_undone(cluster, server, folder, first_seed, full):
+def undo_random_operations(cluster, server, folder, seeds):
     """Nodes take turns, and close their files and look at the folders between turns, as NFS asks of them."""
     operations.populate(server)
     trees, version = {0: tree(server)}, 0
-    for seed in range(first_seed, 200 if full else 8, 2):
+    for seed in seeds:
         dice = random.Random(seed)
         for node in dice.choices(cluster.nodes, k=3):
             worker = node.worker()
@@ -105,14 +104,7 @@ def test_random_operations_are_undone(cluster, server, folder, first_seed, full)
                 worker(operations.draw(dice, networked=True))
                 if dice.random() < 0.03:
                     version += 1
-                    try:
-                        cluster.cut(version)
-                    except Refused as refusal:
-                        if seed == 78 and "d/e: Input/output error" in str(refusal):
-                            # Known issue (ends): On FUSE, a checkpoint can end the job with "cannot sync", probably if another
-                            # host has put a folder in the place of a file that this one wrote.
-                            pytest.xfail("a known issue: a sync on FUSE gives EIO")
-                        raise
+                    cluster.cut(version)
                     trees[version] = tree(server, mounted_at=folder)
             node.kill_children()
             wait_until(lambda: not list(server.rglob(".fuse_hidden*")))
@@ -120,6 +112,26 @@ def test_random_operations_are_undone(cluster, server, folder, first_seed, full)
         cluster.roll_back(target)
         trees = {kept: state for kept, state in trees.items() if kept <= target}
         assert tree(server, mounted_at=folder) == trees[target], f"seed {seed}"
+
+
+@pytest.mark.parametrize("first_seed", [0, 1, 80])
+def test_random_operations_are_undone(cluster, server, folder, first_seed, full):
+    """Each seed works on the tree that those before it have left. The even ones stop short of 78, which has the next test."""
+    end = min(200 if full else first_seed + 8, 78 if first_seed == 0 else 200)
+    undo_random_operations(cluster, server, folder, range(first_seed, end, 2))
+
+
+def test_random_operations_are_undone_up_to_seed_78(cluster, server, folder, full):
+    if not full:
+        pytest.skip("needs --full")
+    try:
+        undo_random_operations(cluster, server, folder, range(0, 80, 2))
+    except Refused as refusal:
+        if "d/e: Input/output error" not in str(refusal):
+            raise
+        # Known issue (ends): On FUSE, a checkpoint can end the job with "cannot sync", probably if another
+        # host has put a folder in the place of a file that this one wrote.
+        pytest.xfail("a known issue: a sync on FUSE gives EIO")
 
 
 def test_a_look_up_that_fails_does_not_make_a_file_new(cluster, server):
