@@ -1,0 +1,3 @@
+#include <mpi.h>
+
+double now(void) { return MPI_Wtime(); }
