@@ -87,6 +87,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [checkpoint-faults](checkpoint-faults.md) | Checkpoints over lossy links, on stalled disks and in crash loops |
 | [histories](histories.md) | Voiding the versions that a job has gone back past |
 | [goodput](goodput.md) | Where the time goes under frequent faults, and what 88% would take |
+| [table-of-hosts](table-of-hosts.md) | What the launcher knows of each host through a run, and what shows that one has restarted |
 | [preemption](preemption.md) | How hosts that get notice together leave with one checkpoint and one rollback |
 | [stacks](stacks.md) | How `tocsin stacks` finds where each rank is |
 | [hung-and-slow-jobs](hung-and-slow-jobs.md) | What counts as a hang, and which host is slow |

@@ -106,6 +106,15 @@ struct AgentSettings {
   return has_checkpoint_folder(settings) || (settings.protect && settings.sigterm_leaves);
 }
 
+// A node has been admitted to the job, or evicted from it.
+struct SeatChange {
+  NodeId node{};
+  std::string name;  // Of a node that has been admitted.
+  bool is_evicted = false;
+
+  static auto fields(auto& self) { return std::tie(self.node, self.name, self.is_evicted); }
+};
+
 struct Resources {
   Descriptor datagram_socket;                     // Bound.
   Descriptor stream_socket;                       // Bound. The agent makes it listen.
@@ -124,6 +133,8 @@ struct Resources {
   std::function<void(std::string lines)> print;
   // When the write of output to a file that is now under way began, if any. May be unset.
   std::function<std::optional<Instant>()> output_busy_since;
+  // Tells a launcher which nodes the job has. It may be unset, and must not block.
+  std::function<void(const SeatChange&)> report_seat;
   // Sees each datagram first, and returns true if it belongs to the bootstrap protocol.
   std::function<bool(int socket, const SocketAddress& sender, ByteView datagram)> answer_bootstrap;
   // What a machine must have been started with, in order to join. If empty, none can.
@@ -151,8 +162,10 @@ struct NodeExit {
   enum class Cause : std::uint8_t {
     other,
     notice,       // The node has left on SIGTERM.
+    drained,      // It has left because it was asked to.
     no_majority,  // It has given up on the majority, or has asked to join and found no job.
     outage,       // The job has given up on the network.
+    preempted,    // The job has stopped for its hosts' notices, and --readmit is to resume it.
     no_restore,   // The job could not go back to a checkpoint on the hosts that it had.
   };
 
@@ -163,6 +176,7 @@ struct NodeExit {
   std::vector<NodeId> unconfirmed;     // The nodes whose last flush the launcher did not answer.
   std::vector<std::string> newcomers;  // The names of the nodes that have joined, by seat.
   Cause cause = Cause::other;
+  std::optional<NodeId> node;  // Whose word this is. Empty if no agent has run.
 
   [[nodiscard]] bool knows_more_than(const NodeExit& other) const {
     return std::tuple(job_is_over, is_final, evicted.size() + newcomers.size()) >
@@ -171,7 +185,7 @@ struct NodeExit {
   }
   static auto fields(auto& self) {
     return std::tie(self.status, self.job_is_over, self.is_final, self.evicted, self.unconfirmed,
-                    self.newcomers, self.cause);
+                    self.newcomers, self.cause, self.node);
   }
 };
 

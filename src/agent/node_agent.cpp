@@ -160,19 +160,23 @@ NodeExit NodeAgent::run() {
           evicted_,
           output_flusher_.unconfirmed(),
           newcomers,
-          cause_of_exit(result)};
+          cause_of_exit(result),
+          settings.self};
 }
 
 // The status alone cannot tell, since the program may exit with any.
 NodeExit::Cause NodeAgent::cause_of_exit(const JobResult& result) {
   using enum NodeExit::Cause;
-  if (!shutdown_) return has_notice_ ? notice : has_lost_majority_ ? no_majority : other;
-  if (!protection_ || protection_->demands().is_stopping() ||
-      !job_.attempt().attribution().status_flags().has(protocol::StatusFlag::stopped))
-    return other;
-  if (result.status == fenced_status) return outage;
+  if (!shutdown_)
+    return has_notice_ ? notice : is_drained_ ? drained : has_lost_majority_ ? no_majority : other;
+  const FailureAttribution& attribution = job_.attempt().attribution();
+  if (!protection_ || !attribution.status_flags().has(protocol::StatusFlag::stopped)) return other;
   const bool has_given_up = result.status == EXIT_FAILURE || result.status == saved_status;
-  return has_given_up && job_.needs_restore() ? no_restore : other;
+  if (const Demands& demands = protection_->demands(); demands.is_stopping())
+    return has_given_up && demands.is_run_to_go_on() ? preempted : other;
+  if (result.status == fenced_status) return outage;
+  return has_given_up && job_.needs_restore() && attribution.may_hosts_cure_stop() ? no_restore
+                                                                                   : other;
 }
 
 std::unique_ptr<Protection> NodeAgent::make_protection() {
@@ -180,7 +184,10 @@ std::unique_ptr<Protection> NodeAgent::make_protection() {
   const auto stop_job = [this](std::uint8_t status, const std::string& text) {
     job_.attempt().attribution().stop({status, text});
   };
-  const auto depart = [this](const std::string& text) { leave({128 + SIGTERM, text}); };
+  const auto depart = [this](const std::string& text) {
+    is_drained_ = true;
+    leave({128 + SIGTERM, text});
+  };
   return std::make_unique<Protection>(context_, checkpoint_server_, host_health_.exclusions(),
                                       PlannedExits::Handlers{stop_job, depart});
 }
@@ -217,8 +224,12 @@ void NodeAgent::close_watcher() {
     run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, stopped_mark); });
   }
   if (context_.settings.protect->launcher_resumes && shutdown_ &&
-      cause_of_exit(shutdown_->job_result()) == NodeExit::Cause::other)
-    run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, ended_mark); });
+      (shutdown_->is_final() || is_interrupted()) &&
+      cause_of_exit(shutdown_->job_result()) == NodeExit::Cause::other) {
+    run_briefly(cleanup_limit(), [folder, job = name_in_notes(context_.settings.job)] {
+      std::ignore = leave_note(folder, ended_prefix, job);
+    });
+  }
   if (is_finished || has_job_ended()) ask(ListKept{is_finished});
   if (is_finished) ask(Finish{shutdown_ && shutdown_->job_result().is_success()});
   watcher_->close(cleanup_limit());
@@ -267,7 +278,7 @@ void NodeAgent::run_once() {
       conclude(result->is_success() && !late.empty() ? JobResult{1, late, settings_.self}
                                                      : *result);
     }
-    if (due_departure_ && last_flush_.may_leave()) leave(*due_departure_);
+    leave_if_due();
     if ((result || due_departure_) && resources_.note_saving) resources_.note_saving();
   }
   if (is_over()) job_.attempt().local_processes().remove_exited();
@@ -410,6 +421,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     output_flusher_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::stopped_alone) {
     stopped_alone_.insert(node_at(announcement.key.subject));
+  } else if (topic_of(announcement) == Topic::notice) {
+    hand_over_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::exclusion) {
     host_health_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::late_death) {
@@ -497,7 +510,13 @@ void NodeAgent::on_view(const protocol::ViewChanged& change) {
   if (!change.admissions.empty()) spare_check_.on_code_announced();
   if (protection_ && !is_over()) protection_->demands().on_view();
   sentinels_.follow_overlay();
-  if (is_over() || context_.first_live_node() != settings_.self) return;
+  if (is_over()) return;
+  if (resources_.report_seat) {
+    for (const auto& [node, claim] : change.admissions) resources_.report_seat({node, claim.name});
+    for (const protocol::Eviction& eviction : change.evictions)
+      resources_.report_seat({.node = eviction.node, .is_evicted = true});
+  }
+  if (context_.first_live_node() != settings_.self) return;
   for (const protocol::Admission& admission : change.admissions)
     print_message(fmt::format("{} has joined the job as node {}", admission.claim.name,
                               index_of(admission.node)));
@@ -508,6 +527,8 @@ void NodeAgent::apply_view(const protocol::ViewChanged& change) {
   if (!change.admissions.empty()) on_same_machine_ = nodes_on_own_machine(context_.settings);
   for (const protocol::Admission& admission : change.admissions) {
     host_health_.on_admission();
+    hand_over_.on_admission();
+    if (protection_) protection_->exits().on_admission();
     checkpoint_server_.on_admission(admission.node);
     if (protection_) protection_->files().journals().advance();
   }
@@ -592,6 +613,12 @@ void NodeAgent::leave(JobResult departure) {
   protocol_deadline_.start(Duration::zero());
 }
 
+void NodeAgent::leave_if_due() {
+  if (!due_departure_) return;
+  const bool is_flushed = last_flush_.may_leave();
+  if ((protection_ || hand_over_.may_leave()) && is_flushed) leave(*due_departure_);
+}
+
 std::optional<protocol::NetworkWait> NodeAgent::outage() const {
   std::optional<protocol::NetworkWait> wait = node_.network_wait(Clock::now());
   return wait && wait->stops_the_job() ? wait : std::nullopt;
@@ -640,15 +667,14 @@ void NodeAgent::on_signal(int signal) {
   } else if (signal == save_signal && has_checkpoint_folder(context_.settings)) {
     protection_->demands().ask_to_terminate("it got SIGTERM");
   } else if (signal == SIGTERM && saves_on_sigterm(context_.settings)) {
-    const std::string cause = "it got SIGTERM";
-    if (!context_.settings.sigterm_leaves) return protection_->demands().ask_to_terminate(cause);
-    protection_->demands().ask_to_leave(context_.settings.self, Demand::State::signalled, cause);
+    context_.settings.sigterm_leaves ? protection_->exits().on_notice()
+                                     : protection_->demands().ask_to_terminate(sigterm_cause);
   } else if (signal == save_signal) {
     job_.attempt().attribution().stop({128 + SIGTERM, "the job was stopped by SIGTERM"});
   } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
     due_departure_ = {status, fmt::format("{} got {}, and has left the job", describe_self(),
                                           signal_name(signal))};
-    if (last_flush_.may_leave()) leave(*due_departure_);
+    leave_if_due();
   } else {
     job_.attempt().attribution().stop({status, "the job was stopped by " + signal_name(signal)});
   }

@@ -5,6 +5,7 @@
 
 #include "agent/bootstrap/joining.hpp"
 #include "agent/code/spare_check.hpp"
+#include "agent/job/hand_over.hpp"
 #include "agent/job/job.hpp"
 #include "agent/job/last_flush.hpp"
 #include "agent/job/shutdown_handshake.hpp"
@@ -72,6 +73,7 @@ class NodeAgent {
   void conclude(const JobResult& job_result);
   void give_up(const Error& error);
   void leave(JobResult departure);
+  void leave_if_due();
   // After SIGTERM, a job that cannot reach enough of its nodes is not waited for.
   void leave_if_cut_off();
   // The wait for those nodes, if there is one.
@@ -106,6 +108,7 @@ class NodeAgent {
   SentinelConnections sentinels_;
   CheckpointServerHost checkpoint_server_;
   LastFlush last_flush_{context_, checkpoint_server_};
+  HandOver hand_over_{context_, checkpoint_server_};
   std::vector<NodeId> on_same_machine_ = nodes_on_own_machine(context_.settings);
   HostHealth host_health_;
   SpareCheck spare_check_{context_, program_, [this](const std::string& cause) {
@@ -125,7 +128,7 @@ class NodeAgent {
   std::vector<Welcome> welcomes_;  // Waiting until their announcements have been acted on.
   std::optional<ShutdownHandshake> shutdown_;
   std::optional<JobResult> departure_;      // Set if this node exits while the job may go on.
-  std::optional<JobResult> due_departure_;  // It waits for the last flush.
+  std::optional<JobResult> due_departure_;  // It waits for the last flush and the hand-over.
   Timer leave_timeout_;
   Timer exit_deadline_;
   Timer tracer_timeout_;
@@ -136,6 +139,7 @@ class NodeAgent {
   bool was_signalled_ = false;
   bool has_lost_majority_ = false;
   bool has_notice_ = false;  // It has got SIGTERM, or `save_signal`.
+  bool is_drained_ = false;
   PortMeter port_meter_{context_.settings.nodes[index_of(context_.settings.self)].address};
   NetworkWaitTracker network_wait_{context_};
   Timer refresh_;

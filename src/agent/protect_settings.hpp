@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "base/time.hpp"
 #include "snapshot/files/journal/journal_state.hpp"
 
@@ -19,9 +20,12 @@ inline constexpr const char* finished_mark = ".tocsin-finished";
 // This one says that the latest run has stopped at its last checkpoint, and so printed nothing
 // after it.
 inline constexpr const char* stopped_mark = ".tocsin-stopped";
-// This one tells a launcher with --readmit, which may not have heard it, that the job is over and
-// that the machines were not the cause.
-inline constexpr const char* ended_mark = ".tocsin-ended";
+// A note whose name begins so names a job. It tells a launcher with --readmit, which may not have
+// heard it, that this job is over and that the machines were not the cause.
+inline constexpr const char* ended_prefix = ".tocsin-ended.";
+[[nodiscard]] inline std::string name_in_notes(JobId job) {
+  return std::to_string(static_cast<std::uint64_t>(job));
+}
 // This one holds the run's totals (protect/accounts.hpp).
 inline constexpr const char* accounts_record = ".tocsin-accounts";
 // Each file whose name begins so holds the path of a working folder of the run.
@@ -69,8 +73,14 @@ struct ProtectSettings {
   // journal/undo-records-beside-files.md.
   bool adopts_files = false;
   bool launcher_resumes = false;  // If the hosts end the job, --readmit starts it from `folder`.
+  bool is_restart = false;        // --readmit has started this job, and nobody has typed a command.
   bool was_stopped = false;       // The folder had `stopped_mark` at the launch.
   std::shared_ptr<const AllocationEnd> allocation_end;  // Null unless it runs under Slurm.
 };
+
+// Whether the run is to go on once the hosts that had notice are back. Slurm gives none back.
+[[nodiscard]] inline bool outlasts_notices(const ProtectSettings& settings) {
+  return settings.launcher_resumes && !settings.allocation_end;
+}
 
 }  // namespace tocsin::agent

@@ -29,6 +29,7 @@ enum class Topic : std::uint8_t {
   departure,           // job/early_exits.hpp
   unconfirmed_output,  // output/flusher.hpp
   stopped_alone,       // job/shutdown_handshake.hpp
+  notice,              // job/hand_over.hpp
   exclusion,           // job/host_health.hpp
   late_death,          // job/host_health.hpp
   wait_line,           // waits/wait_arbiter.hpp

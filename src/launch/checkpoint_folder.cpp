@@ -346,6 +346,9 @@ void note_journal(const CheckedFolder& folder, RunOptions& options, bool leads) 
       snapshot::files::find_later_file(settings.journal, settings.folder, settings.ignored_paths);
   settings.has_begun = folder.has(snapshot::files::list_copy_name);
   snapshot::files::JournalState& state = settings.journal_state;
+  state.is_in_shared_folder =
+      state.is_shared ||
+      (state.versions.empty() && snapshot::files::lies_beside_shared_journal(settings.journal));
   if (settings.has_begun || state.versions.empty()) return;
   settings.renamed_to = find_new_name(settings.folder, folder.journal_name(), leads);
   const bool has_saved = *state.versions.rbegin() != 0;

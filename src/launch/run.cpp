@@ -291,6 +291,8 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
   for (agent::Resources& node : nodes) {
     node.input_spool = spool;
     node.inherited_files = inherited_files;
+    if (relay)
+      node.report_seat = [&seats = relay->seats](const auto& change) { seats.send(change); };
   }
   const auto count = static_cast<std::uint32_t>(nodes.size());
   const bool is_whole_job = count == options.job.nodes.size();

@@ -11,6 +11,7 @@ struct RelayEnds {
   agent::FlushSocket flushes;
   Descriptor input_cut;  // See InputSpool::Settings, for the next too.
   Descriptor input_silence;
+  agent::FlushSocket seats;  // Takes each agent::SeatChange, and never blocks.
 };
 
 [[nodiscard]] inline bool keeps_all_input(const agent::AgentSettings& job) {

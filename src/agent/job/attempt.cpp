@@ -125,13 +125,17 @@ void Attempt::kill() {
   local_processes_.terminate();
 }
 
-void Attempt::flush_output(std::function<void()> done) {
+void Attempt::flush_output(std::function<void()> done, std::function<void()> on_unsent) {
   if (local_processes_.forwarded_count() == 0) return done();
-  services_.output.flush({.is_durable = has_checkpoint_folder(context_.settings)},
-                         lifetime_.guard([this, done = std::move(done)](const FlushReply& reply) {
-                           attribution_.on_flushed(reply);
-                           if (!attribution_.status_flags().has(StatusFlag::stopped)) done();
-                         }));
+  const FlushRequest request{.is_durable = has_checkpoint_folder(context_.settings),
+                             .is_tentative = on_unsent && !services_.output.has_own_gap()};
+  services_.output.flush(
+      request, lifetime_.guard([this, request, done = std::move(done),
+                                on_unsent = std::move(on_unsent)](const FlushReply& reply) {
+        attribution_.on_flushed(reply);
+        if (attribution_.status_flags().has(StatusFlag::stopped)) return;
+        request.is_tentative&& reply.is_unconfirmed ? on_unsent() : done();
+      }));
 }
 
 bool Attempt::has_delivered_output() {

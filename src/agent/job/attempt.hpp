@@ -57,7 +57,9 @@ class Attempt final : Process::Observer {
   void kill();
 
   // Calls `done`, unless the job has to stop, once what was printed so far has left this machine.
-  void flush_output(std::function<void()> done);
+  // If the launcher does not answer, that is noted as a gap, unless `on_unsent` is there to be
+  // called instead.
+  void flush_output(std::function<void()> done, std::function<void()> on_unsent = nullptr);
   // For when no process is left. Begins the last flush, if that is due.
   [[nodiscard]] bool has_delivered_output();
 

@@ -109,7 +109,14 @@ void FailureAttribution::interrupt(const Explanation& why) {
 }
 
 void FailureAttribution::stop(const Explanation& why) {
-  publish(key_of(Topic::stop), make_report(wall_clock_ns(), why.status, why.text));
+  FailureReport report = make_report(wall_clock_ns(), why.status, why.text);
+  report.is_beyond_hosts = why.is_beyond_hosts;
+  publish(key_of(Topic::stop), report);
+}
+
+bool FailureAttribution::may_hosts_cure_stop() const {
+  const FailureReport* stop = known(Topic::stop);
+  return stop == nullptr || !stop->is_beyond_hosts;
 }
 
 void FailureAttribution::on_announced(const protocol::Announcement& announcement) {

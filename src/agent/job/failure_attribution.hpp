@@ -29,6 +29,7 @@ class FailureAttribution {
   struct Explanation {
     std::uint8_t status = 0;
     std::string text;
+    bool is_beyond_hosts = false;  // For a stop: no further host would cure its cause.
   };
 
   FailureAttribution(const AgentContext& context, const protocol::Placement& placement,
@@ -80,6 +81,7 @@ class FailureAttribution {
   [[nodiscard]] StatusFlags status_flags() const;
   // True if MPI_Abort ends the attempt, and no fatal error or stop takes precedence.
   [[nodiscard]] bool has_abort_with_grace() const;
+  [[nodiscard]] bool may_hosts_cure_stop() const;
   // The origin of the winning abort or stop, as far as this node knows.
   [[nodiscard]] std::optional<NodeId> abort_origin() const;
   // Explains the agreed `flags`. Empty if a report that is needed has not arrived yet.
@@ -95,9 +97,11 @@ class FailureAttribution {
     std::string text;
     std::optional<ProcessId> victim;
     bool has_grace = false;  // See board::Abort.
+    bool is_beyond_hosts = false;
 
     static auto fields(auto& self) {
-      return std::tie(self.time, self.origin, self.status, self.text, self.victim, self.has_grace);
+      return std::tie(self.time, self.origin, self.status, self.text, self.victim, self.has_grace,
+                      self.is_beyond_hosts);
     }
   };
 

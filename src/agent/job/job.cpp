@@ -287,8 +287,11 @@ void Job::begin_rollback_phase(Phase phase) {
       case PhaseResult::Kind::unfit_for_files:
         if (attempt_->move_first_ranks(result.reason)) return;
         [[fallthrough]];
-      case PhaseResult::Kind::fatal:
-        return attempt_->attribution().stop(explain_refusal(recovery_.plan(), result.reason));
+      case PhaseResult::Kind::fatal: {
+        FailureAttribution::Explanation why = explain_refusal(recovery_.plan(), result.reason);
+        why.is_beyond_hosts = result.kind == PhaseResult::Kind::fatal;
+        return attempt_->attribution().stop(why);
+      }
     }
   });
 }

@@ -22,7 +22,11 @@ namespace tocsin::agent {
 struct FlushRequest {
   bool is_durable = false;  // What went to a file must also survive a power cut.
   bool has_gap = false;     // The last flush of some node of the job is unconfirmed.
-  static auto fields(auto& self) { return std::tie(self.is_durable, self.has_gap); }
+  // If the launcher does not answer, no checkpoint will stand on this flush, so no gap is noted.
+  bool is_tentative = false;
+  static auto fields(auto& self) {
+    return std::tie(self.is_durable, self.has_gap, self.is_tentative);
+  }
 };
 
 struct FlushReply {

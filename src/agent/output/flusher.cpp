@@ -33,7 +33,8 @@ void OutputFlusher::flush(FlushRequest request, Handler done) {
 void OutputFlusher::read() {
   const std::optional<FlushReply> reply = socket_.receive<FlushReply>();
   if (!reply) return watch_.reset();  // The process is exiting.
-  if (std::exchange(is_unconfirmed_, reply->is_unconfirmed) != reply->is_unconfirmed) {
+  const bool counts = !reply->is_unconfirmed || !waiting_.front().first.is_tentative;
+  if (counts && std::exchange(is_unconfirmed_, reply->is_unconfirmed) != reply->is_unconfirmed) {
     const NodeId self = context_.settings.self;
     context_.node.announce(
         {key_for(Topic::unconfirmed_output, {self}),

@@ -23,6 +23,8 @@ class OutputFlusher {
   // May call `done` before it returns.
   void flush(FlushRequest request, Handler done);
   void on_announced(const protocol::Announcement& announcement);
+  // Whether a checkpoint already stands on output of this node that may not have arrived.
+  [[nodiscard]] bool has_own_gap() const { return is_unconfirmed_; }
   [[nodiscard]] std::vector<NodeId> unconfirmed() const {
     return {unconfirmed_.begin(), unconfirmed_.end()};
   }

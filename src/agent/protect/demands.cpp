@@ -16,6 +16,7 @@ constexpr std::uint64_t checkpoint_subject = 1 << 16;
 constexpr std::uint64_t stop_subject = checkpoint_subject + 1;
 constexpr std::uint64_t termination_subject = checkpoint_subject + 2;
 constexpr std::uint64_t ended_halt_subject = checkpoint_subject + 3;
+constexpr std::uint64_t first_unsent_subject = 2 << 16;  // Plus the host's index.
 
 // Signals that were sent together arrive within this time, and so their hosts share a turn.
 constexpr Duration gathering_time = 200ms;
@@ -57,6 +58,10 @@ void Demands::ask_for_checkpoint(std::uint64_t stamp) {
 
 void Demands::tell_of_ended_halt(std::uint64_t stamp) {
   announce(ended_halt_subject, wire::encode(inverted(stamp)));
+}
+
+void Demands::tell_of_unsent_output() {
+  announce(first_unsent_subject + index_of(context_.settings.self), {});
 }
 
 std::uint64_t Demands::ask_to_leave(NodeId host, State state, const std::string& cause) {
@@ -114,6 +119,8 @@ void Demands::on_announced(const protocol::Announcement& announcement) {
     const auto stamp = wire::decode<BigEndian>(announcement.payload);
     if (stamp)
       (subject == checkpoint_subject ? wanted_stamp_ : ended_halt_) = from_inverted(*stamp);
+  } else if (subject >= first_unsent_subject) {
+    with_unsent_output_.insert(node_at(subject - first_unsent_subject));
   } else if (subject == termination_subject) {
     termination_ = wire::decode<std::string>(announcement.payload).value_or("");
   } else if (subject == stop_subject) {
@@ -189,6 +196,23 @@ void Demands::terminate_if_all_have_notice() {
     std::erase_if(hosts, [this](NodeId host) { return !departure_of(host).is_signalled(); });
   if (!hosts.empty() && hosts.size() == context_.live_count() && !termination_)
     ask_to_terminate(termination_.emplace(sigterm_cause));
+}
+
+bool Demands::is_run_to_go_on() const {
+  return outlasts_notices(*context_.settings.protect) && termination_ && !stop_.stands() &&
+         !given_notice().empty();
+}
+
+bool Demands::may_withhold_checkpoint() const {
+  return departure_of(context_.settings.self).is_signalled() &&
+         (!is_stopping() || is_run_to_go_on());
+}
+
+bool Demands::is_checkpoint_withheld() const {
+  return (!is_stopping() || is_run_to_go_on()) &&
+         std::ranges::any_of(with_unsent_output_, [this](NodeId host) {
+           return !context_.node.is_evicted(host) && departure_of(host).is_signalled();
+         });
 }
 
 std::vector<NodeId> Demands::given_notice() const {

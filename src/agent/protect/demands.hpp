@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -67,6 +68,8 @@ class Demands {
   void ask_for_checkpoint(std::uint64_t stamp);
   // This host's ranks no longer stay parked at that checkpoint, so no other host's need to.
   void tell_of_ended_halt(std::uint64_t stamp);
+  // This host has had notice, and holds checkpoints back since its output has not arrived.
+  void tell_of_unsent_output();
   // These return the attempt.
   std::uint64_t ask_to_leave(NodeId host, Demand::State state, const std::string& cause);
   std::uint64_t ask_to_stop(const std::string& cause, Demand::State state = Demand::State::asked);
@@ -94,6 +97,12 @@ class Demands {
   [[nodiscard]] const std::optional<std::string>& termination() const { return termination_; }
   [[nodiscard]] const Demand& stop() const { return stop_; }
   [[nodiscard]] bool is_stopping() const { return termination_ || stop_.stands(); }
+  // Whether the job stops only for its hosts' notices, and has a launcher that will resume it.
+  [[nodiscard]] bool is_run_to_go_on() const;
+  // Whether this host has had notice, and the job could do without another checkpoint for that.
+  [[nodiscard]] bool may_withhold_checkpoint() const;
+  // Whether such a host has told of unsent output, so that no checkpoint comes before it has left.
+  [[nodiscard]] bool is_checkpoint_withheld() const;
   [[nodiscard]] Demand departure_of(NodeId host) const;
   [[nodiscard]] bool has_turn(NodeId host) const { return turns_.contains(host); }
   // The hosts that have the turn, in ascending order.
@@ -146,6 +155,7 @@ class Demands {
   std::map<NodeId, Instant> notices_;  // When each host was last heard to be signalled.
   Instant first_notice_;               // Of the hosts that are now waiting to leave.
   Instant last_notice_;
+  std::set<NodeId> with_unsent_output_;
   Demand stop_;
   std::optional<std::string> termination_;
 

@@ -37,7 +37,9 @@ class DiskResumption {
       const checkpoints::SearchResult& result = found.status.search_result;
       is_damaged_ =
           result.lost && result.failure.empty() && result.parts_written == 0 && !result.given_up;
-      const Note note{outcome_.run, JournalFinding::of(settings_, found.version.stamp),
+      const Note note{outcome_.run,
+                      JournalFinding::of(settings_, found.version.stamp,
+                                         context.name_of(context.settings.self)),
                       settings_.accounts};
       vote_as_host(context, first_seats(context.settings.founder_count()), key,
                    {.notes = {wire::encode(note)}});

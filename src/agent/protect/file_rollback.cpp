@@ -277,6 +277,7 @@ files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver)
 }
 
 void FileRollback::refresh(const Lifetime& caller, std::function<void(PhaseResult)> done) {
+  refresh_.spans_machines = context_.settings.founder_count() > context_.settings.nodes_per_mpiexec;
   ask(std::exchange(refresh_, {}),
       [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
         using enum PhaseResult::Kind;

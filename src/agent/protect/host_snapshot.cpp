@@ -306,13 +306,24 @@ void HostSnapshot::publish(const store::Version& version, const Roster& roster, 
 }
 
 // A restored program does not print its earlier lines again, so they must not depend on this host.
+// One that is about to go would take them along, so it holds the checkpoint back.
 void HostSnapshot::flush_output() {
-  output_wait_ = services_.context.waits.add(
-      WaitKind::program, "the reader of the job's output, before it can confirm a checkpoint");
-  services_.attempt.flush_output(lifetime_.guard([this] {
+  if (!output_wait_) {
+    output_wait_ = services_.context.waits.add(
+        WaitKind::program, "the reader of the job's output, before it can confirm a checkpoint");
+  }
+  std::function<void()> on_unsent;
+  if (services_.demands.may_withhold_checkpoint()) {
+    on_unsent = lifetime_.guard([this] {
+      services_.demands.tell_of_unsent_output();
+      flush_again_.start(100ms);
+    });
+  }
+  const auto on_sent = [this] {
     output_wait_.reset();
     if (after_flush_) after_flush_();
-  }));
+  };
+  services_.attempt.flush_output(lifetime_.guard(on_sent), on_unsent);
 }
 
 void HostSnapshot::publish_images(const store::Version& version, const Roster& roster) {

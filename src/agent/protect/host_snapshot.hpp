@@ -109,6 +109,7 @@ class HostSnapshot {
   bool must_stay_parked_ = false;
   WaitRegistry::Registration output_wait_;  // Held until the flush is answered.
   std::function<void()> after_flush_;
+  Timer flush_again_{services_.context.loop, [this] { flush_output(); }};
 
   Handler done_;                // Of the step that is under way.
   std::size_t unfinished_ = 0;  // How many things that step still waits for.

@@ -4,14 +4,17 @@
 
 namespace tocsin::agent {
 
-JournalFinding JournalFinding::of(const ProtectSettings& settings, std::uint64_t version) {
+JournalFinding JournalFinding::of(const ProtectSettings& settings, std::uint64_t version,
+                                  const std::string& host) {
   return {
       .has_begun = settings.has_begun,
       .has_journal = !settings.journal_state.versions.empty(),
       .reaches_version = settings.journal_state.versions.contains(version),
       .is_unclean_copy = settings.journal_state.is_unclean_copy,
       .is_folder_renamed = settings.journal_state.is_folder_renamed || !settings.renamed_to.empty(),
-      .has_later_file = !settings.journal_state.later_file.empty()};
+      .has_later_file = !settings.journal_state.later_file.empty(),
+      .is_shared = settings.journal_state.is_shared,
+      .lacking_host = settings.journal_state.is_in_shared_folder ? "" : host};
 }
 
 void JournalFinding::add(const JournalFinding& other) {
@@ -21,11 +24,17 @@ void JournalFinding::add(const JournalFinding& other) {
   is_unclean_copy |= other.is_unclean_copy;
   is_folder_renamed |= other.is_folder_renamed;
   has_later_file |= other.has_later_file;
+  is_shared |= other.is_shared;
+  if (lacking_host.empty()) lacking_host = other.lacking_host;
 }
 
 JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t version,
                               const ProtectSettings& settings) {
+  if (all_hosts.is_shared && !all_hosts.lacking_host.empty() && !settings.adopts_files)
+    return {fmt::format("on {}, {}", all_hosts.lacking_host, unshared_folder_refusal)};
   if (version == 0 && !all_hosts.has_begun) {
+    if (settings.is_restart && all_hosts.has_journal)
+      return {"no host has the run in its --checkpoint-dir any more"};
     if (!all_hosts.is_folder_renamed || settings.adopts_files)
       return {.drops_records = true, .abandons_run = all_hosts.has_journal};
     return {fmt::format(

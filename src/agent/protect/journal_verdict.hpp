@@ -5,6 +5,8 @@
 //   the hosts have                              the job              with --adopt-files
 //   no checkpoint, and no job has run           drops old records    the same
 //   the same, as the folder has been renamed    is refused           drops old records
+//   the same, as --readmit starts it again      is refused
+//   a shared journal, which some host lacks     is refused           as below
 //   no checkpoint                               undoes to the start  the same
 //   a journal that reaches back to it           undoes               the same
 //   the same, but an unclean copy of it         is refused           undoes what the copy has
@@ -29,16 +31,24 @@ struct JournalFinding {
   bool is_unclean_copy = false;
   bool is_folder_renamed = false;
   bool has_later_file = false;
+  bool is_shared = false;    // The journal says that the hosts of the last job all saw it.
+  std::string lacking_host;  // One whose working folder has no such journal.
 
-  [[nodiscard]] static JournalFinding of(const ProtectSettings& settings, std::uint64_t version);
+  [[nodiscard]] static JournalFinding of(const ProtectSettings& settings, std::uint64_t version,
+                                         const std::string& host);
   // Each of these holds for the job if it holds for any host.
   void add(const JournalFinding& other);
 
   static auto fields(auto& self) {
     return std::tie(self.has_begun, self.has_journal, self.reaches_version, self.is_unclean_copy,
-                    self.is_folder_renamed, self.has_later_file);
+                    self.is_folder_renamed, self.has_later_file, self.is_shared, self.lacking_host);
   }
 };
+
+// For a host that lacks the mount, say. Its ranks would write beneath the mount point.
+inline constexpr const char* unshared_folder_refusal =
+    "the working folder is not the one that the run's other hosts share\n"
+    "  Mount that folder there, or leave that host out.";
 
 struct JournalVerdict {
   std::string refusal;

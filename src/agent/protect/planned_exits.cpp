@@ -18,6 +18,10 @@ constexpr Duration departure_patience = 30s;
 constexpr Duration termination_patience = 40s;
 // The same for a flush, if the checkpoint is safe without it. Notice is often of 30 s.
 constexpr Duration disk_patience = 10s;
+// A host with notice that is refused asks again after this time, which doubles, since each try
+// costs a checkpoint. A host that joins may have the room, and others mostly join with it.
+constexpr Duration first_retry_delay = 10s;
+constexpr Duration retry_delay_after_admission = 1s;
 constexpr Duration poll_interval = 20ms;
 constexpr Duration time_limit_interval = 5s;  // Between two looks at a limit that may be lowered.
 
@@ -33,17 +37,29 @@ PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, Carry
       handlers_(std::move(handlers)),
       demands_(context, on_change),
       time_limit_(context.loop, [this] { check_time_limit(); }),
-      last_try_(context.loop,
-                [this] {
-                  is_last_try_ = true;
-                  demands_.ask_to_leave(context_.settings.self, Demand::State::signalled,
-                                        sigterm_cause);
-                }),
+      next_try_(context.loop, [this] { ask_for_notice(); }),
+      retry_delay_(first_retry_delay),
       poll_(context.loop, [this, on_change] {
         refresh_status();
         on_change();
       }) {
   plan_stop_before_time_limit();
+}
+
+void PlannedExits::on_notice() {
+  has_notice_ = true;
+  next_try_.stop();
+  ask_for_notice();
+}
+
+void PlannedExits::on_admission() {
+  retry_delay_ = retry_delay_after_admission;
+  if (next_try_.running()) next_try_.start(retry_delay_);
+}
+
+void PlannedExits::ask_for_notice() {
+  if (has_notice_ && !next_try_.running())
+    demands_.ask_to_leave(context_.settings.self, Demand::State::signalled, sigterm_cause);
 }
 
 void PlannedExits::on_checkpoint(Duration latency) {
@@ -81,6 +97,11 @@ bool PlannedExits::has_disk_stalled(Instant start) const {
          std::max(patience(disk_patience), 2 * store_.confirmed().pace.flush_time());
 }
 
+bool PlannedExits::has_hand_over_stalled(Instant start) const {
+  return time_without_progress(start) >
+         patience(departure_patience) + context_.settings.outage_timeout;
+}
+
 bool PlannedExits::have_most_had_notice() const {
   return 2 * demands_.given_notice().size() > context_.live_count();
 }
@@ -111,6 +132,7 @@ void PlannedExits::hand_over(std::size_t wave_size) {
 
 void PlannedExits::advance(const protocol::Placement* placement, const Checkpointer* checkpointer) {
   if (is_over_) return;
+  ask_for_notice();
   stop_if_most_have_had_notice();
   if (demands_.is_stopping()) {
     turn_.reset();
@@ -188,6 +210,7 @@ bool PlannedExits::prepare_to_leave(const protocol::Placement* placement,
 // its steps show no progress until they end, such as an fsync of the program's output. So those get
 // as long as the job gives any disk or link that is silent.
 bool PlannedExits::may_yet_be_saved(const Checkpointer* checkpointer) const {
+  if (demands_.is_checkpoint_withheld()) return false;
   const Duration idle = time_without_progress(turn_->began);
   if (idle < patience(departure_patience)) return true;
   const auto step_began = checkpointer != nullptr ? checkpointer->step_began() : std::nullopt;
@@ -242,8 +265,7 @@ void PlannedExits::leave_once_released() {
   } else if (is_held_back && (!may_reach_disk || has_disk_stalled(began))) {
     give_up_turn("the other nodes could not take over its part of the checkpoint: " +
                  status_.held_back.reason);
-  } else if (time_without_progress(began) >
-             patience(departure_patience) + context_.settings.outage_timeout) {
+  } else if (has_hand_over_stalled(began)) {
     refuse_to_leave("the other nodes have not taken over its part of the checkpoint");
   }
 }
@@ -259,16 +281,23 @@ void PlannedExits::refuse_to_leave(const std::string& reason) {
   const AgentSettings& settings = context_.settings;
   const std::string name = context_.describe(settings.self);
   const bool is_signalled = demands_.departure_of(settings.self).is_signalled();
-  if (is_signalled && is_last_try_) {
+  if (is_signalled && last_try_ && turn_->began >= *last_try_) {
     if (has_checkpoint_folder(settings))
       return demands_.ask_to_terminate(fmt::format("{} got SIGTERM, and {}", name, reason));
     is_over_ = true;
     return handlers_.leave(fmt::format("{} has left the job for SIGTERM, though {}", name, reason));
   }
-  // Until then a host may join, or another make room.
-  if (is_signalled && !last_try_.running()) last_try_.start(settings.outage_timeout);
   const std::string text = fmt::format("{} stays in the job: {}", name, reason);
-  context_.print(is_signalled ? text + "\nIt leaves after --outage-timeout in any case." : text);
+  if (is_signalled) {
+    // Until the last try a host may join, or another make room.
+    if (!last_try_) last_try_ = Clock::now() + settings.outage_timeout;
+    next_try_.start(std::min(Clock::now() + retry_delay_, *last_try_));
+    retry_delay_ *= 2;
+    if (std::exchange(last_refusal_, reason) != reason)
+      context_.print(text + "\nIt keeps asking, and leaves after --outage-timeout in any case.");
+  } else {
+    context_.print(text);
+  }
   demands_.refuse_to_leave(text);
   end_turn();
 }
@@ -288,7 +317,7 @@ void PlannedExits::stop_if_most_have_had_notice() {
   if (std::exchange(has_tried_stop_, are_most) || !are_most || demands_.is_stopping()) return;
   // Under --readmit the job is to go on, and gets those hosts back if they restart.
   const ProtectSettings& settings = *context_.settings.protect;
-  if (settings.folder.empty() || (settings.launcher_resumes && !settings.allocation_end) ||
+  if (settings.folder.empty() || outlasts_notices(settings) ||
       context_.first_live_node() != context_.settings.self)
     return;
   store_.get_status(lifetime_, [this](const store::Watermarks& status) {
@@ -308,7 +337,10 @@ void PlannedExits::stop(const Checkpointer* checkpointer) {
 
   const auto halted_at = checkpointer != nullptr ? checkpointer->halted_for_stop() : std::nullopt;
   if (halted_at == last_.version && last_.is_on_disk) return stop_once_resumable();
-  hand_over(0);
+  // An onlooker sees no halt, but the others' wave is not complete without it.
+  const std::vector<NodeId> going = demands_.given_notice();
+  const bool is_in_wave = is_onlooker_ && std::ranges::count(going, context_.settings.self) > 0;
+  hand_over(is_in_wave ? going.size() : 0);
   if (!halted_at) return;
   if (*halted_at != last_.version)
     return await_disk(*halted_at,
@@ -327,7 +359,9 @@ void PlannedExits::watch_obstacles(const Checkpointer* checkpointer) {
                       : ""));
   };
   const bool is_for_signal = demands_.termination() || demands_.stop().is_signalled();
-  if (!is_for_signal || checkpointer == nullptr || !checkpointer->is_obstructed()) {
+  if (checkpointer != nullptr && !checkpointer->halted_at() && demands_.is_checkpoint_withheld()) {
+    give_up("its output no longer reaches mpiexec");
+  } else if (!is_for_signal || checkpointer == nullptr || !checkpointer->is_obstructed()) {
     obstructed_since_.reset();
   } else if (checkpointer->is_deadlocked()) {
     give_up(deadlock_excuse);
@@ -378,11 +412,13 @@ void PlannedExits::stop_once_resumable() {
   const bool is_held_back = is_named_in(status_.held_back);
   const bool has_flush_failed =
       is_named_in(status_.released) && status_.flush_failure.flush > status_.writers.flush;
-  if (is_held_back || has_flush_failed) {
+  if (is_held_back || has_flush_failed || has_hand_over_stalled(last_.taken)) {
     on_unsaved(attempt,
                fmt::format("checkpoint {} needs the disks of the nodes that got SIGTERM, since {}",
                            last_.version.label,
-                           is_held_back ? status_.held_back.reason : status_.flush_failure.reason));
+                           is_held_back       ? status_.held_back.reason
+                           : has_flush_failed ? status_.flush_failure.reason
+                                              : "the others have not taken it over"));
   }
 }
 

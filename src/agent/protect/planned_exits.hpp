@@ -24,7 +24,7 @@ namespace tocsin::agent {
 // hand their shards over (protocol/checkpoints/hand_over.hpp), and then all leave at once.
 //
 //   SIGTERM has reached   The job
-//   every host            stops, even if it cannot be saved
+//   every host            stops, even if it cannot be saved. --readmit then resumes it
 //   most hosts            stops if it can be saved in a shared folder, and else drains them
 //   fewer                 drains them
 //
@@ -44,6 +44,9 @@ class PlannedExits {
   [[nodiscard]] Demands& demands() { return demands_; }
   [[nodiscard]] const Demands& demands() const { return demands_; }
   void fail(const std::string& text) const { handlers_.stop_job(1, text); }
+  // This host has got SIGTERM. It asks to leave until it has, whatever becomes of each demand.
+  void on_notice();
+  void on_admission();
   // Call it after each checkpoint, with Checkpointer::latency.
   void on_checkpoint(Duration latency);
   // Whether a rollback should wait, since this host is about to leave and would cause another.
@@ -73,6 +76,7 @@ class PlannedExits {
     bool is_on_disk = false;
   };
 
+  void ask_for_notice();
   void plan_stop_before_time_limit();
   void check_time_limit();
   // `least`, or more if this job's checkpoints have been seen to take long.
@@ -80,6 +84,7 @@ class PlannedExits {
   // Since `start`, or since the store last moved bytes.
   [[nodiscard]] Duration time_without_progress(Instant start) const;
   [[nodiscard]] bool has_disk_stalled(Instant start) const;
+  [[nodiscard]] bool has_hand_over_stalled(Instant start) const;
   [[nodiscard]] bool have_most_had_notice() const;
   // Whether the signals so far may be the first of a scheduler's, to every host.
   [[nodiscard]] bool may_more_notices_come(Instant start) const;
@@ -117,8 +122,12 @@ class PlannedExits {
   Duration latency_max_{};  // Of this run's checkpoints.
   Timer time_limit_;
   std::optional<Instant> end_stopped_for_;  // One stop is asked for at each time limit.
-  Timer last_try_;                          // To leave, after SIGTERM and a refusal.
-  bool is_last_try_ = false;
+  bool has_notice_ = false;
+  // After a refusal, a host with notice waits for the next try, and makes its last at this time.
+  Timer next_try_;
+  Duration retry_delay_;
+  std::optional<Instant> last_try_;
+  std::string last_refusal_;
   Timer poll_;  // The store tells nobody how a hand-over stands.
 
   store::Watermarks status_;  // As of the last poll.

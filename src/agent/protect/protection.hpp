@@ -52,6 +52,7 @@ class Protection final : public Rollback {
   [[nodiscard]] FallbackChoice& fallbacks() { return fallbacks_; }
   [[nodiscard]] ArrivalChecks& arrivals() { return arrivals_; }
   [[nodiscard]] DepartureCheck& departure() { return departure_; }
+  [[nodiscard]] PlannedExits& exits() { return exits_; }
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
   [[nodiscard]] status::CommandResult obey(const status::Command& command, const JobResult* end);
   [[nodiscard]] bool has_waiting_command() const { return commands_.is_any_waiting(); }

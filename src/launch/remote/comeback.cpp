@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "launch/messages.hpp"
 #include "launch/remote/preflight.hpp"
 
 namespace tocsin::launch {
@@ -32,8 +33,7 @@ void run_until(ProxySet& proxies, const std::function<bool()>& is_done) {
   while (!proxies.signal() && !is_done()) proxies.run_once();
 }
 
-// Returns the hosts that have answered, and could start.
-std::vector<std::string> call_roll(ProxySet& proxies, Comeback& comeback) {
+HostTable::Roll call_roll(ProxySet& proxies, HostTable& table) {
   const std::vector<Host>& hosts = proxies.hosts();
   run_until(proxies, [&] {
     const Instant last = std::ranges::max(hosts, {}, &Host::last_heard).last_heard;
@@ -41,59 +41,53 @@ std::vector<std::string> call_roll(ProxySet& proxies, Comeback& comeback) {
            std::ranges::all_of(hosts,
                                [](const Host& host) { return host.present || host.problem; });
   });
-  std::vector<std::string> present;
-  std::set<std::string> locks;
+  std::map<std::string, HostTable::Answer> answers;
   for (const Host& host : hosts) {
-    if (!host.present || host.present->lacks_ports) continue;
-    present.push_back(host.name);
-    locks.insert(host.present->first_lock);
+    if (host.notice) table.on_notice(Clock::now(), host.name, host.notice->boot);
+    if (host.present && !host.present->lacks_ports)
+      answers[host.name] = {host.present->has_run, host.present->first_lock};
   }
-  // A lock is named after its node, so only a shared folder shows the same one to two hosts.
-  if (present.size() > 1 && locks.size() == 1 && !locks.contains("")) comeback.unaccounted.clear();
-  return present;
+  return table.call_roll(answers);
+}
+
+// Empty if the run need not wait.
+std::string describe_wait(const HostTable::Roll& roll) {
+  if (roll.missing_count > 0) {
+    return fmt::format("the run waits for {} more of {}", roll.missing_count,
+                       list_briefly(roll.absent));
+  }
+  if (roll.needed.empty()) return "";
+  return fmt::format("the run waits for {}, where its last job may still be running",
+                     list_briefly(roll.needed));
 }
 
 }  // namespace
 
-HostSearch await_enough_hosts(const RunOptions& options, Words words, Comeback& comeback,
-                              bool is_retry) {
-  const RunOptions all = on_hosts(options, comeback.hosts);
-  JobSpec probe = make_job_spec(all);
-  probe.is_probe = true;
-  for (std::string last_wait;; is_retry = false) {
+HostSearch await_enough_hosts(const RunOptions& options, Words words, HostTable& table,
+                              const std::vector<JobId>& jobs, bool is_retry) {
+  for (std::string last_wait; table.may_go_on(); is_retry = false) {
     const Instant next_round = Clock::now() + round_interval;
+    const RunOptions all = on_hosts(options, table.wanted_hosts());
+    JobSpec probe = make_job_spec(all);
+    probe.is_probe = true;
+    probe.earlier_jobs = jobs;
+    probe.boots_with_notice = table.boots_with_notice();
     ProxySet proxies(plan_launch_commands(all, words), probe);
-    const std::vector<std::string> present = call_roll(proxies, comeback);
-    HostSearch search{.absent = all.hosts};
-    std::erase_if(search.absent,
-                  [&](const auto& name) { return std::ranges::count(present, name); });
-    std::vector<std::string> needed = search.absent;
-    std::erase_if(needed, [&](const auto& name) { return !comeback.unaccounted.contains(name); });
-
-    // Those hosts would begin the run again, over its own results.
-    const bool lacks_run = std::ranges::none_of(
-        proxies.hosts(), [](const Host& host) { return host.present && host.present->has_run; });
-    if (lacks_run && search.absent.empty())
+    const HostTable::Roll roll = call_roll(proxies, table);
+    if (roll.has_lost_run)
       throw Error("no host has the run in its --checkpoint-dir any more, so it cannot go on");
-    const std::size_t count_min = std::max(comeback.count_min, lacks_run ? present.size() + 1 : 0);
-
-    const std::string wait =
-        present.size() < count_min
-            ? fmt::format("the run waits for {} more of {}", count_min - present.size(),
-                          list_briefly(search.absent))
-        : needed.empty()
-            ? ""
-            : fmt::format("the run waits for {}, where its last job may still be running",
-                          list_briefly(needed));
+    const std::string wait = describe_wait(roll);
     // Slurm gives no host back to an allocation.
     if (!wait.empty() && options.through_slurm) return {.signal = proxies.signal()};
     if (!wait.empty() && std::exchange(last_wait, wait) != wait) proxies.print_message(wait);
     if (!wait.empty() || is_retry) run_until(proxies, [&] { return Clock::now() >= next_round; });
     if (proxies.signal()) return {.signal = proxies.signal()};
-    if (!wait.empty()) continue;
-    search.options = on_hosts(options, present);
-    return search;
+    if (wait.empty()) return {on_hosts(options, roll.present)};
   }
+  fmt::print(
+      stderr, "{}",
+      as_message("the run does not go on, since the hosts that got SIGTERM have not restarted"));
+  return {};
 }
 
 }  // namespace tocsin::launch

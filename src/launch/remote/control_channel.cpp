@@ -24,6 +24,7 @@ void ControlChannel::on_message(ByteView message) {
   LauncherMessage next = wire::decode<LauncherMessage>(message).value_or(Stop{});
   if (const auto* left = std::get_if<TimeLeft>(&next)) return allocation_end_->set(left->end());
   if (const auto* go = std::get_if<Go>(&next)) allocation_end_->set(go->time_left.end());
+  answers_heartbeats_ |= std::holds_alternative<Stop>(next);
   if (!std::holds_alternative<LauncherHeartbeat>(next)) return queue_.push_back(std::move(next));
   if (answers_heartbeats_ && is_drained()) send(Present{});
 }

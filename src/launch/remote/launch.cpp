@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ranges>
 #include <thread>
 
 #include "agent/signals.hpp"
@@ -32,6 +33,8 @@ constexpr std::size_t problems_shown_max = 3;
 constexpr std::size_t contact_hosts_max = 16;
 // A job of recovery.h that has been told to stop prints little while it writes its last version.
 constexpr Duration last_flush_silence_max = 30s;
+// A host that saves a protected job answers heartbeats. One that is cut off gives up after so long.
+constexpr Duration saving_silence_max = 10s;
 
 struct InputSource {
   agent::InputEnd end;
@@ -42,16 +45,17 @@ struct InputSource {
 
 // What outlasts one job, if --readmit resumes the run.
 struct Launcher {
+  HostTable hosts;
   std::optional<Instant> time_limit;
   sigset_t first_mask{};
   std::optional<InputSource> input;  // Set when the first job starts.
-  std::vector<std::string> absent;   // The hosts that the run has been resumed without.
+  std::vector<JobId> jobs;           // Those that have started.
   bool has_lost_output = false;
 };
 
 struct JobEnd {
   Ending ending;
-  std::optional<Comeback> comeback;  // Set if --readmit is to resume the run.
+  bool is_resumed = false;  // By --readmit.
   bool has_failed_to_start = false;
 };
 
@@ -82,40 +86,17 @@ agent::AgentSettings contact_nodes_of(const ProxySet& proxies, const JobSpec& jo
   return job;
 }
 
-// Empty for a node that was started by hand, and so has its own output.
-std::optional<HostIndex> host_of(NodeId node, const ProxySet& proxies, const RunOptions& options) {
-  if (index_of(node) < options.node_count()) return index_of(node) / options.local_nodes;
-  const std::string& name =
-      proxies.outcome().value().newcomers.at(index_of(node) - options.node_count());
-  const auto host = std::ranges::find(proxies.hosts(), host_of_node(name, options.local_nodes),
-                                      &ProxySet::Host::name);
-  if (host == proxies.hosts().end() || !host->is_late) return std::nullopt;
-  return host - proxies.hosts().begin();
-}
-
-// How many nodes each host had in the job at its end.
-std::vector<std::uint32_t> count_nodes_left(const ProxySet& proxies, const RunOptions& options) {
-  const agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{});
-  const std::set<NodeId> evicted(outcome.evicted.begin(), outcome.evicted.end());
-  std::vector<std::uint32_t> counts(proxies.hosts().size());
-  for (std::size_t seat = 0; seat < options.node_count() + outcome.newcomers.size(); ++seat) {
-    if (evicted.contains(node_at(seat))) continue;
-    if (const auto host = host_of(node_at(seat), proxies, options)) ++counts[*host];
-  }
-  return counts;
-}
-
 // Otherwise they would go on asking for seats until --start-timeout.
-void dismiss_hosts_without_seats(ProxySet& proxies, const RunOptions& options) {
-  const std::vector<std::uint32_t> nodes_left = count_nodes_left(proxies, options);
+void dismiss_hosts_without_seats(ProxySet& proxies) {
+  const std::vector<std::uint32_t> nodes_left = proxies.count_nodes();
   for (HostIndex host = 0; host < nodes_left.size(); ++host) {
     if (nodes_left[host] == 0 && proxies.hosts()[host].is_late) proxies.dismiss(host);
   }
 }
 
 // The hosts that were in the job to its end, and have not reported that.
-std::vector<HostIndex> unreported_hosts(const ProxySet& proxies, const RunOptions& options) {
-  const std::vector<std::uint32_t> nodes_left = count_nodes_left(proxies, options);
+std::vector<HostIndex> unreported_hosts(const ProxySet& proxies) {
+  const std::vector<std::uint32_t> nodes_left = proxies.count_nodes();
   std::vector<HostIndex> hosts;
   for (HostIndex host = 0; host < nodes_left.size(); ++host) {
     if (nodes_left[host] > 0 && !proxies.hosts()[host].exit) hosts.push_back(host);
@@ -125,13 +106,11 @@ std::vector<HostIndex> unreported_hosts(const ProxySet& proxies, const RunOption
 
 // Those, and the hosts that dropped some output, or were lost while some of theirs was held up.
 // A job that `is_resumed` prints again all that came after its last checkpoint.
-std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, const RunOptions& options,
-                                       bool is_resumed) {
+std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, bool is_resumed) {
   std::set<HostIndex> hosts;
-  if (!is_resumed)
-    std::ranges::copy(unreported_hosts(proxies, options), std::inserter(hosts, hosts.end()));
+  if (!is_resumed) std::ranges::copy(unreported_hosts(proxies), std::inserter(hosts, hosts.end()));
   for (const NodeId node : proxies.outcome().value_or(agent::NodeExit{}).unconfirmed) {
-    const std::optional<HostIndex> host = host_of(node, proxies, options);
+    const std::optional<HostIndex> host = proxies.host_of(node);
     if (host && (!proxies.hosts()[*host].exit || proxies.hosts()[*host].was_lost_unheard))
       hosts.insert(*host);
   }
@@ -142,13 +121,13 @@ std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, const RunOptions
 }
 
 // One host's word is not enough unless it is final: that host may be cut off from the rest.
-bool has_ended(const ProxySet& proxies, const RunOptions& options) {
+bool has_ended(const ProxySet& proxies) {
   if (!proxies.outcome() || !proxies.outcome()->job_is_over) return false;
-  const auto saw_end = [](const ProxySet::Host& host) {
-    return host.exit && host.exit->job_is_over;
+  const auto saw_end = [&](const ProxySet::Host& host) {
+    return host.exit && proxies.reports().ends_job(*host.exit);
   };
-  return proxies.outcome()->is_final || std::ranges::count_if(proxies.hosts(), saw_end) >=
-                                            std::ssize(unreported_hosts(proxies, options));
+  return proxies.outcome()->is_final ||
+         std::ranges::count_if(proxies.hosts(), saw_end) >= std::ssize(unreported_hosts(proxies));
 }
 
 // Once the job has ended or was told to stop, this gives up when no host has sent anything for
@@ -167,14 +146,17 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
       proxies.loop(), [&](int signal, bool) { proxies.send(ProgramSignal{signal}); });
   bool is_ending = false;
   std::optional<Instant> stopped;
+  std::optional<Instant> asked_to_save;  // If the job is protected, and has a folder.
   bool is_saving = false;
   std::size_t exit_count = 0;
   while (!proxies.is_gone() || proxies.is_printing()) {
     proxies.run_once();
-    if (proxies.outcome() && proxies.outcome()->job_is_over && !std::exchange(is_ending, true))
-      dismiss_hosts_without_seats(proxies, options);
-    if (!is_ending && !stopped) late_hosts.advance();
-    if (!is_ending && !stopped && late_hosts.is_job_gone() && !proxies.is_printing()) return;
+    if (proxies.outcome() && proxies.outcome()->is_final && !std::exchange(is_ending, true))
+      dismiss_hosts_without_seats(proxies);
+    if (!is_ending && !stopped && !asked_to_save && !has_ended(proxies)) {
+      late_hosts.advance();
+      if (late_hosts.is_job_gone() && !proxies.is_printing()) return;
+    }
     if (!is_ending && std::exchange(exit_count, proxies.exit_count()) != proxies.exit_count())
       on_host_gone();
     if (proxies.signal()) source.end.on_stop_signal();
@@ -193,6 +175,7 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
     if (proxies.signal() == SIGHUP) std::_Exit(128 + SIGHUP);
     if (proxies.signal() == SIGTERM && has_checkpoint_folder(job)) {
       proxies.forget_signal();
+      if (!asked_to_save) asked_to_save = Clock::now();
       proxies.send(Stop{.saves = true});
     }
     if (proxies.signal() && !stopped) {
@@ -205,8 +188,15 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
     if (silence <= silence_max) continue;
     if (is_saving && !proxies.outcome() && silence <= last_flush_silence_max) continue;
     if (stopped) return;
-    if (!has_ended(proxies, options)) continue;
-    std::vector<HostIndex> awaited = unreported_hosts(proxies, options);
+    if (!has_ended(proxies)) {
+      const Instant answered =
+          std::ranges::max(proxies.hosts() | std::views::transform(&ProxySet::Host::last_heard));
+      if (asked_to_save &&
+          Clock::now() - std::max(answered, *asked_to_save) > saving_silence_max + silence_max)
+        return;
+      continue;
+    }
+    std::vector<HostIndex> awaited = unreported_hosts(proxies);
     std::erase_if(awaited, [&](HostIndex host) { return !proxies.is_connected(host); });
     // Success takes the vote of every node, so all were alive a moment ago. A job that has failed
     // may have a dead one, and one that is saved has to be requeued before its allocation ends.
@@ -297,24 +287,17 @@ Preflight make_hosts_ready(ProxySet& proxies, RunOptions& options, JobSpec& job_
   return run_preflight(proxies, options, PreflightMode::launch);
 }
 
-// Empty unless the machines have ended the job.
-std::optional<Comeback> plan_comeback(const ProxySet& proxies, const RunOptions& options,
-                                      const LateHosts& late_hosts) {
+// Whether the machines have ended the job, and others could go on with it.
+bool is_machines_fault(const ProxySet& proxies, const RunOptions& options, HostTable& hosts) {
   using Cause = agent::NodeExit::Cause;
   const agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{});
+  // A node that fails alone, among hosts that have gone, may have lost its file server with them.
+  const bool is_meant = outcome.is_final || outcome.status == 128 + SIGINT || !options.readmits;
   if (proxies.signal() || agent::has_had_sigterm() ||
-      (outcome.job_is_over && outcome.cause == Cause::other))
-    return std::nullopt;
-  Comeback comeback{late_hosts.wanted_hosts()};
-  const std::vector<std::uint32_t> nodes_left = count_nodes_left(proxies, options);
-  const std::size_t had = nodes_left.size() - std::ranges::count(nodes_left, 0U);
-  comeback.count_min = outcome.cause == Cause::no_restore ? had + 1 : comeback.hosts.size() / 2 + 1;
-  if (comeback.count_min > comeback.hosts.size()) return std::nullopt;
-  for (HostIndex host = 0; host < nodes_left.size() && !outcome.is_final; ++host) {
-    const std::string& name = proxies.hosts()[host].name;
-    if (nodes_left[host] > 0 && late_hosts.may_be_in_job(name)) comeback.unaccounted.insert(name);
-  }
-  return comeback;
+      (outcome.job_is_over && outcome.cause == Cause::other && is_meant))
+    return false;
+  hosts.end_job(outcome.is_final, outcome.job_is_over && outcome.cause == Cause::no_restore);
+  return hosts.may_go_on();
 }
 
 // Every host is ready.
@@ -330,28 +313,29 @@ JobEnd run_to_end(ProxySet& proxies, const RunOptions& options, Words words,
     renew_contacts();
     return Go{watch.time_left()};
   };
-  LateHosts late_hosts(proxies, options, words, job_spec, launcher.absent, on_joining);
+  LateHosts late_hosts(proxies, launcher.hosts, options, words, job_spec, on_joining);
   if (!launcher.input) {
     launcher.input.emplace(InputSource{
         has_checkpoint_folder(options.job) ? agent::InputEnd(STDIN_FILENO) : agent::InputEnd()});
   }
-  proxies.start_job(Go{watch.time_left()}, launcher.input->log, job_spec.is_restart);
+  proxies.start_job(Go{watch.time_left()}, launcher.input->log, job_spec.is_restart());
+  launcher.jobs.push_back(job_spec.job);
   wait_for_job(proxies, late_hosts, options, *launcher.input, renew_contacts);
   if (const TimeLeft left = watch.time_left(); left.seconds) launcher.time_limit = left.end();
-  std::optional<Comeback> comeback = plan_comeback(proxies, options, late_hosts);
-  const bool is_machines_fault = comeback.has_value();
-  if (!options.readmits || !has_checkpoint_folder(options.job)) comeback.reset();
+  late_hosts.take_reports();
+  const bool could_go_on = is_machines_fault(proxies, options, launcher.hosts);
+  const bool is_resumed = could_go_on && options.readmits && has_checkpoint_folder(options.job);
   agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
   bool& is_output_lost = launcher.has_lost_output;
-  if (comeback) {
+  if (is_resumed) {
     proxies.print_message(
         "the run is to go on from its --checkpoint-dir, once enough hosts answer");
   }
-  if (!outcome.job_is_over && !comeback) {
+  if (!outcome.job_is_over && !is_resumed) {
     proxies.print_message(
         "no host that can be reached saw the job end\n  If others are running it still, SIGINT to "
         "`tocsin` on any of them ends it.");
-  } else if (const auto silent = hosts_with_gaps(proxies, options, comeback.has_value());
+  } else if (const auto silent = hosts_with_gaps(proxies, is_resumed);
              !silent.empty() && !proxies.signal()) {
     const bool is_kept = !options.output_folder.empty();
     proxies.print_message(fmt::format(
@@ -372,7 +356,7 @@ JobEnd run_to_end(ProxySet& proxies, const RunOptions& options, Words words,
     outcome.status = error == EPIPE ? 128 + SIGPIPE : EXIT_FAILURE;
   const std::optional<int> signal = proxies.signal();
   const bool stopped_by_us = signal && (outcome.status == 128 + SIGINT || !outcome.job_is_over);
-  return {{stopped_by_us ? 128 + *signal : outcome.status, is_machines_fault}, comeback};
+  return {{stopped_by_us ? 128 + *signal : outcome.status, could_go_on}, is_resumed};
 }
 
 JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
@@ -385,13 +369,14 @@ JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
       compare_with_recorded_input(options, hosts_input);
     }
     JobSpec job_spec = make_job_spec(options);
-    job_spec.is_restart = launcher.input.has_value();
+    job_spec.earlier_jobs = launcher.jobs;
+    job_spec.boots_with_notice = launcher.hosts.boots_with_notice();
     job_spec.asks_for_recorded_run =
         has_checkpoint_folder(options.job) && describe_recorded_run(options).empty();
     ProxySet proxies(plan_launch_commands(options, words), job_spec);
-    auto [problems, unreachable] = make_hosts_ready(proxies, options, job_spec);
+    auto [problems, unreachable, at_fault] = make_hosts_ready(proxies, options, job_spec);
     if (!proxies.signal() && problems.empty()) {
-      if (!job_spec.is_restart) hosts_input = longest_recorded_input(proxies);
+      if (!job_spec.is_restart()) hosts_input = longest_recorded_input(proxies);
       if (!options.input_comparison.is_due(hosts_input))
         return run_to_end(proxies, options, words, job_spec, launcher);
       proxies.terminate();
@@ -403,10 +388,15 @@ JobEnd launch_once(RunOptions options, Words words, Launcher& launcher) {
     const bool was_refused = std::ranges::any_of(proxies.hosts(), &ProxySet::Host::has_refused);
     const bool has_ended = std::ranges::any_of(
         proxies.hosts(), [](const ProxySet::Host& host) { return host.problem == ended_unheard; });
+    // A folder that the last job still holds is no fault of the host that has found it so.
+    std::erase_if(at_fault, [&hosts = proxies.hosts()](HostIndex host) {
+      return hosts[host].problem.value_or("").ends_with("is held by a job that is running");
+    });
+    if (job_spec.is_restart()) launcher.hosts.on_unfit(names_of(proxies, at_fault));
     proxies.terminate();
     if (problems.empty()) return {{128 + proxies.signal().value()}};
     if (proxies.signal() || has_ended) return {{EXIT_FAILURE}};
-    if (was_refused || job_spec.is_restart || !leave_out(unreachable, options))
+    if (was_refused || job_spec.is_restart() || !leave_out(unreachable, options))
       return {.ending = {EXIT_FAILURE, !was_refused}, .has_failed_to_start = true};
   }
 }
@@ -424,19 +414,22 @@ Ending launch_job(RunOptions options, Words words) {
             " is no node of this Slurm job, so all hosts are started by ssh, outside Slurm"));
   }
   leave_out(hosts_lost_from_allocation(options), options);
-  Launcher launcher{.time_limit = end_of_allocation(options)};
+  // Slurm gives no host back to an allocation.
+  const Duration notice_length_max = options.through_slurm ? Duration() : options.start_timeout;
+  Launcher launcher{.hosts = HostTable({options.readmits, notice_length_max}, options.hosts),
+                    .time_limit = end_of_allocation(options)};
   ::sigprocmask(SIG_BLOCK, nullptr, &launcher.first_mask);
   JobEnd end = launch_once(options, words, launcher);
   options.inherited.has_new_output = false;
   // The folder may be held, or a port taken, by nodes of the last job that have yet to give up.
   Instant give_up;
-  for (Comeback comeback; end.comeback || (end.has_failed_to_start && Clock::now() < give_up);) {
-    if (end.comeback) comeback = std::move(*end.comeback);
-    HostSearch search = await_enough_hosts(options, words, comeback, end.has_failed_to_start);
+  while (end.is_resumed || (end.has_failed_to_start && !launcher.jobs.empty())) {
+    HostSearch search =
+        await_enough_hosts(options, words, launcher.hosts, launcher.jobs, end.has_failed_to_start);
     if (search.signal) return {128 + *search.signal};
-    if (!search.options) break;
-    if (!end.has_failed_to_start) give_up = Clock::now() + 2 * options.job.outage_timeout;
-    launcher.absent = std::move(search.absent);
+    if (end.is_resumed) give_up = Clock::now() + 2 * options.job.outage_timeout;
+    // A start without the hosts that failed the last one has yet to be tried.
+    if (!search.options || (Clock::now() > give_up && !launcher.hosts.has_unfit())) break;
     end = launch_once(std::move(*search.options), words, launcher);
   }
   return end.ending;

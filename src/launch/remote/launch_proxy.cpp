@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "agent/network/abstract_socket.hpp"
+#include "agent/protect/case_marking.hpp"
 #include "base/error.hpp"
 #include "launch/addresses.hpp"
 #include "launch/checkpoint_folder.hpp"
@@ -56,8 +57,12 @@ std::string first_lock_in(const std::string& path) {
   return locks.empty() ? "" : locks.front();
 }
 
-bool lacks_ports(const JobSpec& job_spec, Words words) {
-  const RunOptions options = adopt_options(job_spec, words);
+// A host that has only asked to join has the run's record too.
+bool has_run(const std::string& folder) {
+  return has_record_of_run(folder) && !agent::list_markers(folder).empty();
+}
+
+bool lacks_ports(const RunOptions& options) {
   std::vector<agent::NodeAddress> nodes = locate_nodes({"127.0.0.1"}, options.local_nodes, 0);
   std::vector<agent::Resources> sockets;
   sockets.reserve(nodes.size());
@@ -72,10 +77,10 @@ bool lacks_ports(const JobSpec& job_spec, Words words) {
 
 class LaunchProxy {
  public:
-  LaunchProxy(EventLoop& loop, ControlChannel& control, const JobSpec& job_spec, Words words)
+  LaunchProxy(EventLoop& loop, ControlChannel& control, const JobSpec& job_spec, RunOptions options)
       : loop_(loop),
         control_(control),
-        options_(adopt_options(job_spec, words)),
+        options_(std::move(options)),
         first_(std::size_t{control.host()} * options_.local_nodes),
         start_(job_spec.late_start.value_or(LateStart{options_.hosts})) {
     options_.is_launched = true;
@@ -88,6 +93,9 @@ class LaunchProxy {
     if (!options_.job.protect) return;
     options_.job.protect->folder = job_spec.checkpoint_folder;
     options_.inherited = job_spec.inherited;
+    options_.job.protect->is_restart = job_spec.is_restart();
+    // The user has vouched for the files as they were when the command was typed.
+    options_.job.protect->adopts_files &= !job_spec.is_restart();
     if (job_spec.layout.through_slurm)
       options_.job.protect->allocation_end = control.allocation_end();
   }
@@ -114,13 +122,15 @@ class LaunchProxy {
     } else {
       if (has_checkpoint_folder(options_.job)) ready.recorded_input = recorded_input(options_);
       // A run that has finished would be refused in other words.
-      if (job_spec.is_restart && can_be_resumed() &&
-          has_ended_unheard(options_.job.protect->folder))
-        throw Error(std::string(ended_unheard));
-      prepare_beside_last_job(job_spec.is_restart);
+      if (can_be_resumed()) check_not_ended(options_.job.protect->folder, job_spec);
+      prepare_beside_last_job(job_spec);
+      if (const auto& protect = options_.job.protect; protect && !protect->adopts_files) {
+        ready.has_shared_journal = protect->journal_state.is_shared;
+        ready.is_in_shared_folder = protect->journal_state.is_in_shared_folder;
+      }
       // Until the job forms no node writes to the log, so each may truncate it even if it is
       // shared.
-      const bool continues_run = options_.joins || job_spec.is_restart ||
+      const bool continues_run = options_.joins || job_spec.is_restart() ||
                                  (has_checkpoint_folder(options_.job) && !is_new_run_);
       if (!options_.job.events_path.empty())
         prepare_event_log(options_.job.events_path, continues_run);
@@ -136,8 +146,9 @@ class LaunchProxy {
     return control_.await<Go>(options_.start_timeout).has_value();
   }
 
-  int run() {
+  int run(const Boot& boot) {
     RelaySettings settings{.host_name = host_name(),
+                           .boot = options_.readmits ? &boot : nullptr,
                            .output_patience = options_.output_folder.empty()
                                                   ? options_.job.outage_timeout
                                                   : Duration()};
@@ -146,9 +157,9 @@ class LaunchProxy {
     if (can_be_resumed() && options_.output_folder.empty()) {
       const std::string& folder = options_.job.protect->checked_folder;
       settings.has_lost_output = has_lost_output_;
-      settings.on_unsent_output = std::bind_front(
-          note_unsent_output, folder,
-          fmt::format("{:x} {}", static_cast<std::uint64_t>(options_.job.job), control_.host()));
+      settings.on_unsent_output =
+          std::bind_front(note_unsent_output, folder, options_.job.job,
+                          fmt::format("{} {}", control_.host(), wall_clock_ns()));
     }
     return relay_stdio(
         loop_, control_, settings,
@@ -163,14 +174,19 @@ class LaunchProxy {
     return options_.job.protect && options_.job.protect->launcher_resumes;
   }
 
+  static void check_not_ended(const std::string& folder, const JobSpec& job_spec) {
+    if (job_spec.is_restart() && has_ended_unheard(folder, job_spec.earlier_jobs.back()))
+      throw Error(std::string(ended_unheard));
+  }
+
   // The last job's marks are all there once it has let go of the folder, for which this may wait.
-  void prepare_beside_last_job(bool is_restart) {
+  void prepare_beside_last_job(const JobSpec& job_spec) {
     prepare_to_run(options_, first_);
     if (!can_be_resumed() || options_.joins) return;
     const std::string& folder = options_.job.protect->checked_folder;
-    if (!is_restart) return forget_unheard(folder);
-    if (has_ended_unheard(folder)) throw Error(std::string(ended_unheard));
-    has_lost_output_ = has_unsent_output(folder);
+    if (!job_spec.is_restart()) return forget_unheard(folder);
+    check_not_ended(folder, job_spec);
+    has_lost_output_ = has_unsent_output(folder, job_spec.earlier_jobs);
   }
 
   bool stand_in_for_launcher(const agent::NodeExit& outcome) {
@@ -301,31 +317,33 @@ int run_launch_proxy(std::string_view index, Words words) {
   if (!job_spec || job_spec->version != version_line()) {
     throw Error("the launcher is gone, or is of another version than " + version_line());
   }
-  const std::size_t host_count =
-      (job_spec->late_start ? job_spec->late_start->hosts : job_spec->layout.hosts).size();
-  if (!job_spec->is_probe)
-    control.set_host(parse_number(index, 0, static_cast<std::uint32_t>(host_count - 1)));
+  const std::vector<std::string>& hosts =
+      job_spec->late_start ? job_spec->late_start->hosts : job_spec->layout.hosts;
+  control.set_host(parse_number(index, 0, static_cast<std::uint32_t>(hosts.size() - 1)));
   if (job_spec->layout.through_slurm) describe_all_steps(control.host(), job_spec->layout.hosts);
 
   int status = EXIT_SUCCESS;
   try {
     const std::string name =
         fmt::format("tocsin-proxy.{:x}.{}", static_cast<std::uint64_t>(job_spec->job), index);
-    if (job_spec->is_probe) {
+    RunOptions options = adopt_options(*job_spec, unescape_words(words));
+    const Boot boot(hosts[control.host()], job_spec->first_job());
+    if (job_spec->heeds_notice && boot.has_notice(job_spec->boots_with_notice)) {
+      control.send(Notice{boot.id()});
+    } else if (job_spec->is_probe) {
+      const std::string& folder = job_spec->checkpoint_folder;
       if (!agent::find_own_listener(name))
-        control.send(Present{first_lock_in(job_spec->checkpoint_folder),
-                             has_record_of_run(job_spec->checkpoint_folder),
-                             lacks_ports(*job_spec, unescape_words(words))});
-      control.flush();
-      return status;
-    }
-    const Descriptor sign = listen_abstractly(name);
-    LaunchProxy proxy(loop, control, *job_spec, unescape_words(words));
-    if (job_spec->finished_runs) {
-      proxy.confirm_finish(*job_spec->finished_runs);
-    } else if ((!job_spec->asks_for_recorded_run || proxy.agree_on_blocks()) &&
-               proxy.make_ready(*job_spec)) {
-      status = proxy.run();
+        control.send(Present{first_lock_in(folder), has_run(folder), lacks_ports(options)});
+    } else {
+      boot.remove_record();
+      const Descriptor sign = listen_abstractly(name);
+      LaunchProxy proxy(loop, control, *job_spec, std::move(options));
+      if (job_spec->finished_runs) {
+        proxy.confirm_finish(*job_spec->finished_runs);
+      } else if ((!job_spec->asks_for_recorded_run || proxy.agree_on_blocks()) &&
+                 proxy.make_ready(*job_spec)) {
+        status = proxy.run(boot);
+      }
     }
   } catch (const std::exception& error) {
     // Exit with success: after a failure srun would bury this message under its own errors.

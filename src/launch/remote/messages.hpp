@@ -1,7 +1,7 @@
 // The messages between the launcher and its proxies (one per host), sent through ssh or srun.
 //
 //   launcher   JobSpec       AddressTable         Go  LauncherHeartbeat, StdinData, Stop ...
-//   proxy              Ready              Checked     OutputData, StdinAck ...  Ended
+//   proxy              Ready              Checked     OutputData, SeatChange ...  Ended
 //
 // If the JobSpec asks for it, a RecordedRun goes each way before Ready.
 //
@@ -52,6 +52,7 @@ struct JobSpec {
   JobId job{};
   Bytes key;
   Layout layout;
+  std::uint32_t local_nodes = 1;
   std::string folder;
   std::vector<std::string> environment;
   // Those that srun was not shown. What Slurm has set for a host, such as its topology, prevails.
@@ -67,14 +68,21 @@ struct JobSpec {
   std::uint32_t umask = 0;
   std::uint64_t stack_limit = 0;
   bool asks_for_recorded_run = false;
-  bool is_probe = false;    // The host only answers Present, and not if it has a proxy of `job`.
-  bool is_restart = false;  // This launcher has run an earlier job, whose event log is to be kept.
+  bool is_probe = false;  // The host only answers Present, and not if it has a proxy of `job`.
+  std::vector<JobId> earlier_jobs;  // Those that this launcher has run.
+  // A host that has had notice in its present boot only answers Notice (boot.hpp).
+  bool heeds_notice = true;
+  std::vector<std::string> boots_with_notice;
+
+  [[nodiscard]] bool is_restart() const { return !earlier_jobs.empty(); }
+  [[nodiscard]] JobId first_job() const { return is_restart() ? earlier_jobs.front() : job; }
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.job, self.key, self.layout, self.folder, self.environment,
-                    self.slurm_variables, self.checkpoint_folder, self.inherited,
+    return std::tie(self.version, self.job, self.key, self.layout, self.local_nodes, self.folder,
+                    self.environment, self.slurm_variables, self.checkpoint_folder, self.inherited,
                     self.is_check_only, self.finished_runs, self.late_start, self.umask,
-                    self.stack_limit, self.asks_for_recorded_run, self.is_probe, self.is_restart);
+                    self.stack_limit, self.asks_for_recorded_run, self.is_probe, self.earlier_jobs,
+                    self.heeds_notice, self.boots_with_notice);
   }
 };
 
@@ -148,9 +156,12 @@ struct Ready {
   std::vector<CheckResult> check_results;
   image::Processor processor;
   agent::InputDigest recorded_input;  // In a checkpoint folder that the launcher may not see.
+  bool has_shared_journal = false;    // These two are as in snapshot::files::JournalState.
+  bool is_in_shared_folder = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.nodes, self.check_results, self.processor, self.recorded_input);
+    return std::tie(self.nodes, self.check_results, self.processor, self.recorded_input,
+                    self.has_shared_journal, self.is_in_shared_folder);
   }
 };
 
@@ -202,10 +213,17 @@ struct Ended {
   static auto fields(auto& self) { return std::tie(self.outcome, self.has_dropped_output); }
 };
 
-// Answers a probe. Under --readmit it answers each heartbeat too.
+// The host has got SIGTERM in this boot.
+struct Notice {
+  std::string boot;
+
+  static auto fields(auto& self) { return std::tie(self.boot); }
+};
+
+// Answers a probe. Under --readmit, and after a Stop, it answers each heartbeat too.
 struct Present {
   std::string first_lock;    // For a probe: in the host's checkpoint folder, if it has any.
-  bool has_run = false;      // Likewise: whether that has the record of a run.
+  bool has_run = false;      // Likewise: whether a job has held that folder.
   bool lacks_ports = false;  // Likewise: whether a job could not start there now.
 
   static auto fields(auto& self) {
@@ -213,7 +231,7 @@ struct Present {
   }
 };
 
-using ProxyMessage =
-    std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended, Flush, RecordedRun, Present>;
+using ProxyMessage = std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended, Flush,
+                                  RecordedRun, Present, Notice, agent::SeatChange>;
 
 }  // namespace tocsin::launch

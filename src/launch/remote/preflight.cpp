@@ -7,6 +7,7 @@
 #include <span>
 
 #include "agent/job/wording.hpp"
+#include "agent/protect/journal_verdict.hpp"
 #include "launch/checks/protection.hpp"
 
 namespace tocsin::launch {
@@ -77,13 +78,15 @@ Preflight sum_up(const ProxySet& proxies, const std::vector<HostIndex>& late) {
   }
   std::vector<HostIndex> unreachable = select(proxies, std::mem_fn(&Host::is_unreachable));
   unreachable.insert(unreachable.end(), late.begin(), late.end());
-  return {problems, unreachable};
+  std::vector<HostIndex> at_fault = select(proxies, std::mem_fn(&Host::has_refused));
+  at_fault.insert(at_fault.end(), unreachable.begin(), unreachable.end());
+  return {problems, unreachable, at_fault};
 }
 
 // Either end of a failed path may be at fault. Blames the host that is in the most failed paths,
 // and repeats until every path is explained.
-std::vector<std::string> explain_blocked_ports(const ProxySet& proxies,
-                                               std::uint32_t nodes_per_host) {
+void explain_blocked_ports(const ProxySet& proxies, std::uint32_t nodes_per_host,
+                           Preflight& result) {
   struct Path {
     std::size_t from, to;
     BlockedPort blocked_port;
@@ -95,7 +98,6 @@ std::vector<std::string> explain_blocked_ports(const ProxySet& proxies,
       paths.push_back({from, index_of(blocked_port.node) / nodes_per_host, blocked_port});
     }
   }
-  std::vector<std::string> problems;
   while (!paths.empty()) {
     std::vector<std::size_t> blame_counts(hosts.size());
     for (const Path& path : paths) {
@@ -119,14 +121,26 @@ std::vector<std::string> explain_blocked_ports(const ProxySet& proxies,
     }
     std::erase_if(paths, involves);
     const char* const one_protocol = sum.udp ? "UDP" : "TCP";
-    problems.push_back(fmt::format(
+    result.at_fault.push_back(static_cast<HostIndex>(suspect));
+    result.problems.push_back(fmt::format(
         "{} port {} is blocked between {} and {}\n  Open it in the firewall, or choose another "
         "--port, or another network with --interface.",
         sum.udp && sum.tcp ? "UDP and TCP" : one_protocol,
         hosts[suspect].ready.value().nodes.at(index_of(sum.node) % nodes_per_host).port,
         hosts[suspect].name, list_briefly(others)));
   }
-  return problems;
+}
+
+// A spare may take the place of such a host, as of one that cannot be reached.
+Preflight check_shared_folder(const ProxySet& proxies) {
+  const std::vector<HostIndex> lacking =
+      select(proxies, [](const Host& host) { return !host.ready.value().is_in_shared_folder; });
+  const auto is_shared = [](const Host& host) { return host.ready.value().has_shared_journal; };
+  if (lacking.empty() || std::ranges::none_of(proxies.hosts(), is_shared)) return {};
+  return {{fmt::format("on {}, {}", list_briefly(names_of(proxies, lacking)),
+                       agent::unshared_folder_refusal)},
+          lacking,
+          lacking};
 }
 
 }  // namespace
@@ -150,6 +164,8 @@ Preflight run_preflight(ProxySet& proxies, const RunOptions& options, PreflightM
   const std::vector<HostIndex> late = await(proxies, is_ready, options, mode);
   Preflight result = sum_up(proxies, late);
   if (proxies.signal() || !late.empty() || (launching && !result.problems.empty())) return result;
+  if (launching) result = check_shared_folder(proxies);
+  if (launching && !result.problems.empty()) return result;
 
   AddressTable table{.hosts_to_try = launching ? hosts_to_try_at_launch : hosts_to_try_for_doctor};
   for (const Host& host : proxies.hosts()) {
@@ -159,8 +175,7 @@ Preflight run_preflight(ProxySet& proxies, const RunOptions& options, PreflightM
   proxies.send(table);
   const auto has_checked = [](const Host& host) { return host.checked.has_value(); };
   result = sum_up(proxies, await(proxies, has_checked, options, mode));
-  std::ranges::move(explain_blocked_ports(proxies, options.local_nodes),
-                    std::back_inserter(result.problems));
+  explain_blocked_ports(proxies, options.local_nodes, result);
   return result;
 }
 

@@ -17,6 +17,7 @@ enum class PreflightMode {
 struct Preflight {
   std::vector<std::string> problems;   // They prevent the job. Each has its remedy.
   std::vector<HostIndex> unreachable;  // The hosts whose login has failed, or that did not answer.
+  std::vector<HostIndex> at_fault;     // Those, and all others that a problem is blamed on.
 };
 
 // Exchanges the RecordedRun messages, and gives `options` the blocks of ranks that they name.

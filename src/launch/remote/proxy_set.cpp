@@ -12,6 +12,7 @@
 #include "agent/signals.hpp"
 #include "base/overloaded.hpp"
 #include "base/pipe.hpp"
+#include "launch/addresses.hpp"
 #include "launch/files.hpp"
 #include "launch/messages.hpp"
 #include "launch/run.hpp"
@@ -38,6 +39,7 @@ JobSpec make_job_spec(const RunOptions& options) {
           .job = identity.job,
           .key = identity.key,
           .layout = layout_of(options),
+          .local_nodes = options.local_nodes,
           .folder = working_folder(),
           .environment = variables_to_send(options),
           .slurm_variables = variables_hidden_from_srun(options),
@@ -55,7 +57,9 @@ ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& jo
                  }),
       job_spec_(framed(job_spec)),
       commands_(commands.begin(), commands.end()),
-      printers_(job_spec.layout.hosts.size()) {
+      printers_(job_spec.layout.hosts.size()),
+      founder_count_(job_spec.layout.hosts.size() * job_spec.local_nodes),
+      local_nodes_(job_spec.local_nodes) {
   for (const std::string& name : job_spec.layout.hosts) hosts_.push_back({name});
   std::signal(SIGPIPE, SIG_IGN);
   agent::block_signals();
@@ -155,10 +159,33 @@ void ProxySet::probe(LaunchCommand command, JobSpec job_spec) {
   std::unique_ptr<ProxyProcess>& process = probes_[host];
   if (process && process->is_running()) return;
   job_spec.is_probe = true;
+  job_spec.heeds_notice = false;
+  job_spec.late_start = {std::vector(hosts_.size(), hosts_[host].name)};
   const LineFrameReader::Handlers handlers{[this, host](HostIndex, ByteView) { disconnect(host); },
                                            [](std::string_view) {}};
   process = std::make_unique<ProxyProcess>(loop_, std::move(command), handlers);
   process->to_proxy().write(framed(job_spec));
+}
+
+std::optional<HostIndex> ProxySet::host_of(NodeId node) const {
+  if (index_of(node) < founder_count_) return index_of(node) / local_nodes_;
+  const auto name = reports_.newcomers().find(node);
+  if (name == reports_.newcomers().end()) return std::nullopt;
+  const auto host =
+      std::ranges::find(hosts_, host_of_node(name->second, local_nodes_), &Host::name);
+  if (host == hosts_.end() || !host->is_late) return std::nullopt;
+  return host - hosts_.begin();
+}
+
+std::vector<std::uint32_t> ProxySet::count_nodes() const {
+  std::vector<std::uint32_t> counts(hosts_.size());
+  const auto count = [&](NodeId node) {
+    if (reports_.is_evicted(node)) return;
+    if (const std::optional<HostIndex> host = host_of(node)) ++counts[*host];
+  };
+  for (std::size_t seat = 0; seat < founder_count_; ++seat) count(node_at(seat));
+  for (const NodeId node : reports_.newcomers() | std::views::keys) count(node);
+  return counts;
 }
 
 void ProxySet::dismiss(HostIndex host) {
@@ -228,6 +255,8 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
   if (!std::holds_alternative<Present>(report)) last_heard_ = host.last_heard;
   std::visit(Overloaded{
                  [&](Present& present) { host.present = std::move(present); },
+                 [&](Notice& notice) { host.notice = std::move(notice); },
+                 [&](const agent::SeatChange& change) { reports_.on_seat(change); },
                  [&](Ready& ready) {
                    host.nodes = ready.nodes;
                    host.ready = std::move(ready);
@@ -248,12 +277,8 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
                  [&](const Ended& ended) {
                    host.exit = ended.outcome;
                    ++exit_count_;
-                   host.has_dropped_output = ended.has_dropped_output;
-                   // A host that has only asked to join knows nothing.
-                   if (!outcome_ || ended.outcome.knows_more_than(*outcome_) ||
-                       (!outcome_->knows_more_than(ended.outcome) &&
-                        ended.outcome.unconfirmed.size() > outcome_->unconfirmed.size()))
-                     outcome_ = ended.outcome;
+                   host.has_dropped_output |= ended.has_dropped_output;
+                   reports_.on_exit(ended.outcome, founder_count_);
                    process_of(index).to_proxy().write(framed(Released{}));
                  },
              },
@@ -313,7 +338,7 @@ void ProxySet::on_other_line(HostIndex host, std::string_view line) {
   if (line.ends_with('\r')) line.remove_suffix(1);
   if (started_ && hosts_[host].ready) {
     // Once the job is over, srun only repeats the status. Before, each may say the same.
-    if (outcome_ && outcome_->job_is_over) return;
+    if (outcome() && outcome()->job_is_over) return;
     if (!line.starts_with("srun: ") || srun_lines_.emplace(line).second)
       forwarder_.print(fmt::format("{}\n", line));
     return;
@@ -345,10 +370,11 @@ void ProxySet::on_signal(int signal) {
 void ProxySet::on_unheard_end(int status) {
   if (status != unheard_success_status && status != agent::saved_status) return;
   last_heard_ = Clock::now();
-  if (outcome_ && outcome_->job_is_over) return;
-  outcome_ = {.status = status == unheard_success_status ? EXIT_SUCCESS : status,
-              .job_is_over = true,
-              .is_final = true};
+  if (outcome() && outcome()->job_is_over) return;
+  reports_.on_exit({.status = status == unheard_success_status ? EXIT_SUCCESS : status,
+                    .job_is_over = true,
+                    .is_final = true},
+                   founder_count_);
 }
 
 }  // namespace tocsin::launch

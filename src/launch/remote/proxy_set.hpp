@@ -11,6 +11,7 @@
 
 #include "agent/output/forwarder.hpp"
 #include "launch/remote/input_log.hpp"
+#include "launch/remote/job_reports.hpp"
 #include "launch/remote/proxy_process.hpp"
 
 namespace tocsin::launch {
@@ -29,11 +30,12 @@ class ProxySet {
     std::optional<Ready> ready;
     std::optional<Checked> checked;
     std::optional<Present> present;
+    std::optional<Notice> notice;
     Instant last_heard = Clock::now();
     std::optional<std::string> problem;   // Why it cannot take part.
     std::optional<agent::NodeExit> exit;  // Once it has come, so has all the host's output.
-    bool has_dropped_output = false;
-    bool is_unreachable = false;  // Its problem is that the login has failed or ended.
+    bool has_dropped_output = false;      // In any of its logins.
+    bool is_unreachable = false;          // Its problem is that the login has failed or ended.
     // Where its nodes listen, or did when it was last ready.
     std::vector<ListenAddress> nodes;
     // For a host that was started while the job ran.
@@ -73,8 +75,12 @@ class ProxySet {
 
   [[nodiscard]] EventLoop& loop() { return loop_; }
   [[nodiscard]] const std::vector<Host>& hosts() const { return hosts_; }
-  // The exit of the node that knew most of the job's end.
-  [[nodiscard]] const std::optional<agent::NodeExit>& outcome() const { return outcome_; }
+  [[nodiscard]] const JobReports& reports() const { return reports_; }
+  [[nodiscard]] const std::optional<agent::NodeExit>& outcome() const { return reports_.outcome(); }
+  // Empty for a node that was started by hand, and so has its own output.
+  [[nodiscard]] std::optional<HostIndex> host_of(NodeId node) const;
+  // How many nodes each host has in the job.
+  [[nodiscard]] std::vector<std::uint32_t> count_nodes() const;
   // How often a host has reported its exit.
   [[nodiscard]] std::size_t exit_count() const { return exit_count_; }
   // The first signal received. SIGPIPE means that the reader of the launcher's output has exited.
@@ -136,7 +142,9 @@ class ProxySet {
   bool awaits_input_ = true;
   std::uint64_t input_size_ = 0;
   InputLog* input_log_ = nullptr;
-  std::optional<agent::NodeExit> outcome_;
+  std::size_t founder_count_;  // Of nodes.
+  std::uint32_t local_nodes_;
+  JobReports reports_;
   std::size_t exit_count_ = 0;
   std::optional<int> signal_;
   Instant last_heard_ = Clock::now();

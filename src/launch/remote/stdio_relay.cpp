@@ -1,5 +1,6 @@
 #include "launch/remote/stdio_relay.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -25,6 +26,7 @@ struct StdioPipes {
   Pipe errors = make_pipe();
   Pipe completion = make_pipe();  // Carries the child's NodeExit.
   std::pair<agent::FlushSocket, agent::FlushSocket> flushes = agent::FlushSocket::make_pair();
+  std::pair<agent::FlushSocket, agent::FlushSocket> seats = agent::FlushSocket::make_pair();
   Descriptor input_cut{checked(::eventfd(0, EFD_CLOEXEC), "make an eventfd")};
   Descriptor input_silence{checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")};
 };
@@ -43,10 +45,13 @@ pid_t start_child(StdioPipes& pipes, const RelayedBody& body) {
   pipes.output = {};
   pipes.errors = {};
   pipes.flushes.second = {};
+  pipes.seats.second = {};
+  // An agent must not wait for a proxy that is stopped. Each other host reports the same.
+  ::fcntl(pipes.seats.first.descriptor(), F_SETFL, O_NONBLOCK);
   std::exit(report_errors([&] {
     const agent::NodeExit outcome =
         body({std::move(pipes.flushes.first), std::move(pipes.input_cut),
-              std::move(pipes.input_silence)});
+              std::move(pipes.input_silence), std::move(pipes.seats.first)});
     const Bytes report = wire::encode(outcome);
     checked(::write(pipes.completion.writing.get(), report.data(), report.size()), "report");
     return outcome.status;
@@ -71,6 +76,8 @@ class StdioRelay {
                     [this](std::string_view text) { report_ += text; }),
         flushes_(std::move(pipes.flushes.second)),
         flush_watch_(loop, flushes_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_flush(); }),
+        seats_(std::move(pipes.seats.second)),
+        seat_watch_(loop, seats_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_seat(); }),
         signals_(agent::watch_signals(loop, [this](int signal) { on_signal(signal); })),
         ticker_(loop, [this] { tick(); }) {}
 
@@ -96,21 +103,29 @@ class StdioRelay {
                        .value_or(agent::NodeExit{});
     outcome.status = exit_->as_number();
     flush_watch_.reset();
+    using enum agent::NodeExit::Cause;
+    if (outcome.cause == notice && !is_stopped_) on_notice();
     control_.send(Ended{outcome, has_dropped_ || settings_.has_lost_output});
     if (settings_.on_unheard_end &&
         (control_.await_release(Duration()) || settings_.on_unheard_end(outcome)))
       return outcome.status;
     const bool has_output_left = arrived_count_ < sent_count_;
-    if (control_.await_release(has_output_left ? settings_.output_patience : Duration()))
-      return outcome.status;
+    const bool is_heard =
+        control_.await_release(has_output_left ? settings_.output_patience : Duration());
+    if (has_notice_ && (is_heard || (outcome.is_final && outcome.cause == other)))
+      settings_.boot->remove_record();
+    if (is_heard) return outcome.status;
+    if (outcome.cause == preempted) return EXIT_FAILURE;  // Its status would end the run.
     if (outcome.status == EXIT_SUCCESS && outcome.is_final) return unheard_success_status;
     return outcome.status == unheard_success_status ? EXIT_FAILURE : outcome.status;
   }
 
  private:
   void handle(const LauncherMessage& message) {
-    if (const auto* stop = std::get_if<Stop>(&message))
+    if (const auto* stop = std::get_if<Stop>(&message)) {
+      is_stopped_ = true;
       ::kill(child_, stop->saves ? agent::save_signal : SIGINT);
+    }
     if (const auto* signal = std::get_if<ProgramSignal>(&message)) ::kill(child_, signal->number);
     if (const auto* ack = std::get_if<FlushAck>(&message)) {
       arrived_count_ = ack->number;
@@ -155,6 +170,7 @@ class StdioRelay {
     const auto request = flushes_.receive<agent::FlushRequest>();
     if (!request) return flush_watch_.reset();
     has_gap_ = request->has_gap;
+    is_tentative_ = request->is_tentative;
     output_.catch_up();
     errors_.catch_up();
     awaited_count_ = sent_count_;
@@ -167,7 +183,7 @@ class StdioRelay {
     const bool has_arrived = arrived_count_ >= *awaited_count_;
     if (!has_arrived && !control_.is_launcher_gone()) return;
     reply_.is_unconfirmed = !has_arrived || has_dropped_;
-    const bool is_unsent = reply_.is_unconfirmed || has_gap_;
+    const bool is_unsent = (reply_.is_unconfirmed && !is_tentative_) || has_gap_;
     if (std::exchange(was_unsent_, is_unsent) != is_unsent && settings_.on_unsent_output)
       settings_.on_unsent_output(is_unsent);
     flushes_.send(reply_);
@@ -178,8 +194,20 @@ class StdioRelay {
     control_.send(OutputData{true, "mpiexec: " + text + "\n"});
   }
 
+  void on_seat() {
+    const auto change = seats_.receive<agent::SeatChange>();
+    change ? control_.send(*change) : seat_watch_.reset();
+  }
+
+  void on_notice() {
+    if (settings_.boot == nullptr || std::exchange(has_notice_, true)) return;
+    settings_.boot->record_notice();
+    control_.send(Notice{settings_.boot->id()});
+  }
+
   void on_signal(int signal) {
     if (signal != SIGCHLD && !exit_) ::kill(child_, signal);
+    if (signal == SIGTERM) on_notice();
     while (const std::optional<agent::ChildChange> change = agent::next_child_change()) {
       if (change->pid == child_) exit_ = change->exit;
     }
@@ -196,6 +224,8 @@ class StdioRelay {
   PipeReader completion_;
   agent::FlushSocket flushes_;
   IoWatcher flush_watch_;
+  agent::FlushSocket seats_;
+  IoWatcher seat_watch_;
   IoWatcher signals_;
   Timer ticker_;
 
@@ -211,7 +241,10 @@ class StdioRelay {
   bool is_input_cut_ = false;
   bool is_dropping_ = false;
   bool has_dropped_ = false;
-  bool has_gap_ = false;  // See FlushRequest.
+  bool has_gap_ = false;  // See FlushRequest, for the next too.
+  bool is_tentative_ = false;
+  bool has_notice_ = false;
+  bool is_stopped_ = false;  // By the launcher.
   bool was_unsent_ = false;
   std::string report_;
   std::optional<agent::ExitStatus> exit_;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "launch/remote/boot.hpp"
 #include "launch/remote/control_channel.hpp"
 #include "launch/run.hpp"
 
@@ -10,6 +11,7 @@ namespace tocsin::launch {
 
 struct RelaySettings {
   std::string host_name;
+  const Boot* boot = nullptr;  // Set if the launcher is to learn of a notice.
   // How long output that has not arrived waits, at the end, for a launcher that is silent.
   Duration output_patience{};
   bool has_lost_output = false;  // In an earlier job of this launcher's.

@@ -2,33 +2,41 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "agent/protect_settings.hpp"
 #include "base/mark_file.hpp"
 
 namespace tocsin::launch {
 namespace {
 
-constexpr std::string_view unsent_prefix = ".tocsin-unsent-output.";
+constexpr const char* unsent_prefix = ".tocsin-unsent-output.";
 
 }  // namespace
 
 void forget_unheard(const std::string& folder) {
-  if (has_ended_unheard(folder)) std::ignore = remove_mark(folder, agent::ended_mark);
-  for (const std::string& writer : read_notes(folder, unsent_prefix))
-    note_unsent_output(folder, writer, false);
+  for (const char* prefix : {agent::ended_prefix, unsent_prefix}) {
+    for (const std::string& note : read_notes(folder, prefix))
+      std::ignore = remove_mark(folder, name_of_note(prefix, note));
+  }
 }
 
-bool has_ended_unheard(const std::string& folder) {
-  return ::access((folder + '/' + agent::ended_mark).c_str(), F_OK) == 0;
+bool has_ended_unheard(const std::string& folder, JobId job) {
+  const std::string name = name_of_note(agent::ended_prefix, agent::name_in_notes(job));
+  return ::access((folder + '/' + name).c_str(), F_OK) == 0;
 }
 
-void note_unsent_output(const std::string& folder, const std::string& writer, bool is_unsent) {
-  std::ignore = is_unsent ? leave_note(folder, unsent_prefix, writer)
-                          : remove_mark(folder, name_of_note(unsent_prefix, writer));
+void note_unsent_output(const std::string& folder, JobId job, const std::string& login,
+                        bool is_unsent) {
+  const std::string note = agent::name_in_notes(job) + ' ' + login;
+  std::ignore = is_unsent ? leave_note(folder, unsent_prefix, note)
+                          : remove_mark(folder, name_of_note(unsent_prefix, note));
 }
 
-bool has_unsent_output(const std::string& folder) {
-  return !read_notes(folder, unsent_prefix).empty();
+bool has_unsent_output(const std::string& folder, const std::vector<JobId>& jobs) {
+  return std::ranges::any_of(read_notes(folder, unsent_prefix), [&](const std::string& note) {
+    return std::ranges::count(jobs, note.substr(0, note.find(' ')), agent::name_in_notes) > 0;
+  });
 }
 
 }  // namespace tocsin::launch

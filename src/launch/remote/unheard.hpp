@@ -1,9 +1,13 @@
 // What a job may have done while its launcher could not hear it. The hosts note that in their
-// checkpoint folders, and look there when the launcher starts the run again under --readmit.
+// checkpoint folders, and look there when the launcher starts the run again under --readmit. Each
+// note names its job, and counts only for the launcher that has started that job.
 #pragma once
 
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "base/ids.hpp"
 
 namespace tocsin::launch {
 
@@ -13,11 +17,12 @@ inline constexpr std::string_view ended_unheard =
 
 // For a launcher's first job.
 void forget_unheard(const std::string& folder);
-[[nodiscard]] bool has_ended_unheard(const std::string& folder);
+[[nodiscard]] bool has_ended_unheard(const std::string& folder, JobId job);
 
 // Call it before a checkpoint is confirmed, since a job that resumes from that does not print the
-// earlier lines again. `writer` is never used for another host or job.
-void note_unsent_output(const std::string& folder, const std::string& writer, bool is_unsent);
-[[nodiscard]] bool has_unsent_output(const std::string& folder);
+// earlier lines again. `login` is never used twice in one job.
+void note_unsent_output(const std::string& folder, JobId job, const std::string& login,
+                        bool is_unsent);
+[[nodiscard]] bool has_unsent_output(const std::string& folder, const std::vector<JobId>& jobs);
 
 }  // namespace tocsin::launch

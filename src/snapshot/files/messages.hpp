@@ -247,6 +247,7 @@ struct Refresh {
   std::vector<Bytes> manifests;  // Of the first, if the version is this job's.
   bool resumes = false;          // The version is an earlier job's, so its files are checked.
   std::vector<NodeId> nodes;     // The logical ones that now run here.
+  bool spans_machines = false;   // The job began on several.
 
   [[nodiscard]] bool has_outputs() const { return !outputs.empty() || !other_outputs.empty(); }
   [[nodiscard]] bool runs_any_of(const std::vector<NodeId>& some) const {
@@ -254,7 +255,8 @@ struct Refresh {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.outputs, self.other_outputs, self.manifests, self.resumes, self.nodes);
+    return std::tie(self.outputs, self.other_outputs, self.manifests, self.resumes, self.nodes,
+                    self.spans_machines);
   }
 };
 

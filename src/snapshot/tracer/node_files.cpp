@@ -560,6 +560,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
       for (const Journal& journal : journals_.opened() | std::views::values) journal.keep_young();
       journals_.copy_list();
       marks_.set_folder_renamed(false);
+      if (refresh.spans_machines) marks_.set_shared(work.answer.shares_home);
     }
   }
   name_locks_.suspend(false);

@@ -4,12 +4,14 @@ import os
 import re
 import shutil
 import signal
+import time
 from collections import Counter
 from itertools import pairwise
 
 import pytest
 from harness import processes
 from harness.disks import LoopDisk, memory_disk
+from joining import await_newcomer
 from protecting import ORDINARY, check_files, finish, generation, kill_nodes, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
@@ -244,3 +246,55 @@ def test_fourteen_hosts_that_fail_together_cost_a_return_to_the_disks_version(jo
     assert "Checkpoint 1 is on disk" in tocsin(job, "checkpoint").stdout
     assert kill_nodes(job, *range(0, 28, 2))["version"] == 1
     check_files(job, 30, finish(job, 30))
+
+
+@pytest.mark.usefixtures("as_lone_user")
+def test_a_host_whose_notice_was_refused_leaves_once_another_has_joined(job):
+    job.plan(ORDINARY, "counts_aloud", ranks=36, nodes=4, flags=[*ON_DEMAND, "--spare-nodes", 1, "--outage-timeout", "1h"])
+    for node in range(4):
+        job.start_node(node, prefix=["prlimit", "--nofile=256"])
+    await_steps(job)
+    job.kill_nodes(3)
+    job.wait_until(lambda: job.events("eviction"), "the spare's eviction")
+    give_notice(job, [1])
+    job.wait_for_output("node 1 .* stays in the job")
+    job.start_node(3, flags=["--join"], prefix=["prlimit", "--nofile=256"])
+    assert job.wait_for_exit(job.launchers[1]) == DRAINED
+    await_steps(job)
+    finish_with_no_step_twice(job, 36)
+
+
+def test_a_crowded_host_keeps_its_notice_when_its_other_demand_is_withdrawn(job):
+    """A stopped rank holds up the checkpoint for which the host has asked, in order to relieve it."""
+    job.start_nodes(ORDINARY, "counts_aloud", ranks=4, nodes=4, flags=[*ON_DEMAND, "--stall-timeout", "never"])
+    await_steps(job)
+    kill_nodes(job, 3)
+    await_steps(job)
+    crowded = next(event["node"] for event in reversed(job.events("start")) if event["rank"] == 3)
+    other = (crowded + 1) % 3
+    rank = pid_of(job, (crowded + 2) % 3)
+    processes.send([rank], signal.SIGSTOP)
+    job.start_node(3, flags=["--join"])
+    job.wait_until(lambda: job.events("parking_failed"), "a try at the checkpoint")
+    # The agent reads the other host's notice and its own signal in one turn of its loop.
+    agent = job.agent_pid(crowded)
+    processes.send([agent], signal.SIGSTOP)
+    processes.send([job.agent_pid(other), agent], signal.SIGTERM)
+    time.sleep(0.2)
+    processes.send([agent, rank], signal.SIGCONT)
+    assert statuses_of(job, [crowded, other]) == {DRAINED}
+    job.launchers.sort(key=lambda launcher: launcher.returncode is not None)
+    finish(job, 4)
+
+
+def test_a_stop_is_saved_though_a_spare_that_has_just_joined_has_notice(job):
+    job.plan(ORDINARY, "counts_aloud", ranks=8, nodes=5, flags=[*ON_DEMAND, "--spare-nodes", 1, "--outage-timeout", "1h"])
+    for node in range(5):
+        job.start_node(node, flags=["--checkpoint-dir", f"saved{node}"])
+    await_steps(job)
+    job.kill_nodes(4)
+    job.wait_until(lambda: job.events("eviction"), "the spare's eviction")
+    spare = await_newcomer(job, lambda: job.start_node(4, flags=["--checkpoint-dir", "saved4", "--join"]))
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+    give_notice(job, [2, 3, spare], signal.SIGPWR)
+    assert job.wait() == SAVED and states(job, "handed_over") and not job.events("rollback")

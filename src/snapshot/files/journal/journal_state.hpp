@@ -14,6 +14,9 @@ struct JournalState {
   // before the copy was put here. A later run may have left it.
   std::string later_file;
   bool is_folder_renamed = false;
+  bool is_shared = false;  // By all hosts, in the last job that had several.
+  // It is shared, or is new and lies beside one that is. A new host may name its journal otherwise.
+  bool is_in_shared_folder = false;
   std::int64_t last_saved_ns = 0;  // When the newest of `versions` was marked.
 };
 

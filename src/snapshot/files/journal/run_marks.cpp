@@ -12,6 +12,7 @@
 #include "base/mark_file.hpp"
 
 #include "snapshot/files/journal/later_files.hpp"
+#include "snapshot/files/journal/names.hpp"
 #include "snapshot/files/journal/noted_folders.hpp"
 #include "snapshot/files/room.hpp"
 
@@ -24,6 +25,7 @@ constexpr std::string_view active_prefix = "active.";
 constexpr std::string_view stopped_prefix = "stopped.";
 constexpr std::string_view latest_prefix = "latest.";
 constexpr std::string_view pruning_suffix = ".prunes";
+constexpr const char* shared_mark = "shared";
 
 void mark_in(const Journal& journal, const std::string& name) {
   with_room(journal.path(), [&] {
@@ -142,13 +144,22 @@ JournalState inspect_journal(const std::string& folder) {
   const std::optional<JournalFolder> journal = JournalFolder::open(folder);
   if (!journal) return {};
   JournalState state{.is_unclean_copy = is_unclean_copy(journal->path()),
-                     .is_folder_renamed = status_of(journal->path(renamed_mark)).has_value()};
+                     .is_folder_renamed = status_of(journal->path(renamed_mark)).has_value(),
+                     .is_shared = status_of(journal->path(shared_mark)).has_value()};
   for (const std::string& mark : Journal::files_in(journal->path(), saved_prefix)) {
     state.versions.insert(version_in(mark));
     state.last_saved_ns =
         std::max(state.last_saved_ns, status_of(mark).value_or(Status{}).stamp.modified_ns);
   }
   return state;
+}
+
+bool lies_beside_shared_journal(const std::string& folder) {
+  if (::access(parent_of(folder).c_str(), R_OK) != 0) return false;
+  return std::ranges::any_of(Journal::files_in(parent_of(folder), journal_prefix),
+                             [](const std::string& other) {
+                               return ::access(join(other, shared_mark).c_str(), F_OK) == 0;
+                             });
 }
 
 Restoration find_restoration(const std::string& folder) {
@@ -193,6 +204,11 @@ void RunMarks::set_folder_renamed(bool is_renamed) const {
   } else {
     mark_in(home_, renamed_mark);
   }
+}
+
+void RunMarks::set_shared(bool is_shared) const {
+  if (is_shared) return mark_in(home_, shared_mark);
+  ::unlink(home_.path(shared_mark).c_str());
 }
 
 void RunMarks::forget_before(std::uint64_t version) const {

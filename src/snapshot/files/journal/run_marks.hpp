@@ -13,6 +13,7 @@
 //   latest.WRITER           Left at a clean stop too.
 //   latest.WRITER.prunes    That node has removed an older file, and with it all earlier jobs'
 //                           `latest` marks. A backup that brings one back brings the file too.
+//   shared                  The last job on several hosts had this journal on all of them.
 //   renamed, held.JOB.NODE  What has become of the checkpoint folder. See
 //                           agent/protect/folder_watch.hpp.
 //
@@ -33,6 +34,7 @@ inline constexpr const char* renamed_mark = "renamed";
 
 // Changes nothing. Throws Error.
 [[nodiscard]] JournalState inspect_journal(const std::string& folder);
+[[nodiscard]] bool lies_beside_shared_journal(const std::string& folder);
 
 // What the marks show of a backup that has been put back since the last job began.
 struct Restoration {
@@ -48,10 +50,11 @@ class RunMarks {
  public:
   explicit RunMarks(const Journal& home) : home_(home) {}
 
-  // A checkpoint must not be confirmed before this has returned. This and the next two may run on
+  // A checkpoint must not be confirmed before this has returned. This and the next three may run on
   // another thread.
   void add_version(std::uint64_t version) const;
   void set_folder_renamed(bool is_renamed) const;
+  void set_shared(bool is_shared) const;
   void forget_before(std::uint64_t version) const;
   // Before an undo to `version` changes any file, since no later checkpoint fits them after that.
   void forget_after(std::uint64_t version) const;

@@ -1,1 +1,0 @@
-../../support/hosts/rig.py
