@@ -1,8 +1,6 @@
 // The data and the calls that only Open MPI's interface has, or has in a form of its own.
 #include "front_end/hand_written.hpp"
 
-extern "C" void tocsin_round_every_extent();
-
 alignas(64) int mpi_fortran_bottom_, mpi_fortran_in_place_, mpi_fortran_errcodes_ignore_,
     mpi_fortran_unweighted_, mpi_fortran_weights_empty_;
 alignas(64) tocsin::front_end::TheirStatus mpi_fortran_status_ignore_, mpi_fortran_statuses_ignore_;
@@ -16,11 +14,6 @@ MPI_F08_status* MPI_F08_STATUSES_IGNORE =
     reinterpret_cast<MPI_F08_status*>(&mpi_fortran_statuses_ignore_);
 
 namespace tocsin::front_end {
-namespace {
-
-[[gnu::constructor]] void lay_out_types_as_open_mpi_does() { tocsin_round_every_extent(); }
-
-}  // namespace
 
 // Open MPI has a type for each level of the hardware. A process is taken to share no part of its
 // node with another, as Open MPI does when processes are not bound.

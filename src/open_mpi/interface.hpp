@@ -142,6 +142,16 @@ Theirs* unless_ignored(Theirs* status) {
 // MPI_Comm_split_type, for Open MPI's `type`.
 [[nodiscard]] int split_by_type(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Comm* newcomm);
 
+extern "C" void tocsin_round_extents(bool is_on);
+
+// Runs a constructor of datatypes, which then rounds the extent as Open MPI does.
+int construct_type(auto construct) {
+  tocsin_round_extents(true);
+  const int error = construct();
+  tocsin_round_extents(false);
+  return error;
+}
+
 // Its predefined attribute callbacks are ordinary functions.
 template <typename Copy>
 Copy* to_copy_function(Copy* function, Copy* /*duplicate*/) {

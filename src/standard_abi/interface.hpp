@@ -76,6 +76,8 @@ Copy* to_copy_function(Copy* function, Copy* duplicate) {
   return reinterpret_cast<std::intptr_t>(function) == 1 ? duplicate : function;
 }
 
+int construct_type(auto construct) { return construct(); }
+
 inline int split_by_type(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Comm* newcomm) {
   return core::Comm_split_type(comm, SplitType::to_core(type), key, info, newcomm);
 }

@@ -12,10 +12,14 @@ using Addresses = std::vector<MPI_Aint>;
 
 Addresses in_bytes(std::span<const MPI_Aint> values) { return {values.begin(), values.end()}; }
 
+// Of the interface through which this thread is calling. One process may use several.
+thread_local messaging::Datatype::Padding callers_padding = messaging::Datatype::Padding::none;
+
 // Records a constructor's arguments, in the order in which MPI_Type_get_contents returns them.
 class Construction {
  public:
-  explicit Construction(int combiner) : contents_{.combiner = combiner} {}
+  explicit Construction(int combiner)
+      : contents_{.combiner = combiner, .padding = callers_padding} {}
 
   // Each of `values` is a number or a span. All but the addresses count as integers.
   void note(const auto&... values) { (append(values), ...); }
@@ -53,6 +57,12 @@ MPI_Datatype derive(int combiner, MPI_Datatype oldtype, const auto&... arguments
 }
 
 }  // namespace
+
+// libmpi.so.40 turns this on around each of its constructors.
+extern "C" [[gnu::visibility("default")]] void tocsin_round_extents(bool is_on) {
+  using enum messaging::Datatype::Padding;
+  callers_padding = is_on ? to_alignment : none;
+}
 
 void note_large_constructor(MPI_Datatype handle) {
   // Nothing else refers to the contents yet.

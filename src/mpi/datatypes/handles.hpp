@@ -21,6 +21,9 @@ struct TypeContents {
   MPI_Datatype permanent_handle = MPI_DATATYPE_NULL;  // Set if the type cannot be freed.
   // Made by a call such as MPI_Type_vector_c, so only the large-count calls can decode it.
   bool has_large_counts = false;
+  // MPI rounds every extent up to its alignment, and so does Open MPI. MPICH rounds only a
+  // struct's, and programs that were built for it count on that.
+  messaging::Datatype::Padding padding = messaging::Datatype::Padding::none;
 };
 
 // The object behind an MPI_Datatype handle.

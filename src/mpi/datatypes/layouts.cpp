@@ -21,11 +21,7 @@ Integers take(Integers& rest, std::size_t count) {
   return std::exchange(rest, rest.subspan(count)).first(count);
 }
 
-// MPI rounds every extent up to its alignment, and so does Open MPI. MPICH rounds only a struct's,
-// and programs that were built for it count on that.
-Datatype::Padding usual_padding = Datatype::Padding::none;
-
-DatatypeRef joined(std::vector<TypeRun> runs, Datatype::Padding padding = usual_padding) {
+DatatypeRef joined(std::vector<TypeRun> runs, Datatype::Padding padding) {
   return std::make_shared<Datatype>(std::move(runs), padding);
 }
 
@@ -33,7 +29,8 @@ DatatypeRef strided(const TypeContents& type, const DatatypeRef& item) {
   const std::vector<MPI_Count>& integers = type.integers;
   const std::ptrdiff_t stride =
       type.combiner == MPI_COMBINER_VECTOR ? integers[2] * item->extent() : type.addresses[0];
-  return joined({TypeRun{item, 0, natural(integers[1]), natural(integers[0]), stride}});
+  return joined({TypeRun{item, 0, natural(integers[1]), natural(integers[0]), stride}},
+                type.padding);
 }
 
 DatatypeRef listed(const TypeContents& type, std::span<const DatatypeRef> items) {
@@ -50,7 +47,7 @@ DatatypeRef listed(const TypeContents& type, std::span<const DatatypeRef> items)
     runs.push_back({item, rest.empty() ? type.addresses[index] : rest[index] * item->extent(),
                     natural(lengths[has_one_length ? 0 : index])});
   }
-  return joined(std::move(runs), is_struct ? Datatype::Padding::to_alignment : usual_padding);
+  return joined(std::move(runs), is_struct ? Datatype::Padding::to_alignment : type.padding);
 }
 
 // The dimensions of an array, the one that varies fastest in memory first.
@@ -135,17 +132,12 @@ DatatypeRef distributed_array(Integers rest, DatatypeRef rows) {
 
 }  // namespace
 
-// libmpi.so.40 calls this as it is loaded.
-extern "C" [[gnu::visibility("default")]] void tocsin_round_every_extent() {
-  usual_padding = Datatype::Padding::to_alignment;
-}
-
 DatatypeRef lay_out(const TypeContents& type, std::span<const DatatypeRef> items) {
   switch (type.combiner) {
     case MPI_COMBINER_DUP:
       return items.front();
     case MPI_COMBINER_CONTIGUOUS:
-      return joined({TypeRun{items.front(), 0, natural(type.integers[0])}});
+      return joined({TypeRun{items.front(), 0, natural(type.integers[0])}}, type.padding);
     case MPI_COMBINER_VECTOR:
     case MPI_COMBINER_HVECTOR:
       return strided(type, items.front());

@@ -105,6 +105,8 @@ def invocation(call, actuals, is_c):
         create, handle = CALLBACKS[call.parameters[0].kind_name]
         return f"{create}<{handle_converter(handle, is_c)}>(core::{call.name}, {', '.join(actuals)})"
     outputs = [p for p in call.parameters if p.direction == "out"]
+    if [p.name for p in outputs] == ["newtype"] and call.name != "Type_dup":  # That one calls the program's callbacks.
+        return f"construct_type([&] {{ return core::{call.name}({', '.join(actuals)}); }})"
     if [p.kind_name for p in outputs] != ["comm", "request"]:
         return f"core::{call.name}({', '.join(actuals)})"
     converters = ", ".join(handle_converter(p.kind_name, is_c) for p in outputs)

@@ -39,7 +39,7 @@ and `tocsin/recovery.h` are not there. `MPI_Comm_split_type` by a part of a node
 ## Datatypes
 
 A resized member sets the bounds of its struct, as the standard says and as in Open MPI. In MPICH the other members count too.
-The extent of an `hvector` or `hindexed` type with unaligned displacements is rounded up, as the standard says, only in a binary for Open MPI. In any other it is as in MPICH.
+The extent of an `hvector` or `hindexed` type with unaligned displacements is rounded up, as the standard says, only if code that was built for Open MPI makes it. Otherwise it is as in MPICH.
 
 ## Windows
 

@@ -84,6 +84,13 @@ def test_an_unaligned_type_has_the_extent_of_the_interface_in_use(run, tmp_path,
     assert (job.status, job.stdout.split()) == (0, extents.split())
 
 
+def test_a_module_for_open_mpi_leaves_the_programs_extents_alone(run, tmp_path):
+    subprocess.run([BUILD / "bin/mpicc", PROGRAMS / "third_party/unaligned_types.c", "-o", tmp_path / "program"], check=True)
+    subprocess.run(["mpicc.openmpi", "-shared", "-fPIC", PROGRAMS / "third_party/unaligned_types.c", "-o", tmp_path / "module.so"], check=True)
+    job = run(tmp_path / "program", tmp_path / "module.so", ranks=1)
+    assert (job.status, job.stdout.split()) == (0, "20 40 20 20 36".split())
+
+
 @pytest.mark.parametrize("name", ["include_file.f", "module.f90"])
 def test_a_fortran_binary_runs(run, tmp_path, name):
     subprocess.run(["mpifort.openmpi", ROOT / "tests/fortran" / name, "-o", "program"], cwd=tmp_path, check=True)

@@ -1,3 +1,0 @@
-#include <mpi.h>
-
-double now(void) { return MPI_Wtime(); }
