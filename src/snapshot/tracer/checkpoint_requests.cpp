@@ -9,7 +9,7 @@
 
 #include "base/mark_file.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
-#include "snapshot/files/undo/kept_folder.hpp"
+#include "snapshot/files/undo/earlier_results.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/image/exempt_paths.hpp"
 #include "snapshot/tracer/node_files.hpp"
@@ -83,6 +83,8 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
       return outputs_.states().may_have_written(path);
     };
   inputs_.cut(cut.version, held, may_have_written);
+  std::vector<std::string> warnings = lost_work_.review(cut.version);
+  read_log_.close();
   adopt_empty_folders(held);
   owned_.prune();
   // A job of one host learns only from a newcomer which of its disks are its own.
@@ -107,7 +109,8 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   is_leaving_ = cut.is_leaving;
   held_list_.inodes = cut.printed_to;
   return {
-      .answer = {.manifest = note_manifest(cut.version),
+      .answer = {.warnings = std::move(warnings),
+                 .manifest = note_manifest(cut.version),
                  .outputs = save_outputs(cut),
                  .shared_nameless_file =
                      journals_.has_other_hosts()
@@ -251,6 +254,7 @@ void NodeFiles::carry_over(pid_t process,
 }
 
 NodeFiles::Work NodeFiles::on(const Sync& sync) {
+  Answer answer;
   if (sync.is_last) {
     views_.check();
     if (const std::optional<std::string> missed = inputs_.find_missed()) {
@@ -261,18 +265,20 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
                       "job again.",
                       *missed)}};
     }
-    read_log_.close();
     contents().end_idle_bursts(Instant::max());
     contents().flush_open_bursts();
+    answer.warnings = lost_work_.review(std::nullopt);
+    read_log_.close();
     unsynced_.merge(outputs_.take_unsynced());
   }
-  return {.rest = [this, unsynced = std::exchange(unsynced_, {}),
+  return {.answer = answer,
+          .rest = [this, unsynced = std::exchange(unsynced_, {}),
                    version = std::exchange(unmarked_version_, {})] {
-    unsynced.sync();
-    if (!version) return;
-    if (journals_.is_checkpoint_folder_renamed()) marks_.set_folder_renamed(true);
-    marks_.add_version(*version);
-  }};
+            unsynced.sync();
+            if (!version) return;
+            if (journals_.is_checkpoint_folder_renamed()) marks_.set_folder_renamed(true);
+            marks_.add_version(*version);
+          }};
 }
 
 // The checkpoint is confirmed only afterwards, so a large input is read over several. But a host
@@ -319,6 +325,7 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
                 for (const auto& [journal, time] : journals) {
                   journal->forget_before(forget.version, time);
                   journal->keep_young();
+                  EarlierResults(*journal).drop_if_released();
                   KeptFolder(*journal).on_checkpoint(std::max(forget.version, forget.needed));
                 }
               },

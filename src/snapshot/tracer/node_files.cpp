@@ -14,7 +14,7 @@
 #include "snapshot/files/recording/shared_renames.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
-#include "snapshot/files/undo/kept_folder.hpp"
+#include "snapshot/files/undo/earlier_results.hpp"
 #include "snapshot/files/undo/renewals.hpp"
 #include "snapshot/files/undo/unchanged.hpp"
 #include "snapshot/tracer/held_files.hpp"
@@ -180,6 +180,7 @@ void NodeFiles::on_executed(pid_t process) {
 }
 
 void NodeFiles::on_change(const Journal& journal, const std::string& path) {
+  read_log_.complete();
   const pid_t caller = residents_.disks().is_local(path) ? tracer_.caller() : 0;
   if (const std::optional<NodeId> node = caller != 0 ? node_of(caller) : std::nullopt) {
     owned_.on_change(path, *node);
@@ -318,7 +319,11 @@ NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
   if (!checks_) return {};  // A host that gets no ranks has had no Expect.
   std::optional<InputChecks::Objection> objection =
       check.is_before_undo ? checks_->check_ahead(*forecast_) : checks_->check(tracer_.renewals());
-  if (!objection && check.is_before_undo) objection = check_earlier_reads();
+  if (!objection && check.is_before_undo) {
+    take_earlier_reads();
+    if (const auto reason = lost_work_.before_undo(*forecast_, LostWork::Restore::resume))
+      objection = {*reason};
+  }
   if (objection)
     return {.answer = {.error = objection->reason, .is_host_unfit = objection->is_about_host}};
   if (check.is_before_undo) return {};
@@ -335,54 +340,46 @@ NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
   return work;
 }
 
-// With nothing to undo, no result can be lost. And the guests' views answer for other hosts' disks
-// and for cleaned ones.
-std::optional<InputChecks::Objection> NodeFiles::check_earlier_reads() {
+// The guests' views answer for other hosts' disks and for cleaned ones.
+void NodeFiles::take_earlier_reads() {
   for (const NodeRecord& record : checks_->records()) {
-    const std::vector<ReadLog::Note> notes = read_log_.read_earlier(record.node, quiesced_version_);
-    if (notes.empty() || !forecast_->has_untouched_work()) continue;
-    const auto is_excused = [&](NodeId, const std::string& path) {
-      return record.first_disks.differ_at(path, residents_.disks()) ||
-             record.present_disks.differ_at(path, residents_.disks()) ||
-             exemptions_.may_be_cleaned(path);
-    };
-    if (const std::optional<std::string> path = gone_.find_read(notes, is_excused, *forecast_)) {
-      return InputChecks::Objection{fmt::format(
-          "somebody else has removed {} since the job read it, and the job would now read it "
-          "again\n  Put it back, or name it with --same-files to do that work without it.",
-          *path)};
-    }
-    gone_.check_seen(notes, is_excused, *forecast_);
+    lost_work_.add(read_log_.read_earlier(record.node, quiesced_version_), record.node,
+                   [&](NodeId, const std::string& path) {
+                     return record.first_disks.differ_at(path, residents_.disks()) ||
+                            record.present_disks.differ_at(path, residents_.disks()) ||
+                            exemptions_.may_be_cleaned(path);
+                   });
   }
-  return std::nullopt;
+}
+
+LostWork::IsExcused NodeFiles::is_elsewhere() const {
+  return [this, disks = std::map<NodeId, Disks>()](NodeId host, const std::string& path) mutable {
+    if (!disks.contains(host)) disks[host] = residents_.first_record_of(host).first_disks;
+    return disks[host].differ_at(path, residents_.disks());
+  };
 }
 
 // For a rollback: takes up what the nodes that now run here have read since the checkpoint.
 void NodeFiles::take_reads(const Quiesce& quiesce, std::span<const Quiesce::Block> blocks) {
-  Forecast forecast(journals_, job_, quiesce.version, {});
-  std::map<NodeId, Disks> disks_of_host;
-  const auto is_elsewhere = [&](NodeId host, const std::string& path) {
-    if (!disks_of_host.contains(host))
-      disks_of_host[host] = residents_.first_record_of(host).first_disks;
-    return disks_of_host[host].differ_at(path, residents_.disks());
-  };
-  const auto is_excused = [&](NodeId host, const std::string& path) {
-    return inputs_.has_changed(path) || is_elsewhere(host, path);
-  };
+  lost_work_.reset(quiesce.version);
   for (const Quiesce::Block& block : blocks) {
     if (!may_have_run_) residents_.on_first_placed(block.node);
     std::vector<ReadLog::Note> notes = read_log_.take(block.node, quiesce.version);
-    if (!gone_read_) gone_read_ = gone_.find_read_in_renamed(notes, is_elsewhere, forecast);
-    gone_.check_seen(notes, is_excused, forecast);
-    std::erase_if(notes, [this](const ReadLog::Note& note) { return note.host == host_; });
-    inputs_.adopt(notes, block.node);
-    software_.adopt(notes, block.node);
+    std::vector<ReadLog::Note> of_others;
+    std::ranges::copy_if(notes, std::back_inserter(of_others),
+                         [this](const ReadLog::Note& note) { return note.host != host_; });
     for (const Reread& reread : quiesce.rereads) {
       const auto* input = std::get_if<Input>(&reread.subject);
       if (input != nullptr && reread.node == block.node && reread.host != host_ &&
           reread.version >= quiesce.version)
-        inputs_.adopt(std::array{ReadLog::Note{reread.host, *input}}, block.node);
+        of_others.push_back({.host = reread.host, .subject = *input, .is_older = true});
     }
+    inputs_.adopt(of_others, block.node);
+    software_.adopt(of_others, block.node);
+    std::ranges::move(
+        inputs_.notes_since(quiesce.version, block.node, host_, quiesce.needs_all_inputs),
+        std::back_inserter(notes));
+    lost_work_.add(notes, block.node, is_elsewhere());
   }
 }
 
@@ -408,15 +405,9 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
       residents_.learn(reread.host, *summary);
   }
   take_reads(quiesce, blocks);
-  Work work;
-  if (const std::optional<std::string> path =
-          gone_read_ ? gone_read_
-                     : inputs_.find_changed_since(quiesce.version, quiesce.needs_all_inputs)) {
-    work.answer.error = fmt::format(
-        "somebody else has {} {} since the job read it, and the job would now read it again\n"
-        "  If it may go on with that file as it is, name it with --same-files.",
-        status_of(*path) ? "changed" : "removed", *path);
-  }
+  Forecast forecast(journals_, job_, quiesce.version, {});
+  if (!objection_) objection_ = lost_work_.before_undo(forecast, LostWork::Restore::rollback);
+  Work work{.answer = {.error = objection_.value_or("")}};
   work.answer.log_bytes = size_of_own_logs(journals_, quiesce.version);
   // Another host may have come back with an empty disk.
   if (!std::exchange(has_quiesced_, true) && outputs_.is_durable())
@@ -525,9 +516,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
                    tracer_.missing_names());
   recorder_.orders() = std::move(orders);
   tracer_.set_renewals(std::move(renewals));
-  for (const Quiesce::Block& block : blocks_) read_log_.remove_after(block.node, quiesced_version_);
   std::vector<std::string> warnings;
-  if (const auto warning = gone_.after_undo(runs_rank_zero_)) warnings.push_back(*warning);
   try {
     reconciler_.reconcile(warnings);
   } catch (const NoRoom&) {
@@ -535,6 +524,12 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   } catch (const Error& error) {
     return {.answer = {.error = error.what(), .warnings = warnings, .is_host_unfit = true}};
   }
+  std::vector<NodeId> nodes;
+  for (const Quiesce::Block& block : blocks_) {
+    read_log_.remove_after(block.node, quiesced_version_);
+    nodes.push_back(block.node);
+  }
+  std::ranges::move(lost_work_.after_undo(nodes, runs_rank_zero_), std::back_inserter(warnings));
   survey_disks();
   const std::vector<NodeRecord> first = first_records();
   if (!checks_) staged_.restore(first);
@@ -614,9 +609,22 @@ NodeFiles::Work NodeFiles::on(const Leave&) {
 }
 
 NodeFiles::Work NodeFiles::on(const ListKept& list) {
+  Work work;
+  try {
+    work.answer.warnings = lost_work_.review_for_all(is_elsewhere(), list.is_final);
+  } catch (const Error&) {
+    // Another node may be removing the journal. What has been kept must still be listed.
+  }
   for (const Journal& journal : journals_.opened() | std::views::values)
     KeptFolder(journal).on_end(list, last_cut_.has_value(), report_);
-  return {};
+  return work;
+}
+
+void NodeFiles::on_full_disk() try {
+  for (const Journal& journal : journals_.opened() | std::views::values)
+    EarlierResults(journal).drop();
+} catch (const Error&) {
+  // The job then waits for other room.
 }
 
 NodeFiles::Work NodeFiles::on(const Finish& finish) {

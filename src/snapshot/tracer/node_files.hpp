@@ -3,11 +3,11 @@
 #include "snapshot/files/journal/record_budget.hpp"
 #include "snapshot/files/journal/releases.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
-#include "snapshot/files/recording/gone_inputs.hpp"
 #include "snapshot/files/recording/held_inodes.hpp"
 #include "snapshot/files/recording/input_checks.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/local_links.hpp"
+#include "snapshot/files/recording/lost_work.hpp"
 #include "snapshot/files/recording/outputs.hpp"
 #include "snapshot/files/recording/own_views.hpp"
 #include "snapshot/files/recording/parted_nodes.hpp"
@@ -45,6 +45,8 @@ class NodeFiles {
   // Throws Error.
   [[nodiscard]] Work serve(const Request& request);
 
+  // The job needs room, so the results that are held only in case give way.
+  void on_full_disk();
   void before_attaching() {
     if (outputs_.is_durable()) marks_.before_first_process();
   }
@@ -87,7 +89,9 @@ class NodeFiles {
   [[nodiscard]] bool stands_in_for(const change::Change& change, pid_t thread);
   [[nodiscard]] Tracer::Views views_for(std::span<const NodeRecord> records);
   void take_reads(const Quiesce& quiesce, std::span<const Quiesce::Block> blocks);
-  [[nodiscard]] std::optional<InputChecks::Objection> check_earlier_reads();
+  void take_earlier_reads();
+  // Says whether a path that another host has noted is on another disk than here.
+  [[nodiscard]] LostWork::IsExcused is_elsewhere() const;
   void on_lookup(const Lookup& lookup, pid_t thread);
   void on_change(const Journal& journal, const std::string& path);
   // Empty for a process that is still being restored.
@@ -131,8 +135,9 @@ class NodeFiles {
   Reconciler reconciler_{journals_, ledger_, exemptions_, job_};
   ReadLog read_log_;
   Inputs inputs_;
-  GoneInputs gone_{journals_, exemptions_};
-  std::optional<std::string> gone_read_;  // Its note has been taken, but all rollbacks must fail.
+  LostWork lost_work_{journals_, exemptions_, read_log_, job_};
+  // Why no rollback may go on. It outlasts the notes, in case the agent drops the first answer.
+  std::optional<std::string> objection_;
   Software software_{residents_, exemptions_, owned_, staged_, read_log_};
   Outputs outputs_;
   Recorder recorder_;

@@ -118,6 +118,8 @@ class TracerProcess {
   }
 
   void report_room(OutOfRoom news) {
+    if (news.event == OutOfRoom::Event::wait_began && !news.is_stale && files_)
+      files_->on_full_disk();
     if (news.event == OutOfRoom::Event::gave_up && files_)
       news.held_bytes = room_held_by_records(files_->tracer().journals(), news.path);
     send(news);

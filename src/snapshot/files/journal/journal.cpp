@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +14,7 @@
 #include "base/mark_file.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/stale_handles.hpp"
+#include "snapshot/image/file_edition.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -250,6 +253,23 @@ void Journal::keep_young() const {
     if (is_own ? kind != "origin" : kind == "clock" || kind == "other" || kind == "used")
       tocsin::keep_young(path(entry));
   }
+}
+
+std::optional<std::int64_t> Journal::clock_lead_ns() const {
+  const std::string path = fence_path(writer_);
+  const std::int64_t before_ns = wall_clock_ns();
+  const std::optional<Status> touched =
+      ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) == 0 ? status_of(path) : std::nullopt;
+  if (!touched) return std::nullopt;
+  const Duration tick = image::FileEdition{.changed_ns = touched->changed_ns}.tick();
+  const std::int64_t least_ns = touched->changed_ns - wall_clock_ns();
+  return std::max(least_ns,
+                  std::min<std::int64_t>(0, touched->changed_ns - before_ns + tick / 1ns));
+}
+
+bool Journal::is_in_memory() const {
+  struct statfs system {};
+  return !is_networked() && ::statfs(path().c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC;
 }
 
 void Journal::probe() const {

@@ -38,6 +38,7 @@ namespace tocsin::snapshot::files {
 //   nodes that cache them. VERSION/renewed-*, sampled-*, touched-*, remade-*, reordered-*
 //                            The files with a new inode or ctime (undo/renewals.hpp).
 //   kept/                    What undos could not prove to be the job's (undo/kept_folder.hpp).
+//   earlier/                 The results that they have destroyed (undo/earlier_results.hpp).
 //   ctimes                   What files had before any undo touched them (undo/renewals.hpp).
 //   orders                   Of the folders that undos have shuffled (undo/folder_orders.hpp).
 //   left/KEY                 A folder that an undo has left in place (left_folders.hpp).
@@ -125,6 +126,10 @@ class Journal {
   void keep_young() const;
   // Throws if its disk has failed or turned read-only.
   void probe() const;
+  // How far the clock that gives its files their times is ahead of this host's. Zero if that is too
+  // little to measure. Empty after an error.
+  [[nodiscard]] std::optional<std::int64_t> clock_lead_ns() const;
+  [[nodiscard]] bool is_in_memory() const;
   void check_fence() const;
   [[nodiscard]] bool is_fenced(const std::string& writer) const;
   // From now on no commit of that writer succeeds. All its earlier ones can be read.

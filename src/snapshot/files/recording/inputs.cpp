@@ -11,7 +11,6 @@
 #include "base/overloaded.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/recording/path_walk.hpp"
-#include "snapshot/files/undo/audit.hpp"
 #include "snapshot/image/host_services.hpp"
 
 namespace tocsin::snapshot::files {
@@ -97,7 +96,23 @@ void Inputs::before(const change::Change& change, NodeId node) {
     return;
   }
   if (residents_.has_guests()) check_guest(taken_over_by(change), node);
+  note_relabelled(change, node);
   note_made_name(change);
+}
+
+// The job uses a file that it links, renames or gives a mode, and may read it under any name.
+void Inputs::note_relabelled(const change::Change& change, NodeId node) {
+  const std::string path = taken_over_by(change);
+  if (path.empty() || std::holds_alternative<change::Open>(change) ||
+      std::holds_alternative<change::Truncate>(change) || is_kernel_interface(path) ||
+      (changed_.contains(path) && !relabelled_.contains(path)))
+    return;
+  const std::optional<Status> found = cached_status_of(path);
+  if (!found || exemptions_.covers(path)) return;
+  note_seen(path, *found, node);
+  relabelled_.insert(path);
+  if (const auto* link = std::get_if<change::Create>(&change)) relabelled_.insert(link->path);
+  if (const auto* rename = std::get_if<change::Rename>(&change)) relabelled_.insert(rename->to);
 }
 
 void Inputs::note_outcome(const Lookup& lookup, NodeId node, pid_t rank) {
@@ -112,7 +127,8 @@ void Inputs::note_outcome(const Lookup& lookup, NodeId node, pid_t rank) {
   if (lookup.kind == Lookup::Kind::discards) return absences_.forget(lookup.path);
   if (const std::optional<Status> found = cached_status_of(lookup.path)) {
     absences_.forget(lookup.path);
-    if (!lookup.opens_file || !found->is_regular()) note_seen(lookup.path, *found, node);
+    if ((!lookup.opens_file || !found->is_regular()) && !changed_.contains(lookup.path))
+      note_seen(lookup.path, *found, node);
   } else if (is_absence(errno)) {
     exemptions_.covers(lookup.path) ? absences_.on_missing_exempt(lookup, rank)
                                     : absences_.on_missing(lookup, node, rank);
@@ -223,6 +239,10 @@ void Inputs::before_reading(const std::string& path, NodeId node) {
 
 // Most such files are the job's own, so they are spared a checksum until the cut has kept them.
 void Inputs::note_read_back(const std::string& path, NodeId node) {
+  if (const auto edition = relabelled_.erase(path) > 0 ? edition_at(path) : std::nullopt) {
+    if (const Descriptor file = open_to_read(path); !is_elf_file(file.get()))
+      log_opened(describe(path, *edition, file.get()), node);
+  }
   if (entries_.contains({path, node})) return;
   if (const std::optional<FileEdition> edition = edition_at(path))
     entries_[{path, node}] = {.input = {.path = path, .edition = *edition, .is_touched = true},
@@ -275,48 +295,62 @@ void Inputs::note_opened(const std::string& path, NodeId node) {
   const FileEdition old = entry.input.edition;
   if (!is_new && old.has_stamp_of(*edition) && (old.is_settled != 0 || old.checksum == 0)) {
     if (is_logged || entry.is_code) return;
-    log_opened(entry.input, node);
+    entry.is_older = log_opened(entry.input, node);
     note_reread(entry.input, node);
     return;
   }
 
   const Descriptor file = open_to_read(path);
   entry.is_code = is_elf_file(file.get());
-  const bool is_small = edition->size <= small_size;
-  if (!entry.is_code && (is_small || edition->size <= budget_)) {
-    edition->checksum = image::FileChecksum::of(file.get(), edition->size);
-    if (!is_small) budget_ -= edition->size;
-  }
+  Input input = describe(path, *edition, entry.is_code ? -1 : file.get());
+  edition = input.edition;
   const bool has_other_bytes =
       old.size != edition->size ||
       (old.checksum != 0 && edition->checksum != 0 && old.checksum != edition->checksum);
-  entry.input = {.path = path,
-                 .edition = *edition,
-                 .is_live = entry.input.is_live || (!is_new && has_other_bytes),
-                 .is_touched = entry.input.is_touched && !has_other_bytes,
-                 .folder_inode = folder_inode_of(path)};
+  input.is_live = entry.input.is_live || (!is_new && has_other_bytes);
+  input.is_touched = entry.input.is_touched && !has_other_bytes;
+  entry.input = std::move(input);
   entry.is_read_back = false;
   entry.progress = {};
   const bool is_news = !is_logged || has_other_bytes || !old.has_stamp_of(*edition);
   if (!is_news || entry.is_code) return;
-  log_opened(entry.input, node);
+  entry.is_older = log_opened(entry.input, node);
   if (!is_new) note_reread(entry.input, node);
 }
 
-void Inputs::log_opened(const Input& input, NodeId node) {
-  const bool is_older = is_before_version(input.edition.changed_ns);
+Input Inputs::describe(const std::string& path, FileEdition edition, int file) {
+  const bool is_small = edition.size <= small_size;
+  if (file >= 0 && (is_small || edition.size <= budget_)) {
+    edition.checksum = image::FileChecksum::of(file, edition.size);
+    if (!is_small) budget_ -= edition.size;
+  }
+  return {.path = path, .edition = edition, .folder_inode = folder_inode_of(path)};
+}
+
+// Returns whether it was there at the last checkpoint.
+bool Inputs::log_opened(const Input& input, NodeId node) {
+  const bool is_older = is_before_version(input.edition.changed_ns, input.path) == true;
   log_.append(node, version_, input, owned_.belongs_to(input.path, node), is_older);
   // A new mode or link moves the ctime, and so does a move to this name. Either may have happened.
   if (!is_older) note_seen(input.path, cached_status_of(input.path).value_or(Status{}), node);
+  return is_older;
 }
 
 void Inputs::note_seen(const std::string& path, const Status& found, NodeId node) {
   const std::int64_t since_ns = found.born_ns != 0 ? found.born_ns : found.stamp.modified_ns;
-  if (is_before_version(since_ns)) log_.note_seen(node, version_, path);
+  if (is_before_version(since_ns, path) != false) log_.note_seen(node, version_, path);
 }
 
-bool Inputs::is_before_version(std::int64_t time_ns) const {
-  return time_ns < version_began_.time_since_epoch() / 1ns;
+// A file server gives its files their times by its own clock, which only a write to it shows. A
+// time that is older by far counts without that.
+std::optional<bool> Inputs::is_before_version(std::int64_t time_ns, const std::string& path) {
+  const std::int64_t age_ns = version_began_.time_since_epoch() / 1ns - time_ns;
+  const std::optional<Status> status = age_ns > 1h / 1ns ? std::nullopt : cached_status_of(path);
+  if (!status || caching_of(path, status->id.device) == Caching::none) return age_ns > 0;
+  const Journal* journal = journals_.find_for(path);
+  std::optional<std::int64_t>& lead_ns = clock_leads_[journal];
+  if (!lead_ns && journal != nullptr) lead_ns = journal->clock_lead_ns();
+  return lead_ns ? std::optional(age_ns + *lead_ns > 0) : std::nullopt;
 }
 
 // Each report is flooded, so they are limited to one in a version, for a few hundred files.
@@ -367,6 +401,8 @@ void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held,
   version_ = version;
   version_began_ = std::chrono::system_clock::now();
   budget_ = bytes_per_version;
+  relabelled_.clear();
+  clock_leads_.clear();
   std::set<std::string> still_changing;
   for (const HeldFile& file : held) {
     if (file.may_write && changed_.contains(file.path)) still_changing.insert(file.path);
@@ -387,7 +423,6 @@ void Inputs::cut(std::uint64_t version, std::span<const HeldFile> held,
       made_names_.erase(name);
     }
   }
-  log_.close();
   absences_.cut();
   listings_.cut();
   aliases_at_cut_ = aliases_;
@@ -471,66 +506,38 @@ void Inputs::save(NodeRecord& record) const {
 void Inputs::adopt(std::span<const ReadLog::Note> notes, NodeId node) {
   constexpr std::uint64_t after_any_checkpoint = UINT64_MAX;
   std::map<NodeId, Disks> disks_of_host;
-  for (const auto& [host, subject, is_own, is_older] : notes) {
-    if (!disks_of_host.contains(host))
-      disks_of_host[host] = residents_.first_record_of(host).first_disks;
-    if (const auto* alias = std::get_if<Alias>(&subject))
-      aliases_[{alias->path, node}] = {*alias, after_any_checkpoint};
-    const auto* input = std::get_if<Input>(&subject);
+  for (const ReadLog::Note& note : notes) {
+    const auto* input = std::get_if<Input>(&note.subject);
     if (input == nullptr) continue;
-    if (!disks_of_host[host].differ_at(input->path, residents_.disks())) {
+    if (!disks_of_host.contains(note.host))
+      disks_of_host[note.host] = residents_.first_record_of(note.host).first_disks;
+    if (!disks_of_host[note.host].differ_at(input->path, residents_.disks())) {
       // This host may have run the node since, and have seen the file change.
       Entry& entry = entries_[{input->path, node}];
-      if (!entry.input.is_live) entry = {.input = *input, .opened_in = after_any_checkpoint};
-    } else if (!is_own) {
+      if (!entry.input.is_live)
+        entry = {.input = *input, .opened_in = after_any_checkpoint, .is_older = note.is_older};
+    } else if (!note.is_own) {
       read_elsewhere_[{input->path, node}] = *input;
     }
   }
 }
 
-std::optional<std::string> Inputs::find_changed_since(std::uint64_t version, bool is_thorough) {
-  std::vector<std::string> changed;
-  const auto compare = [&](const Entry& entry, const std::string& path) {
-    const Input& input = entry.input;
-    if (entry.is_code) return;
-    // An edit in the very tick of the open is one that the first reading could have met too.
-    const std::optional<FileEdition> found = edition_at(path);
-    const bool is_older = is_before_version(input.edition.changed_ns);
-    if (!found && ((is_thorough && !input.is_live) || is_older)) changed.push_back(path);
-    if (!found || input.is_live || found->has_stamp_of(input.edition)) return;
-    if (!input.allows(input.edition.compare(open_to_read(path).get()))) changed.push_back(path);
+std::vector<ReadLog::Note> Inputs::notes_since(std::uint64_t version, NodeId node, NodeId host,
+                                               bool is_thorough) const {
+  std::vector<ReadLog::Note> notes;
+  const auto add = [&](const Key& key, const Entry& entry) {
+    if (key.second != node || entry.is_code) return;
+    const bool is_older = entry.is_older || (is_thorough && !entry.input.is_live);
+    notes.push_back(
+        {.host = host, .subject = entry.input, .is_older = is_older, .version = UINT64_MAX});
   };
-  for (const Entry& entry : entries_ | std::views::values) {
-    if (is_thorough || entry.opened_in >= version) compare(entry, entry.input.path);
-  }
   for (const auto& [key, entry] : before_rollbacks_) {
-    if (is_thorough && !entries_.contains(key)) compare(entry, entry.input.path);
+    if (is_thorough) add(key, entry);
   }
-  for (const auto& [key, each] : aliases_) {
-    if (each.opened_in < version || each.alias.is_live) continue;
-    const std::string& old = each.alias.input;
-    if (walk_path(key.first).back() == old) continue;
-    for (auto entry = entries_.lower_bound({old, NodeId{}});
-         entry != entries_.end() && entry->first.first.starts_with(old); ++entry) {
-      const auto& [real, node] = entry->first;
-      if (node != key.second || !is_at_or_under(real, old)) continue;
-      const std::string path = key.first + real.substr(old.size());
-      if (!exemptions_.covers_any(walk_path(path))) compare(entry->second, path);
-    }
+  for (const auto& [key, entry] : entries_) {
+    if (is_thorough || entry.opened_in >= version) add(key, entry);
   }
-  if (!changed.empty()) journals_.open_listed();
-  for (const Journal& journal : journals_.opened() | std::views::values) {
-    if (changed.empty()) break;
-    const History history = read_history(journal, version);
-    // A folder on the way counts only if it has been renamed, which shows at the path's end too.
-    std::erase_if(changed, [&](const std::string& path) {
-      const std::vector<std::string> passed = walk_path(path);
-      return std::ranges::any_of(passed, [&](const std::string& entry) {
-        return (entry == passed.back() || read_link(entry)) && is_changed_by_job(history, entry);
-      });
-    });
-  }
-  return changed.empty() ? std::nullopt : std::optional(changed.front());
+  return notes;
 }
 
 bool Inputs::has_cleared(const Addition& addition) const {
@@ -557,6 +564,8 @@ void Inputs::restore(std::uint64_t version, std::span<const NodeRecord> records)
   version_ = version;
   version_began_ = std::chrono::system_clock::now();
   budget_ = bytes_per_version;
+  relabelled_.clear();
+  clock_leads_.clear();
   entries_.merge(before_rollbacks_);
   before_rollbacks_ = std::exchange(entries_, {});
   if (version == 0) before_rollbacks_.clear();

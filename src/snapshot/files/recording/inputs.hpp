@@ -19,15 +19,11 @@
 namespace tocsin::snapshot::files {
 
 // Notes the edition of each file that this host's logical nodes read, for their checkpoints.
-// input_checks.hpp compares the notes at a restore. Two checks are made here, since they need what
-// has happened since the last checkpoint:
+// input_checks.hpp compares the notes at a restore, and lost_work.hpp those since the checkpoint.
 //
-//   at a rollback   A file that was opened since the checkpoint will be read again. It has to be
-//                   the same, unless the job has changed it, or has seen it change before. It may
-//                   have gone only if it also came since, for a slower run would have missed it.
-//   at an open      On a disk where a node is a guest (disks.hpp), it may read only a file that
-//                   it has made, or a copy of one that it has read before it moved, or that was
-//                   staged on its first host.
+// On a disk where a node is a guest (disks.hpp), it may read only a file that it has made, or a
+// copy of one that it has read before it moved, or that was staged on its first host. That is
+// checked here, at each open.
 //
 // Programs and libraries are left out, since they have checks of their own.
 class Inputs {
@@ -51,8 +47,6 @@ class Inputs {
   void note_outcome(const Lookup& lookup, NodeId node, pid_t rank);
   // Whether a node that began on the disk of `node` has read a file at or under `path`.
   [[nodiscard]] bool has_read_in(const std::string& path, NodeId node) const;
-  // Whether this host has changed `path` since the last checkpoint.
-  [[nodiscard]] bool has_changed(const std::string& path) const { return changed_.contains(path); }
   // The call may leave the bytes as they are, so the file stays an input until a cut shows
   // otherwise.
   void on_changed_by_job(const std::string& path);
@@ -69,10 +63,10 @@ class Inputs {
 
   // Before a rollback: adds what `node` has opened on another host since the checkpoint.
   void adopt(std::span<const ReadLog::Note> notes, NodeId node);
-  // Before a rollback to `version`: a file that fails the first check above, if any. If
-  // `is_thorough`, every input of the run counts, and so does one that has gone. Throws Error.
-  [[nodiscard]] std::optional<std::string> find_changed_since(std::uint64_t version,
-                                                              bool is_thorough);
+  // The inputs that `node` has opened since `version`, as this host remembers them. With
+  // `is_thorough`, all of the run's inputs, each of which counts as older.
+  [[nodiscard]] std::vector<ReadLog::Note> notes_since(std::uint64_t version, NodeId node,
+                                                       NodeId host, bool is_thorough) const;
   // Replaces all that is known. The open inputs have been checked.
   void restore(std::uint64_t version, std::span<const NodeRecord> records);
   // At a resume. Rollbacks to later checkpoints keep these.
@@ -85,6 +79,7 @@ class Inputs {
     Input input;
     image::FileChecksum progress;            // Towards the checksum of a large file.
     std::optional<std::uint64_t> opened_in;  // The newest version after which a process opened it.
+    bool is_older = false;                   // It was there when that version began.
     bool is_code = false;
     bool is_of_this_disk = true;  // False while a guest has yet to open it on this host.
     bool is_read_back = false;    // This host had changed it in this version, before it read it.
@@ -100,9 +95,13 @@ class Inputs {
   void before_reading(const std::string& path, NodeId node);
   void check_guest(const std::string& path, NodeId node) const;
   void note_opened(const std::string& path, NodeId node);
-  void log_opened(const Input& input, NodeId node);
+  [[nodiscard]] Input describe(const std::string& path, image::FileEdition edition, int file);
+  bool log_opened(const Input& input, NodeId node);
   void note_seen(const std::string& path, const Status& found, NodeId node);
-  [[nodiscard]] bool is_before_version(std::int64_t time_ns) const;
+  // For a time of the file at `path`. Empty if that file system's clock is not known.
+  [[nodiscard]] std::optional<bool> is_before_version(std::int64_t time_ns,
+                                                      const std::string& path);
+  void note_relabelled(const change::Change& change, NodeId node);
   void note_reread(const Input& input, NodeId node);
   void note_alias(Alias alias, NodeId node);
   void note_made_name(const change::Change& change);
@@ -132,6 +131,9 @@ class Inputs {
   std::map<Key, Entry> at_cut_;            // As the checkpoint that is being taken will have them.
   // The paths that this host has changed in this version, or earlier if it has held them since.
   std::set<std::string> changed_;
+  // Those of them at which it has only given an older file a name or a mode, and not yet read it.
+  std::set<std::string> relabelled_;
+  std::map<const Journal*, std::optional<std::int64_t>> clock_leads_;  // Measured in this version.
   // What a node has read on another host's own disk, after the last checkpoint that it had there.
   std::map<Key, Input> read_elsewhere_;
   std::map<Key, AliasEntry> aliases_;

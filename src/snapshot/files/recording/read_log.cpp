@@ -1,6 +1,7 @@
 #include "snapshot/files/recording/read_log.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -8,29 +9,31 @@
 
 #include "base/checksum.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
+#include "snapshot/files/room.hpp"
 #include "snapshot/files/tracee.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::string_view folder_prefix = "reads.";
-constexpr const char* taken_suffix = ".taken";
+constexpr std::string_view taken_infix = ".taken";
 
-// Precedes each note. One that has another release's format ends the log.
+// Precedes each note.
 struct Header {
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
 };
 
-// Takes the first note off `rest`. Empty at the log's end, or where a crash has torn it.
+// Takes the first note off `rest`. Empty if a crash or a file server has torn it. A whole note may
+// follow at any byte then, so only one is taken.
 std::optional<ReadLog::Note> take_note(ByteView& rest) {
   Header header;
-  if (rest.size() < sizeof header) return std::nullopt;
   std::memcpy(&header, rest.data(), sizeof header);
-  if (header.size > rest.size() - sizeof header) return std::nullopt;
-  const ByteView body = rest.subspan(sizeof header, header.size);
-  rest = rest.subspan(sizeof header + header.size);
-  return checksum(body) == header.checksum ? wire::decode<ReadLog::Note>(body) : std::nullopt;
+  const ByteView tail = rest.subspan(sizeof header);
+  const bool is_whole =
+      header.size <= tail.size() && checksum(tail.first(header.size)) == header.checksum;
+  rest = is_whole ? tail.subspan(header.size) : rest.subspan(1);
+  return is_whole ? wire::decode<ReadLog::Note>(tail.first(header.size)) : std::nullopt;
 }
 
 // The paths of the logs in `folder`, by version.
@@ -47,12 +50,16 @@ void for_each_name(const ReadLog::Names& listed, const auto& visit) {
     visit(names.substr(at, end - at));
 }
 
-void read_notes(const std::string& path, std::vector<ReadLog::Note>& notes) {
-  const std::optional<Status> status = status_of(path);
-  if (!status) return;
-  const Bytes log = read_at(open_file(path, O_RDONLY).get(), 0, status->stamp.size, path);
-  ByteView rest(log);
-  while (std::optional<ReadLog::Note> note = take_note(rest)) {
+Bytes contents_of(const std::string& path) {
+  const std::optional<Status> status = look_up(path);
+  return status ? read_at(open_file(path, O_RDONLY).get(), 0, status->stamp.size, path) : Bytes();
+}
+
+void add_notes(ByteView log, std::uint64_t version, std::vector<ReadLog::Note>& notes) {
+  while (log.size() >= sizeof(Header)) {
+    std::optional<ReadLog::Note> note = take_note(log);
+    if (!note) continue;
+    note->version = version;
     if (const auto* listed = std::get_if<ReadLog::Names>(&note->subject)) {
       ReadLog::Seen paths;
       for_each_name(*listed, [&](auto name) { paths.emplace_back(listed->folder).append(name); });
@@ -63,6 +70,11 @@ void read_notes(const std::string& path, std::vector<ReadLog::Note>& notes) {
 }
 
 std::uint64_t hash_of(std::string_view text) { return checksum(std::as_bytes(std::span(text))); }
+
+std::uint64_t hash_of(NodeId node, std::string_view path) {
+  const std::size_t name = path.rfind('/') + 1;
+  return hash_of(path.substr(0, name)) + index_of(node) + hash_of(path.substr(name));
+}
 
 }  // namespace
 
@@ -87,23 +99,70 @@ std::vector<std::string> ReadLog::earlier_folders_of(NodeId node) const {
   return folders;
 }
 
-void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool is_own,
-                     bool is_older) {
-  Descriptor& file = files_[node];
-  if (!file) {
-    ::mkdir(folder_of(node).c_str(), S_IRWXU);
-    const std::string path = join(folder_of(node), std::to_string(version));
-    file = Descriptor(
+bool ReadLog::write(const Key& key, File& file) {
+  if (!file.descriptor) {
+    if (::mkdir(folder_of(key.first).c_str(), S_IRWXU) != 0 && errno != EEXIST) return false;
+    const std::string path = join(folder_of(key.first), std::to_string(key.second));
+    std::ignore = status_of(path);  // Another host may have taken the one that this has cached.
+    file.descriptor.reset(
         ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   }
+  while (file.descriptor && !file.unwritten.empty()) {
+    const ssize_t count =
+        ::write(file.descriptor.get(), file.unwritten.data(), file.unwritten.size());
+    if (count <= 0) break;
+    file.unwritten.erase(file.unwritten.begin(), file.unwritten.begin() + count);
+    lags_ = home_.is_synchronous();
+  }
+  if (file.unwritten.empty()) return true;
+  const int error = errno;
+  file.descriptor.reset();  // A stale handle stays so.
+  errno = error;
+  return false;
+}
+
+void ReadLog::append(NodeId node, std::uint64_t version, Subject subject, bool is_own,
+                     bool is_older) {
+  if (const auto* input = std::get_if<Input>(&subject)) opened_.insert(hash_of(node, input->path));
+  if (const auto* alias = std::get_if<Alias>(&subject)) opened_.insert(hash_of(node, alias->path));
   const bool is_urgent = home_.is_networked() && !std::holds_alternative<Names>(subject);
-  Bytes frame(sizeof(Header));
-  wire::Writer(frame).put(Note{host_, std::move(subject), is_own, is_older});
-  const ByteView body = ByteView(frame).subspan(sizeof(Header));
+  const Bytes body = wire::encode(Note{host_, std::move(subject), is_own, is_older});
   const Header header{body.size(), checksum(body)};
-  std::memcpy(frame.data(), &header, sizeof header);
-  if (::write(file.get(), frame.data(), frame.size()) > 0) lags_ = home_.is_synchronous();
+  File& file = files_[{node, version}];
+  std::ranges::copy(std::as_bytes(std::span(&header, 1)), std::back_inserter(file.unwritten));
+  std::ranges::copy(body, std::back_inserter(file.unwritten));
+  write({node, version}, file);
   if (is_urgent) write_back();
+}
+
+// After any other error this host still has its notes, and tries again at its next change.
+void ReadLog::complete() {
+  flush();
+  for (auto& entry : files_) {
+    if (entry.second.unwritten.empty()) continue;
+    const std::string folder = folder_of(entry.first.first);
+    with_room(folder, [&] {
+      if (!write(entry.first, entry.second) && (errno == ENOSPC || errno == EDQUOT))
+        throw_system_error("write " + shown(folder));
+    });
+  }
+  write_back();
+}
+
+bool ReadLog::has_noted(NodeId node, const std::string& path) {
+  flush();
+  return seen_.contains(hash_of(node, path)) || opened_.contains(hash_of(node, path));
+}
+
+std::size_t ReadLog::Hashes::slot_of(std::uint64_t hash) const {
+  const std::size_t mask = slots_.size() - 1;
+  std::size_t index = hash & mask;
+  while (slots_[index] != 0 && slots_[index] != hash) index = (index + 1) & mask;
+  return index;
+}
+
+bool ReadLog::Hashes::contains(std::uint64_t hash) const {
+  return count_ > 0 && slots_[slot_of(hash)] == hash;
 }
 
 bool ReadLog::Hashes::insert(std::uint64_t hash) {
@@ -115,10 +174,7 @@ bool ReadLog::Hashes::insert(std::uint64_t hash) {
       if (old != 0) insert(old);
     }
   }
-  const std::size_t mask = slots_.size() - 1;
-  std::size_t index = hash & mask;
-  while (slots_[index] != 0 && slots_[index] != hash) index = (index + 1) & mask;
-  if (std::exchange(slots_[index], hash) == hash) return false;
+  if (std::exchange(slots_[slot_of(hash)], hash) == hash) return false;
   ++count_;
   return true;
 }
@@ -149,26 +205,43 @@ void ReadLog::flush() {
 
 void ReadLog::write_back() {
   if (!std::exchange(lags_, false)) return;
-  for (const Descriptor& file : files_ | std::views::values)
-    ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  for (const File& file : files_ | std::views::values)
+    ::sync_file_range(file.descriptor.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
 void ReadLog::close() {
   flush();
   write_back();
-  files_.clear();
-  seen_ = {};
+  for (File& file : files_ | std::views::values) file.descriptor.reset();
+  std::erase_if(files_, [](const auto& entry) { return entry.second.unwritten.empty(); });
+  seen_ = opened_ = {};
+}
+
+std::vector<ReadLog::Note> ReadLog::read(NodeId node, std::uint64_t version) const {
+  std::map<std::uint64_t, Bytes> logs;
+  for (const auto& [number, path] : logs_in(folder_of(node))) {
+    if (number >= version && path.find(taken_infix, path.rfind('/')) == path.npos)
+      logs[number] = contents_of(path);
+  }
+  for (const auto& [key, file] : files_) {
+    if (key.first == node && key.second >= version)
+      std::ranges::copy(file.unwritten, std::back_inserter(logs[key.second]));
+  }
+  std::vector<Note> notes;
+  for (const auto& [number, log] : logs) add_notes(log, number, notes);
+  return notes;
 }
 
 // If the job ends before its undo, a resume still needs them.
-std::vector<ReadLog::Note> ReadLog::take(NodeId node, std::uint64_t version) const {
-  std::vector<Note> notes;
-  for (const auto& [number, path] : logs_in(folder_of(node))) {
-    if (number < version || path.ends_with(taken_suffix)) continue;
-    read_notes(path, notes);
-    if (!durable_ || ::rename(path.c_str(), (path + taken_suffix).c_str()) != 0)
-      ::unlink(path.c_str());
+std::vector<ReadLog::Note> ReadLog::take(NodeId node, std::uint64_t version) {
+  std::vector<Note> notes = read(node, version);
+  const std::multimap<std::uint64_t, std::string> logs = logs_in(folder_of(node));
+  for (const auto& [number, path] : logs) {
+    if (number < version || path.find(taken_infix, path.rfind('/')) != path.npos) continue;
+    const std::string taken = fmt::format("{}{}{}", path, taken_infix, logs.size());
+    if (!durable_ || ::rename(path.c_str(), taken.c_str()) != 0) ::unlink(path.c_str());
   }
+  files_.erase(files_.lower_bound({node, version}), files_.upper_bound({node, UINT64_MAX}));
   return notes;
 }
 
@@ -176,7 +249,7 @@ std::vector<ReadLog::Note> ReadLog::read_earlier(NodeId node, std::uint64_t vers
   std::vector<Note> notes;
   for (const std::string& folder : earlier_folders_of(node)) {
     for (const auto& [number, path] : logs_in(folder)) {
-      if (number >= version) read_notes(path, notes);
+      if (number >= version) add_notes(contents_of(path), number, notes);
     }
   }
   return notes;
@@ -199,8 +272,9 @@ void ReadLog::remove_before(NodeId node, std::uint64_t version) const {
   remove_if(node, [&](std::uint64_t number) { return number < version; });
 }
 
-void ReadLog::remove_after(NodeId node, std::uint64_t version) const {
-  if (durable_) remove_if(node, [&](std::uint64_t number) { return number >= version; });
+void ReadLog::remove_after(NodeId node, std::uint64_t version) {
+  files_.erase(files_.lower_bound({node, version}), files_.upper_bound({node, UINT64_MAX}));
+  remove_if(node, [&](std::uint64_t number) { return number >= version; });
 }
 
 }  // namespace tocsin::snapshot::files

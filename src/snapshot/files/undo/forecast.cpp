@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <ranges>
 
-#include "base/overloaded.hpp"
 #include "snapshot/files/undo/audit.hpp"
 #include "snapshot/files/undo/kept_folder.hpp"
 #include "snapshot/files/undo/masked_changes.hpp"
@@ -32,27 +31,6 @@ bool may_touch(const History& history, const std::string& path, const std::strin
          });
 }
 
-// The paths that what was once at `folder` may have now. Empty if no rename concerns it.
-std::set<std::string> follow_renames(const History& history, const std::string& folder) {
-  std::set<std::string> places{folder};
-  bool is_concerned = false;
-  for (const History::Step& step : history.steps) {
-    const auto* renamed = std::get_if<Renamed>(&step.entry);
-    if (renamed == nullptr || renamed->seen.type() != S_IFDIR) continue;
-    std::vector<std::string> moved;
-    for (auto place = places.lower_bound(renamed->path);
-         place != places.end() && place->starts_with(renamed->path); ++place) {
-      if (is_at_or_under(*place, renamed->path))
-        moved.push_back(renamed->to + place->substr(renamed->path.size()));
-    }
-    if (moved.empty() && !is_at_or_under(folder, renamed->to)) continue;
-    if (renamed->crosses_edge) return {};  // Changes in an ignored place have no records.
-    is_concerned = true;
-    places.insert(moved.begin(), moved.end());
-  }
-  return is_concerned ? places : std::set<std::string>();
-}
-
 }  // namespace
 
 // A host with an empty disk may have yet to learn of the journals from the others.
@@ -71,8 +49,20 @@ bool Forecast::has_journal_for(const std::string& path) const {
   return journal != nullptr && journal != &journals_.home();
 }
 
+// Other hosts may still be adding records, or be removing those of an earlier undo.
 const std::vector<History>& Forecast::histories() {
-  if (histories_) return *histories_;
+  constexpr int tries_max = 3;
+  for (int tries = 1; !histories_; ++tries) {
+    try {
+      histories_ = read_histories();
+    } catch (const Error&) {
+      if (tries == tries_max) throw;
+    }
+  }
+  return *histories_;
+}
+
+std::vector<History> Forecast::read_histories() {
   journals_.open_listed();
   if (lacks_list()) {
     for (const std::string& folder : hints_.of_outputs) journals_.open(folder);
@@ -90,7 +80,7 @@ const std::vector<History>& Forecast::histories() {
              journals_.is_ignored(path);
     });
   }
-  return histories_.emplace(std::move(histories));
+  return histories;
 }
 
 // So is a folder above such a file.
@@ -100,80 +90,24 @@ bool Forecast::is_arriving(const std::string& path) const {
          (below != hints_.arriving.end() && is_at_or_under(*below, path));
 }
 
-bool Forecast::may_change(const std::string& path) {
-  if (is_arriving(path)) return true;
-  try {
-    const std::string real = real_path_of(path);
-    const auto touches = [&](const History& history) {
-      return may_touch(history, path, real, inodes_);
-    };
-    return std::ranges::any_of(histories(), touches) || (lacks_list() && !has_journal_for(real));
-  } catch (const Error&) {
-    return true;  // The undo will say what is wrong.
-  }
+bool Forecast::lacks_records_of(const std::string& path) const {
+  return is_arriving(path) || (lacks_list() && !has_journal_for(path));
 }
 
-bool Forecast::explains_absence(const std::string& path) try {
-  if (!changed_paths_) {
-    std::set<std::string> paths;
-    for (const History& history : histories()) {
-      for (const History::Step& step : history.steps) {
-        if (!std::holds_alternative<Locked>(step.entry)) add_changed_paths(step, paths);
-      }
-    }
-    changed_paths_ = std::move(paths);
-  }
-  return changed_paths_->contains(path) || may_change(path);
+bool Forecast::may_change(const std::string& path) try {
+  const std::string real = real_path_of(path);
+  const auto touches = [&](const History& history) {
+    return may_touch(history, path, real, inodes_);
+  };
+  return is_arriving(path) || std::ranges::any_of(histories(), touches) || lacks_records_of(real);
 } catch (const Error&) {
-  return true;  // The undo will say what is wrong.
+  return true;  // The file is checked again after the undo.
 }
 
-void Forecast::forget() {
-  histories_.reset();
-  places_.clear();
-}
-
-const Forecast::Places& Forecast::places_of(const std::string& folder) {
-  if (const auto known = places_.find(folder); known != places_.end()) return known->second;
-  Places places;
-  for (const History& history : histories()) {
-    for (const std::string& place : follow_renames(history, folder))
-      places[place] = status_of(place).value_or(Status{}).id.inode;
-  }
-  return places_[folder] = std::move(places);
-}
-
-bool Forecast::may_change_entry(const std::string& path, std::uint64_t folder_inode,
-                                const image::FileEdition& read) {
-  const std::string ending = path.substr(path.rfind('/'));
-  const auto is_entry = [&](const std::string& other, const std::optional<Sighting>& folder) {
-    return other.ends_with(ending) && (!folder || folder->inode == folder_inode);
-  };
-  const auto is_file = [&](const Sighting& seen) {
-    return seen.inode == read.inode && seen.stamp.modified_ns == read.modified_ns;
-  };
-  const auto changes =
-      Overloaded{[&](const Created& made) { return is_entry(made.path, made.folder); },
-                 [&](const Removed& gone) { return is_entry(gone.path, gone.folder); },
-                 [&](const Renamed& move) {
-                   return is_entry(move.path, move.folder) || is_entry(move.to, move.to_folder);
-                 },
-                 [&](const BurstStart& burst) { return is_file(burst.seen()); },
-                 [&](const OldAttributes& old) { return is_file(old.seen); },
-                 [](const auto&) { return false; }};
-  return is_arriving(path) || std::ranges::any_of(histories(), [&](const History& history) {
-           return std::ranges::any_of(history.steps, [&](const History::Step& step) {
-             return std::visit(changes, step.entry);
-           });
-         });
-}
-
-bool Forecast::has_untouched_work() try {
+bool Forecast::has_untouched_work() {
   const auto has_steps = [](const History& history) { return !history.steps.empty(); };
   const auto is_begun = [](const History& history) { return !history.interruptions.empty(); };
   return std::ranges::any_of(histories(), has_steps) && std::ranges::none_of(histories(), is_begun);
-} catch (const Error&) {
-  return false;
 }
 
 bool Forecast::has_others_change(const std::string& path, const image::FileEdition& noted,
@@ -188,12 +122,13 @@ bool Forecast::has_others_change(const std::string& path, const image::FileEditi
             });
           }));
 } catch (const Error&) {
-  return false;  // The undo will say what is wrong.
+  return true;
 }
 
 // A write leaves the ctime equal to the time, and an edit that sets the time back does not.
 bool Forecast::has_others_change_of_output(const std::string& path,
-                                           const image::FileEdition& noted) try {
+                                           const image::FileEdition& noted) {
+  std::ignore = histories();  // An error is reported as such.
   if (has_others_change(path, noted, true)) return true;
   const Status now = status_of(path).value_or(Status());
   const auto is_unexplained = [&](std::int64_t changed_ns, std::int64_t known_ns) {
@@ -213,8 +148,6 @@ bool Forecast::has_others_change_of_output(const std::string& path,
   if (may_change(path) && (!found_ns || now.id.inode != noted.inode)) return false;
   return is_unexplained(found_ns.value_or(0), noted.changed_ns) ||
          is_unexplained(now.changed_ns, left_ns);
-} catch (const Error&) {
-  return false;  // The undo will say what is wrong.
 }
 
 bool Forecast::may_be_of_undo(std::uint64_t inode, std::int64_t changed_ns) const {
@@ -248,12 +181,12 @@ std::optional<Preview> Forecast::preview(const std::string& path) {
   if (is_arriving(path)) return std::nullopt;
   try {
     if (std::optional<Preview> preview = preview_if_sure(path)) return preview;
-    if (std::exchange(has_asked_to_hold_, true)) return std::nullopt;
-    for (const Journal& journal : journals_.opened() | std::views::values)
-      KeptFolder(journal).ask_to_hold();
   } catch (const Error&) {
-    // The undo will say what is wrong.
+    // That is a doubt like any other.
   }
+  if (std::exchange(has_asked_to_hold_, true)) return std::nullopt;
+  for (const Journal& journal : journals_.opened() | std::views::values)
+    KeptFolder(journal).ask_to_hold();
   return std::nullopt;
 }
 

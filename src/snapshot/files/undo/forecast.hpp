@@ -22,22 +22,16 @@ class Forecast {
 
   // True when in doubt.
   [[nodiscard]] bool may_change(const std::string& path);
-  // The same, but quick for the many paths that a job may have made or removed.
-  [[nodiscard]] bool explains_absence(const std::string& path);
-  // The paths that `folder` may have now, each with the inode that is there, or zero. Empty unless
-  // the job has renamed it or one above. Throws Error.
-  using Places = std::map<std::string, std::uint64_t>;
-  [[nodiscard]] const Places& places_of(const std::string& folder);
-  // Whether the job has changed the name of `path` in the folder with that inode, wherever that
-  // was, or the file that it had `read` there. Throws Error.
-  [[nodiscard]] bool may_change_entry(const std::string& path, std::uint64_t folder_inode,
-                                      const image::FileEdition& read);
+  // Whether the restore may change `path` though `histories` do not show that.
+  [[nodiscard]] bool lacks_records_of(const std::string& path) const;
+  // Throws Error.
+  const std::vector<History>& histories();
   // The next question reads the journals anew.
-  void forget();
-  // Whether there is anything to undo, and no earlier undo has begun with it. False when in doubt.
+  void forget() { histories_.reset(); }
+  // Whether there is anything to undo, and no earlier undo has begun with it. Throws Error.
   [[nodiscard]] bool has_untouched_work();
   // See masked_changes.hpp. `is_as_at_checkpoint` says that no call of the job's has moved the
-  // file's ctime between `noted` and the checkpoint. False when in doubt.
+  // file's ctime between `noted` and the checkpoint. True after an error.
   [[nodiscard]] bool has_others_change(const std::string& path, const image::FileEdition& noted,
                                        bool is_as_at_checkpoint);
   // The same for an output, which the job may have written since. `noted` is its last state.
@@ -48,8 +42,8 @@ class Forecast {
   [[nodiscard]] std::optional<Preview> preview(const std::string& path);
 
  private:
-  // These throw Error.
-  const std::vector<History>& histories();
+  // The first three throw Error.
+  [[nodiscard]] std::vector<History> read_histories();
   [[nodiscard]] std::optional<Preview> preview_if_sure(const std::string& path);
   [[nodiscard]] bool may_be_of_undo(std::uint64_t inode, std::int64_t changed_ns) const;
   [[nodiscard]] bool is_arriving(const std::string& path) const;
@@ -61,8 +55,6 @@ class Forecast {
   std::uint64_t version_;
   Hints hints_;
   std::optional<std::vector<History>> histories_;
-  std::optional<std::set<std::string>> changed_paths_;  // Those that the histories name.
-  std::map<std::string, Places> places_;
   InodeCache inodes_;
   bool has_asked_to_hold_ = false;
 };

@@ -9,6 +9,7 @@
 
 #include "base/checksum.hpp"
 #include "snapshot/files/journal/pieces.hpp"
+#include "snapshot/files/room.hpp"
 #include "snapshot/files/undo/aside.hpp"
 #include "snapshot/files/undo/claim.hpp"
 #include "snapshot/files/undo/lease.hpp"
@@ -135,7 +136,7 @@ void KeptFolder::write_note(const std::string& entry, const Note& note) const {
   const std::string draft = join(path_, ".draft." + journal_.writer());
   const Descriptor file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
   write_at(file.get(), 0, wire::encode(note), draft);
-  sync_file(file.get(), draft);
+  if (is_synced_) sync_file(file.get(), draft);
   checked(::rename(draft.c_str(), note_path(entry).c_str()), "write " + shown(note_path(entry)));
 }
 
@@ -160,15 +161,32 @@ KeptFile KeptFolder::keep_bytes(int file, const Extents& extents, const Names& n
       const Bytes bytes = read_at(file, part.begin, part.end - part.begin, names.front());
       write_at(copy.get(), part.begin, bytes, draft);
     });
-    sync_file(copy.get(), draft);
+    if (is_synced_) sync_file(copy.get(), draft);
     write_note(entry, note);
     checked(::rename(draft.c_str(), join(path_, entry).c_str()), "write " + shown(draft));
   } catch (const Error&) {
     ::unlink(draft.c_str());  // It may be what has filled the disk.
     throw;
   }
-  sync_path(path_);
+  if (is_synced_) sync_path(path_);
   return describe(entry, note);
+}
+
+// Another node may be moving the same entries.
+void KeptFolder::take_over(const KeptFolder& other) const {
+  const auto move = [this](const std::string& from, const std::string& to) {
+    sync_path(from);
+    with_room(to, [&] {
+      make();
+      if (::rename(from.c_str(), to.c_str()) != 0 && errno != ENOENT)
+        throw_system_error("write " + shown(to));
+    });
+  };
+  for (const std::string& entry : other.entries()) {
+    move(other.note_path(entry), note_path(entry));
+    move(join(other.path_, entry), join(path_, entry));
+  }
+  sync_path(path_);
 }
 
 std::optional<std::string> KeptFolder::keep_file(int file,
@@ -339,23 +357,25 @@ void KeptFolder::after_undo(bool is_share) const {
 }
 
 void KeptFolder::ask_to_hold() const {
-  make();
+  with_room(path_, [this] { make(); });
   open_file(join(path_, hold_name), O_RDONLY | O_CREAT).reset();
 }
 
 void KeptFolder::ask_to_keep_results(const std::string& missed) const {
-  ::mkdir(path_.c_str(), S_IRWXU);
-  std::ignore = status_of(path_);  // This node's cache may say that it is missing.
   const std::string link = join(path_, missed_name);
-  // A restore that was refused may have left one, for a file that is back by now.
-  if (status_of(link) && status_of(read_link(link).value_or(""))) ::unlink(link.c_str());
-  std::ignore = ::symlink(missed.c_str(), link.c_str());
+  with_room(link, [&] {
+    make();
+    // The restore that has left an older one may have been refused, and its file put back.
+    if (status_of(link) && status_of(read_link(link).value_or(""))) ::unlink(link.c_str());
+    if (::symlink(missed.c_str(), link.c_str()) != 0 && errno != EEXIST)
+      throw_system_error("make " + shown(link));
+  });
 }
 
 std::optional<KeptFolder::Reason> KeptFolder::reason_to_keep_all() const {
-  if (!status_of(path_)) return std::nullopt;
-  if (status_of(join(path_, missed_name))) return Reason::result;
-  return status_of(join(path_, hold_name)) ? std::optional(Reason::held) : std::nullopt;
+  if (!look_up(path_)) return std::nullopt;
+  if (look_up(join(path_, missed_name))) return Reason::result;
+  return look_up(join(path_, hold_name)) ? std::optional(Reason::held) : std::nullopt;
 }
 
 std::optional<std::string> KeptFolder::take_missed() const {
@@ -526,7 +546,7 @@ KeptFile KeptFolder::describe(const std::string& entry, const std::optional<Note
         kept.size, kept.path,
         note->is_held ? "which the last run wrote after its checkpoint"
         : entry.find(result_infix) != std::string::npos
-            ? "which the job had written before a file went"
+            ? "which the job had written before a file went or changed"
             : "which may be somebody else's",
         kept.place, note->extents.empty() ? 0 : note->extents.front().begin);
   }

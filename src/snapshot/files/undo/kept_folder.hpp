@@ -15,7 +15,7 @@
 //   .claim.OCCASION     Whoever creates it looks through the folder on that occasion.
 //   .hold               The resume that is under way may be refused after its undo.
 //   .missed             A symbolic link to something that the job has seen since the checkpoint,
-//                       and that has gone (recording/gone_inputs.hpp).
+//                       and that has gone or changed (recording/lost_work.hpp).
 //
 // Most of it is the job's after all. So bytes are dropped once their file has them again, and a
 // replaced file is dropped at the end if nobody else has written to it, or has it open for
@@ -51,6 +51,11 @@ class KeptFolder {
   };
 
   explicit KeptFolder(const Journal& journal);
+  // One at another `path`, whose bytes need not outlast a loss of power (earlier_results.hpp).
+  KeptFolder(const Journal& journal, std::string path)
+      : journal_(journal), path_(std::move(path)), is_synced_(journal.is_networked()) {}
+  // Moves the entries of such a one here.
+  void take_over(const KeptFolder& other) const;
 
   // Copies those bytes of `file`, and syncs them.
   KeptFile keep_bytes(int file, const Extents& extents, const Names& names,
@@ -80,8 +85,7 @@ class KeptFolder {
 
   // Asks the next undo to hold what it destroys, though that be the job's.
   void ask_to_hold() const;
-  // Asks it to keep that until the job has written it again, since `missed` has gone. On a full
-  // disk it may do nothing.
+  // Asks it to keep that until the job has written it again, since `missed` has gone.
   void ask_to_keep_results(const std::string& missed) const;
   // What either asks for, if anything.
   [[nodiscard]] std::optional<Reason> reason_to_keep_all() const;
@@ -117,6 +121,7 @@ class KeptFolder {
 
   const Journal& journal_;
   std::string path_;
+  bool is_synced_ = true;             // A file server tells only at a sync that it has no room.
   std::vector<std::string> emptied_;  // The inodes that this object has kept by `keep_emptied`.
   mutable std::optional<LateWriters> late_writers_;
   Descriptor moved_;  // `path_` leads through it once the folder has left the journal.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <thread>
@@ -40,14 +39,15 @@ void await_new_second(const Status& status) {
   std::this_thread::sleep_for(std::chrono::nanoseconds(modified_ns - now_ns) + 1010ms);
 }
 
-void keep_or_explain(const std::string& path, const std::function<void()>& keep) {
+void keep_or_explain(const std::string& path, const std::function<void()>& keep,
+                     std::string_view what = "may have bytes that are not the job's") {
   try {
     with_room(path, keep);
   } catch (const Error& error) {
     throw Error(
-        fmt::format("{} may have bytes that are not the job's, and they cannot be kept: {}\n"
+        fmt::format("{} {}, and they cannot be kept: {}\n"
                     "  Make room, or give --protect-discard to let rollbacks destroy such bytes.",
-                    shown(path), error.what()));
+                    shown(path), what, error.what()));
   }
 }
 
@@ -58,7 +58,9 @@ Rescue::Rescue(const Journal& journal, const Authorship& authorship, bool discar
       authorship_(authorship),
       folder_(journal),
       discards_(discards),
-      reason_to_keep_all_(folder_.reason_to_keep_all()) {}
+      reason_to_keep_all_(folder_.reason_to_keep_all()) {
+  if (!EarlierResults(journal).askers().empty()) earlier_.emplace(journal);
+}
 
 const Lineage::File& Rescue::file_of(const Step& step) const {
   const File* file = authorship_.file_of(step);
@@ -93,28 +95,29 @@ void Rescue::keep_bytes(const File& file, int opened, const Extents& bytes,
 void Rescue::rescue(const File& file, int opened, const std::string& path, bool loses_all) {
   const Authorship::Verdict verdict = authorship_.examine(file, opened, loses_all);
   if (!verdict.unproven.empty()) keep_bytes(file, opened, verdict.unproven, path);
-  if (reason_to_keep_all_ && !verdict.at_risk.empty())
-    keep_own(file, opened, verdict.at_risk, path);
+  if (!verdict.at_risk.empty()) keep_own(file, opened, verdict.at_risk, path);
 }
 
-// The job must not fail for lack of room for these. It will need as much again for its new results.
-void Rescue::keep_own(const File& file, int opened, const Extents& bytes,
-                      const std::string& path) try {
-  const bool is_result = reason_to_keep_all_ == KeptFolder::Reason::result;
-  const auto is_hidden = [this](const auto& name) {
-    return is_at_or_under(name, journal_.folder());
-  };
-  if (is_result && &file != &unknown_file_ && std::ranges::all_of(file.names, is_hidden))
-    return;  // The job has removed it.
-  struct statvfs disk {};
-  if (is_result && ::fstatvfs(opened, &disk) == 0 && disk.f_blocks != 0 &&
-      disk.f_bavail * disk.f_frsize < 2 * (results_size_ + size_of(bytes.runs())))
-    return;
-  KeptFile kept = folder_.keep_bytes(opened, bytes, names_of(file, path), *reason_to_keep_all_);
-  results_size_ += kept.size;
-  if (is_result) kept_.push_back(std::move(kept));
-} catch (const Error&) {
-  reason_to_keep_all_.reset();
+// A file that the job has removed again is no result.
+void Rescue::keep_own(const File& file, int opened, const Extents& bytes, const std::string& path) {
+  using enum KeptFolder::Reason;
+  if (!reason_to_keep_all_ && !earlier_) return;
+  const KeptFolder::Names names = names_of(file, path);
+  const bool is_result =
+      &file == &unknown_file_ || !std::ranges::all_of(file.names, [this](const auto& name) {
+        return is_at_or_under(name, journal_.folder());
+      });
+  if (is_result && reason_to_keep_all_ == result) {
+    return keep_or_explain(
+        path, [&] { kept_.push_back(folder_.keep_bytes(opened, bytes, names, result)); },
+        "has results that the job may not make alike again");
+  }
+  if (is_result && earlier_) earlier_->hold(opened, bytes, names);
+  try {
+    if (reason_to_keep_all_ == held) folder_.keep_bytes(opened, bytes, names, held);
+  } catch (const NoRoom&) {
+    reason_to_keep_all_.reset();  // The job would write the same again, so it must not fail.
+  }
 }
 
 // The last look at the file's stamp comes after the lease, so no write can follow that look.

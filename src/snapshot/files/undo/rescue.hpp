@@ -1,7 +1,7 @@
 #pragma once
 
 #include "snapshot/files/undo/authorship.hpp"
-#include "snapshot/files/undo/kept_folder.hpp"
+#include "snapshot/files/undo/earlier_results.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -57,8 +57,8 @@ class Rescue {
   KeptFolder folder_;
   bool discards_;
   std::optional<KeptFolder::Reason> reason_to_keep_all_;
-  std::uint64_t results_size_ = 0;  // Of those that it has kept for that reason.
-  File unknown_file_;               // For a step that the lineage has no file for.
+  std::optional<EarlierResults> earlier_;  // Set if a node has asked for them.
+  File unknown_file_;                      // For a step that the lineage has no file for.
   std::map<std::pair<const File*, FileId>, Stamp> rescued_;  // As the undo has left each.
   std::set<FileId> held_open_;  // By other processes, for longer than `lease` waits.
   std::vector<KeptFile> kept_;
