@@ -89,6 +89,7 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
     links_.before(change, *node);
     owned_.before(change, *node);
     inputs_.before(change, *node);
+    lost_work_.before(change, version_);
     if (notes_software_ && only_reads)
       software_.before_use(open->file, open->as_given, *node, version_);
     views_.before(change, *node);

@@ -18,11 +18,11 @@ from .users import HAS_ROOT
 class Mount(contextlib.AbstractContextManager):
     """See cached_folder.py. With `by_paths` it is bindfs, which knows even an open file by its name."""
 
-    def __init__(self, server, folder, by_paths=False, enter=()):
+    def __init__(self, server, folder, by_paths=False, enter=(), script="cached_folder.py"):
         if not HAS_ROOT or not (shutil.which("bindfs") if by_paths else importlib.util.find_spec("fusepy")):
             pytest.skip(f"mounting needs root and {'bindfs' if by_paths else 'fusepy'}")
         command = (["bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0"] if by_paths
-                   else [sys.executable, "-IB", Path(__file__).with_name("cached_folder.py")])
+                   else [sys.executable, "-IB", Path(__file__).with_name(script)])
         self._process = subprocess.Popen([*enter, "unshare", "--mount", *command, server, folder])
         pid = self.pid = self._process.pid
         deadline = time.monotonic() + HANG_LIMIT

@@ -66,11 +66,9 @@ def test_nor_after_a_resume_or_if_it_has_only_listed_them(next_run, use, resumes
     (job.folder / "b").touch()
     if job.wait() == 0 and (job.folder / "month").read_text() != result:
         raise ResultChanged()
+    assert f"{REMOVAL} {job.folder}/day1 since the job read it" in job.stderr
 
 
-# Known issue (wrong): A restore makes a result anew without a file that you have taken away, with status 0 and keeping nothing, if the
-# job has linked it or changed its mode since the checkpoint, or has only listed it, in a folder that it has renamed.
-@pytest.mark.xfail(raises=ResultChanged, strict=True, reason="a known issue")
 @pytest.mark.parametrize("step, day", [
     ("1:mkdir work; ln out/day? work; cat work/day? > month; rm -r work", "out/day1"),
     ("1:chmod a-w out/day?; cat out/day? > month", "out/day1"),
@@ -82,8 +80,8 @@ def test_nor_if_the_job_has_given_them_other_names_or_modes(run, step, day):
     (job.folder / day).unlink()
     os.kill(pid_of(job, 1), signal.SIGKILL)
     (job.folder / "b").touch()
-    if job.wait() == 0 and result not in [(job.folder / "month").read_text(), *kept_results(job)]:
-        raise ResultChanged()
+    assert job.wait() in (0, 1) and REMOVAL in job.stderr
+    assert result in [(job.folder / "month").read_text(), *kept_results(job)]
 
 
 def test_a_file_that_came_and_went_since_the_checkpoint_is_not_missed(job):
@@ -246,6 +244,57 @@ def test_but_not_for_what_the_job_has_done_there_itself(run, then, fault):
     job = reach_b(run(step := f"1:cat out/day? > month; {then}"))
     job = after_fault(job, fault, lambda: run(step))
     assert REMOVAL not in job.stderr and (job.folder / "month").read_text() == "1\n2\n"
+
+
+@pytest.mark.parametrize("step, day", [
+    ("1:cat out/day? > month; mv out done", "done/day1"),
+    ("1:cat out/day? > month; ln out/day1 fort.10", "out/day1"),
+    ("1:chmod u+x out/day1; cat out/day? > month", "out/day1"),
+], ids=["renamed-folder", "linked", "chmod"])
+def test_the_jobs_own_rename_link_or_mode_excuses_no_edit(run, step, day):
+    job = reach_b(run(step))
+    shell(job, f"echo 7 > {day}")
+    os.kill(pid_of(job, 1), signal.SIGKILL)
+    assert job.wait() == 1 and f"somebody else has changed {job.folder}/{day}" in job.stderr
+    assert (job.folder / "month").read_text() == "1\n2\n"
+
+
+@pytest.mark.parametrize("step", [
+    "1:ln -s out year; cat year/day? > month; rm year",
+    "1:mkdir run; ln -s ../out run/year; (cd run/year; cat day?) > month; rm -r run",
+    "1:cat out/day? > month; chmod 644 out",
+], ids=["removed-link", "removed-folder-of-link", "closed-folder"])
+def test_a_way_that_the_job_has_itself_closed_is_nobody_elses_doing(run, step):
+    job = after_fault(reach_b(run(step)), "rollback", None)
+    shell(job, "chmod 755 out")
+    assert "somebody else" not in job.stderr and (job.folder / "month").read_text() == "1\n2\n"
+
+
+@pytest.mark.parametrize("checkpoint_count", [0, 3])
+def test_a_file_that_goes_after_the_rollback_is_missed_too(run, checkpoint_count):
+    job = reach_b(run("1:cat out/day? > month"))
+    shell(job, "rm a")
+    kill_rank(job, 1)
+    job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
+    for _ in range(checkpoint_count):
+        save_at(job, "a")
+    shell(job, "rm out/day1; touch a b")
+    assert job.wait() == 0 and job.stderr.count(f"{REMOVAL} {job.folder}/out/day1") == 1 and kept_results(job) == ["1\n2\n"]
+
+
+def test_results_are_held_only_until_the_job_has_read_their_inputs_again(run):
+    def held():
+        return list(job.folder.glob(".tocsin-undo-*/earlier/month*"))
+
+    job = reach_b(run("1:cat out/day? > month; date +%N >> month"))
+    kill_rank(job, 1)
+    job.wait_for_output("^at b", count=2)
+    assert held()
+    for _ in range(3):  # Each lets go of what only the one before it had needed.
+        save_at(job, "b")
+    job.wait_until(lambda: not held(), "the results to be let go")
+    shell(job, "rm out/day1; touch b")
+    assert job.wait() == 0 and REMOVAL not in job.stderr and not list(job.folder.glob("tocsin-kept-*"))
 
 
 @pytest.mark.parametrize("look", [

@@ -2,7 +2,7 @@
 
 import pytest
 from protecting import needs_images
-from test_protect_gone_inputs import DAYS, ResultChanged, after_fault, reach_b, shell
+from test_protect_gone_inputs import DAYS, REMOVAL, after_fault, kept_results, reach_b, shell
 from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, kill_all, next_run, save_at  # noqa: F401
 
 pytestmark = needs_images
@@ -25,9 +25,6 @@ def test_the_result_is_that_of_a_run_that_has_paused_at_its_checkpoint(new_job, 
     assert (restored.folder / "month").read_text() == (paused.folder / "month").read_text() != earlier
 
 
-# Known issue (wrong): If the last change before a crash renamed a file that the job had read, and you then remove that file, a resume
-# makes a result anew without it, with status 0 and keeping nothing.
-@pytest.mark.xfail(raises=ResultChanged, strict=True, reason="a known issue")
 def test_a_resume_misses_a_file_that_the_last_call_has_renamed(next_run):
     def run():
         return next_run().start(STEPS, DAYS, "@a", "1:cat out/day? > month; mv out/day1 done || true", "@b", ranks=2, nodes=2, flags=ON_DISK)
@@ -35,5 +32,5 @@ def test_a_resume_misses_a_file_that_the_last_call_has_renamed(next_run):
     job = reach_b(run())
     kill_all(job)
     shell(job, "rm done; touch b")
-    if run().wait() == 0 and (job.folder / "month").read_text() != "1\n2\n":
-        raise ResultChanged()
+    job = run()
+    assert job.wait() == 0 and f"{REMOVAL} {job.folder}/out/day1" in job.stderr and kept_results(job) == ["1\n2\n"]

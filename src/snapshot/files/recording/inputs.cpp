@@ -109,7 +109,11 @@ void Inputs::note_relabelled(const change::Change& change, NodeId node) {
     return;
   const std::optional<Status> found = cached_status_of(path);
   if (!found || exemptions_.covers(path)) return;
-  note_seen(path, *found, node);
+  const bool names_it = std::holds_alternative<change::Create>(change) ||
+                        std::holds_alternative<change::Rename>(change);
+  if (const auto edition =
+          note_seen(path, *found, node) && names_it ? edition_at(path) : std::nullopt)
+    log_.append(node, version_, ReadLog::Relabelled{describe(path, *edition, -1)});
   relabelled_.insert(path);
   if (const auto* link = std::get_if<change::Create>(&change)) relabelled_.insert(link->path);
   if (const auto* rename = std::get_if<change::Rename>(&change)) relabelled_.insert(rename->to);
@@ -336,9 +340,12 @@ bool Inputs::log_opened(const Input& input, NodeId node) {
   return is_older;
 }
 
-void Inputs::note_seen(const std::string& path, const Status& found, NodeId node) {
+// Returns whether it may have been there at the last checkpoint.
+bool Inputs::note_seen(const std::string& path, const Status& found, NodeId node) {
   const std::int64_t since_ns = found.born_ns != 0 ? found.born_ns : found.stamp.modified_ns;
-  if (is_before_version(since_ns, path) != false) log_.note_seen(node, version_, path);
+  if (is_before_version(since_ns, path) == false) return false;
+  log_.note_seen(node, version_, path);
+  return true;
 }
 
 // A file server gives its files their times by its own clock, which only a write to it shows. A

@@ -97,7 +97,7 @@ class Inputs {
   void note_opened(const std::string& path, NodeId node);
   [[nodiscard]] Input describe(const std::string& path, image::FileEdition edition, int file);
   bool log_opened(const Input& input, NodeId node);
-  void note_seen(const std::string& path, const Status& found, NodeId node);
+  bool note_seen(const std::string& path, const Status& found, NodeId node);
   // For a time of the file at `path`. Empty if that file system's clock is not known.
   [[nodiscard]] std::optional<bool> is_before_version(std::int64_t time_ns,
                                                       const std::string& path);

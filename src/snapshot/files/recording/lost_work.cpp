@@ -1,5 +1,6 @@
 #include "snapshot/files/recording/lost_work.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <ranges>
@@ -19,6 +20,8 @@ constexpr std::size_t single_looks_max = 16;
 // Lost work spans a few checkpoints at most. A name that the job has not used again after so many
 // was used by chance, or by a rank whose share of the work has gone to another.
 constexpr std::uint32_t reviews_max = 32;
+// In the home journal's folder of a version. Some paths of then may not be those of its checkpoint.
+constexpr std::string_view ways_mark = "ways";
 
 // The user knows a file by the folder that it is in now.
 std::string name_for_user(const ReadLog::Needed& needed) {
@@ -26,7 +29,7 @@ std::string name_for_user(const ReadLog::Needed& needed) {
     const std::optional<Status> folder = cached_status_of(parent_of(place));
     return folder && (!needed.read || folder->id.inode == needed.read->folder_inode);
   });
-  return found != needed.places.end() ? *found : needed.places.front();
+  return found != needed.places.end() ? *found : needed.path;
 }
 
 std::string describe_miss(const std::string& path) {
@@ -38,6 +41,16 @@ std::string describe_miss(const std::string& path) {
 }
 
 }  // namespace
+
+void LostWork::before(const change::Change& change, std::uint64_t version) {
+  const auto* rename = std::get_if<change::Rename>(&change);
+  if (rename == nullptr || marked_version_ == version || !journals_.has_other_hosts() ||
+      !cached_status_of(rename->path).value_or(Status()).is_folder())
+    return;
+  open_file(join(journals_.home().make_version_folder(version), ways_mark), O_WRONLY | O_CREAT)
+      .reset();
+  marked_version_ = version;
+}
 
 void LostWork::reset(std::uint64_t version) {
   version_ = version;
@@ -58,8 +71,11 @@ void LostWork::add(std::span<const ReadLog::Note> notes, NodeId node, const IsEx
         fresh[path].is_watched = true;
     } else if (const auto* needed = std::get_if<std::vector<ReadLog::Needed>>(&note.subject)) {
       for (const ReadLog::Needed& each : *needed) {
-        if (is_due(each.places.front())) earlier[each.places.front()] = each;
+        if (is_due(each.path)) earlier[each.path] = each;
       }
+    } else if (const auto* named = std::get_if<ReadLog::Relabelled>(&note.subject)) {
+      if (is_due(named->file.path) && !fresh[named->file.path].read)
+        fresh[named->file.path].read = named->file;
     } else if (const auto* alias = std::get_if<Alias>(&note.subject)) {
       if (!is_due(alias->path)) continue;
       aliases[alias->path] = *alias;
@@ -68,6 +84,7 @@ void LostWork::add(std::span<const ReadLog::Note> notes, NodeId node, const IsEx
                input && is_due(input->path)) {
       Need& need = fresh[input->path];
       need.read = *input;
+      need.is_read = true;
       need.is_older = note.is_older;
       need.is_watched |= note.is_older;
       need.must_recur |= note.is_older && note.version == version_;
@@ -75,6 +92,7 @@ void LostWork::add(std::span<const ReadLog::Note> notes, NodeId node, const IsEx
   }
   const std::size_t first = needs_.size();
   const auto add_fresh = [&](const std::string& path, Need need) {
+    need.path = path;
     need.places = {path};
     need.is_fresh = true;
     needs_.push_back(std::move(need));
@@ -107,10 +125,11 @@ bool LostWork::is_there(const std::string& path) {
 
 // Once the job or an undo has moved the ctime of a file without a checksum, only its size and its
 // time of modification are left to go by.
-LostWork::Finding LostWork::look_for(const Need& need, bool trusts_time) try {
+LostWork::Finding LostWork::look_for(Need& need, bool trusts_time) try {
   Finding finding = Finding::gone;
+  const bool compares = need.read && !need.read->is_live;
   for (const std::string& place : need.places) {
-    const bool compares = need.read && !need.read->is_live;
+    need.found_at = place;
     if (!compares && is_there(place)) return Finding::intact;
     if (!compares) continue;
     if (!status_of(place) && !is_absence(errno)) return Finding::unknown;
@@ -126,7 +145,7 @@ LostWork::Finding LostWork::look_for(const Need& need, bool trusts_time) try {
         (verdict == Verdict::unknown && trusts_time && found->size == old.size &&
          found->modified_ns == old.modified_ns))
       return Finding::intact;
-    if (found->handle == old.handle) finding = Finding::changed;
+    finding = std::max(finding, found->handle == old.handle ? Finding::changed : Finding::replaced);
   }
   return finding;
 } catch (const Error&) {
@@ -151,8 +170,10 @@ LostWork::Finding LostWork::judge(Need& need, NameHistory& history, Forecast& fo
            forecast.lacks_records_of(way.back());
   });
   need.may_be_new |= is_unrecorded;
-  return is_unrecorded || (finding == Finding::gone && trace.may_be_gone) ? Finding::by_job
-                                                                          : finding;
+  const bool is_explained = finding == Finding::gone ? trace.may_be_gone
+                                                     : finding == Finding::replaced &&
+                                                           (trace.may_be_new || trace.is_removed);
+  return is_unrecorded || is_explained ? Finding::by_job : finding;
 }
 
 // The records of all nodes are read only if something is amiss. Other hosts' ranks may run on
@@ -190,14 +211,18 @@ std::optional<std::string> LostWork::before_undo(Forecast& forecast, Restore res
   if (resumes && std::ranges::any_of(needs_, &Need::is_fresh) && !forecast.has_untouched_work())
     std::erase_if(needs_, [](const Need& need) { return need.is_fresh; });
   if (needs_.empty()) return std::nullopt;
-  judge_all(forecast, resumes || !journals_.has_other_hosts());
+  const auto has_mark = [](const std::string& folder) {
+    return look_up(join(folder, ways_mark)).has_value();
+  };
+  judge_all(forecast, resumes || !journals_.has_other_hosts() ||
+                          std::ranges::any_of(journals_.home().versions(version_), has_mark));
   std::optional<std::string> missed;
   for (const Need& need : needs_) {
     if (need.finding < Finding::gone || (!need.is_fresh && !need.was_there)) continue;
     const std::string path = name_for_user(need);
-    const bool is_changed = need.finding == Finding::changed || edition_at(path);
+    const bool is_changed = need.finding != Finding::gone && status_of(path);
     // The user may have mended the input that crashed the job, so a resume accepts other contents.
-    if (need.is_fresh && need.read && (is_changed ? !resumes : need.is_older) &&
+    if (need.is_fresh && need.is_read && (is_changed ? !resumes : need.is_older) &&
         !(resumes && need.is_alias)) {
       return fmt::format(
           "somebody else has {} {} since the job read it, and the job would now read it again\n"
@@ -251,8 +276,7 @@ std::vector<std::string> LostWork::review(std::optional<std::uint64_t> next_vers
   if (needs_.empty()) return {};
   judge_all(forecast, false);
   std::erase_if(needs_, [&](Need& need) {
-    const bool is_used = std::ranges::any_of(
-        need.places, [&](const std::string& place) { return log_.has_noted(need.node, place); });
+    const bool is_used = log_.has_noted(need.node, need.path);
     const bool is_last = !next_version || ++need.review_count > reviews_max;
     need.was_there |= need.finding == Finding::intact;
     if (need.finding >= Finding::gone && need.was_there) return false;
@@ -286,6 +310,9 @@ std::vector<std::string> LostWork::settle() {
         warnings.push_back(describe_miss(name_for_user(*missed)));
     }
     needs_.clear();
+  }
+  for (Need& need : needs_) {
+    if (need.finding == Finding::intact) need.places = {need.found_at};
   }
   std::erase_if(askers_, [this](NodeId node) {
     if (std::ranges::count(needs_, node, &Need::node) > 0) return false;

@@ -15,6 +15,7 @@
 // never worth a refusal: OpenFOAM lists its results at each step. See journal/gone-inputs.md.
 #pragma once
 
+#include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/recording/read_log.hpp"
 #include "snapshot/files/undo/forecast.hpp"
@@ -32,6 +33,9 @@ class LostWork {
   LostWork(Journals& journals, const Exemptions& exemptions, ReadLog& log, JobId job)
       : journals_(journals), exemptions_(exemptions), log_(log), job_(job) {}
 
+  // For each of the job's calls. A folder's rename leaves a mark, since other hosts then
+  // need the undo records to know what their paths were at the checkpoint.
+  void before(const change::Change& change, std::uint64_t version);
   // Begins a restore to `version`.
   void reset(std::uint64_t version);
   // Takes up what `node` has noted since then, oldest first.
@@ -48,19 +52,21 @@ class LostWork {
   [[nodiscard]] std::vector<std::string> review_for_all(const IsExcused& is_excused, bool is_final);
 
  private:
-  enum class Finding : std::uint8_t { intact, unknown, by_job, gone, changed };
+  enum class Finding : std::uint8_t { intact, unknown, by_job, gone, replaced, changed };
 
   struct Need : ReadLog::Needed {
     NodeId node{};
     bool is_fresh = false;  // It has been used since the last undo, so the records tell its story.
     bool is_alias = false;  // Its path leads through a symbolic link.
-    bool is_older = false;  // The file that was read was there at a checkpoint.
+    bool is_read = false;
+    bool is_older = false;    // The file that was read was there at a checkpoint.
     bool is_watched = false;  // Otherwise a slower run might have missed it too.
     bool may_be_new = true;
     Finding finding = Finding::intact;
+    std::string found_at;  // If it is intact.
   };
 
-  [[nodiscard]] Finding look_for(const Need& need, bool trusts_time);
+  [[nodiscard]] Finding look_for(Need& need, bool trusts_time);
   void look_afresh();
   [[nodiscard]] bool is_there(const std::string& path);
   [[nodiscard]] Finding judge(Need& need, NameHistory& history, Forecast& forecast);
@@ -73,6 +79,7 @@ class LostWork {
   ReadLog& log_;
   JobId job_;
   std::uint64_t version_ = 0;  // Of the last restore or review.
+  std::optional<std::uint64_t> marked_version_;
   std::vector<Need> needs_;
   std::set<NodeId> askers_;  // The nodes for which the results may be held.
   bool is_undoing_ = false;

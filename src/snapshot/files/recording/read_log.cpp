@@ -199,7 +199,14 @@ void ReadLog::flush() {
     for_each_name(all, [&](std::string_view name) {
       if (seen_.insert(seed + hash_of(name))) fresh.names.append(name).push_back('/');
     });
-    if (!fresh.names.empty()) append(node, version, std::move(fresh));
+    if (fresh.names.empty()) continue;
+    append(node, version, fresh);
+    // The job may remove or repoint a link on the way.
+    fresh.folder = join(resolve_path(all.folder), "");
+    if (fresh.folder == all.folder) continue;
+    for_each_name(
+        fresh, [&](auto name) { opened_.insert(hash_of(node, fresh.folder + std::string(name))); });
+    append(node, version, fresh);
   }
 }
 

@@ -30,17 +30,26 @@ class ReadLog {
   };
   // Something that lost work had used, and that the job has yet to use again.
   struct Needed {
-    std::vector<std::string> places;  // The path that it used, and then others that it may have.
+    std::string path;
+    std::vector<std::string> places;  // Where it may be now.
     std::optional<Input> read;
     bool was_there = false;   // Since the last undo, or by the records, so an absence is a loss.
     bool must_recur = false;  // Otherwise it is one only if the job never uses it again.
     std::uint32_t review_count = 0;
 
     static auto fields(auto& self) {
-      return std::tie(self.places, self.read, self.was_there, self.must_recur, self.review_count);
+      return std::tie(self.path, self.places, self.read, self.was_there, self.must_recur,
+                      self.review_count);
     }
   };
-  using Subject = std::variant<Input, Alias, UsedSoftware, Seen, Names, std::vector<Needed>>;
+  // An older file that the node has linked or renamed, so that any node may read it by a new name.
+  struct Relabelled {
+    Input file;
+
+    static auto fields(auto& self) { return std::tie(self.file); }
+  };
+  using Subject =
+      std::variant<Input, Alias, UsedSoftware, Seen, Names, std::vector<Needed>, Relabelled>;
 
   struct Note {
     NodeId host{};  // On whose disks the path was looked up.
@@ -127,7 +136,7 @@ class ReadLog {
   std::map<Key, File> files_;
   bool lags_ = false;
   Hashes seen_;    // Of this version's paths and sights, with their nodes.
-  Hashes opened_;  // Of the paths of this version's inputs and aliases.
+  Hashes opened_;  // Of the other paths in this version's notes.
   std::vector<Sight> unflushed_;
 };
 

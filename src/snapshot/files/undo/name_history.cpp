@@ -149,6 +149,7 @@ NameHistory::Trace NameHistory::trace(std::span<const std::string> paths,
   for (const Step* step : steps) {
     trace.may_be_gone = trace.has_new_ctime = true;
     trace.may_be_new |= std::holds_alternative<Created>(step->entry);
+    trace.is_removed |= std::holds_alternative<Removed>(step->entry);
     trace.is_written |= is_write(*step);
   }
   return trace;

@@ -16,6 +16,7 @@ class NameHistory {
     std::set<std::string> places;
     bool may_be_gone = false;  // The job has changed the entry itself, or a link on the way to it.
     bool may_be_new = false;   // It need not have been there at the checkpoint.
+    bool is_removed = false;
     bool is_written = false;
     bool has_new_ctime = false;
   };
