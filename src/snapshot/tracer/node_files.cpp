@@ -362,7 +362,17 @@ LostWork::IsExcused NodeFiles::is_elsewhere() const {
 
 // For a rollback: takes up what the nodes that now run here have read since the checkpoint.
 void NodeFiles::take_reads(const Quiesce& quiesce, std::span<const Quiesce::Block> blocks) {
-  lost_work_.reset(quiesce.version);
+  std::set<NodeId> nodes;
+  for (const Quiesce::Block& block : blocks) nodes.insert(block.node);
+  lost_work_.reset(quiesce.version, nodes);
+  const auto remembered = [&](NodeId node) {
+    return inputs_.notes_since(quiesce.version, node, host_, quiesce.needs_all_inputs);
+  };
+  // The new host of a node that leaves this one may not be able to read its notes.
+  for (const Quiesce::Block& block : blocks_) {
+    if (!nodes.contains(block.node))
+      lost_work_.add(remembered(block.node), block.node, is_elsewhere());
+  }
   for (const Quiesce::Block& block : blocks) {
     if (!may_have_run_) residents_.on_first_placed(block.node);
     std::vector<ReadLog::Note> notes = read_log_.take(block.node, quiesce.version);
@@ -377,9 +387,7 @@ void NodeFiles::take_reads(const Quiesce& quiesce, std::span<const Quiesce::Bloc
     }
     inputs_.adopt(of_others, block.node);
     software_.adopt(of_others, block.node);
-    std::ranges::move(
-        inputs_.notes_since(quiesce.version, block.node, host_, quiesce.needs_all_inputs),
-        std::back_inserter(notes));
+    std::ranges::move(remembered(block.node), std::back_inserter(notes));
     lost_work_.add(notes, block.node, is_elsewhere());
   }
 }
@@ -525,12 +533,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   } catch (const Error& error) {
     return {.answer = {.error = error.what(), .warnings = warnings, .is_host_unfit = true}};
   }
-  std::vector<NodeId> nodes;
-  for (const Quiesce::Block& block : blocks_) {
-    read_log_.remove_after(block.node, quiesced_version_);
-    nodes.push_back(block.node);
-  }
-  std::ranges::move(lost_work_.after_undo(nodes, runs_rank_zero_), std::back_inserter(warnings));
+  std::ranges::move(lost_work_.after_undo(runs_rank_zero_), std::back_inserter(warnings));
   survey_disks();
   const std::vector<NodeRecord> first = first_records();
   if (!checks_) staged_.restore(first);

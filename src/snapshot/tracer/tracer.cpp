@@ -203,7 +203,7 @@ void Tracer::on_trap(pid_t thread) {
       SignalReads::is_watched(r))
     return resume_until_return(thread);
   if (counts_links && link_counts_.on_call(thread, r)) return resume_until_return(thread);
-  if (extra_traps().status && is_status_call(r)) return resume_until_return(thread);
+  if (extra_traps().status && is_status_call(r)) return on_status_call(thread, r);
   if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
     return resume_until_return(thread);
   attempt(thread, [&] {
@@ -257,6 +257,17 @@ void Tracer::on_trap(pid_t thread) {
     turns_.on_call(thread, tracee, watched->decode);
   });
   if (!turns_.is_under_way(thread)) offsets_.end_write(thread);
+}
+
+// After a rollback these stop even if Tocsin's own code in the process makes them.
+void Tracer::on_status_call(pid_t thread, const user_regs_struct& r) {
+  const auto note = [&] {
+    const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}, &missing_names_);
+    const std::optional<Lookup> lookup = decode_lookup(static_cast<int>(r.orig_rax), tracee);
+    if (lookup && (r.r9 == image::translated_status_mark || !family::is_raw(thread, r)))
+      handlers_.on_lookup(*lookup, thread);
+  };
+  if (r.orig_rax == SYS_fstat || attempt(thread, note)) resume_until_return(thread);
 }
 
 // No rank has opened an inherited file, so its first read makes it an input.

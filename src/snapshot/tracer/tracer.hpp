@@ -117,6 +117,7 @@ class Tracer {
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
   void add_filters_for_known_ids(pid_t thread);
+  void on_status_call(pid_t thread, const user_regs_struct& r);
   void note_use_of_inherited(pid_t thread, const user_regs_struct& call);
   [[nodiscard]] bool passes_swaps(pid_t thread, const user_regs_struct& call, bool is_plain_swap);
   // False if the thread has to stay stopped, for a rollback.

@@ -282,6 +282,18 @@ def test_a_file_that_goes_after_the_rollback_is_missed_too(run, checkpoint_count
     assert job.wait() == 0 and job.stderr.count(f"{REMOVAL} {job.folder}/out/day1") == 1 and kept_results(job) == ["1\n2\n"]
 
 
+def test_a_stat_is_noted_after_a_rollback_too(next_run):
+    job = next_run().start(STEPS, DAYS, "@a", "1:echo 3 > out/day2", "@b", "@c", "1:stat -c %n out/day1 > month || true", "@d", ranks=2, flags=ON_DISK)
+    kill_rank(reach_b(job), 1)
+    job.wait_for_output("^at b", count=2)
+    go_on(job, "b", to="c")
+    go_on(job, "c", to="d")
+    shell(job, "rm out/day1")
+    kill_rank(job, 1)
+    shell(job, "touch d")
+    assert job.wait() == 0 and kept_results(job) == ["out/day1\n"]
+
+
 def test_results_are_held_only_until_the_job_has_read_their_inputs_again(run):
     def held():
         return list(job.folder.glob(".tocsin-undo-*/earlier/month*"))

@@ -52,7 +52,9 @@ void LostWork::before(const change::Change& change, std::uint64_t version) {
   marked_version_ = version;
 }
 
-void LostWork::reset(std::uint64_t version) {
+void LostWork::reset(std::uint64_t version, std::set<NodeId> nodes) {
+  nodes_ = std::move(nodes);
+  askers_.clear();
   version_ = version;
   needs_.clear();
   is_undoing_ = true;
@@ -231,7 +233,9 @@ std::optional<std::string> LostWork::before_undo(Forecast& forecast, Restore res
     }
     if (!missed && (need.is_watched || is_changed)) missed = path;
   }
-  std::erase_if(needs_, [&](const Need& need) { return missed || !need.is_watched; });
+  std::erase_if(needs_, [&](const Need& need) {
+    return missed || !need.is_watched || !nodes_.contains(need.node);
+  });
   for (Need& need : needs_) {
     if (std::exchange(need.is_fresh, false)) need.was_there = !need.may_be_new;
     askers_.insert(need.node);
@@ -250,7 +254,8 @@ std::optional<std::string> LostWork::before_undo(Forecast& forecast, Restore res
   return std::nullopt;
 }
 
-std::vector<std::string> LostWork::after_undo(std::span<const NodeId> nodes, bool leads) {
+std::vector<std::string> LostWork::after_undo(bool leads) {
+  for (const NodeId node : nodes_) log_.remove_after(node, version_);
   look_afresh();
   for (Need& need : needs_) {
     need.finding = look_for(need, true);
@@ -260,7 +265,7 @@ std::vector<std::string> LostWork::after_undo(std::span<const NodeId> nodes, boo
     return need.finding >= Finding::gone && !need.was_there && !need.must_recur;
   });
   is_undoing_ = false;
-  askers_ = {nodes.begin(), nodes.end()};
+  askers_ = nodes_;
   std::vector<std::string> warnings = settle();
   if (!std::exchange(has_missed_, false) && !leads) return warnings;
   for (const Journal& journal : journals_.opened() | std::views::values) {
@@ -294,7 +299,7 @@ std::vector<std::string> LostWork::review_for_all(const IsExcused& is_excused, b
   if (is_undoing_) return {};
   for (const NodeId node :
        is_final ? EarlierResults(journals_.home()).askers() : std::vector<NodeId>()) {
-    if (!askers_.contains(node)) add(log_.read(node, version_), node, is_excused);
+    if (!nodes_.contains(node)) add(log_.read(node, version_), node, is_excused);
   }
   std::erase_if(needs_, [](const Need& need) { return need.is_fresh; });
   return review(version_);

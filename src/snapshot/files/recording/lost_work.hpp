@@ -36,14 +36,14 @@ class LostWork {
   // For each of the job's calls. A folder's rename leaves a mark, since other hosts then
   // need the undo records to know what their paths were at the checkpoint.
   void before(const change::Change& change, std::uint64_t version);
-  // Begins a restore to `version`.
-  void reset(std::uint64_t version);
+  // Begins a restore to `version`, after which `nodes` run here.
+  void reset(std::uint64_t version, std::set<NodeId> nodes);
   // Takes up what `node` has noted since then, oldest first.
   void add(std::span<const ReadLog::Note> notes, NodeId node, const IsExcused& is_excused);
   // Returns why the restore must be refused, if it must.
   [[nodiscard]] std::optional<std::string> before_undo(Forecast& forecast, Restore restore);
-  // `nodes` now run here. One host `leads`, in case another has missed a name and is lost.
-  [[nodiscard]] std::vector<std::string> after_undo(std::span<const NodeId> nodes, bool leads);
+  // One host `leads`, in case another has missed a name and is lost.
+  [[nodiscard]] std::vector<std::string> after_undo(bool leads);
   // While the processes are parked or gone, and the log still knows what they have used. There is
   // no `next_version` once the job is over for good.
   [[nodiscard]] std::vector<std::string> review(std::optional<std::uint64_t> next_version);
@@ -81,7 +81,8 @@ class LostWork {
   std::uint64_t version_ = 0;  // Of the last restore or review.
   std::optional<std::uint64_t> marked_version_;
   std::vector<Need> needs_;
-  std::set<NodeId> askers_;  // The nodes for which the results may be held.
+  std::set<NodeId> nodes_;
+  std::set<NodeId> askers_;  // Those for which the results may be held.
   bool is_undoing_ = false;
   bool has_missed_ = false;                         // Before the undo.
   std::map<std::string, std::size_t> look_counts_;  // By folder, in one round of looks.
