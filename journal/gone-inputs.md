@@ -4,14 +4,33 @@
 Promise 19 alone allows it, since a slower run would have missed the file too. But the user may have removed the days *because* the month was there, and the undo then destroys the only right month.
 Promise 27 pulls the other way: an archiver must not end a job.
 
-## A file that was read
+## Hold first, and let the rerun judge
 
-The job will certainly read it again, so the restore is refused before it changes anything (`recording/gone_inputs.hpp`). A resume learns of the reads from the earlier jobs' `reads.*` logs.
+The first design looked once, before the undo, and asked whether the job itself explained an absence. In doubt it said yes. Each fix added a way to follow names, and eight wrong answers were still found:
+by a rename, a link, a mode, a full disk, one `EIO`, a server's clock, and a file that went after the look. `recording/lost_work.hpp` replaces it.
 
-- A rollback used to remove those logs at its first step, since a second rollback must not judge them after an undo. Now it renames them, and they go when the undo has ended.
-- A resume with nothing to undo, as after a clean stop, looks at nothing. Nor does one whose undo had already begun.
-- An edited file is still not compared at a resume: the user may have mended the input that crashed the job.
-- The log is not synced. Its write-back starts before the host's next change to a file, or after a second, and nobody waits for it. A `fdatasync` there would be one more for each file that a job makes after a read.
+| Option | Verdict |
+|---|---|
+| Turn the default round: keep whenever an absence is not proved to be the job's | Nearly free, but it misses a file that goes after the undo, and keeps logs for a job that removes its own files |
+| Keep every result that differs | Each job with a time in its log leaves a folder after each fault |
+| Hold, strike off each name that the rerun meets, and keep if one is left | A rerun that hands out its work otherwise, or names its scratch files at random, leaves a folder |
+| Hold the inputs, by hard links | That moves their ctimes and link counts, and fails on other people's files |
+| Hold a whole new result by a link | The undo cuts such a file in place, so that other hosts' descriptors stay good. It would have to give that up. Not built |
+| **Hold a copy, and keep it only if a later look misses something** | Chosen. A name is let go once it is still as it was and has been used again. One that the undo has removed was the job's own |
+
+What is still needed is written to the log of reads at each cut, so a second rollback, a new host and a resume take it up with no further state.
+
+A file that was read and has gone before the undo still refuses the restore, since the job will certainly read it again. A resume accepts an edit, which may have mended the input that crashed the job, and keeps the earlier results.
+
+Wrong guesses, each of which the generated test (`test_protect_generated_inputs.py`) showed:
+
+- That the job's rename of a file explains another file at its name. It explains only an absence.
+- That the node which reads a file knows its names. Another may have linked it, so that one notes its edition.
+- That a path through the job's own symbolic link is enough. The undo removes the link, so the real path is noted too.
+
+The released code fails 11 of that test's first 40 cases.
+
+The log of reads is not synced. Its write-back starts before the host's next change to a file, or after a second, and nobody waits for it. A `fdatasync` there would be one more for each file that a job makes after a read.
 
 ## A name that was only seen
 
@@ -51,7 +70,10 @@ A first listing still pays for the table and the log. And the tracer finds the c
 
 - The new result stands under the old name, with status 0. That is [a known issue](../README.md#known-issues).
 - Without `--checkpoint-dir` a `stat` is not noted, since on most hosts it does not stop for the tracer.
-- Nothing is kept on a disk that lacks room for twice as much, nor on another host's own disk. Hidden names in a listing are not noted.
+- If a file goes only after the undo, nothing is kept on a disk that has been full since, or lacked room for twice as much, nor in a tmpfs other than the working folder's.
+- Nothing is kept on another host's own disk. Hidden names in a listing are not noted.
+- In a job of several hosts, a name that was only listed passes for the job's own if it goes in the very time of the undo.
+- A name that the job has not used again after 32 checkpoints is let go.
 - The notes of a lost host need a shared hidden folder, and those of its last second may be missing.
-- After an archiver, a rollback copies what the job has written since the checkpoint, and a log with times in it stays in the kept folder.
+- After an archiver, a log with times in it stays in the kept folder.
 - A host reads all hosts' undo records if a name that it has seen has gone, even if another host of the job has removed it.

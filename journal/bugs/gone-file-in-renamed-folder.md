@@ -11,5 +11,3 @@ The rollback said nothing, and neither kept the earlier result.
 If the folder has gone too, the file has to be at one of the paths to which those renames lead.
 
 **Test.** `test_a_file_is_missed_in_a_folder_that_the_job_has_renamed`.
-
-**Left.** A name that was only listed has no note of its folder's inode, and a file that the job has linked or given a mode passes for one that the undo will bring back. These are a known issue.
