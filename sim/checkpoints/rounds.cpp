@@ -335,7 +335,7 @@ class Job {
       if (current.fate == Try::Fate::refused)
         return host.round.on_refused(shortage, host.demanded());
       host.is_lent = false;
-      return host.round.on_stored();
+      return host.round.on_stored(/*is_whole=*/!fails());
     });
   }
 

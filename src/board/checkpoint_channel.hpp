@@ -2,7 +2,8 @@
 // process's channel, which the program's own threads read, and its messages have a fixed size,
 // because the thread must not allocate while the others are parked.
 //
-// The agent answers each report with one order. It answers `resume` to abandon a checkpoint.
+// The agent answers each report with one order. It answers `resume` to abandon a checkpoint, and
+// `discard` and then `save` once more if an image on its host has outgrown its room.
 //
 //   A checkpoint                                 A restore
 //   order   park                                 order   restore, with the image
@@ -34,6 +35,7 @@ struct CheckpointMessage {
     // `characters` hold the lines of output that the process has begun.
     save,
     measure,  // The parked process is to answer `parked` again, with the `tally` of an image.
+    discard,  // The process is to let go of what it has saved, and to answer `parked`.
     // It comes with the image, the node's new file for shared regions, and any still segment.
     // `number` is for how many nanoseconds the run was stored, which its clocks are not to count.
     restore,

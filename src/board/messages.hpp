@@ -315,8 +315,10 @@ struct Finalized {};
 // A restore puts all of a node's shared regions into one file.
 struct RegionPlace {
   std::uint64_t offset = 0;
-  bool is_saved_here = false;  // The contents are in this process's image, and in no other.
-  static auto fields(auto& self) { return std::tie(self.offset, self.is_saved_here); }
+  // These bytes of the region go into this process's image, and into no other.
+  std::uint64_t share_start = 0;
+  std::uint64_t share_end = 0;
+  static auto fields(auto& self) { return std::tie(self.offset, self.share_start, self.share_end); }
 };
 
 struct RegionsPlaced {

@@ -136,6 +136,8 @@ class ServerInterface {
   // This node's ranks are gone, and so many are about to be restored here. The server leaves them
   // their memory until it is called with nothing, once they are back.
   virtual void expect_ranks(std::optional<std::size_t> count) = 0;
+  // As CommitProtocol::on_ranks_placed.
+  virtual void on_ranks_placed(std::vector<checkpoints::Bequest> images) = 0;
   // Between these two calls the ranks are running, and may grow into the memory that is reserved
   // for their images. The second returns false if they have. Those files must then not be written.
   virtual void begin_tentative_reservations() = 0;

@@ -202,7 +202,8 @@ std::optional<Reply> RequestHandler::reserve(const Pending& pending) {
 Reply RequestHandler::take_buffer(const Pending& pending) {
   const auto& request = std::get<Reserve>(pending.operation);
   try {
-    const BufferPointer buffer = context_.buffers.take(request.size);
+    const BufferPointer buffer = request.is_list ? context_.buffers.take_for_list(request.size)
+                                                 : context_.buffers.take(request.size);
     Reply reply{{.ticket = ++last_id_}, buffer->lend_for_writing()};
     if (request.place) context_.buffers.note_lent_for_image(*buffer);
     reservations_.emplace(last_id_, Reservation{pending.requester, buffer});
@@ -412,7 +413,10 @@ std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
     reserve_timer_.start(room_check_interval);
     return std::nullopt;
   }
-  if (context_.watermarks().is_short_of_memory && context_.buffers.leaves_ranks_no_room()) {
+  // The images that have yet to come may be much smaller, so only those that are here count.
+  if (context_.watermarks().is_short_of_memory &&
+      context_.buffers.leaves_ranks_no_room(
+          context_.holdings.estimate_memory_of(request.key.version, 0))) {
     return Reply{{.failure_text = fmt::format(
                       "node {} has no memory for the ranks that it is to run, beside their "
                       "checkpoint. More --spare-nodes would prevent this",

@@ -54,6 +54,7 @@ struct Reserve {
   // If the answer has a `keeper_socket`, the writer must lend its memory.
   std::optional<Place> place;
   bool may_overflow = false;  // For a large shard that has no `place`.
+  bool is_list = false;       // See BufferPool::take_for_list. Only the agent can set it.
   static auto fields(auto& self) { return std::tie(self.size); }
 };
 

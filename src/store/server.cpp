@@ -50,6 +50,7 @@ class CheckpointServer final : public ServerInterface {
   void try_room(const Load& load, std::function<void(bool)> done) override;
   void end_room_trial() override;
   void expect_ranks(std::optional<std::size_t> count) override;
+  void on_ranks_placed(std::vector<checkpoints::Bequest> images) override;
   void begin_tentative_reservations() override { buffers_.begin_tentative_loans(); }
   [[nodiscard]] bool confirm_reservations() override { return buffers_.confirm_loans(); }
   [[nodiscard]] std::string spill_folder() const override { return buffers_.spill_folder(); }
@@ -216,6 +217,13 @@ void CheckpointServer::end_room_trial() {
 void CheckpointServer::expect_ranks(std::optional<std::size_t> count) {
   loop_.post([this, count] {
     expected_ranks_ = count;
+    has_changed_ = true;
+  });
+}
+
+void CheckpointServer::on_ranks_placed(std::vector<checkpoints::Bequest> images) {
+  loop_.post([this, images = std::move(images)] {
+    commit_.on_ranks_placed(images);
     has_changed_ = true;
   });
 }

@@ -125,6 +125,37 @@ TEST_F(BufferPoolOnASmallMachine, WithADiskItLeavesAReserveForEachCore) {
   EXPECT_LE(pool.make_room().time_left, 0s);
 }
 
+TEST_F(BufferPoolOnASmallMachine, AnOverrunOfTheBrakeKeepsItSmallOnlyForAWhile) {
+  const BufferPool pool({.spill_folder = testing::TempDir(), .root = root_, .core_count = 2});
+  const auto count_small_versions = [&](bool rolls_back) {
+    set_available(900);
+    BufferPointer buffer = pool.take(20 * mebibyte);
+    set_available(20);
+    EXPECT_TRUE(finish_making_room(pool));
+    if (rolls_back) pool.set_aside_for_ranks(1);
+    pool.set_aside_for_ranks(0);
+    set_available(900);
+    int count = 0;
+    for (; pool.capacity(Margin::wide).memory < 400 * mebibyte && count < 10'000; ++count)
+      pool.age();
+    return count;
+  };
+  EXPECT_EQ(count_small_versions(false), 4);
+  EXPECT_EQ(count_small_versions(false), 8);
+  EXPECT_EQ(count_small_versions(true), 16 * 64);
+}
+
+TEST_F(BufferPoolOnASmallMachine, AListGoesPastTheMarginAndTheLimit) {
+  const BufferPool pool({.memory_max = 21 * mebibyte, .spill_folder = "", .root = root_});
+  set_available(900);
+  const BufferPointer image = pool.take(20 * mebibyte);
+  set_available(100);
+  for (const std::uint64_t size : {4096L, 2 * mebibyte}) {
+    EXPECT_THROW(std::ignore = pool.take(size), NoRoom);
+    EXPECT_GE(pool.take_for_list(size)->bytes().size(), size);
+  }
+}
+
 TEST_F(BufferPoolOnASmallMachine, WithoutABrakeItKeepsOnlyAnEighth) {
   const BufferPool pool({.spill_folder = testing::TempDir(), .root = root_, .has_brake = false});
   set_available(400);

@@ -17,6 +17,10 @@ using Task = checkpoints::Round::Task;
 
 constexpr Duration readiness_interval = 10ms;
 
+// While room is lacking, the ranks are parked only now and then, to find out whether it still is.
+constexpr Duration measurement_gap_min = 30s;
+constexpr int pauses_per_gap = 20;
+
 // A process that has departed may wait for one that is held, or leave a helper that never exits. So
 // the rest are held for only a part of each period.
 constexpr Duration departure_hold_max = 5s;
@@ -240,6 +244,9 @@ bool Checkpointer::can_wait_for_room(const Obstacle& obstacle) const {
 
 void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   if (obstacle && !can_wait_for_room(*obstacle)) return note(*obstacle);
+  // The refusal goes by the last images, and the next may be far smaller.
+  const bool measures = obstacle && round_.confirmed() != 0 && Clock::now() >= next_measurement_;
+  if (measures) snapshot_->doubt_sizes();
   Attempt& attempt = services_.attempt;
   const Population population{snapshot_->spawned(),
                               attempt.early_exits().take_recent(),
@@ -251,7 +258,7 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
                               obstacle ? obstacle->text : ""};
   const bool is_news = population.is_news(loads_) || context_.settings.protect->replaces_slow_hosts;
   const auto finding = outlived_.examine(count_operations(attempt.local_processes()));
-  carry_out(round_.on_reserved({.has_room = !obstacle,
+  carry_out(round_.on_reserved({.has_room = !obstacle || measures,
                                 .is_blocked = deadlock_check_.is_blocked(attempt.local_processes()),
                                 .is_standing_still = awaits_progress()}),
             {.flags = (finding.all_have_advanced ? all_have_advanced : 0) |
@@ -311,7 +318,7 @@ void Checkpointer::on_all_ready(const Decision& decision, bool are_all_blocked) 
   // No host awaits that version any more, and its buffers would be in the way of the next.
   if (std::exchange(has_failed_version_, false))
     services_.store.abandon_uncommitted(next_stamp(), round_.confirmed());
-  if (!refusal.empty()) services_.store.give_up_aged();
+  if (!refusal.empty()) services_.store.give_up_aged(next_stamp());
 
   outlived_.on_agreed({.all_have_advanced = (decision.flags & all_have_advanced) != 0,
                        .none_has_advanced = (decision.flags & none_has_advanced) != 0});
@@ -351,6 +358,10 @@ void Checkpointer::park(Duration patience) {
 
 void Checkpointer::on_parked(const std::optional<Obstacle>& obstacle) {
   if (!obstacle) context_.log.record(phase_event("parked"));
+  if (shortage_.length() || (obstacle && obstacle->lack != Obstacle::Lack::none)) {
+    const Duration pause = Clock::now() - meter_.parked_at();
+    next_measurement_ = Clock::now() + std::max(measurement_gap_min, pause * pauses_per_gap);
+  }
   if (obstacle && !is_past_finalize()) {
     note(*obstacle);
     // Only the 1st, 2nd, 4th and so on, since an obstacle may last for hours.
@@ -413,6 +424,8 @@ void Checkpointer::publish(Duration hold) {
     hold_.start(meter_.parked_at() + hold);
   }
   obstacles_.clear();
+  shortage_.on_try("");
+  next_measurement_ = {};
   failed_parkings_ = 0;
   counts_when_due_.reset();
   spawn_hold_.on_taken();
@@ -429,7 +442,12 @@ void Checkpointer::publish(Duration hold) {
 }
 
 void Checkpointer::on_stored(const std::string& error) {
-  if (error.empty()) return carry_out(round_.on_stored());
+  if (error.empty() && round_.step() == Step::copying) {
+    return services_.store.get_status(lifetime_, [this](const store::Watermarks& status) {
+      carry_out(round_.on_stored(status.lost_shard.flush.version != version()));
+    });
+  }
+  if (error.empty()) return carry_out(round_.on_stored(/*is_whole=*/true));
   const Round::Effects effects = round_.on_refused(losses_.length(), demanded());
   has_failed_version_ = round_.lacks_room_for_parity();
   on_failed_in_store(effects, error);
@@ -487,7 +505,7 @@ void Checkpointer::set_parked(bool is_parked) {
 }
 
 void Checkpointer::note(const Obstacle& obstacle) {
-  if (obstacle.lack == Obstacle::Lack::folder) services_.store.give_up_aged();
+  if (obstacle.lack == Obstacle::Lack::folder) services_.store.give_up_aged(next_stamp());
   if (can_wait_for_room(obstacle)) return;  // The next try tells all hosts.
   if (!obstacles_.add(obstacle, Clock::now()) || std::exchange(has_given_up_, true)) return;
   services_.attempt.attribution().stop({1, "--protect cannot save this job: " + obstacle.text});
@@ -499,7 +517,7 @@ void Checkpointer::on_report(ProcessId process, const board::CheckpointMessage& 
 }
 
 void Checkpointer::on_place_regions(Process& process, const board::PlaceRegions& request) {
-  if (snapshot_) process.send(snapshot_->place(process.id(), request));
+  if (snapshot_) snapshot_->on_place_regions(process.id(), request);
 }
 
 }  // namespace tocsin::agent

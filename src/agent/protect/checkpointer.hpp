@@ -131,7 +131,8 @@ class Checkpointer {
   bool shares_nameless_file_ = false;  // At the last try. Only all hosts together can tell.
   std::uint64_t failed_parkings_ = 0;  // On this host, since the last checkpoint.
   WaitRegistry::Registration readiness_wait_;
-  Instant unready_since_;  // When that wait began.
+  Instant next_measurement_;  // The earliest, while room is lacking.
+  Instant unready_since_;     // When that wait began.
   std::optional<OperationCounts> counts_when_due_;
   DeadlockCheck deadlock_check_;
   std::optional<Instant> blocked_since_;  // The first of the tries that it has put off.

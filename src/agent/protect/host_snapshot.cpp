@@ -10,6 +10,7 @@
 #include "agent/children/process_table.hpp"
 #include "agent/children/rank_priority.hpp"
 #include "base/error.hpp"
+#include "base/phase_event.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -23,6 +24,12 @@ constexpr Duration parking_max = 5s;
 constexpr Duration plan_interval = 50ms;
 constexpr std::uint64_t unchecked_growth = 8 << 20;
 constexpr std::uint32_t still_renewal_period = 8;  // In checkpoints.
+// The second plan may move a still segment, which changes the sizes once more.
+constexpr int save_count_max = 3;
+
+std::optional<Obstacle> failure_of(const std::string& error) {
+  return error.empty() ? std::nullopt : std::optional(Obstacle{false, error});
+}
 
 }  // namespace
 
@@ -54,12 +61,13 @@ void HostSnapshot::reserve(Handler done) {
         .last = services_.sizes.last(placement().logical(id)),
         .still_shard = rank ? std::optional(world.still_shard_of(*rank)) : std::nullopt,
         .may_renew_still = label_ % still_renewal_period == 0,
-        .must_renew_still = is_cramped_};
+        .must_renew_still = is_cramped_ || (part.buffers && part.buffers->has_made_still())};
     part.buffers.emplace(services_.store, forecast, planned_for_.shards);
   }
   const store::PlanShards request{
       .next = planned_for_,
-      .has_guessed_sizes = sizes_ != Sizes::measured && unmeasured > predicted_bytes() / 16,
+      .has_guessed_sizes = sizes_ == Sizes::to_be_measured ||
+                           (sizes_ == Sizes::predicted && unmeasured > predicted_bytes() / 16),
       .can_wait = !has_parked_ && !services_.demands.halts(placement())};
   services_.store.plan(request, lifetime_,
                        [this, done = std::move(done)](const store::Response& response) {
@@ -85,7 +93,10 @@ void HostSnapshot::follow_plan(const store::Response& response, const Handler& d
     count_down();
   };
   begin_step(1, [this, refusal, done](const auto& obstacle) {
-    if (!obstacle && *refusal && (!std::exchange(is_cramped_, true) || leave_out_new_workers()))
+    // A new still segment may need less memory than the old, but needs more of the folder.
+    const bool lacks_memory = *refusal && (*refusal)->lack == Obstacle::Lack::memory;
+    if (!obstacle && *refusal &&
+        ((lacks_memory && !std::exchange(is_cramped_, true)) || leave_out_new_workers()))
       return reserve(done);
     done(obstacle ? obstacle : *refusal);
   });
@@ -127,8 +138,8 @@ HostLoad HostSnapshot::predict(ProcessId id, const Part& part) const {
   return services_.sizes.predict(placement().logical(id), part.memory, counts_new_workers_);
 }
 
-// The processes have run since their buffers were reserved. An image that outgrows its
-// room costs another pause.
+// The processes have run since their buffers were reserved. An image that outgrows its room makes
+// the pause longer.
 void HostSnapshot::reserve_again_if_grown(Handler done) {
   has_parked_ = true;
   const bool has_room =
@@ -168,30 +179,51 @@ void HostSnapshot::park(Duration patience, Handler done) {
   count_down();
 }
 
-board::RegionsPlaced HostSnapshot::place(ProcessId process, const board::PlaceRegions& request) {
-  RegionLayout& layout = layouts_[placement().logical(process).node];
-  board::RegionsPlaced placed;
-  for (const board::RegionId& region : request.regions) {
-    placed.places.push_back(layout.place(region, process));
+void HostSnapshot::on_place_regions(ProcessId process, const board::PlaceRegions& request) {
+  parts_.at(process).unplaced = request;
+  const auto has_asked = [](const Part& part) { return part.unplaced.has_value(); };
+  if (has_placed_regions_ || std::ranges::all_of(parts_ | std::views::values, has_asked))
+    place_regions();
+}
+
+void HostSnapshot::place_regions() {
+  if (!std::exchange(has_placed_regions_, true)) {
+    for (const auto& [id, part] : parts_) {
+      if (!part.unplaced) continue;
+      const ProcessId logical = placement().logical(id);
+      for (const board::RegionId& region : part.unplaced->regions)
+        layouts_[logical.node].add(region, logical);
+    }
   }
-  return placed;
+  for (auto& [id, part] : parts_) {
+    const std::optional<board::PlaceRegions> request = std::exchange(part.unplaced, {});
+    Process* process = request ? services_.attempt.local_processes().find(id) : nullptr;
+    if (process == nullptr) continue;
+    const ProcessId logical = placement().logical(id);
+    board::RegionsPlaced placed;
+    for (const board::RegionId& region : request->regions)
+      placed.places.push_back(layouts_[logical.node].place(region, logical));
+    process->send(placed);
+  }
 }
 
 std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
                                                 const CheckpointMessage& report) {
   Part& part = parts_.at(process);
+  const bool has_outgrown = report.kind == Kind::postponed && report.tally.end > 0;
   std::optional<Obstacle> obstacle;
-  if (report.kind != Kind::parked && report.kind != Kind::saved) {
+  if (report.kind != Kind::parked && report.kind != Kind::saved &&
+      !(has_outgrown && will_save_again())) {
     obstacle = {report.kind == Kind::postponed,
                 fmt::format("{} {}", name_process(process, placement()), report.text()),
                 report.number, report.subject};
   }
-  if (report.tally.end > 0 && report.kind == Kind::parked) {
-    services_.sizes.record(
-        placement().logical(process),
-        {.memory = part.memory.own, .tally = report.tally, .lacks_workers = true});
-  } else if (report.tally.end > 0) {
-    part.saved = part.buffers->record_of(report.tally, part.memory.total());
+  const ImageTally tally = report.kind == Kind::saved ? report.tally : report.tally.if_discarded();
+  if (tally.end > 0 && report.kind == Kind::parked) {
+    services_.sizes.record(placement().logical(process),
+                           {.memory = part.memory.own, .tally = tally, .lacks_workers = true});
+  } else if (tally.end > 0) {
+    part.saved = part.buffers->record_of(tally, part.memory.total());
     services_.sizes.record(placement().logical(process), part.saved);
   }
   if (has_resumed_) {
@@ -205,10 +237,13 @@ std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
   return obstacle;
 }
 
+bool HostSnapshot::will_save_again() { return must_save_again_ = save_count_ < save_count_max; }
+
 void HostSnapshot::borrow(Part& part) {
   const std::size_t count =
       part.buffers->borrow(part.saved.tally, [this](bool may_retry, const std::string& error) {
-        count_down(error.empty() ? std::nullopt : std::optional(Obstacle{may_retry, error}));
+        const bool is_obstacle = !error.empty() && !(may_retry && will_save_again());
+        count_down(is_obstacle ? std::optional(Obstacle{may_retry, error}) : std::nullopt);
       });
   must_stay_parked_ |= count > 0;
   unfinished_ += count;
@@ -216,7 +251,11 @@ void HostSnapshot::borrow(Part& part) {
 
 // Only now does nobody write to the shared regions, or to the files.
 void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
-  begin_step(parts_.size() + 1, std::move(done));  // The images, and the cut.
+  // The images and the cut are made side by side. The first obstacle ends the step.
+  const Handler finish = [done = std::make_shared<Handler>(std::move(done)),
+                          left = std::make_shared<int>(2)](const auto& obstacle) {
+    if (*done && (obstacle || --*left == 0)) std::exchange(*done, nullptr)(obstacle);
+  };
   parking_timeout_.stop();
   // Once the input has ended, the image holds what is left of it.
   InputFeed* input = services_.attempt.local_processes().input_feed();
@@ -224,41 +263,72 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
     input->check_bait();
     input->record_given();
   }
-  const std::uint64_t position = input != nullptr && !input->has_ended() ? input->position() : 0;
-  for (auto& [id, part] : parts_) {
-    CheckpointMessage order{Kind::save, placement().rank_of(id) == 0 ? position : 0};
-    if (const Process* process = services_.attempt.local_processes().find(id)) {
-      process->output.save_unfinished_lines(order.characters);
-      cut.families.push_back({process->pid(), placement().logical(id).node});
-    }
-    const std::vector<int> files = part.buffers->prepare_order(cut.version, order);
-    if (!counts_new_workers_) order.rooms[0].size_max = UINT64_MAX;
-    const bool is_sent = services_.channels.send(id, order, files);
-    part.buffers->close_keeper_sockets();
-    if (!is_sent) {
-      flush_output();
-      return count_down(
-          Obstacle{true, "this user has too many descriptors in flight; raise `ulimit -Hn`"});
-    }
-    part.stage = Stage::saving;
-  }
+  input_position_ = input != nullptr && !input->has_ended() ? input->position() : 0;
+  stamp_ = cut.version;
+  write_images(finish);
   flush_output();
+  if (!parts_.empty() && !done_) return;  // An order could not be sent.
+  for (const ProcessId id : parts_ | std::views::keys) {
+    if (const Process* process = services_.attempt.local_processes().find(id))
+      cut.families.push_back({process->pid(), placement().logical(id).node});
+  }
   cut.printed_to = services_.context.settings.protect->printed_to;
   carried_.cut(cut, predicted_bytes() - services_.files.carried_bytes(),
-               [this](const snapshot::files::Answer& answer) {
+               [this, finish](const snapshot::files::Answer& answer) {
                  notes_ = {.job = services_.context.settings.job,
                            .host = services_.context.settings.self,
                            .states = answer.outputs,
                            .manifest = answer.manifest,
                            .held_paths = answer.held_paths};
                  shared_nameless_file_ = answer.shared_nameless_file;
-                 count_down_or_fail(answer.error);
+                 finish(failure_of(answer.error));
                });
+}
+
+void HostSnapshot::write_images(const Handler& done) {
+  ++save_count_;
+  must_save_again_ = must_stay_parked_ = false;
+  begin_step(parts_.size() + 1, [this, done](const auto& obstacle) {
+    obstacle || !must_save_again_ ? done(obstacle) : discard_images(done);
+  });
+  for (auto& [id, part] : parts_) {
+    CheckpointMessage order{Kind::save, placement().rank_of(id) == 0 ? input_position_ : 0};
+    if (const Process* process = services_.attempt.local_processes().find(id))
+      process->output.save_unfinished_lines(order.characters);
+    const std::vector<int> files = part.buffers->prepare_order(stamp_, order);
+    if (!counts_new_workers_) order.rooms[0].size_max = UINT64_MAX;
+    const bool is_sent = services_.channels.send(id, order, files);
+    part.buffers->close_keeper_sockets();
+    if (!is_sent) {
+      return count_down(
+          Obstacle{true, "this user has too many descriptors in flight; raise `ulimit -Hn`"});
+    }
+    part.stage = Stage::saving;
+  }
+  count_down();
+}
+
+// The processes have stayed parked, so the sizes that they have just reported are exact.
+void HostSnapshot::discard_images(const Handler& done) {
+  services_.context.log.record(phase_event("outgrown"));
+  sizes_ = Sizes::measured;
+  const Handler write = [this, done](const auto& obstacle) {
+    obstacle ? done(obstacle) : write_images(done);
+  };
+  begin_step(parts_.size() + 1,
+             [this, write](const auto& obstacle) { obstacle ? write(obstacle) : reserve(write); });
+  for (auto& [id, part] : parts_) {
+    part.saved.tally = part.saved.tally.if_discarded();
+    services_.sizes.record(placement().logical(id), part.saved);
+    part.stage = Stage::parking;
+    services_.channels.send(id, {Kind::discard});
+  }
+  count_down();
 }
 
 void HostSnapshot::on_parking_timeout() {
   for (const auto& [id, part] : parts_) {
-    if (part.stage != Stage::parking) continue;
+    if (part.stage != Stage::parking || part.unplaced) continue;
     return count_down(
         Obstacle{true, name_process(id, placement()) +
                            " is stopped, or stays in a function that MPI called back"});
@@ -273,6 +343,7 @@ void HostSnapshot::withhold_unfinished_lines(bool withholds) {
 void HostSnapshot::resume() {
   withhold_unfinished_lines(false);
   has_resumed_ = true;
+  place_regions();
   parking_timeout_.stop();
   for (auto& [id, part] : parts_) {
     if (part.stage != Stage::parked && part.stage != Stage::saved) continue;
@@ -359,7 +430,7 @@ void HostSnapshot::publish_bytes(const store::ShardKey& key, Bytes bytes) {
   ++unfinished_;
   const std::uint64_t size = bytes.size();
   services_.store.reserve(
-      {size}, lifetime_,
+      {.size = size, .is_list = true}, lifetime_,
       [this, key, bytes = std::move(bytes)](ImageStore::Buffer buffer, const std::string& error) {
         if (!error.empty()) return count_down_or_fail(error);
         if (::pwrite(buffer.file.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes))
@@ -379,9 +450,7 @@ void HostSnapshot::count_down(const std::optional<Obstacle>& obstacle) {
   if (done_ && (obstacle || --unfinished_ == 0)) std::exchange(done_, nullptr)(obstacle);
 }
 
-void HostSnapshot::count_down_or_fail(const std::string& error) {
-  count_down(error.empty() ? std::nullopt : std::optional(Obstacle{false, error}));
-}
+void HostSnapshot::count_down_or_fail(const std::string& error) { count_down(failure_of(error)); }
 
 bool HostSnapshot::all_at(Stage stage) const {
   return std::ranges::all_of(parts_ | std::views::values,

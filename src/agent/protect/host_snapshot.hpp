@@ -25,9 +25,13 @@ class HostSnapshot {
 
   // Fresh memory is slow, so the buffers are made ready while the program still runs.
   void reserve(Handler done);
+  // After a refusal: goes on all the same, and plans again once the parked processes have
+  // measured themselves.
+  void doubt_sizes() { sizes_ = Sizes::to_be_measured; }
   // A process waits up to `patience` for an obstacle to pass.
   void park(Duration patience, Handler done);
-  // Once every host has parked: has the processes write their images, and cuts the files.
+  // Once every host has parked: has the processes write their images, and cuts the files. If an
+  // image outgrows its room, the host plans again with the true sizes, and all of them save again.
   void save(snapshot::files::Cut cut, Handler done);
   // The processes stay parked, and the job will go on from this checkpoint with nothing repeated.
   void halt() { withhold_unfinished_lines(true); }
@@ -38,7 +42,8 @@ class HostSnapshot {
 
   // Returns the obstacle that it reports, if any, even if the step has ended at another.
   std::optional<Obstacle> on_report(ProcessId process, const board::CheckpointMessage& report);
-  [[nodiscard]] board::RegionsPlaced place(ProcessId process, const board::PlaceRegions& request);
+  // The answers wait until every process has asked, since the shares depend on all of them.
+  void on_place_regions(ProcessId process, const board::PlaceRegions& request);
 
   // Whether a process has yet to answer an order, which it may do long after the others resumed.
   [[nodiscard]] bool awaits_reports() const;
@@ -66,6 +71,7 @@ class HostSnapshot {
     std::optional<ImageBuffers> buffers;
     ImageSizes::Memory memory;
     ImageSizes::Record saved;
+    std::optional<board::PlaceRegions> unplaced;  // A request that awaits its answer.
   };
 
   void follow_plan(const store::Response& response, const Handler& done);
@@ -75,6 +81,10 @@ class HostSnapshot {
   [[nodiscard]] bool leave_out_new_workers();
   [[nodiscard]] HostLoad predict(ProcessId id, const Part& part) const;
   [[nodiscard]] std::uint64_t predicted_bytes() const { return predicted_load().stored; }
+  void place_regions();
+  void write_images(const Handler& done);
+  void discard_images(const Handler& done);
+  [[nodiscard]] bool will_save_again();
   void borrow(Part& part);
   void on_parking_timeout();
   void flush_output();
@@ -104,9 +114,14 @@ class HostSnapshot {
   enum class Sizes : std::uint8_t { predicted, to_be_measured, measured } sizes_ = Sizes::predicted;
   bool counts_new_workers_ = true;
   bool is_cramped_ = false;  // Room was refused, perhaps for a still segment that is of little use.
+  bool has_placed_regions_ = false;
   bool has_parked_ = false;
   bool has_resumed_ = false;
   bool must_stay_parked_ = false;
+  std::uint64_t stamp_ = 0;
+  std::uint64_t input_position_ = 0;  // Of rank 0.
+  int save_count_ = 0;
+  bool must_save_again_ = false;
   WaitRegistry::Registration output_wait_;  // Held until the flush is answered.
   std::function<void()> after_flush_;
   Timer flush_again_{services_.context.loop, [this] { flush_output(); }};

@@ -91,9 +91,8 @@ std::size_t ImageBuffers::borrow(const ImageTally& tally,
 
 std::size_t ImageBuffers::publish(const ImageSizes::Record& record, const store::ShardKey& key,
                                   const ImageStore::Handler& done) {
-  const std::uint64_t memory = std::max(record.tally.memory, record.memory);
   store_.publish(std::move(image_), key, record.tally.end, lifetime_, done,
-                 wire::encode(store::ImageSummary{.memory = memory}));
+                 wire::encode(store::ImageSummary{.memory = record.tally.resident}));
   ImageStore::Buffer still = std::exchange(still_, {});
   if (record.tally.still == 0) return 1;
   Bytes summary = wire::encode(store::ImageSummary{.still_id = still.still_id});

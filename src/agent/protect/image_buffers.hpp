@@ -31,6 +31,7 @@ class ImageBuffers {
   // `places` has one for each of those `shards`.
   void reserve(const std::vector<store::Place>& places, ImageStore::Handler done);
   [[nodiscard]] bool is_for_folder() const { return image_.is_for_folder; }
+  [[nodiscard]] bool has_made_still() const { return rooms_[1].has_file; }
   [[nodiscard]] int image_file() const { return image_.file.get(); }
 
   // Completes the order to save version `stamp`, and returns the descriptors to send with it.

@@ -33,17 +33,17 @@ HostLoad ImageSizes::predict(ProcessId process, Memory memory, bool counts_new_w
   }
   const Record& record = records_.at(process);
   if (record.lacks_workers && !counts_new_workers) memory.of_workers = 0;
-  const HostLoad last{std::max(record.tally.memory, record.memory),
-                      record.tally.end + record.tally.still};
-  const std::uint64_t before = record.memory;
-  if (memory.total() >= before) {
-    const std::uint64_t growth = memory.total() - before + slack;
-    return {last.memory + growth, last.stored + growth, growth - slack};
+  const std::uint64_t resident = record.tally.resident > 0 ? record.tally.resident : record.memory;
+  const std::uint64_t stored = record.tally.end + record.tally.still;
+  if (memory.total() >= record.memory) {
+    const std::uint64_t growth = memory.total() - record.memory + slack;
+    return {resident + growth, stored + growth, growth - slack};
   }
-  const std::uint64_t left = last.memory - (before - memory.total());
-  const double share = static_cast<double>(left) / static_cast<double>(last.memory);
-  return {left + slack,
-          static_cast<std::uint64_t>(static_cast<double>(last.stored) * share) + slack};
+  const std::uint64_t gone = record.memory - memory.total();
+  const std::uint64_t unpacked = std::max(record.tally.memory, record.memory);
+  const double share = static_cast<double>(unpacked - gone) / static_cast<double>(unpacked);
+  return {resident - std::min(resident, gone) + slack,
+          static_cast<std::uint64_t>(static_cast<double>(stored) * share) + slack};
 }
 
 void ImageSizes::record_hosts(const std::map<NodeId, HostLoad>& loads) {

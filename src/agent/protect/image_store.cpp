@@ -1,5 +1,7 @@
 #include "agent/protect/image_store.hpp"
 
+#include "agent/protect/roster.hpp"
+
 namespace tocsin::agent {
 
 using store::Reply;
@@ -112,6 +114,18 @@ void ImageStore::get_status(const Lifetime& caller,
                             std::function<void(const store::Watermarks&)> done) {
   submit(store::GetStatus{},
          [done = caller.guard(std::move(done))](Reply& reply) { done(reply.response.status); });
+}
+
+void ImageStore::on_ranks_placed(const protocol::Placement& placement) {
+  const Roster world{placement.blocks().back().first_rank + placement.blocks().back().count};
+  std::vector<checkpoints::Bequest> images;
+  for (const auto& [node, host, first, count] : placement.blocks()) {
+    if (count == 0) continue;
+    images.push_back({{first, first + count - 1}, host});
+    images.push_back(
+        {{world.still_shard_of(first), world.still_shard_of(first + count - 1)}, host});
+  }
+  host_.server().on_ranks_placed(std::move(images));
 }
 
 ImageStore::RoomTrial ImageStore::try_room(const checkpoints::Load& load, const Lifetime& caller,

@@ -6,6 +6,7 @@
 
 #include "agent/checkpoint_server_host.hpp"
 #include "base/lifetime.hpp"
+#include "protocol/recovery/placement.hpp"
 
 namespace tocsin::agent {
 
@@ -87,6 +88,8 @@ class ImageStore {
   [[nodiscard]] bool has_spilled() const { return !host_.server().spill_folder().empty(); }
   [[nodiscard]] bool is_indispensable() const { return host_.server().is_indispensable(); }
   void expect_ranks(std::optional<std::size_t> count) { host_.server().expect_ranks(count); }
+  // Has the images of lost ranks rebuilt where those ranks will run.
+  void on_ranks_placed(const protocol::Placement& placement);
   [[nodiscard]] RoomTrial try_room(const checkpoints::Load& load, const Lifetime& caller,
                                    std::function<void(bool fits)> done);
   // `recheck` says that an earlier fetch gave a damaged copy.

@@ -163,6 +163,7 @@ void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt
                        std::function<void(PhaseResult)> done) {
   phase_starts_[phase] = Clock::now();
   accounts_.on_plan(plan.generation);
+  if (phase == Phase::prepare) store_.on_ranks_placed(plan.placement);
   if (plan.before_overfilling) return room_.wait_for_host(attempt);
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
   if (phase == Phase::undo && plan.fallback && plan.fallback->takes_files_back)

@@ -147,9 +147,10 @@ class Checkpoint {
     for (const auto mapping : safe_point_.device_mappings()) omitted_.push_back(range_of(mapping));
     auto place = places_.begin();
     for (const SharedRegion& region : SharedRegion::all()) {
-      moved_.push_back(
-          {range_of(region.bytes()), region.id().inode, region.id().offset, place->offset});
-      ((place++)->is_saved_here ? as_private_ : omitted_).push_back(range_of(region.bytes()));
+      const image::Range range = range_of(region.bytes());
+      const auto [offset, share_start, share_end] = *place++;
+      moved_.push_back({range, region.id().inode, region.id().offset, offset});
+      shared_.push_back({range, offset, {range.start + share_start, range.start + share_end}});
     }
   }
 
@@ -167,52 +168,62 @@ class Checkpoint {
   }
 
  private:
+  using Order = board::CheckpointChannel::Received;
+
   // In a restored process, returns the channel to the new agent.
   Descriptor park_and_save(Duration patience) {
-    auto received = ask(park_all(patience));
-    if (received.message.kind == Kind::measure) {
-      const image::Saved counted =
-          image::save({.image = {.end_max = 0}}, {descriptors_, omitted_, as_private_});
-      received = ask({.kind = Kind::parked, .tally = counted.tally});
+    for (Order order = ask(park_all(patience));;) {
+      if (order.message.kind == Kind::measure) {
+        const image::Saved counted =
+            image::save({.image = {.end_max = 0}}, {descriptors_, omitted_, shared_});
+        order = ask({.kind = Kind::parked, .tally = counted.tally});
+      } else if (order.message.kind == Kind::discard) {
+        order = ask({Kind::parked});
+      } else if (order.message.kind != Kind::save) {
+        return {};
+      } else if (Descriptor new_channel = save(order)) {
+        return new_channel;
+      }
     }
-    auto& [order, sent] = received;
-    if (order.kind != Kind::save) return {};
-    SaveFiles files(order, sent);
-    if (!files.are_open()) {
-      ask(report_of(image::cannot("open the file for its image")));
-      return {};
-    }
+  }
+
+  // Replaces `order` by the next one, unless it returns in a restored process, with the channel.
+  Descriptor save(Order& order) {
+    const CheckpointMessage message = order.message;
+    SaveFiles files(message, order.descriptors);
+    const auto report = [&](const CheckpointMessage& outcome) {
+      files.close();
+      order = ask(outcome);
+      return Descriptor();
+    };
+    if (!files.are_open()) return report(report_of(image::cannot("open the file for its image")));
 
     const family::SavedRelatives relatives = family::save_relatives(files.image.file);
-    if (relatives.obstacle) {
-      ask(report_of(*relatives.obstacle));
-      return {};
-    }
+    if (relatives.obstacle) return report(report_of(*relatives.obstacle));
     files.image.offset = relatives.offset;
-    std::ranges::copy(files.beside_image(), descriptors_.end() - SaveFiles::count);
+    const auto with_relatives = [&](ImageTally tally) {
+      tally.resident += relatives.resident;
+      return tally;
+    };
     const auto report_saved = [&](const ImageTally& tally) {
-      files.close();
-      ask({.kind = Kind::saved, .tally = tally});
+      report({.kind = Kind::saved, .tally = with_relatives(tally)});
+      return order.message.kind != Kind::discard;
     };
     const std::int64_t saved_ns = wall_clock_ns();
     const Instant saved_at = Clock::now();
+    std::ranges::copy(files.beside_image(), descriptors_.end() - SaveFiles::count);
     const image::Saved saved =
-        image::save({files.image, order.still_id, files.still, std::cref(report_saved)},
-                    {descriptors_, omitted_, as_private_, relatives.shared});
-    switch (saved.kind) {
-      case image::Saved::Kind::written:
-        return {};
-      case image::Saved::Kind::refused:
-        files.close();
-        ask(report_of(saved.obstacle, saved.tally));
-        return {};
-      case image::Saved::Kind::restored:
-        break;
-    }
+        image::save({files.image, message.still_id, files.still, std::cref(report_saved)},
+                    {descriptors_, omitted_, shared_, relatives.shared});
+    std::fill(descriptors_.end() - SaveFiles::count, descriptors_.end(), -1);
+    if (saved.kind == image::Saved::Kind::written) return {};
+    if (saved.kind == image::Saved::Kind::refused)
+      return report(report_of(saved.obstacle, with_relatives(saved.tally)));
+
     family::announce_restored(node_);
     ask(share_regions(saved.passed));
     safe_point_.renew_identity();
-    ask({.kind = Kind::restored, .number = order.number, .characters = order.characters});
+    ask({.kind = Kind::restored, .number = message.number, .characters = message.characters});
     board::note_restored(saved_ns, saved_at);
     family::release_restored_relatives(saved.passed[family::passed_relatives],
                                        std::span(moved_).first(has_forked ? moved_.size() : 0));
@@ -253,15 +264,13 @@ class Checkpoint {
 
     const image::raw::File regions(passed[family::passed_regions]);
     auto place = places_.begin();
-    for (SharedRegion& region : SharedRegion::all()) {
-      if (!region.share_again(regions.get(), *place++))
-        return CheckpointMessage::with_text(Kind::unfit, "there is no room for its shared memory");
-    }
+    for (SharedRegion& region : SharedRegion::all())
+      region.on_restored(regions.get(), (place++)->offset);
     return CheckpointMessage::with_text(Kind::shared, node_name_);
   }
 
   // A process whose agent has gone must not run on: the job may have rolled back without it.
-  board::CheckpointChannel::Received ask(const CheckpointMessage& report) {
+  Order ask(const CheckpointMessage& report) {
     orders_.send(report);
     auto order = orders_.receive();
     if (!order) ::_exit(EXIT_FAILURE);
@@ -275,7 +284,7 @@ class Checkpoint {
   std::vector<board::RegionPlace> places_;
   std::vector<int> descriptors_;
   std::vector<image::Range> omitted_;
-  std::vector<image::Range> as_private_;
+  std::vector<image::SharedRange> shared_;
   std::vector<family::MovedRegion> moved_;
 };
 

@@ -28,24 +28,40 @@ Loads loads_of(const RootStep& step, const Version& version) {
 }
 
 // Takes the bequeathed shards out of `missing`, and adds them to their heirs' loads.
-ShardsByNode grant_bequests(const RootStep& step, ShardRanges& missing, Loads& loads) {
-  ShardsByNode heirs;
-  for (const auto& [range, heir] : step.job.bequests) {
+void grant(std::span<const Bequest> bequests, ShardRanges& missing, Loads& loads,
+           ShardsByNode& heirs) {
+  for (const auto& [range, heir] : bequests) {
     const ShardRanges shards = subtract({range}, subtract({range}, missing));
     if (shards.empty() || !loads.contains(heir)) continue;
     heirs[heir] = unite(std::move(heirs[heir]), shards);
     loads[heir] += count_of(shards);
     missing = subtract(missing, shards);
   }
-  return heirs;
+}
+
+// A node that has room for only one column cannot make up for a wrong guess. So the images of lost
+// ranks then wait for the rollback to place those ranks. With a folder there is room elsewhere, and
+// a flush or a hand-over may have to come before the rollback.
+ShardRanges awaiting_placement(const RootStep& step) {
+  ShardRanges shards;
+  if (!step.watermarks.is_short_of_memory || !step.watermarks.folder.empty() ||
+      !step.leavers.empty())
+    return shards;
+  for (const auto& [range, node] : step.placed_images) {
+    if (std::ranges::binary_search(step.view.evicted(), node))
+      shards = unite(std::move(shards), {range});
+  }
+  return shards;
 }
 
 // A column goes where its ranks are likely to run next, so that their restore finds it there: to
-// the heir that a leaver has named, to its owner if that stays, else to the first spare, and else
-// shard by shard to the least loaded.
+// the heir that a leaver has named, to the node on which they have been placed, to its owner if
+// that stays, else to the first spare, and else shard by shard to the least loaded.
 ShardsByNode choose_heirs(const RootStep& step, const Layout& layout, ShardRanges missing,
                           Loads loads, bool is_of_this_job) {
-  ShardsByNode heirs = grant_bequests(step, missing, loads);
+  ShardsByNode heirs;
+  grant(step.job.bequests, missing, loads, heirs);
+  if (is_of_this_job) grant(step.placed_images, missing, loads, heirs);
   std::set<std::pair<std::uint64_t, NodeId>> by_load;
   for (const auto& [node, load] : loads) by_load.emplace(load, node);
   const auto give = [&](const ShardRanges& shards) {
@@ -94,8 +110,9 @@ bool awaits_heirs(const RootStep& step, const Version& version) {
 
 bool adopt_missing_shards(RootStep& step, const Layout& layout, const LoadedLayout& source) {
   const Version& version = layout.version();
-  const ShardRanges missing =
+  ShardRanges missing =
       subtract(all_shards(version.shard_count), held_by_stayers(step).shards_held(version));
+  if (!source.layout.id) missing = subtract(missing, awaiting_placement(step));
   if (missing.empty()) return true;
   const Loads loads = loads_of(step, version);
   if (loads.empty()) return false;

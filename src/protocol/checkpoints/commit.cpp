@@ -70,6 +70,7 @@ Progress CommitProtocol::subtree(Progress own) const {
 
 void CommitProtocol::decide(RootStep& step) {
   step.leavers = choose_leavers(step);
+  step.placed_images = placed_images_;
   coordinate_memory(step);
   const auto grant = [](const Claim& requested, Claim& granted) {
     if (granted.epoch < requested.epoch) granted = requested;

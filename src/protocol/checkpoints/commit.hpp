@@ -45,6 +45,9 @@ class CommitProtocol {
   // Asks the other nodes to take over from this one. It replaces any earlier request.
   void ask_to_leave(const LeaveRequest& request);
 
+  // Says which node runs, or is about to run, the rank of each image of a protected job.
+  void on_ranks_placed(std::vector<Bequest> images) { placed_images_ = std::move(images); }
+
   // Call it after any change to the watermarks, the reports, the view or `own`, whose `committed`,
   // `rollback`, `written` and request to leave it fills in itself. Messages must arrive in
   // order, but all except the newest to each node may be left out.
@@ -58,6 +61,7 @@ class CommitProtocol {
   const View& view_;
   Watermarks watermarks_;
   LeaveRequest leave_request_;
+  std::vector<Bequest> placed_images_;
   std::map<NodeId, Report> reports_;
   Report last_report_;
   std::pair<std::uint32_t, Watermarks> last_sent_;

@@ -116,7 +116,7 @@ void fail_if_beyond_repair(RootStep& step) {
 // Returns whether that frees any room.
 bool give_up_aged(Watermarks& watermarks) {
   const std::size_t count = watermarks.kept_flushes().size();
-  watermarks.aged_floor = UINT64_MAX;
+  watermarks.merge({.aged_floor = watermarks.flushing.flush.version.stamp + 1});
   return watermarks.kept_flushes().size() < count;
 }
 

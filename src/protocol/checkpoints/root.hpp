@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,8 @@ struct RootStep {
   const View& view;
   const Progress& job;
   Watermarks& watermarks;
-  Leavers leavers;  // The nodes that are to be given no shard and no parity.
+  Leavers leavers;                         // The nodes that are to be given no shard and no parity.
+  std::span<const Bequest> placed_images;  // See CommitProtocol::on_ranks_placed.
 
   std::vector<LogEvent> events;
   std::optional<Instant> step_again;

@@ -75,7 +75,7 @@ Effects Round::on_decided(const Agreed& agreed, const Demanded& demanded) {
   if (step_ == Step::agreeing_parked) return on_parking_decided(agreed, demanded);
   if (step_ == Step::agreeing_saved) return on_saving_decided(agreed);
   TOCSIN_ASSERT(step_ == Step::agreeing_copied);
-  return confirm(/*is_parked=*/true);
+  return holds(agreed, has_copied) ? confirm(/*is_parked=*/true) : postpone(/*is_parked=*/true);
 }
 
 // Nothing is parked yet, but the caller holds back spawns and exits while it is ready.
@@ -109,8 +109,8 @@ Effects Round::on_saving_decided(const Agreed& agreed) {
 
 Effects Round::on_hold_over() { return resume_if(stay_ == Stay::hold, {}); }
 
-Effects Round::on_stored() {
-  if (step_ == Step::copying) return vote(Step::agreeing_copied, 0);
+Effects Round::on_stored(bool is_whole) {
+  if (step_ == Step::copying) return vote(Step::agreeing_copied, is_whole ? has_copied : 0);
   return confirm(stay_ == Stay::hold);
 }
 

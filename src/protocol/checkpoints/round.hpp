@@ -119,7 +119,9 @@ class Round {
   [[nodiscard]] Effects on_saved(bool is_saved, bool is_lent, const Demanded& demanded);
   [[nodiscard]] Effects on_decided(const Agreed& agreed, const Demanded& demanded);
   [[nodiscard]] Effects on_hold_over();
-  [[nodiscard]] Effects on_stored();
+  // Without `is_whole`, a lent image was lost while it was copied. The older version is gone by
+  // then, so all hosts take another at once, and tell nobody of this one.
+  [[nodiscard]] Effects on_stored(bool is_whole);
   // In these two, `shortage` is how long versions have failed in the store, if the last one did.
   [[nodiscard]] Effects on_lost_shard(std::optional<Duration> shortage);
   // Too few hosts have room for the parity.

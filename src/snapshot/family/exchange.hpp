@@ -57,6 +57,7 @@ struct Briefing {
   HostName host_name{};  // As the family knows it. A restored rank hands it to its new tracer.
   std::array<char, 64> file{};  // A path to the rank's shard.
   std::uint64_t end = 0;        // Of what the shard holds so far.
+  std::uint64_t unshared = 0;   // The sum of ImageTally::unshared, for the images so far.
   FixedList<pid_t, image::relatives_max> pids;
   FixedList<image::LockHolder, image::LockHolder::count_max> lock_holders;
   // A path to the tracer's file with the family's holdings (holdings.hpp), and how many it has.

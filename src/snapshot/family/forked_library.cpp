@@ -7,14 +7,12 @@
 #include "base/library_descriptor.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/shared_memory.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::snapshot::family {
-namespace {
 
-bool is_library_memory(std::string_view name) { return name.starts_with("/memfd:tocsin-"); }
-
-}  // namespace
+using image::is_library_memory;
 
 void ForkedLibrary::close_descriptors(int channel) {
   const image::raw::File null(image::raw::open("/dev/null", O_RDWR | O_CLOEXEC));

@@ -45,7 +45,7 @@ SavedRelatives save_relatives(int shard) {
   exchange.file = shard;
   if (exchange.ask(Kind::save_relatives) != Kind::go_on) return {obstacle_in_answer()};
   exchange.note_briefing();
-  SavedRelatives saved{.offset = exchange.briefing.end};
+  SavedRelatives saved{.offset = exchange.briefing.end, .resident = exchange.briefing.unshared};
   saved.obstacle = examine_holdings(exchange.briefing, saved.shared);
   return saved;
 }

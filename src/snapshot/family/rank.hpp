@@ -26,8 +26,10 @@ enum PassedDescriptor : std::size_t {
 struct SavedRelatives {
   image::MaybeObstacle obstacle;
   std::uint64_t offset = 0;              // Where the rank's own image goes.
+  std::uint64_t resident = 0;            // What their restore adds to the rank's own memory.
   std::span<const image::Inode> shared;  // For its `image::Exclusions`.
 };
+// It may be called again, for another shard, for as long as they are parked.
 [[nodiscard]] SavedRelatives save_relatives(int shard);
 
 void release_relatives();

@@ -45,16 +45,17 @@ void await_rank(std::span<const int> passed) {
                            Descriptor(passed[passed_moved_regions]).get());
 }
 
-void save() {
+// Returns the tracer's next order.
+Kind save() {
   Briefing& briefing = exchange.briefing;
   exchange.note_briefing();
   std::span<const image::Inode> shared;
-  if (const auto obstacle = examine_holdings(briefing, shared)) return void(report(*obstacle));
+  if (const auto obstacle = examine_holdings(briefing, shared)) return report(*obstacle);
   if (is_forked_from_rank) {
-    if (const auto obstacle = forked_library.find_mappings()) return void(report(*obstacle));
+    if (const auto obstacle = forked_library.find_mappings()) return report(*obstacle);
   }
   const int shard = image::raw::open(briefing.file.data(), O_WRONLY | O_CLOEXEC);
-  if (shard < 0) return void(report(image::cannot("open ", briefing.file.data())));
+  if (shard < 0) return report(image::cannot("open ", briefing.file.data()));
 
   // The channel is the rank's. A relative has it only because it was inherited.
   struct stat status {};
@@ -70,17 +71,17 @@ void save() {
   switch (saved.kind) {
     case image::Saved::Kind::written:
       briefing.end = saved.tally.end;
-      exchange.ask(Kind::saved);
-      return;
+      briefing.unshared += saved.tally.unshared;
+      return exchange.ask(Kind::saved);
     case image::Saved::Kind::refused:
-      report(saved.obstacle);
-      return;
+      return report(saved.obstacle);
     case image::Saved::Kind::restored:
       if (has_channel && channel == library_channel)
         image::raw::call<SYS_dup3>(saved.passed[passed_ranks_channel], channel, O_CLOEXEC);
       ::close(saved.passed[passed_ranks_channel]);
-      return await_rank(saved.passed);
+      await_rank(saved.passed);
   }
+  return Kind::go_on;
 }
 
 void on_park_signal(int, siginfo_t* info, void* context) {
@@ -94,7 +95,8 @@ void on_park_signal(int, siginfo_t* info, void* context) {
   image::MaybeObstacle obstacle = image::check_own_thread(interrupted, stack.notes().fatal_handler);
   if (!obstacle) obstacle = image::park_threads();
   if (!obstacle && is_forked_from_rank) ForkedLibrary::close_descriptors(library_channel);
-  if ((obstacle ? report(*obstacle) : exchange.ask(Kind::parked)) == Kind::save) save();
+  Kind order = obstacle ? report(*obstacle) : exchange.ask(Kind::parked);
+  while (order == Kind::save) order = save();
   image::resume();
   errno = saved_errno;
   if (call.is_abandoned()) {

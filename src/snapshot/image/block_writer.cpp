@@ -24,11 +24,9 @@ void BlockWriter::write(const Region& region, Range range) {
 
   const Block* const before = find_in_history(range);
   const bool is_unchanged = before != nullptr && before->hash == block.hash;
-  // The store reads a lent block later, and a still one must then have the bytes of its hash.
-  const bool may_rest = is_unchanged && (region.flags & Region::lazily_freed) == 0;
-  const bool was_resting = may_rest && before->rests == rests_of_still_block;
+  const bool was_resting = is_unchanged && before->rests == rests_of_still_block;
   if (before != nullptr)
-    block.rests = may_rest ? std::min<int>(before->rests + 1, rests_of_still_block) : 0;
+    block.rests = is_unchanged ? std::min<int>(before->rests + 1, rests_of_still_block) : 0;
 
   if (is_unchanged && before->is_still && keys_.still_id == block_history().keys.still_id) {
     block = *before;

@@ -13,6 +13,18 @@ constinit std::array<std::size_t, 6> capacities{1 << 14, 1 << 20, 1 << 12,
 
 }  // namespace
 
+// The kernel fills no locked mapping that has no access.
+void* map_sparse(std::size_t size) {
+  void* const memory =
+      raw::mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) return nullptr;
+  system_call(SYS_munlock, memory, size);
+  raw::madvise(memory, size, MADV_NOHUGEPAGE);
+  if (raw::mprotect(memory, size, PROT_READ | PROT_WRITE) == 0) return memory;
+  raw::munmap(memory, size);
+  return nullptr;
+}
+
 void Draft::for_each_table(const auto& visit) {
   auto* capacity = capacities.begin();
   const auto visit_all = [&](auto&... tables) { (visit(tables, *capacity++), ...); };
@@ -23,10 +35,8 @@ std::unique_ptr<Draft, Draft::Unmap> Draft::create() {
   std::uint64_t size = sizeof(Draft);
   Draft().for_each_table(
       [&]<typename T>(Table<T>&, std::size_t capacity) { size += capacity * sizeof(T); });
-  void* memory = raw::mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (memory == MAP_FAILED) return nullptr;
-  raw::madvise(memory, size, MADV_NOHUGEPAGE);
+  void* const memory = map_sparse(size);
+  if (memory == nullptr) return nullptr;
   std::unique_ptr<Draft, Unmap> draft(new (memory) Draft);
   draft->area = Range::of(memory, size);
   void* next = draft.get() + 1;

@@ -12,6 +12,10 @@
 
 namespace tocsin::image {
 
+// Maps memory of which only the pages in use are resident, even after mlockall(MCL_FUTURE). Returns
+// null if there is no room.
+[[nodiscard]] void* map_sparse(std::size_t size);
+
 // It has a mapping of its own, of which only the pages in use cost memory. A table cannot grow in
 // there. If one overflows, the save begins again with a draft that has more room for it.
 class Draft {
@@ -73,6 +77,7 @@ class Draft {
   Table<Inode> open_inodes;  // Of each open file. They are not written.
   Table<std::byte> blob;
   std::span<const Inode> shared_inodes;  // See Exclusions.
+  std::uint64_t unshared_size = 0;       // Of the pages in `runs` that no other process has mapped.
 
  private:
   // Calls `visit(table, capacity)` for each table, with the capacity that the next draft gives it.

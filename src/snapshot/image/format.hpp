@@ -38,6 +38,10 @@ namespace tocsin::image {
 // The highest address that a process uses unless it asks for five-level page tables.
 inline constexpr std::uint64_t address_space_end = 0x7fff'ffff'f000;
 
+// MADV_GUARD_INSTALL and MADV_GUARD_REMOVE, which Linux 6.13 added.
+inline constexpr int guard_install = 102;
+inline constexpr int guard_remove = 103;
+
 // Bytes of the blob, which holds all that varies in length, such as paths.
 struct Slice {
   std::uint32_t offset = 0;
@@ -73,7 +77,7 @@ struct Block {
 }
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'L'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'M'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -96,7 +100,8 @@ struct Header {
 // One mapping. Regions are in order of address, and so are their runs: the ranges of pages whose
 // bytes are in the image. Any other page is zero, or as it is in the mapped file.
 struct Region {
-  enum class Kind : std::uint32_t { anonymous, file, vdso_data, vdso };
+  // `of_node` is memory that the library shares among a node's ranks (SharedRange, in image.hpp).
+  enum class Kind : std::uint32_t { anonymous, file, of_node, vdso_data, vdso };
   enum Flag : std::uint32_t {
     shared = 1 << 0,
     grows_down = 1 << 1,
@@ -119,6 +124,8 @@ struct Region {
     packed = 1 << 15,  // Its runs are stored as blocks.
     // It has pages under MADV_FREE, which may turn into zeros even while the process is parked.
     lazily_freed = 1 << 16,
+    droppable = 1 << 17,  // By MAP_DROPPABLE. The kernel may zero any page, so none is saved.
+    hugetlb = 1 << 18,
   };
   static constexpr std::pair<Flag, int> advice_by_flag[] = {
       {huge_pages, MADV_HUGEPAGE},
@@ -144,7 +151,8 @@ struct Region {
   std::int32_t lent_descriptor = -1;
 
   [[nodiscard]] bool can_be_packed() const {
-    return kind == Kind::anonymous && (flags & (shared | guard)) == 0;
+    return (flags & guard) == 0 &&
+           (kind == Kind::of_node || (kind == Kind::anonymous && (flags & shared) == 0));
   }
   [[nodiscard]] bool is_packed() const { return (flags & packed) != 0; }
   // Where its mapping has, or would have, the file's first byte.

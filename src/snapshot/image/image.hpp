@@ -29,11 +29,20 @@ inline constexpr bool can_be_saved = false;
 inline constexpr bool can_be_saved = true;
 #endif
 
+// Memory that the library shares with the node's other ranks, such as an MPI window. Each of them
+// saves its own mappings of it, but only a share of the bytes. A restore writes all shares into one
+// new file, and maps that.
+struct SharedRange {
+  Range range;
+  std::uint64_t restored_offset = 0;  // In `Source::node_memory`.
+  Range share;
+};
+
 // The parts of the process that belong to the caller, which rebuilds them after a restore.
 struct Exclusions {
-  std::span<const int> descriptors;   // They come back as /dev/null, under the same numbers.
-  std::span<const Range> omitted;     // They come back reserved, with no access.
-  std::span<const Range> as_private;  // Shared mappings, which come back as private copies.
+  std::span<const int> descriptors;  // They come back as /dev/null, under the same numbers.
+  std::span<const Range> omitted;    // They come back reserved, with no access.
+  std::span<const SharedRange> of_node;
   // Files that relatives have open too, and which the caller will share among them again. Any other
   // pipe or unlinked file is an obstacle while another process has it.
   std::span<const Inode> shared;
@@ -71,14 +80,16 @@ struct Targets {
   std::uint64_t still_id = 0;
   Target still;
   // Called once all is written. It must not return while the store needs any memory that is lent,
-  // and must write to nothing but its own stack.
-  std::function<void(const ImageTally&)> on_written;
+  // and must write to nothing but its own stack. It returns false if the image has been discarded,
+  // so that the next one does not build on it.
+  std::function<bool(const ImageTally&)> on_written;
 };
 
 // The files of an image.
 struct Source {
   int image = -1;
   int still = -1;
+  int node_memory = -1;  // See SharedRange.
 };
 
 struct Saved {

@@ -38,13 +38,25 @@ std::uint64_t read_word(std::uint64_t address) {
   return word;
 }
 
-// What a process can only read may be a view of memory that a stranger writes, as nscd's cache is.
-// A writable shared mapping has been checked for such sharers by now (other_holders.hpp).
+// A copy that cannot be made writable may be a view of memory that a stranger writes, as nscd's
+// cache is. A writable shared mapping has been checked for such sharers by now (other_holders.hpp).
 bool can_lend(const Region& region, Range run) {
-  if ((region.protection & PROT_READ) == 0) return false;
-  if ((region.protection & PROT_WRITE) == 0 && !region.writes_to_file()) return false;
-  return region.kind == Region::Kind::anonymous ||
-         (region.kind == Region::Kind::file && run.size() >= file_run_size_min);
+  if ((region.protection & PROT_READ) == 0 || (region.flags & Region::guard) != 0) return false;
+  const bool is_writable = (region.protection & PROT_WRITE) != 0;
+  if (region.kind == Region::Kind::file)
+    return (is_writable || region.writes_to_file()) && run.size() >= file_run_size_min;
+  if (region.kind != Region::Kind::anonymous) return region.kind == Region::Kind::of_node;
+  return is_writable ||
+         (region.flags & (Region::may_write | Region::lazily_freed)) == Region::may_write;
+}
+
+// A write cancels MADV_FREE. It must be atomic, since the kernel may drop the page just before.
+void cancel_lazy_frees(const Region& region, std::span<const Range> runs) {
+  if ((region.flags & Region::lazily_freed) == 0 || (region.protection & PROT_WRITE) == 0) return;
+  for (const Range& run : runs) {
+    for (std::uint64_t page = run.start; page < run.end; page += page_size)
+      asm volatile("lock orb $0, (%0)" : : "r"(page) : "memory", "cc");
+  }
 }
 
 // Only its holder lists a robust mutex, so other processes must know it by its bytes. This accepts
@@ -91,13 +103,11 @@ struct Lender::Tables {
   alignas(16) std::array<std::array<std::byte, 64 << 10>, 2> keeper_stacks;
 };
 
-Lender::Lender(const Draft& draft, const Thread& saver, std::span<const Range> windows)
-    : draft_(draft), windows_(windows) {
-  void* const room = raw::mmap(nullptr, sizeof(Tables), PROT_READ | PROT_WRITE,
-                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (room != MAP_FAILED) raw::madvise(room, sizeof(Tables), MADV_NOHUGEPAGE);
-  tables_ = room == MAP_FAILED ? nullptr : new (room) Tables;
+Lender::Lender(const Draft& draft, const Thread& saver) : draft_(draft) {
+  void* const room = map_sparse(sizeof(Tables));
+  tables_ = room == nullptr ? nullptr : new (room) Tables;
   if (tables_ == nullptr) return;
+  for_each_region(draft.regions, draft.runs, cancel_lazy_frees);
   // A thread's storage, with its errno, lies at the top of its stack.
   exclude(pages_between(as_argument(this) - saver_stack_depth, saver.thread_pointer));
   for (const Thread* thread = &saver; thread != nullptr; thread = thread->next)
@@ -130,11 +140,6 @@ void Lender::exclude(Range range) {
   excluded.push_back(range);
 }
 
-bool Lender::is_shared(const Region& region) const {
-  return (region.flags & Region::shared) != 0 ||
-         std::ranges::any_of(windows_, [&](Range window) { return window.overlaps(region.range); });
-}
-
 Lender::Piece Lender::first_piece_of(const Region& region, Range run) const {
   Piece piece{run, tables_ != nullptr && tables_->runs.size() < tables_->runs.capacity() &&
                        can_lend(region, run)};
@@ -147,7 +152,7 @@ Lender::Piece Lender::first_piece_of(const Region& region, Range run) const {
         tables_->excluded, [&](const Range& range) { return range.overlaps(run); });
     if (excluded != tables_->excluded.end()) keep_out(*excluded);
   }
-  if (piece.can_be_lent && is_shared(region)) {
+  if (piece.can_be_lent && (region.flags & Region::shared) != 0) {
     if (const std::optional<Range> pages = find_held_robust_mutex(run)) keep_out(*pages);
   }
   return piece;

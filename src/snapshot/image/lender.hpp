@@ -1,8 +1,6 @@
 // The rank's side of a loan of its memory (base/loan_format.hpp).
 #pragma once
 
-#include <span>
-
 #include "base/loan_format.hpp"
 #include "snapshot/image/draft.hpp"
 #include "snapshot/image/thread_state.hpp"
@@ -11,15 +9,15 @@ namespace tocsin::image {
 
 // The store reads lent pages several times, and must find the same bytes each time. So the few
 // pages that change even in a parked process are not lent: the stacks on which its threads wait,
-// and the words that the kernel writes when a thread is scheduled or dies.
+// and the words that the kernel writes when a thread is scheduled or dies. Pages that the kernel
+// might reclaim, after MADV_FREE, are first made the process's own again.
 //
 // Shared memory is lent only if every process that can write to it is parked too. None of those
 // runs again before the loan ends, but the kernel writes to the robust mutexes of one that dies.
 class Lender {
  public:
   // `draft` must be complete. `saver` is the calling thread, and leads the list of all threads.
-  // `windows` is the memory that this process saves for all the ranks that share it.
-  Lender(const Draft& draft, const Thread& saver, std::span<const Range> windows);
+  Lender(const Draft& draft, const Thread& saver);
   Lender(const Lender&) = delete;
   // Ends the keeper.
   ~Lender();
@@ -37,7 +35,6 @@ class Lender {
   void offer(int socket);
 
  private:
-  [[nodiscard]] bool is_shared(const Region& region) const;
   void exclude_pages_of(const Thread& thread);
   void exclude(Range range);
   // Returns the id of its lasting thread, or minus an error number.
@@ -48,7 +45,6 @@ class Lender {
   struct Tables;
 
   const Draft& draft_;
-  std::span<const Range> windows_;
   Tables* tables_;  // In a mapping that is no part of the image. Null if there was no room.
   int socket_ = -1;
   pid_t keeper_ = 0;

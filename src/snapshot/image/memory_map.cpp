@@ -37,7 +37,8 @@ std::uint32_t parse_flags(std::string_view words) {
       {"gd", Region::grows_down},      {"nr", Region::no_reserve}, {"hg", Region::huge_pages},
       {"nh", Region::no_huge_pages},   {"dc", Region::no_fork},    {"wf", Region::wipe_on_fork},
       {"dd", Region::no_dump},         {"mw", Region::may_write},  {"lo", Region::locked},
-      {"lf", Region::locked_on_fault}, {"sl", Region::sealed}};
+      {"lf", Region::locked_on_fault}, {"sl", Region::sealed},     {"dp", Region::droppable},
+      {"ht", Region::hugetlb}};
   std::uint32_t flags = 0;
   while (!words.empty()) {
     const std::string_view word = take_word(words);

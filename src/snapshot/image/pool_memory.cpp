@@ -186,7 +186,16 @@ void PoolMemory::load_first(const Description& image) const {
   });
 }
 
+void PoolMemory::keep_holes_of(const Description& image) const {
+  for_each_kept(image, [](const Region&, std::span<const Range> runs, std::uint64_t distance) {
+    keep_holes(runs, distance, [](long number, const Script::Arguments& arguments) {
+      system_call(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4]);
+    });
+  });
+}
+
 void PoolMemory::load(const Description& image) {
+  keep_holes_of(image);
   if (std::exchange(is_empty_, false)) {
     load_first(image);
   } else {
@@ -211,6 +220,7 @@ void PoolMemory::load(const Description& image) {
 
 void PoolMemory::prepare_fork(const Description& child, const Description& next) const {
   static constexpr Page zeros{};
+  keep_holes_of(child);
   PageReader reader(next, files_);
   take_differences(child, [&](std::uint64_t address, const Page& saved, const Page& kept) {
     if (have_same_bytes(&kept, &zeros)) return true;

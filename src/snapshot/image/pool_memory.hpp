@@ -46,6 +46,7 @@ class PoolMemory : public LoadedRegions {
   void for_each_kept(const Description& image, const auto& visit) const;
   // Copies each page that is kept with other bytes, if `is_wanted(address, saved, kept)`.
   void take_differences(const Description& image, const auto& is_wanted) const;
+  void keep_holes_of(const Description& image) const;
   void load_first(const Description& image) const;
 
   Source files_;

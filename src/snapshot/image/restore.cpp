@@ -1,5 +1,6 @@
 // restore() of image.hpp: the new process's half. arrival.hpp has the other.
 #include <asm/prctl.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -33,6 +34,19 @@ void raise_soft_limits() {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(resource, &limit);
   }
+}
+
+// The node's other ranks extend the file at the same time, so a truncation could shorten it.
+void extend_node_memory(const Description& image, int file) {
+  off_t end = 0;
+  for (const Region& region : image.regions) {
+    if (region.kind == Region::Kind::of_node)
+      end = std::max(end, static_cast<off_t>(region.file_offset + region.range.size()));
+  }
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  if (end > 0 && (std::cmp_greater(end, limit.rlim_cur) || ::fallocate(file, 0, end - 1, 1) != 0))
+    throw HostMismatch("there is no room for its shared memory");
 }
 
 // Leaves only the two `areas`. The vDSO waits at `shelter` in one of them, and stays there if it
@@ -72,7 +86,7 @@ void restore(Source source, std::uint64_t offset, std::span<const int> passed,
   Arrival& arrival = *on_heap;
   for (const int descriptor : passed) arrival.passed.push_back(descriptors.keep(descriptor));
   // Each mapped file, the open files that regions have in common with relatives, and then the
-  // two that have the pages.
+  // files that have the pages.
   std::vector<int> sources = open_mapped_files(image, descriptors, relatives.memories);
   std::map<int, int> kept_origins;
   for (const auto& [region, descriptor] : relatives.origins) {
@@ -83,6 +97,9 @@ void restore(Source source, std::uint64_t offset, std::span<const int> passed,
   const int plain_pages = sources.emplace_back(descriptors.keep(file));
   const int unpacked_pages =
       sources.emplace_back(descriptors.keep(unpack_unstaged(image, source, *staged).get()));
+  extend_node_memory(image, source.node_memory);
+  const int node_memory =
+      source.node_memory < 0 ? -1 : sources.emplace_back(descriptors.keep(source.node_memory));
   for (const auto& [number, descriptor] : relatives.opened) descriptors.adopt(number, descriptor);
   descriptors.open_all();
   arrival.start = start;
@@ -115,7 +132,7 @@ void restore(Source source, std::uint64_t offset, std::span<const int> passed,
   add_clearing_steps(script, {area, staged->area()}, vdso, arrival.script_area.end, vdso_place);
   add_memory_steps(script, image,
                    {plain_pages, sources, descriptors.lowest_unused(), arrival.keeps_vdso, staged,
-                    unpacked_pages});
+                    unpacked_pages, node_memory});
   for (const int each : sources) script.call_and_ignore_result(SYS_close, {as_argument(each)});
   add_lock_steps(script, image);
   script.begin("set the thread pointer");

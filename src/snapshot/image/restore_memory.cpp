@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <linux/mempolicy.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "base/unwatched.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/numa_homes.hpp"
 #include "snapshot/image/page_reader.hpp"
@@ -16,7 +18,7 @@
 namespace tocsin::image {
 namespace {
 
-constexpr int guard_install = 102;  // MADV_GUARD_INSTALL, which Linux 6.13 added.
+constexpr int map_droppable = 8;    // MAP_DROPPABLE, which Linux 6.11 added.
 constexpr long mseal_number = 462;  // Linux 6.10 added it. An older one leaves the memory unsealed.
 // So much of what has been unpacked into a file is in memory twice.
 constexpr std::uint64_t read_size_max = 4 << 20;
@@ -24,9 +26,15 @@ constexpr std::uint64_t read_size_max = 4 << 20;
 constexpr std::uint64_t request_size_max = 256 << 20;
 
 std::uint64_t request_size(const Region& region) {
-  const bool is_charged = (region.flags & (Region::shared | Region::no_reserve)) == 0 &&
-                          ((region.protection & PROT_WRITE) != 0 || region.run_count > 0);
+  const bool is_charged =
+      (region.flags & (Region::shared | Region::no_reserve | Region::hugetlb)) == 0 &&
+      ((region.protection & PROT_WRITE) != 0 || region.run_count > 0);
   return is_charged ? request_size_max : region.range.size();
+}
+
+bool has_droppable_memory() {
+  void* const page = ::mmap(nullptr, page_size, PROT_NONE, map_droppable | MAP_ANONYMOUS, -1, 0);
+  return page != MAP_FAILED && ::munmap(page, page_size) == 0;
 }
 
 class MemorySteps {
@@ -37,14 +45,17 @@ class MemorySteps {
   // The runs' bytes are at `offsets` in the image's file.
   void add_region(const Region& region, std::span<const Range> runs, const std::uint64_t* offsets) {
     const Range range = region.range;
-    if ((region.flags & Region::guard) != 0) return add_guard(region);
     if (is_of_sealed_file(region)) runs = {};
+    if ((region.flags & Region::guard) != 0) return add_guard(region, runs, offsets);
     if (needs_own_file(region)) make_own_file(region);
     if ((region.flags & Region::unwritten) != 0)
       fill_file(region, std::exchange(runs, {}), offsets);
     if (region.covered_size() > 0) fill_covered_pages(region);
     const std::optional<std::uint64_t> place = loaded_place_of(region);
-    if (place) {
+    if (place && region.kind == Region::Kind::of_node) {
+      map_for_reading(region, runs);
+      move_to_node_memory(region, runs, *place);
+    } else if (place) {
       script_.call(SYS_mremap,
                    {*place, range.size(), range.size(), MREMAP_MAYMOVE | MREMAP_FIXED, range.start},
                    range.start);
@@ -79,9 +90,26 @@ class MemorySteps {
   void map_for_reading(const Region& region, std::span<const Range> runs) {
     map(region, runs.empty() ? region.protection : PROT_READ | PROT_WRITE);
     set_policies(region);
+    if (region.kind == Region::Kind::anonymous && region.range.size() >= huge_page_size)
+      keep_holes(runs, 0, std::bind_front(&Script::call_and_ignore_result, &script_));
   }
 
  private:
+  // Each piece is freed as soon as it is in the file, so the region is never in memory twice.
+  void move_to_node_memory(const Region& region, std::span<const Range> runs, std::uint64_t place) {
+    const std::uint64_t file = sources_.node_memory;
+    for (const Range& run : runs) {
+      for (std::uint64_t start = run.start; start < run.end; start += read_size_max) {
+        const std::uint64_t size = std::min(read_size_max, run.end - start);
+        const std::uint64_t done = start - region.range.start;
+        script_.call(SYS_pwrite64,
+                     {file, place + done, size, region.file_offset + done, file, unwatched_mark},
+                     size);
+        advise({place + done, place + done + size}, MADV_DONTNEED);
+      }
+    }
+  }
+
   // Such a file is open only while its region is being mapped.
   [[nodiscard]] bool needs_own_file(const Region& region) const {
     return (region.flags & (Region::unwritten | Region::covers_file)) != 0 &&
@@ -133,7 +161,8 @@ class MemorySteps {
   }
 
   // Under an older kernel, pages with no access do the same.
-  void add_guard(const Region& region) {
+  void add_guard(const Region& region, std::span<const Range> runs, const std::uint64_t* offsets) {
+    fill_file(region, runs, offsets);
     const bool has_guards = ::madvise(nullptr, 0, guard_install) == 0;
     map(region, has_guards ? region.protection : PROT_NONE);
     advise_as_saved(region);
@@ -142,7 +171,16 @@ class MemorySteps {
 
   void map(const Region& region, std::uint64_t protection) {
     std::uint64_t flags = MAP_FIXED;
-    flags |= (region.flags & Region::shared) != 0 ? MAP_SHARED : MAP_PRIVATE;
+    flags |= (region.flags & Region::shared) != 0                                ? MAP_SHARED
+             : (region.flags & Region::droppable) != 0 && has_droppable_memory() ? map_droppable
+                                                                                 : MAP_PRIVATE;
+    if (region.kind == Region::Kind::of_node) {
+      return script_.call(
+          SYS_mmap,
+          {region.range.start, region.range.size(), protection, flags | unwatched_mapping_flags,
+           as_argument(sources_.node_memory), region.file_offset},
+          region.range.start);
+    }
     if ((region.flags & Region::grows_down) != 0) flags |= MAP_GROWSDOWN;
     if ((region.flags & Region::no_reserve) != 0) flags |= MAP_NORESERVE;
     const bool is_of_file = region.kind == Region::Kind::file &&
@@ -225,6 +263,24 @@ class MemorySteps {
 
 }  // namespace
 
+// The first fault in an aligned 2 MiB may bring a huge page. So where there are holes, that fault
+// is a read, made while huge pages are turned off. It leaves a table of small pages.
+void keep_holes(std::span<const Range> runs, std::uint64_t distance,
+                const std::function<void(long, const Script::Arguments&)>& call) {
+  if (runs.empty() || ::prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 1) return;
+  call(SYS_prctl, {PR_SET_THP_DISABLE, 1});
+  std::uint64_t last_frame = 0;
+  const auto read = [&](std::uint64_t page) {  // As `can_read` does.
+    if (std::exchange(last_frame, page / huge_page_size) != page / huge_page_size)
+      call(SYS_rt_sigprocmask, {~0UL, page + distance, 0, sizeof(std::uint64_t)});
+  };
+  for (const Range& run : runs) {
+    if (run.start % huge_page_size != 0) read(run.start);
+    if (run.end % huge_page_size != 0) read(run.end - page_size);
+  }
+  call(SYS_prctl, {PR_SET_THP_DISABLE, 0});
+}
+
 Descriptor unpack_unstaged(const Description& image, Source source, const LoadedRegions& staged) {
   constexpr std::string_view action = "unpack the process image";
   Descriptor file(checked(::memfd_create("tocsin-unpacked", MFD_CLOEXEC), action));
@@ -264,8 +320,10 @@ Range reserve_common_gap(std::span<const Description> images, std::uint64_t size
   throw Error("the saved process leaves no room for restoring it");
 }
 
-void add_mapping_steps(Script& script, const Description& image, const Region& region,
+void add_mapping_steps(Script& script, const Description& image, Region region,
                        std::span<const Range> runs) {
+  region.kind = Region::Kind::anonymous;
+  region.flags &= ~Region::shared;
   script.begin("map its memory");
   MemorySteps(script, image, {}).map_for_reading(region, runs);
 }
@@ -302,10 +360,10 @@ void add_memory_steps(Script& script, const Description& image, const MemorySour
 std::uint64_t size_of_memory_steps(const Description& image) {
   const std::uint64_t read_count = image.runs.size() + total_size(image.runs) / read_size_max +
                                    4 * (image.header.numa_homes.size / sizeof(NumaHome));
-  const std::uint64_t steps_per_read = image.header.numa_homes.size > 0 ? 6 : 3;
+  const std::uint64_t steps_per_read = image.header.numa_homes.size > 0 ? 8 : 5;
   std::uint64_t size = page_size + steps_per_read * read_count * sizeof(Script::Step);
   for (const Region& region : image.regions) {
-    size += (20 + region.range.size() / request_size(region)) * sizeof(Script::Step);
+    size += (24 + region.range.size() / request_size(region)) * sizeof(Script::Step);
     if (region.covered_size() > 0)
       size += (1 + region.range.size() / read_size_max) * 8 * sizeof(Script::Step);
     if (region.kind == Region::Kind::file) size += image.mapped_files[region.file].path.size + 16;

@@ -1,6 +1,7 @@
 // Writes the steps of a script that put an image's mappings and pages in place.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "base/descriptor.hpp"
@@ -20,9 +21,15 @@ struct MemorySources {
   bool keeps_vdso = false;  // The kernel's own pages go where the saved ones were.
   const LoadedRegions* staged = nullptr;
   int unpacked_file = -1;  // From `unpack_unstaged`. The steps empty it as they go.
+  int node_memory = -1;    // As in Source.
 };
 
 inline constexpr int populate_write = 23;  // MADV_POPULATE_WRITE, which Linux 5.14 added.
+
+// Keeps huge pages from filling the holes between `runs`, which are about to be written at that
+// distance from their addresses. `call` makes a system call, now or as a step.
+void keep_holes(std::span<const Range> runs, std::uint64_t distance,
+                const std::function<void(long, const Script::Arguments&)>& call);
 
 // Unpacks the packed regions that are not `staged` into a file in memory, for the steps to read.
 // Throws Error.
@@ -32,8 +39,8 @@ inline constexpr int populate_write = 23;  // MADV_POPULATE_WRITE, which Linux 5
 // Maps, with no access, a range that is free both in this process and in the images. Throws Error.
 [[nodiscard]] Range reserve_common_gap(std::span<const Description> images, std::uint64_t size);
 
-// The steps that map one anonymous region, ready for `runs` to be read into it.
-void add_mapping_steps(Script& script, const Description& image, const Region& region,
+// The steps that map one region as private memory, ready for `runs` to be read into it.
+void add_mapping_steps(Script& script, const Description& image, Region region,
                        std::span<const Range> runs);
 
 // By the time that these steps run, the address space must be empty but for the staged memory.

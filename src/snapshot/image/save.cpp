@@ -92,7 +92,7 @@ MaybeObstacle fill_tables(Draft& draft, int file, const Exclusions& exclusions) 
     if (!draft->enlarge_successors())
       return passing("has over 4 GiB of unread bytes in its pipes and sockets; have it read some");
   }
-  return write_image(*draft, targets, *departure.saver, exclusions.as_private, tally);
+  return write_image(*draft, targets, *departure.saver, tally);
 }
 
 void restore_block_history(const Arrival& arrival) {

@@ -1,9 +1,11 @@
 #include "snapshot/image/save_descriptors.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <utility>
@@ -46,6 +48,11 @@ Slice add_path(Draft& draft, std::string_view path) {
   }
   draft.add_text(path);
   return draft.since(offset);
+}
+
+bool is_on_hugetlbfs(int file) {
+  struct statfs system {};
+  return raw::fstatfs(file, &system) == 0 && system.f_type == HUGETLBFS_MAGIC;
 }
 
 // Of a file without a name. Holes are looked for only in one that is in memory, where they save
@@ -93,7 +100,16 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
     file.details =
         add_unlinked_state(draft, file.number, status, !is_lost && was_removed(file.number, path));
     const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0;
-    add_extents(draft, file, status, is_own);
+    // No write can fill such a file again. One that is only mapped privately, as the heap of
+    // libhugetlbfs is, has no bytes of its own.
+    const bool is_huge = is_on_hugetlbfs(file.number);
+    if (is_huge && status.st_blocks > 0) {
+      return passing(
+          "has {} open, whose huge pages cannot be saved; have the program close it once it is "
+          "mapped",
+          path);
+    }
+    if (!is_huge) add_extents(draft, file, status, is_own);
     return is_own ? check_for_other_holders(file.number, inode, path) : std::nullopt;
   }
   if (status.st_nlink == 0) {

@@ -31,6 +31,7 @@ constexpr std::uint64_t page_of_file = 1ULL << 61;
 constexpr std::uint64_t page_of_guard = 1ULL << 58;
 constexpr std::uint64_t page_exclusive = 1ULL << 56;
 
+constexpr int page_out = 21;       // MADV_PAGEOUT, which Linux 5.4 added.
 constexpr int populate_read = 22;  // MADV_POPULATE_READ.
 
 enum class Pages : std::uint8_t { none, written, all };
@@ -52,6 +53,11 @@ bool is_guard(std::uint64_t page, std::uint64_t entry) {
   if ((entry & page_swapped) == 0) return false;
   return (entry & page_of_guard) != 0 ||
          system_call(SYS_madvise, page, page_size, populate_read) == -EFAULT;
+}
+
+bool may_have_swap() {
+  struct sysinfo host {};
+  return system_call(SYS_sysinfo, &host) != 0 || host.totalswap != 0;
 }
 
 // Only the first 64 NUMA nodes are kept, but the kernel may want room for more.
@@ -77,7 +83,7 @@ class MemoryLister {
       const std::string_view key = take_word(rest);
       if (!key.ends_with(':')) {
         begin_mapping(*line);
-      } else if (key == "Anonymous:" || key == "Swap:") {
+      } else if (key == "Anonymous:" || key == "Swap:" || key.ends_with("_Hugetlb:")) {
         has_written_pages_ |= take_number(rest) > 0;
       } else if (key == "LazyFree:") {
         if (take_number(rest) > 0) mapping_.region.flags |= Region::lazily_freed;
@@ -86,13 +92,14 @@ class MemoryLister {
       } else if (key == "VmFlags:") {  // The last line about a mapping.
         mapping_.region.flags |= parse_flags(rest);
         note_memory_policy(mapping_.region);
-        is_of_hugetlbfs_ = rest.find(" ht") != std::string_view::npos;
         is_marked_guarded_ = rest.find(" gu") != std::string_view::npos;
         if (auto obstacle = add_mapping()) return obstacle;
       }
     }
     if (lines.failed()) return cannot("read /proc/self/smaps");
-    return std::nullopt;
+    for (const SharedRange& shared : exclusions_.of_node) listed_share_size_ -= shared.share.size();
+    if (listed_share_size_ == 0) return std::nullopt;
+    return passing("has unmapped or replaced a part of an MPI window; have the program keep it");
   }
 
  private:
@@ -119,19 +126,43 @@ class MemoryLister {
           "has sealed memory that it may not read, which cannot be saved; have the program leave "
           "it readable");
     }
+    // Nothing tells which pages the program has given up, and a restore would make them resident
+    // for good. Without swap, they are the only ones that the kernel can take.
+    if ((region.flags & Region::lazily_freed) != 0 && !may_have_swap())
+      raw::madvise(whole.pointer(), whole.size(), page_out);
     for (Range piece = whole; piece.start < whole.end; piece = {piece.end, whole.end}) {
       if (starts_in(std::array{draft_.area, block_history().area()}, piece)) continue;
       MaybeObstacle obstacle;
       if (starts_in(exclusions_.omitted, piece)) {
         obstacle = add_region({.range = piece, .flags = Region::no_reserve}, Pages::none);
-      } else if (starts_in(exclusions_.as_private, piece)) {
-        obstacle = add_copy(piece);
+      } else if (const SharedRange* shared = find_shared_range(piece)) {
+        obstacle = add_of_node(piece, *shared);
       } else {
         obstacle = add_piece(piece);
       }
       if (obstacle) return obstacle;
     }
     return std::nullopt;
+  }
+
+  // Shortens `piece` to what lies in the range that it returns.
+  const SharedRange* find_shared_range(Range& piece) const {
+    if (!is_library_memory(mapping_.name)) return nullptr;
+    const auto found = std::ranges::find_if(exclusions_.of_node, [&](const SharedRange& shared) {
+      return starts_in({&shared.range, 1}, piece);
+    });
+    return found != exclusions_.of_node.end() ? &*found : nullptr;
+  }
+
+  // Shortens `piece` to what lies either in the share or outside it.
+  MaybeObstacle add_of_node(Range& piece, const SharedRange& shared) {
+    const bool is_in_share = shared.share.size() > 0 && starts_in({&shared.share, 1}, piece);
+    if (is_in_share) listed_share_size_ += piece.size();
+    Region region = mapping_.region;
+    region.kind = Region::Kind::of_node;
+    region.range = piece;
+    region.file_offset = shared.restored_offset + (piece.start - shared.range.start);
+    return add_region(region, is_in_share ? Pages::all : Pages::none);
   }
 
   MaybeObstacle add_piece(Range piece) {
@@ -141,7 +172,8 @@ class MemoryLister {
     if (region.kind == Region::Kind::vdso) return add_region(region, Pages::all);
     if (region.kind == Region::Kind::vdso_data) return add_region(region, Pages::none);
     if (region.kind == Region::Kind::file) return add_file_piece(region);
-    return add_region(region, Pages::written);
+    return add_region(region,
+                      (region.flags & Region::droppable) != 0 ? Pages::none : Pages::written);
   }
 
   MaybeObstacle add_file_piece(Region region) {
@@ -150,7 +182,7 @@ class MemoryLister {
     if (is_anonymous_shared(name) || name == "/dev/zero") {
       if (is_shared && name != "/dev/zero") return add_nameless(region);
       region.kind = Region::Kind::anonymous;
-      return add_region(region, name == "/dev/zero" ? Pages::written : Pages::all);
+      return add_region(region, is_shared ? Pages::all : Pages::written);
     }
     if (!name.starts_with('/') || name.starts_with("/[aio]")) return device_obstacle(name);
 
@@ -324,9 +356,13 @@ class MemoryLister {
         const std::uint32_t nature = is_guard(page, entry) ? Region::guard
                                      : is_private_view     ? nature_in_view(page, is_written)
                                                            : 0U;
-        add_page(region, nature,
-                 (pages == Pages::all && !is_hole) || (pages == Pages::written && is_written &&
-                                                       !was_only_read(region, page, entry)));
+        // In shared memory, the bytes beneath a guard page are still there.
+        const bool is_saved =
+            (nature != Region::guard || (region.flags & Region::shared) != 0) &&
+            ((pages == Pages::all && !is_hole) ||
+             (pages == Pages::written && is_written && !was_only_read(region, page, entry)));
+        add_page(region, nature, is_saved);
+        if (is_saved && (entry & page_exclusive) != 0) draft_.unshared_size += page_size;
         page += page_size;
       }
     }
@@ -341,7 +377,7 @@ class MemoryLister {
     const Region& whole = mapping_.region;
     const bool is_in_use =
         whole.range.contains(as_argument(this)) || whole.range.contains(as_argument(&errno));
-    if (is_in_use || is_of_hugetlbfs_) return 0;
+    if (is_in_use || (whole.flags & Region::hugetlb) != 0) return 0;
     covers_bytes_ = covers_bytes_ || read_covered_page(whole, page) != PageBytes{};
     return covers_bytes_ ? Region::covers_file : 0U;
   }
@@ -349,10 +385,9 @@ class MemoryLister {
   // Reading a hole of shared memory would allocate it. mincore(2) takes for a hole also a page that
   // is in swap or on a disk, and a huge page that only a relative has touched.
   [[nodiscard]] bool can_find_holes(const Region& region) const {
-    struct sysinfo host {};
-    return (region.flags & Region::shared) != 0 && !is_of_hugetlbfs_ &&
+    return (region.flags & (Region::shared | Region::hugetlb)) == Region::shared &&
            (is_anonymous_shared(mapping_.name) || mapping_.name.starts_with("/memfd:")) &&
-           system_call(SYS_sysinfo, &host) == 0 && host.totalswap == 0;
+           !may_have_swap();
   }
 
   // The first read of anonymous memory maps the kernel's one page of zeros, which pagemap shows
@@ -380,7 +415,7 @@ class MemoryLister {
       region.run_count = 0;
     }
     region.range.end = page.end;
-    if (nature == Region::guard || !is_saved) return;
+    if (!is_saved) return;
     if (region.run_count > 0 && draft_.runs.back().end == page.start) {
       draft_.runs.back().end = page.end;
     } else {
@@ -394,11 +429,11 @@ class MemoryLister {
   raw::File pagemap_{raw::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
   MapsLine mapping_;
   bool has_written_pages_ = false;
-  bool covers_bytes_ = false;  // A written page so far lies over bytes that are not zero.
-  bool is_of_hugetlbfs_ = false;
+  bool covers_bytes_ = false;       // A written page so far lies over bytes that are not zero.
   bool is_marked_guarded_ = false;  // Only newer kernels say so of a mapping.
   std::uint64_t last_inode_ = 0;    // Of the newest mapped file in the draft.
   Inode last_removed_code_;
+  std::uint64_t listed_share_size_ = 0;
   std::array<char, PATH_MAX> name_;
   NameQuery query_;
   std::array<std::uint64_t, 2048> entries_;

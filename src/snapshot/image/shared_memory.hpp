@@ -13,6 +13,11 @@
 
 namespace tocsin::image {
 
+// Whether /proc gives that name to a memfd of the MPI library's own.
+[[nodiscard]] inline bool is_library_memory(std::string_view name) {
+  return name.starts_with("/memfd:tocsin-");
+}
+
 // Whether a descriptor is of the file that /proc/self/maps lists under `inode` and `name`. On Btrfs
 // and overlayfs that list shows another device than fstat does.
 [[nodiscard]] inline bool is_mapped_as(const OpenFile& file, std::string_view path, Inode inode,

@@ -106,7 +106,10 @@ StagedMemory::StagedMemory(Description image) : image_(std::move(image)) {
     const std::uint64_t address = region.range.start;
     region.range = place_after(end, region.range);
     end = region.range.end;
-    add_mapping_steps(script, image_, region, runs);
+    const std::uint64_t distance = region.range.start - address;
+    std::vector<Range> moved_runs;
+    for (const Range& run : runs) moved_runs.push_back({run.start + distance, run.end + distance});
+    add_mapping_steps(script, image_, region, moved_runs);
     has_room = script.try_here();
     if (has_room) places_[address] = region.range.start;
   });

@@ -78,12 +78,14 @@ void write_tables(Draft& draft, Output& output) {
 void write_plain_runs(const Region& region, std::span<const Range> runs, Output& output) {
   if (runs.empty() || region.is_packed()) return;
   const bool is_hidden = (region.protection & PROT_READ) == 0;
+  const bool is_guard = (region.flags & Region::guard) != 0;
   const auto protection = static_cast<int>(region.protection);
   if (is_hidden) raw::mprotect(region.range.pointer(), region.range.size(), protection | PROT_READ);
+  if (is_guard) raw::madvise(region.range.pointer(), region.range.size(), guard_remove);
   for (const Range& run : runs) output.add_pages(region, run);
-  if (!is_hidden) return;
-  output.flush();
-  raw::mprotect(region.range.pointer(), region.range.size(), protection);
+  if (is_hidden || is_guard) output.flush();
+  if (is_guard) raw::madvise(region.range.pointer(), region.range.size(), guard_install);
+  if (is_hidden) raw::mprotect(region.range.pointer(), region.range.size(), protection);
 }
 
 void write_plain_bytes(const Draft& draft, Output& output) {
@@ -99,6 +101,15 @@ void write_plain_bytes(const Draft& draft, Output& output) {
                   [&](const Region& region, std::span<const Range> runs) {
                     write_plain_runs(region, runs, output);
                   });
+}
+
+std::uint64_t size_of_files_in_memory(const Draft& draft) {
+  std::uint64_t size = 0;
+  for (const OpenFile& file : draft.open_files) {
+    if (file.contents_size > 0 && raw::fcntl(file.number, F_GET_SEALS) >= 0)
+      size += file.contents_size;
+  }
+  return size;
 }
 
 MaybeObstacle write_files(Draft& draft, const Targets& targets, const BlockHistory& table,
@@ -125,45 +136,49 @@ MaybeObstacle write_files(Draft& draft, const Targets& targets, const BlockHisto
     errno = output->finish();
     if (errno != 0) return cannot("write its image");
   }
-  tally = {image.end(), std::max(blocks.still_size(), still.end()), blocks.resting_size(),
-           image.end() + blocks.savings()};
+  tally = {.end = image.end(),
+           .still = std::max(blocks.still_size(), still.end()),
+           .resting = blocks.resting_size(),
+           .rested = blocks.rested_size(),
+           .memory = image.end() + blocks.savings(),
+           .resident = total_size(draft.runs) + size_of_files_in_memory(draft),
+           .unshared = draft.unshared_size};
   if (image.end() <= targets.image.end_max && still.end() <= targets.still.end_max)
     return std::nullopt;
-  tally.resting = blocks.rested_size();  // The next try has the same history as this one.
   return Obstacle{
       .may_pass = true, .never_lasts = true, .text = "has outgrown the room for its image"};
 }
 
 MaybeObstacle write_and_lend(Draft& draft, const Targets& targets, const BlockHistory& table,
-                             const Thread& saver, std::span<const Range> windows,
-                             ImageTally& tally) {
+                             const Thread& saver, ImageTally& tally, bool& is_kept) {
   std::optional<Lender> image_lender;
   std::optional<Lender> still_lender;
   const auto make = [&](std::optional<Lender>& lender, const Target& target) {
-    return target.keeper_socket >= 0 ? &lender.emplace(draft, saver, windows) : nullptr;
+    return target.keeper_socket >= 0 ? &lender.emplace(draft, saver) : nullptr;
   };
   if (auto obstacle = write_files(draft, targets, table, make(image_lender, targets.image),
                                   make(still_lender, targets.still), tally))
     return obstacle;
   if (image_lender) image_lender->offer(targets.image.keeper_socket);
   if (still_lender) still_lender->offer(targets.still.keeper_socket);
-  if (targets.on_written) targets.on_written(tally);
+  is_kept = !targets.on_written || targets.on_written(tally);
   return std::nullopt;
 }
 
 }  // namespace
 
 MaybeObstacle write_image(Draft& draft, const Targets& targets, const Thread& saver,
-                          std::span<const Range> windows, ImageTally& tally) {
+                          ImageTally& tally) {
   Header& header = draft.header;
   header.block_count = choose_packed_regions(draft);
   header.block_keys = {choose_seed(), targets.still_id};
   const BlockHistory table = BlockHistory::allocate(header.block_count, header.block_keys);
   if (table.blocks.size() < header.block_count) return cannot("map memory for saving itself");
 
-  const MaybeObstacle obstacle = write_and_lend(draft, targets, table, saver, windows, tally);
-  (obstacle ? table : block_history()).release();
-  if (!obstacle) table.adopt();
+  bool is_kept = false;
+  const MaybeObstacle obstacle = write_and_lend(draft, targets, table, saver, tally, is_kept);
+  (is_kept ? block_history() : table).release();
+  if (is_kept) table.adopt();
   return obstacle;
 }
 

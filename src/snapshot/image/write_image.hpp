@@ -6,9 +6,8 @@
 
 namespace tocsin::image {
 
-// Writes the draft's tables, and then the bytes that they list. `saver` and `windows` are as for a
-// Lender.
+// Writes the draft's tables, and then the bytes that they list. `saver` is as for a Lender.
 [[nodiscard]] MaybeObstacle write_image(Draft& draft, const Targets& targets, const Thread& saver,
-                                        std::span<const Range> windows, ImageTally& tally);
+                                        ImageTally& tally);
 
 }  // namespace tocsin::image

@@ -39,6 +39,17 @@ std::vector<ShardInfo> stills_in_folder(const Seat* seat, NodeId self) {
   return stills;
 }
 
+// No two flushes share a file. But where room is short, one may do without a copy of a still
+// segment, and have the file that the running job goes on linking. Three versions then fit in the
+// room of three.
+bool is_needed_by_older(const ImageFiles& files, const Watermarks& known, const ShardKey& still) {
+  std::vector<Flush> older = known.kept_flushes();
+  older.insert(older.end(), {known.newest_on_disk(), known.written});
+  return std::ranges::any_of(older, [&](const Flush& flush) {
+    return flush && flush.version != still.version && files.depends_on(flush.version, still);
+  });
+}
+
 // Runs `write`. If that throws, `is_refusal_unexplained` tells whether the disk showed room for
 // `size` both before and after. Otherwise it was plainly full, or another writer has filled it.
 void write_noting_room(const Folder& folder, std::uint64_t size, bool& is_refusal_unexplained,
@@ -184,16 +195,19 @@ void Flusher::begin(const StartedFlush& started) {
       remove_superseded(access.folder, known.fallbacks.flushes.back(), known.kept_flushes());
     access.bytes_left = static_cast<std::int64_t>(size);
     // The nodes may share the disk, and each frees its unfinished part when it is refused.
-    write_noting_room(access.folder, size * node_count + room_for_records,
-                      outcome->is_refusal_unexplained, [&] {
-                        const ImageFiles files(access.folder, access.thread.files());
-                        for (const ShardInfo& still : stills)
-                          files.copy(drafts, *(outcome->uncopied = still), must_stop);
-                        outcome->uncopied.reset();
-                        if (!stills.empty()) files.sync_names(flush.version);
-                        signals->is_indispensable = false;
-                        access.folder.write(flush, seat, shards, must_stop);
-                      });
+    write_noting_room(
+        access.folder, size * node_count + room_for_records, outcome->is_refusal_unexplained, [&] {
+          const ImageFiles files(access.folder, access.thread.files());
+          for (const ShardInfo& still : stills) {
+            const bool copies =
+                outcome->aged_floor == 0 || is_needed_by_older(files, known, still.key);
+            files.read_back(drafts, *(outcome->uncopied = still), copies, must_stop);
+          }
+          outcome->uncopied.reset();
+          if (!stills.empty()) files.sync_names(flush.version);
+          signals->is_indispensable = false;
+          access.folder.write(flush, seat, shards, must_stop);
+        });
     for (FoundFlush& found : access.folder.list().flushes) {
       if (known.must_supersede(found.flush)) outcome->superseded.push_back(std::move(found));
     }

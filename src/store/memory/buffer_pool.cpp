@@ -13,6 +13,7 @@
 #include "base/shard_memory.hpp"
 #include "store/files.hpp"
 #include "store/memory/errands.hpp"
+#include "store/memory/setback.hpp"
 #include "store/memory/spill_folder.hpp"
 #include "store/wording.hpp"
 
@@ -91,6 +92,7 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
     return std::max<std::uint64_t>(headroom, set_aside > 0 ? owed_to_ranks(read_spare()) : 0);
   }
   [[nodiscard]] std::int64_t whole_reserve() {
+    if (setback.is_in_force()) return size_max;
     return reserve < 0 ? reserve = reserve_of(settings) : reserve.load();
   }
   [[nodiscard]] std::int64_t reserve_beside(std::uint64_t held);
@@ -112,7 +114,8 @@ struct BufferPool::State : std::enable_shared_from_this<State> {
   Account memory, disk, folder;
   std::atomic<std::uint64_t> always_allowed = small_pool;  // For small buffers.
   std::atomic<Margin> margin = Margin::wide;
-  std::atomic<std::int64_t> reserve = -1;   // Until it is first needed.
+  std::atomic<std::int64_t> reserve = -1;  // Until it is first needed.
+  Setback setback;
   std::atomic<std::int64_t> set_aside = 0;  // For ranks that are about to be restored.
   std::atomic<std::int64_t> room_peak = 0;  // Since then: the spare memory plus the pool's.
   // Tentative loans last while this much is spare. It is half of what the last one left, so a node
@@ -160,6 +163,17 @@ BufferPointer BufferPool::take_for_restore(std::uint64_t size, std::uint64_t hea
               : state_->take(size, 0);
 }
 
+BufferPointer BufferPool::take_for_list(std::uint64_t size) const {
+  try {
+    return take(size);
+  } catch (const NoRoom&) {
+    auto buffer = std::make_unique<Buffer>(make_memory_file(), Place::memory);
+    buffer->extend(capacity_for(size), 1, [](std::uint64_t) {});
+    account_for_growth(*buffer);
+    return state_->hand_out(std::move(buffer));
+  }
+}
+
 void BufferPool::begin_tentative_loans() const { state_->are_loans_tentative = true; }
 
 bool BufferPool::confirm_loans() const {
@@ -184,8 +198,10 @@ void BufferPool::account_for_growth(Buffer& buffer) const {
 
 void BufferPool::trim(Buffer& buffer, std::uint64_t size) const {
   const std::uint64_t before = buffer.bytes().size();
-  if (before <= capacity_for(size + size / 4) + huge_page_size) return;
   const std::uint64_t kept = capacity_for(size + size / 32);
+  // A plan for a node that is short of memory leaves no room for buffers that are too large.
+  const bool is_tight = state_->margin == Margin::narrow;
+  if (before <= (is_tight ? kept : capacity_for(size + size / 4)) + huge_page_size) return;
   State::Account& account = state_->account_of(buffer.place());
   account.closings.add([state = state_, &account, file = buffer.file(), before, kept] {
     std::ignore = ::ftruncate(file->get(), static_cast<off_t>(kept));
@@ -195,6 +211,7 @@ void BufferPool::trim(Buffer& buffer, std::uint64_t size) const {
 }
 
 void BufferPool::age() const {
+  state_->setback.on_version();
   state_->free_older_than(age_max - 1);
   const std::lock_guard lock(state_->mutex);
   for (auto& [capacity, entry] : state_->free) ++entry.age;
@@ -257,7 +274,9 @@ bool BufferPool::has_memory_for_ranks(const checkpoints::Load& load) const {
 void BufferPool::set_aside_for_ranks(std::uint64_t bytes) const {
   if (state_->set_aside.exchange(static_cast<std::int64_t>(std::min(bytes, size_max))) != 0) return;
   state_->room_peak = INT64_MIN;
-  if (bytes > 0) std::ignore = state_->spare();
+  if (bytes == 0) return;
+  state_->setback.on_rollback();
+  std::ignore = state_->spare();
 }
 
 bool BufferPool::would_crowd_out_ranks(std::uint64_t size) const {
@@ -265,8 +284,8 @@ bool BufferPool::would_crowd_out_ranks(std::uint64_t size) const {
          state_->spare() < static_cast<std::int64_t>(size) && !state_->has_ample_disk(size);
 }
 
-bool BufferPool::leaves_ranks_no_room() const {
-  return std::cmp_greater(state_->memory.used + state_->set_aside,
+bool BufferPool::leaves_ranks_no_room(std::uint64_t certain) const {
+  return std::cmp_greater(state_->memory.used + std::min<std::uint64_t>(state_->set_aside, certain),
                           memory_limit(state_->settings.root));
 }
 
@@ -318,7 +337,7 @@ BufferPool::Pressure BufferPool::make_room() const {
   // margin in spite of the brake could do so again after each rollback.
   if (is_busy && reserve > 0 && spare < 0 &&
       spare + spare_memory(settings.root, Margin::narrow) < 0)
-    state.reserve = size_max;
+    state.setback.begin();
   const auto cores = static_cast<std::int64_t>(settings.core_count * settings.nodes_on_machine);
   const Duration time_left = (spare - reserve / 2) / (cores * fault_rate * 1ms / 1s) * 1ms;
   const Instant now = Clock::now();

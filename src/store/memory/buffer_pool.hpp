@@ -29,6 +29,9 @@ class BufferPool {
   // to RoomSettings::last_resort_folder. Such a buffer counts for nothing in the pool's room.
   [[nodiscard]] BufferPointer take_for_restore(std::uint64_t size,
                                                std::uint64_t headroom = 0) const;
+  // The same for one of the few small lists that complete a version whose images have their room.
+  // Rather than fail, it goes past the margin and RoomSettings::memory_max.
+  [[nodiscard]] BufferPointer take_for_list(std::uint64_t size) const;
   // Between these two calls the ranks are running, and if they grow, the pool takes back the memory
   // that it has lent for their images. The second returns false if it has, and nobody may then
   // write to those files.
@@ -52,8 +55,8 @@ class BufferPool {
   void set_aside_for_ranks(std::uint64_t bytes) const;
   // Whether a new buffer of this size could only come out of that.
   [[nodiscard]] bool would_crowd_out_ranks(std::uint64_t size) const;
-  // Whether those ranks and the pool together exceed all the memory that there is.
-  [[nodiscard]] bool leaves_ranks_no_room() const;
+  // Whether the pool, and as much of that as is `certain`, exceed all the memory that there is.
+  [[nodiscard]] bool leaves_ranks_no_room(std::uint64_t certain) const;
 
   // The most that the pool could hold, in memory and on the node's own disk. With the wide margin,
   // that is the memory from which it need move nothing unless the ranks grow.

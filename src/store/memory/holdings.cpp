@@ -103,7 +103,7 @@ bool Holdings::drop_if_damaged(const ShardKey& key) {
   if (!shard.is_intact()) return drop(key);
   if (!shard.original) return false;
   const auto [size, expected] = *shard.info.original;
-  if (checksum(shard.original->bytes().first(size)) != expected) shard.original = nullptr;
+  if (!has_shard_checksum(shard.original->bytes().first(size), expected)) shard.original = nullptr;
   return !shard.original;
 }
 

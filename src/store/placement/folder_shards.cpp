@@ -144,7 +144,7 @@ void FolderShards::add_sealed() {
       Reply answer;
       try {
         if (!context_.watermarks().is_abandoned(info.key.version))
-          context_.holdings.add({info, context_.buffers.take(0)});
+          context_.holdings.add({info, context_.buffers.take_for_list(0)});
       } catch (const NoRoom& problem) {
         answer.response.failure_text = problem.on(context_.self);
       }
@@ -236,7 +236,8 @@ Disk::TaskId FolderShards::run(std::string_view purpose, Task task, Responder re
       },
       [this, id, reply](const std::string& failure) {
         reply->response.failure_text = failure;
-        if (is_lack_of_room(failure)) context_.commit.merge({.aged_floor = UINT64_MAX});
+        if (is_lack_of_room(failure))
+          context_.commit.merge({.aged_floor = context_.watermarks().newest_safe().stamp + 1});
         if (const auto entry = unanswered_.extract(id)) entry.mapped()(std::move(*reply));
       },
       Disk::Lane::shards);

@@ -6,8 +6,8 @@
 // committed, flushed and found again like any other (journal/folder-tier.md).
 //
 // A still segment is written once. Each later version has a hard link to it, so a version's files
-// can be removed without regard to any other. A flush reads the segment back, and makes a copy that
-// no other version shares (journal/shard-plan.md).
+// can be removed without regard to any other. A flush reads the segment back, and sees to it that
+// no other flushed version depends on the same file (journal/shard-plan.md).
 #pragma once
 
 #include <cstdint>

@@ -192,8 +192,26 @@ void ImageFiles::sync_names(const Version& version) const {
   });
 }
 
-void ImageFiles::copy(const std::string& drafts, const ShardInfo& info,
-                      const StopRequest& stop_requested) const {
+bool ImageFiles::depends_on(const Version& version, const ShardKey& key) const {
+  bool is_apart = false;
+  files_.run([&] {
+    const Descriptor images =
+        find_folder(folder_.open(FolderUse::write).handle.get(), image_folder_name);
+    const auto inode_of = [&](const Version& owner, bool is_copy) -> std::optional<ino_t> {
+      const std::string name = subfolder_of(owner) + "/" + name_of_shard(key, is_copy);
+      struct stat status {};
+      if (::fstatat(images.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0)
+        return status.st_ino;
+      if (errno != ENOENT) throw_system_error("examine " + path_of(name).string());
+      return std::nullopt;
+    };
+    is_apart = inode_of(version, true) || inode_of(version, false) != inode_of(key.version, false);
+  });
+  return !is_apart;
+}
+
+void ImageFiles::read_back(const std::string& drafts, const ShardInfo& info, bool copies,
+                           const StopRequest& stop_requested) const {
   const auto [size, expected] = *info.original;
   files_.run([&] {
     const OpenFolder top = folder_.open(FolderUse::write);
@@ -203,10 +221,12 @@ void ImageFiles::copy(const std::string& drafts, const ShardInfo& info,
     const Descriptor source = open_either(top, info.key, size, /*prefers_copy=*/true);
     ::posix_fadvise(source.get(), 0, 0, POSIX_FADV_DONTNEED);  // The server is to answer.
     const Descriptor own = make_subfolder(top, drafts);
-    const Descriptor target =
-        open_file(own.get(), path_of(drafts) / "copy", O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW);
+    const Descriptor target = copies ? open_file(own.get(), path_of(drafts) / "copy",
+                                                 O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW)
+                                     : Descriptor();
     if (read_through(source.get(), size, path, target.get(), stop_requested) != expected)
       throw Error(path.string() + " is damaged");
+    if (!copies) return;
     checked(::fsync(target.get()), action);
     const Descriptor subfolder = open_subfolder(top, name);
     checked(::renameat(own.get(), "copy", subfolder.get(), name_of_shard(info.key, true).c_str()),

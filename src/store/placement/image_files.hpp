@@ -46,9 +46,12 @@ class ImageFiles {
   // Makes a draft the file of `key`. It survives a loss of power once `sync_names` has returned.
   void name_draft(const std::string& drafts, std::uint64_t ticket, const ShardKey& key) const;
   void sync_names(const Version& version) const;
-  // Reads a shard back, and writes a copy that only its version has. It too needs `sync_names`.
-  void copy(const std::string& drafts, const ShardInfo& info,
-            const StopRequest& stop_requested) const;
+  // Whether that version would lose the shard with the file of `key`, since it has no copy of it.
+  [[nodiscard]] bool depends_on(const Version& version, const ShardKey& key) const;
+  // Reads a shard back. If it `copies`, it writes a copy that only its version has, which needs
+  // `sync_names` too.
+  void read_back(const std::string& drafts, const ShardInfo& info, bool copies,
+                 const StopRequest& stop_requested) const;
 
   // Several nodes may do these at once. Errors are ignored.
   void remove(const std::string& subfolder, const std::string& name) const;

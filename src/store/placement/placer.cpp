@@ -59,11 +59,14 @@ void Placer::plan(PlanShards request, const Responder& respond) {
     if (kept != nullptr && kept->info.is_in_folder())
       shard.kind = PlannedShard::Kind::kept_in_folder;
   }
-  // Whatever has misled the plans is likely to last until the job's nodes change.
+  // Whatever has misled the plans may last, unless the job's nodes change.
+  if (std::exchange(last_safe_, known.newest_safe()) != known.newest_safe()) setback_.on_version();
   if (const Version& failed = known.memory_failure.flush.version;
-      failed > std::max(known.newest_safe(), parity_failure_.first))
+      failed > std::max(known.newest_safe(), parity_failure_.first)) {
     parity_failure_ = {failed, context_.view.number()};
-  if (parity_failure_.first && parity_failure_.second == context_.view.number())
+    setback_.begin();
+  }
+  if (setback_.is_in_force() && parity_failure_.second == context_.view.number())
     request.next.column_max = 0;
 
   room_ = measure_room();
@@ -75,7 +78,13 @@ void Placer::plan(PlanShards request, const Responder& respond) {
     context_.holdings.drop_copies(known.committed, known);
   if (!room_.has_folder || (plan_.in_folder == 0 && (plan_.is_roomy || folder_.is_proved_shared())))
     return conclude(request, false, respond);
-  folder_.check(plan_.in_folder, [=, this](Reply reply) {
+  std::uint64_t to_write =
+      plan_.in_folder;  // A still segment that is there already is only linked.
+  for (const PlannedShard& shard : request.next.shards) {
+    if (shard.kind == PlannedShard::Kind::kept_in_folder)
+      to_write -= std::min(to_write, shard.size);
+  }
+  folder_.check(to_write, [=, this](Reply reply) {
     folder_problem_ = reply.response.failure_text;
     room_ = measure_room();
     room_.has_folder = folder_problem_.empty();
@@ -113,11 +122,13 @@ void Placer::conclude(const PlanShards& request, bool is_folder_shared, const Re
   respond({{.plan = plan_}});
 }
 
-// Memory that packed well may cease to, so an image can be far larger than was predicted.
+// Memory that packed well may cease to, so even a small image can be far larger than was predicted.
+// Half of the room for growth is shared out by size, and half equally.
 std::uint64_t Placer::size_max_for(std::uint64_t size) const {
   constexpr std::uint64_t unchecked_growth = 2 << 20;
   const double share =
-      static_cast<double>(size) / static_cast<double>(std::max(plan_.column, size + 1));
+      static_cast<double>(size) / static_cast<double>(std::max(plan_.column, size + 1)) / 2 +
+      0.5 / static_cast<double>(std::max<std::size_t>(plan_.places.size(), 1));
   return size + size / 64 + unchecked_growth +
          static_cast<std::uint64_t>(share * static_cast<double>(plan_.growth_max));
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "store/disk/flusher.hpp"
+#include "store/memory/setback.hpp"
 #include "store/placement/folder_shards.hpp"
 #include "store/placement/lent_shards.hpp"
 #include "store/placement/write_behind.hpp"
@@ -53,6 +54,8 @@ class Placer {
   std::string folder_problem_;  // Why the last plan could not count on the folder.
   // Other nodes have had no room for a version's parity: which, and in which view.
   std::pair<Version, std::uint32_t> parity_failure_;
+  Setback setback_;  // In which the images go to the folder, because of that.
+  Version last_safe_;
   std::string announced_;
   bool has_written_behind_ = false;  // From then on, a loan now and then is not worth a line.
 };

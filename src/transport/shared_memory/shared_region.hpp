@@ -28,9 +28,8 @@ class SharedRegion : public ListHook<SharedRegion> {
   void keep_open(Descriptor file) { file_ = std::move(file); }
   [[nodiscard]] int descriptor() const { return file_.get(); }
 
-  // In a restored process: maps the region from its place in the node's new file, and first fills
-  // that place if this process has the contents. It does not allocate.
-  [[nodiscard]] bool share_again(int file, board::RegionPlace place);
+  // A restore has mapped the region from that place in the node's new file. It does not allocate.
+  void on_restored(int file, std::uint64_t offset);
 
  private:
   Mapping mapping_;

@@ -47,30 +47,28 @@ def finish(job, ranks=2):
     assert job.wait() == 0 and len(job.records("passed")) == ranks
 
 
-def leap_often(job, guests, leaps, limit):
-    """Returns how many leaps there were before the first that met no full store."""
-    start(job, guests, leaps, OWN_DISK, f"echo {LIMIT}M >{limit}")
-    was_full = [leap(job, guests, number) > LIMIT // 4 for number in range(leaps)]
+def leap_often(job, guests, leaps, limit, extra_leaps=0):
+    """Only leaps that meet a full store count. After a late brake the store stays small for a few checkpoints."""
+    start(job, guests, leaps + extra_leaps, OWN_DISK, f"echo {LIMIT}M >{limit}")
+    were_full = []
+    while sum(were_full) < leaps:
+        assert len(were_full) < leaps + extra_leaps, "the store has not taken its memory back"
+        were_full.append(leap(job, guests, len(were_full)) > LIMIT // 4)
     assert job.events("brake")
-    assert await_rollback(job, lambda: guests.run(0, f"kill -9 {job.events('start')[0]['pid']}"))["version"] == leaps
+    assert await_rollback(job, lambda: guests.run(0, f"kill -9 {job.events('start')[0]['pid']}"))["version"] == len(were_full)
     finish(job)
     assert count(guests, "events", "oom") == 0
-    return [*was_full, False].index(False)
 
 
 @pytest.mark.parametrize("limit, leaps", [("memory.max", 2), ("memory.high", 1)])
 def test_ranks_that_leap_are_not_killed(job, new_guests, limit, leaps):
-    assert leap_often(job, new_guests(1), leaps, limit) == leaps
+    leap_often(job, new_guests(1), leaps, limit)
 
 
 @pytest.mark.search
 def test_ranks_that_leap_a_hundred_times_are_not_killed(job, new_guests):
     leaps = int(os.environ.get("TOCSIN_LEAPS", 100))
-    if leap_often(job, new_guests(1), leaps, "memory.max") < leaps:
-        assert job.events("checkpoint_tier")[-1]["tier"] == "own_disk"
-        # Known issue (stalls): If the brake once comes late, as on an overloaded host, that node keeps its checkpoints on its
-        # disk for the rest of the job.
-        pytest.xfail("a known issue: a node never takes its spare memory back")
+    leap_often(job, new_guests(1), leaps, "memory.max", extra_leaps=leaps)
 
 
 def test_ranks_that_leap_in_one_call_cost_at_most_one_rollback(job, new_guests):

@@ -87,7 +87,7 @@ def is_parked(pid):
 @pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGSEGV])
 def test_a_signal_that_kills_a_parked_rank_does_not_kill_it_again(job, new_job, number):
     flags = [*ON_DEMAND, "--checkpoint-dir", job.folder / "saved"]
-    job.start(PARKING, "slow_to_park", ranks=2, flags=flags)
+    job.start(PARKING, "slow_to_park", ranks=2, nodes=2, flags=flags)
     job.wait_for_output("^ready")
     pid = pid_of(job, 0)
     with ThreadPoolExecutor() as pool:
@@ -101,7 +101,7 @@ def test_a_signal_that_kills_a_parked_rank_does_not_kill_it_again(job, new_job, 
     resumed = new_job()
     resumed.folder = job.folder
     (job.folder / "events.jsonl").unlink()
-    resumed.start(PARKING, "slow_to_park", ranks=2, flags=flags)
+    resumed.start(PARKING, "slow_to_park", ranks=2, nodes=2, flags=flags)
     resumed.wait_for_output("resuming from checkpoint")
     finish(resumed, 2)
     assert generation(resumed) == 0

@@ -81,6 +81,18 @@ TEST_F(CommitProtocolOfFour, NobodyWaitsForTheFlushOfAVersionWithAShardThatCanno
   EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::failed);
 }
 
+TEST_F(CommitProtocolOfFour, ANodeWithRoomForOneCopyGetsOnlyTheImagesOfTheRanksThatItWillRun) {
+  commit_.merge({.is_short_of_memory = true});
+  commit_.on_ranks_placed({{{0, 0}, NodeId{0}}, {{1, 1}, NodeId{1}}});
+  commit();
+  view_.evict(NodeId{1});
+  step(1s, {});
+  EXPECT_FALSE(watermarks().adoption.heirs.node_of(1));
+  commit_.on_ranks_placed({{{0, 0}, NodeId{0}}, {{1, 1}, NodeId{3}}});
+  step(2s, {});
+  EXPECT_EQ(watermarks().adoption.heirs.node_of(1), NodeId{3});
+}
+
 // A root steps again at once for as long as its watermarks change.
 TEST_F(CommitProtocolOfFour, ARootAdoptsNothingBeneathADecisionOfALaterView) {
   commit();

@@ -218,7 +218,9 @@ int main(int count, char** arguments) {
       staged.emplace(Description::read(image_number, 0));
       TOCSIN_ASSERT(staged->area().size() > 0 && staged->load({image_number}));
     }
-    restore({image_number}, 0, std::array{image_number}, {}, staged ? &*staged : nullptr);
+    const int node_memory = ::memfd_create("tocsin-regions", MFD_CLOEXEC);
+    restore({image_number, -1, node_memory}, 0, std::array{image_number}, {},
+            staged ? &*staged : nullptr);
   }
   testing::InitGoogleMock(&count, arguments);
   return RUN_ALL_TESTS();

@@ -317,25 +317,41 @@ TEST_F(Memory, ASaveLeavesNothingInAHoleThatTheProgramMayMapAgain) {
   ::munmap(field, size);
 }
 
-TEST_F(Memory, ExcludedRangesComeBackReservedOrPrivate) {
+TEST_F(Memory, ExcludedRangesComeBackReservedOrWithTheirShare) {
   char* merged = map(3 * page_size, MAP_PRIVATE);
   std::fill_n(merged, 3 * page_size, 'm');
-  const Descriptor file(::memfd_create("ring", 0));
-  ASSERT_EQ(::ftruncate(file.get(), page_size), 0);
-  char* ring = map(page_size, MAP_SHARED, file.get());
-  *ring = 'r';
+  const Descriptor file(::memfd_create("tocsin-ring", 0));
+  ASSERT_EQ(::ftruncate(file.get(), 2 * page_size), 0);
+  char* ring = map(2 * page_size, MAP_SHARED, file.get());
+  std::fill_n(ring, 2 * page_size, 'r');
 
+  const SharedRange shared{Range::of(ring, 2 * page_size), 5 * page_size, Range::of(ring, 1)};
   crash_and_restore({}, {.descriptors = std::array{file.get()},
                          .omitted = std::array{Range::of(merged + page_size, 1)},
-                         .as_private = std::array{Range::of(ring, 1)}});
+                         .of_node = {&shared, 1}});
   EXPECT_EQ(merged[0], 'm');
   EXPECT_EQ(merged[2 * page_size], 'm');
   EXPECT_EQ(region_at(merged + page_size).protection, PROT_NONE);
   EXPECT_NE(region_at(merged + page_size).range.size(), 0);
-  EXPECT_EQ(*ring, 'r');
-  EXPECT_EQ(region_at(ring).flags & Region::shared, 0);
+  EXPECT_EQ(ring[0], 'r');
+  EXPECT_EQ(ring[page_size], 0) << "another rank saves that page";
+  EXPECT_NE(region_at(ring).flags & Region::shared, 0);
+  EXPECT_EQ(region_at(ring).file_offset, 5 * page_size);
   EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get())),
             "/dev/null");
+  ::munmap(ring, 2 * page_size);
+}
+
+TEST_F(Memory, AShareOfWhichAPartIsGoneIsAnObstacle) {
+  const Descriptor file(::memfd_create("tocsin-window", 0));
+  ASSERT_EQ(::ftruncate(file.get(), 2 * page_size), 0);
+  char* window = map(2 * page_size, MAP_SHARED, file.get());
+  ::munmap(window + page_size, page_size);
+  const Range range = Range::of(window, 2 * page_size);
+  EXPECT_THAT(checkpoint({.descriptors = std::array{file.get()},
+                          .of_node = std::array{SharedRange{range, 0, range}}}),
+              testing::HasSubstr("has unmapped or replaced a part of an MPI window"));
+  ::munmap(window, page_size);
 }
 
 TEST_F(Memory, LibrariesAreLoadedBeforeAndAfter) {

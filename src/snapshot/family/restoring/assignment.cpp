@@ -17,6 +17,7 @@
 #include "board/checkpoint_channel.hpp"
 #include "snapshot/family/exchange.hpp"
 #include "snapshot/family/library_path.hpp"
+#include "snapshot/family/rank.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/mapped_files.hpp"
@@ -118,7 +119,10 @@ void await_relatives(const Assignment& assignment) {
     for (const auto& [index, descriptor] : list) pairs.emplace_back(index, descriptor);
     return pairs;
   };
-  image::restore(assignment.source(), members[assignment.member].offset, assignment.passed,
+  image::Source source = assignment.source();
+  if (assignment.member == assignment.manifest.rank)
+    source.node_memory = assignment.passed[passed_regions];
+  image::restore(source, members[assignment.member].offset, assignment.passed,
                  {pids, opened, as_pairs(assignment.memories), as_pairs(assignment.origins),
                   assignment.clock_shifts},
                  staged);

@@ -32,7 +32,8 @@ using Order = board::CheckpointChannel::Received;
 enum : std::size_t { image_index, regions_index, still_index };
 
 image::Source source_of(const Order& order) {
-  return {order.descriptors[image_index].get(), order.descriptors[still_index].get()};
+  return {order.descriptors[image_index].get(), order.descriptors[still_index].get(),
+          order.descriptors[regions_index].get()};
 }
 
 bool is_intact(const Order& order) {
@@ -60,8 +61,7 @@ void inspect_family(const board::CheckpointChannel& orders, const Order& order) 
 
 [[noreturn]] void restore_family(int channel, const board::CheckpointChannel& orders,
                                  const Order& order, const image::StagedMemory* staged) {
-  const auto [shard, still] = source_of(order);
-  const int regions = order.descriptors[regions_index].get();
+  const auto [shard, still, regions] = source_of(order);
   Assignment assignment{.manifest = Manifest::read(shard),
                         .shard = shard,
                         .still = still,
@@ -149,7 +149,7 @@ class Restorer {
   // Returns if the rank has relatives, or on any error: the image may be damaged, or the undo may
   // have yet to bring the program back.
   void execute_early(const Order& order) const {
-    const auto [shard, still] = source_of(order);
+    const auto [shard, still, regions] = source_of(order);
     Assignment assignment{.shard = shard,
                           .still = still,
                           .orders = orders_.descriptor(),

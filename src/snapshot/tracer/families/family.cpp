@@ -269,6 +269,9 @@ void Family::on_report(pid_t pid, Caller caller, const Exchange& report) {
 }
 
 void Family::begin_saving(Caller rank, int file) {
+  for (Process& process : processes_ | std::views::values) {  // The rank may be saving again.
+    if (process.stage == Process::Stage::saved) process.stage = Process::Stage::parked;
+  }
   // A relative that has been killed since it was parked may have left an orphan that is not.
   if (const std::optional<Hindrance> hindrance = park()) return answer(rank, hindrance);
   Saving& saving = saving_.emplace();

@@ -1,0 +1,99 @@
+"""Whatever kinds of memory the ranks have, each try gives a checkpoint, and a restore gives back the same bytes, attributes and size.
+
+A seed draws the nodes, the ranks' areas of memory, and how those change. The program checks every word and attribute.
+For other seeds, set TOCSIN_MEMORY_SEED to the first and TOCSIN_MEMORY_SEEDS to their number.
+"""
+
+import os
+import random
+import re
+
+import pytest
+from harness import processes, program
+from protecting import kill_nodes, kill_rank, needs_images, pid_of
+from recovering import confirmed
+from storing import ON_DEMAND, checkpoint, tiers
+
+pytestmark = needs_images
+
+FIRST_SEED = int(os.environ.get("TOCSIN_MEMORY_SEED", 0))
+SEED_COUNT = int(os.environ.get("TOCSIN_MEMORY_SEEDS", 6))
+KINDS = "prswWkfdh"  # See every_memory.cpp.
+
+
+class Run:
+    def __init__(self, job, seed, kibibytes, kinds, nodes, ranks_per_node, flags):
+        """The last node is a spare."""
+        self.job, self.ranks, self.step = job, (nodes - 1) * ranks_per_node, 0
+        (job.folder / "gates").mkdir()
+        job.start_nodes(program("every_memory"), seed, kibibytes, kinds, ranks=self.ranks, nodes=nodes,
+                        flags=[*ON_DEMAND, "--protect-ignore", "gates", "--spare-nodes", 1, "--checkpoint-spill", "none", *flags])
+        job.wait_for_output("^at step=0$")
+
+    def take_step(self):
+        self.step += 1
+        (self.job.folder / f"gates/step.{self.step}").touch()
+        self.job.wait_for_output(f"^at step={self.step}$")
+
+    def save_steps(self, count):
+        for _ in range(count):
+            self.take_step()
+            checkpoint(self.job)
+            # Each try has a number of its own.
+            assert self.job.wait_until(lambda: [number for number in confirmed(self.job, "saved") if number >= self.step], "the log") == [self.step]
+
+    def kibibytes(self, name):
+        return [int(re.search(rf"{name}:\s*(\d+)", processes.read(pid_of(self.job, rank), "status"))[1]) for rank in range(self.ranks)]
+
+    def go_back(self, fault, *arguments):
+        restores = len(confirmed(self.job, "restored"))
+        assert fault(self.job, *arguments)["version"] == self.step
+        self.job.wait_until(lambda: len(confirmed(self.job, "restored")) > restores, "the restore")
+
+    def lose_node(self, node):
+        self.go_back(kill_nodes, node)
+        del self.job.launchers[node]
+
+    def finish(self):
+        (self.job.folder / "gates/stop").touch()
+        assert self.job.wait() == 0 and len(self.job.records("passed")) == self.ranks
+        assert not confirmed(self.job, "bad_copy") and not confirmed(self.job, "failed")
+
+
+@pytest.mark.cores(3)
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+def test_each_try_gives_a_checkpoint_that_restores_the_same_memory(job, seed):
+    draw = random.Random(seed)
+    kinds = "".join(draw.sample(KINDS, 3)) + KINDS[seed % 3::3]
+    nodes, ranks_per_node, mebibytes = draw.randint(4, 6), draw.randint(1, 3), 3
+    # A rank's worst case, with its worker's copies and the library's own memory.
+    column = ranks_per_node * (len(kinds) * mebibytes * (1 + kinds.count("k")) + 8)
+    flags = [["--checkpoint-memory", f"{column * 4}M"], ["--checkpoint-memory", f"{column * 3}M"],
+             ["--checkpoint-memory", f"{column}M", "--checkpoint-dir", "saved"]][seed // 2 % 3]
+    print(kinds, nodes, ranks_per_node, flags)
+    run = Run(job, seed, mebibytes << 10, kinds, nodes, ranks_per_node, flags)
+    run.save_steps(4)
+    held = run.kibibytes("RssAnon")
+    run.go_back(kill_rank, draw.randrange(run.ranks))
+    assert all(after < before + 2048 for before, after in zip(held, run.kibibytes("RssAnon")))
+    # The peak also counts 32 MiB of each image that is mapped to be read, and a worker's is compared with its rank's.
+    assert max(run.kibibytes("VmHWM")) < (len(kinds) * mebibytes + 8 + 32 * (1 + ("k" in kinds))) << 10
+    run.save_steps(2)
+    run.lose_node(draw.randrange(nodes - 1))
+    run.save_steps(2)
+    run.finish()
+
+
+@pytest.mark.cores(8)
+@pytest.mark.parametrize("nodes, ranks_per_node, kibibytes, memory, steps", [
+    pytest.param(7, 4, 3072, "118M", 3, id="small"),
+    pytest.param(4, 128, 1024, "1900M", 20, id="128 ranks on each of three nodes", marks=pytest.mark.search),
+    pytest.param(41, 1, 8192, "46M", 2, id="two parity groups", marks=pytest.mark.search)])
+def test_one_copy_of_a_shared_window_and_of_work_arrays_that_vary(job, nodes, ranks_per_node, kibibytes, memory, steps):
+    run = Run(job, 1, kibibytes, "PPWp", nodes, ranks_per_node, ["--checkpoint-memory", memory])
+    run.save_steps(steps)
+    assert "one_copy" in tiers(job)
+    run.go_back(kill_rank, 1)
+    run.save_steps(1)
+    run.lose_node(1)
+    run.finish()

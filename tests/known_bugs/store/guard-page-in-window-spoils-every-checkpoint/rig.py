@@ -1,1 +1,0 @@
-../../support/store/rig.py
