@@ -1,7 +1,7 @@
 # Stopping a node whose lease has lapsed
 
 Survivors drop whatever an evicted node sends. A file system does not, so the node's own processes must stop before their successors start, inside MPI or
-outside it. They cannot wait to hear of the eviction. The lease runs for 3.4 s from the heartbeats that most neighbors have echoed, and no suspicion times out in under 3.8 s.
+outside it. They cannot wait to hear of the eviction. So they run under a lease, and [no eviction takes effect until 0.4 s after that has ended](lease-grants.md).
 
 The node may not have been evicted after all, and then the program must go on as if nothing had happened.
 
@@ -23,8 +23,8 @@ A stop for want of a lease does not count towards `--stall-timeout`.
 ## Limits
 
 - A write that the kernel has already taken, as into a network file system's cache, still lands. Under `--protect`, [that is made harmless](../docs/protected-files.md).
-- When a whole node thaws, a rank may run for a moment before either of the two does, though it [looks at the lease before each write](bugs/thawed-rank-writes-first.md). So may one whose node is evicted for a bad port, until the news arrives.
-- A clock that stops with its machine extends the lease. With a `--pause-tolerance` under 1.2 s, the shortest lease of 2 s outlasts the suspicions.
-- In a large job, a node that is cut off with most of its neighbors keeps its lease until a ballot has failed, about 8 s after the cut.
+- When a whole node thaws, a rank may run for a moment before either of the two does, though it [looks at the lease before each write](bugs/thawed-rank-writes-first.md).
+- A clock that stops with its machine extends the lease.
+- A node that gives up its lease early counts on its supervisor, which looks four times a second. If that is frozen too, a write past the C library can come up to 0.8 s after the eviction.
 - A protected rank has no such thread, and goes on computing, and writing through its mappings, until its next call to MPI or on a file.
 - A blocked `sendmsg`, or a `recv` with `MSG_WAITALL`, may return short. So may any write if the rank has to stop itself (a debugger or a freezer holds `mpiexec` alone, or it gets no core for 200 ms), and a wrapper with job control (`set -m`) then sees it stop.

@@ -82,6 +82,6 @@ The saved state came later, and has [a file of its own](saved-acceptor-state.md)
 ## The lease
 
 A frozen node's ranks may thaw before its agent has learnt that it is evicted. The lease [stops them](leases.md)
-until most neighbors have echoed a fresh heartbeat. The protocols do not rest on it: if
+until [the job has granted a new one](lease-grants.md). The protocols do not rest on it: if
 a clock stops with its machine, the lease runs on, and the survivors are still protected because
 each drops whatever an evicted node sends. After a harmless pause it costs one round trip.

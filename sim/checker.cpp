@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/detector/timing.hpp"
 #include "sim/cluster.hpp"
 #include "sim/describe.hpp"
 
@@ -90,6 +91,23 @@ void Checker::check(NodeId node, const ViewChanged& change) {
     if (!evicted_in_.emplace(eviction.node, change.view).second) {
       cluster_.fail(node, describe(eviction.node) + " is evicted twice");
     }
+    check_lease_is_over(eviction);
+  }
+}
+
+// A node that leaves kills its processes itself. Any other's supervisor needs time to stop them.
+void Checker::check_lease_is_over(const Eviction& eviction) {
+  const Machine& machine = cluster_.machine(eviction.node);
+  if (eviction.cause == EvictionCause::refused && !machine.is_alive()) return;
+  const Duration margin = eviction.cause == EvictionCause::left ? 0s : timing::stop_margin;
+  if (machine.lease_until() + margin <= cluster_.now()) return;
+  cluster_.fail(eviction.node,
+                "it is evicted, though its lease runs until " + describe(machine.lease_until()));
+}
+
+void Checker::check(NodeId node, const LeaseChanged&) {
+  if (is_evicted(node) && cluster_.machine(node).lease_until() > cluster_.now()) {
+    cluster_.fail(node, "it gets a lease after its eviction");
   }
 }
 

@@ -52,6 +52,8 @@ class Checker {
   void check(NodeId node, const protocol::ViewChanged& change);
   void check(NodeId node, const protocol::Decided& update);
   void check(NodeId node, const protocol::MustExit& exit);
+  void check(NodeId node, const protocol::LeaseChanged& lease);
+  void check_lease_is_over(const protocol::Eviction& eviction);
   void check_validity(NodeId node, const AgreementKey& key, const Agreement& agreement);
 
   Cluster& cluster_;

@@ -190,7 +190,7 @@ void Cluster::publish(NodeId node, const protocol::Event& event) {
     rank(decided->process).on_decided(decided->key, decided->decision);
   }
   for (const Observer& observer : observers_) observer(node, event);
-  has_events_ |= !std::holds_alternative<protocol::LeaseExtended>(event) &&
+  has_events_ |= !std::holds_alternative<protocol::LeaseChanged>(event) &&
                  !std::holds_alternative<protocol::ProbeWanted>(event) &&
                  !std::holds_alternative<protocol::TcpTestWanted>(event);
 }

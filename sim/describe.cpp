@@ -80,7 +80,7 @@ std::string describe(const Event& event) {
           [](const SuspicionChanged& update) {
             return (update.suspected ? "suspects " : "trusts ") + describe(update.node);
           },
-          [](const LeaseExtended&) { return std::string("lease extended"); },
+          [](const LeaseChanged&) { return std::string("lease changed"); },
           [](const ProbeWanted& wanted) { return "probes " + describe(wanted.node); },
           [](const TcpTestWanted& wanted) { return "tests TCP to " + describe(wanted.node); },
           [](const TrafficHeld& held) {

@@ -151,6 +151,8 @@ void Machine::run_protocols() {
   node_->flush(now, effects_);
   for (const Event& event : effects_.events) {
     if (const auto* change = std::get_if<ViewChanged>(&event)) cluster_.add_newcomers(*change);
+    if (const auto* lease = std::get_if<LeaseChanged>(&event))
+      lease_until_ = lease->until - clock_offset_;
   }
   node_->set_frozen_commits(node_->wants_commits_frozen() ? std::optional(possible_commits_)
                                                           : std::nullopt);
@@ -181,7 +183,6 @@ void Machine::act_on(const Event& event) {
   remember(event);
   std::visit(Overloaded{
                  [&](const Revoked& update) { mark_revoked(update.group); },
-                 [&](const LeaseExtended& lease) { lease_until_ = lease.until - clock_offset_; },
                  [&](const TrafficHeld& held) {
                    traffic_held_until_ = std::max(held.until - clock_offset_, cluster_.now());
                  },
@@ -218,7 +219,7 @@ void Machine::act_on(const Event& event) {
 }
 
 void Machine::remember(const Event& event) {
-  if (std::holds_alternative<LeaseExtended>(event) || std::holds_alternative<ProbeWanted>(event) ||
+  if (std::holds_alternative<LeaseChanged>(event) || std::holds_alternative<ProbeWanted>(event) ||
       std::holds_alternative<TcpTestWanted>(event) || std::holds_alternative<DrainWanted>(event)) {
     return;
   }

@@ -36,14 +36,23 @@ constexpr Duration refresh_interval = 250ms;
 // tolerated partition, because the others may have no majority without that notice.
 Duration leave_timeout(const AgentSettings& settings) { return settings.pause_tolerance + 1s; }
 
+// The job cannot have formed before this process, or the one that forked it, began. The agent
+// itself may start any time later, even after its eviction.
+const Instant process_start = Clock::now();
+
+protocol::Settings own_protocol_settings(const AgentSettings& settings) {
+  protocol::Settings own = protocol_settings(settings, settings.self);
+  own.earliest_start = process_start;
+  return own;
+}
+
 }  // namespace
 
 NodeAgent::NodeAgent(AgentSettings settings, Resources resources)
     : settings_(std::move(settings)),
       resources_(std::move(resources)),
       log_(settings_.events_path, settings_.self),
-      node_(protocol_settings(settings_, settings_.self), settings_.key, Clock::now(),
-            settings_.history),
+      node_(own_protocol_settings(settings_), settings_.key, Clock::now(), settings_.history),
       watcher_(
           settings_.protect
               ? make_watcher(
@@ -308,8 +317,13 @@ void NodeAgent::flush() {
   node_.flush(Clock::now(), effects_);
   if (!effects_.saved_state.empty() && resources_.save_acceptor_state)
     resources_.save_acceptor_state(effects_.saved_state);
-  // Some of the datagrams may be for nodes that have only now been admitted.
+  // Some of the datagrams may say that this node has given up its lease, and some may be for nodes
+  // that have only now been admitted.
   for (const protocol::Event& event : effects_.events) {
+    if (const auto* lease = std::get_if<protocol::LeaseChanged>(&event)) {
+      job_.on_lease(lease->until);
+      publish_lease();
+    }
     if (const auto* change = std::get_if<protocol::ViewChanged>(&event)) {
       settings_.add_newcomers(change->admissions);
       connections_.set_seat_count(settings_.nodes.size());
@@ -370,7 +384,7 @@ void NodeAgent::act_on(const protocol::Event& event) {
           [&](const protocol::Announced& update) { on_announced(update.announcement); },
           [&](const protocol::Received& received) { on_message(received.from, received.payload); },
           [&](const protocol::ViewChanged& change) { on_view(change); },
-          [&](const protocol::LeaseExtended& lease) { job_.on_lease(lease.until); },
+          [](const protocol::LeaseChanged&) {},  // `flush` has acted on it.
           [&](const protocol::ProbeWanted& wanted) { prober_.probe(wanted.node); },
           [&](const protocol::TcpTestWanted& wanted) { tcp_tester_.test(wanted.node); },
           [&](const protocol::TrafficHeld& held) { hold_traffic(held.until); },
@@ -535,8 +549,7 @@ void NodeAgent::apply_view(const protocol::ViewChanged& change) {
   for (const protocol::Eviction& eviction : change.evictions) {
     if (eviction.node == context_.settings.self) continue;  // MustExit follows.
     if (!is_over()) evicted_.push_back(eviction.node);
-    has_evicted_silent_ |= eviction.cause == protocol::EvictionCause::silent ||
-                           eviction.cause == protocol::EvictionCause::frozen;
+    has_evicted_silent_ |= protocol::is_silence(eviction.cause);
     if (protection_) protection_->files().on_eviction(eviction);
     if (protection_) protection_->arrivals().on_checked(eviction.node);
     if (protection_) protection_->departure().on_eviction(eviction.node);

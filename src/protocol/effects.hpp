@@ -56,6 +56,14 @@ enum class EvictionCause : std::uint8_t {
   port_corrupting,  // Its port keeps changing bytes, in packets whose TCP checksums still fit.
 };
 
+// The node has killed its processes, or they have died with its agent.
+[[nodiscard]] inline bool proves_processes_gone(EvictionCause cause) {
+  return cause == EvictionCause::left || cause == EvictionCause::refused;
+}
+[[nodiscard]] inline bool is_silence(EvictionCause cause) {
+  return cause == EvictionCause::silent || cause == EvictionCause::frozen;
+}
+
 struct Eviction {
   NodeId node{};
   EvictionCause cause = EvictionCause::silent;
@@ -104,8 +112,9 @@ struct SuspicionChanged {
   bool suspected = false;
 };
 
-// Local ranks may run until then. After that they need another extension.
-struct LeaseExtended {
+// Local ranks may run until then. A time in the past gives up the lease, which must take effect
+// before the datagrams of the same flush are sent.
+struct LeaseChanged {
   Instant until;
 };
 
@@ -155,7 +164,7 @@ struct MustExit {
 };
 
 using Event = std::variant<Revoked, Died, Announced, Received, ViewChanged, SuspicionChanged,
-                           LeaseExtended, ProbeWanted, TcpTestWanted, TrafficHeld, OutageTimedOut,
+                           LeaseChanged, ProbeWanted, TcpTestWanted, TrafficHeld, OutageTimedOut,
                            DrainWanted, Decided, MustExit>;
 
 // The network condition that this node is waiting on, for reporting long waits.

@@ -76,6 +76,7 @@ std::size_t Overlay::place_of(NodeId node) const {
 void Overlay::remove(std::span<const NodeId> nodes) {
   for (const NodeId node : nodes) present_[index_of(node)] = false;
   present_count_ -= nodes.size();
+  while (lowest_ < present_.size() && !present_[lowest_]) ++lowest_;
   neighbors_ = contains(self_) ? neighbors_of(self_) : std::vector<NodeId>{};
 }
 
@@ -145,6 +146,22 @@ Overlay::Map Overlay::map() const {
     }
   }
   return map;
+}
+
+int Overlay::hops_max(NodeId from) const {
+  const Map links = map();
+  std::vector<int> hops(node_count(), -1);
+  hops[index_of(from)] = 0;
+  std::vector<NodeId> reached{from};
+  for (std::size_t next = 0; next < reached.size(); ++next) {
+    const NodeId node = reached[next];
+    for (const NodeId neighbor : links.neighbors_of(node)) {
+      if (hops[index_of(neighbor)] >= 0) continue;
+      hops[index_of(neighbor)] = hops[index_of(node)] + 1;
+      reached.push_back(neighbor);
+    }
+  }
+  return hops[index_of(reached.back())];
 }
 
 NodeId Overlay::next_on(const Permutation& ring, NodeId node, std::size_t step) const {

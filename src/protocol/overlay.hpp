@@ -48,6 +48,9 @@ class Overlay {
 
   // Includes evicted nodes.
   [[nodiscard]] std::size_t node_count() const { return present_.size(); }
+  // The number of nodes that are present, and the first of them.
+  [[nodiscard]] std::size_t size() const { return present_count_; }
+  [[nodiscard]] NodeId lowest() const { return node_at(lowest_); }
   // The length of each ring: the most nodes that were ever present at once.
   [[nodiscard]] std::size_t place_count() const { return place_count_; }
   [[nodiscard]] bool contains(NodeId node) const {
@@ -61,9 +64,11 @@ class Overlay {
   // positions further along each ring. The argument and the result are sorted.
   [[nodiscard]] std::vector<NodeId> neighbors_beyond(std::span<const NodeId> suspects) const;
   [[nodiscard]] Map map() const;
+  [[nodiscard]] bool is_complete() const { return present_count_ - 1 <= 2 * rings_.size(); }
+  // The number of links from a node that is present to the farthest other. It takes O(nodes).
+  [[nodiscard]] int hops_max(NodeId from) const;
 
  private:
-  [[nodiscard]] bool is_complete() const { return present_count_ - 1 <= 2 * rings_.size(); }
   // The next node that is present, going round the ring from `node` in steps of `step` positions.
   [[nodiscard]] NodeId next_on(const Permutation& ring, NodeId node, std::size_t step) const;
 
@@ -82,6 +87,7 @@ class Overlay {
   std::vector<Permutation> rings_;  // Each maps a node's place to its position on the ring.
   std::vector<bool> present_;
   std::size_t present_count_;
+  std::size_t lowest_ = 0;
   std::vector<NodeId> neighbors_;
 };
 

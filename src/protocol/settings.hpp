@@ -8,11 +8,13 @@
 
 namespace tocsin::protocol {
 
-// Apart from `self`, every node of a job must be given the same values.
+// Apart from `self` and `earliest_start`, every node of a job must be given the same values.
 struct Settings {
   JobId job{};
   NodeId self{};
   std::size_t node_count = 1;  // The founders. Nodes that join later do not count.
+  // A time before which no founder can have started. Empty if they all start at the same moment.
+  std::optional<Instant> earliest_start;
 
   // A node may be silent for this long without being evicted.
   Duration pause_tolerance = 3s;

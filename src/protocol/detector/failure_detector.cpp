@@ -27,9 +27,7 @@ FailureDetector::FailureDetector(const Settings& settings, std::span<const NodeI
 
 void FailureDetector::on_neighbors_changed(Instant now, std::span<const NodeId> neighbors) {
   notice_own_stall(now);
-  // An eviction needs two witnesses, so each tick sends heartbeats to at least two neighbors.
-  ticks_per_heartbeat_ =
-      std::clamp(static_cast<int>(neighbors.size() / 2), 1, timing::ticks_per_heartbeat_max);
+  ticks_per_heartbeat_ = timing::ticks_per_heartbeat(settings_, neighbors.size());
   std::vector<Neighbor> next;
   for (const NodeId node : neighbors) {
     const Neighbor* known = find(node);
@@ -50,25 +48,31 @@ void FailureDetector::on_successors_changed(Instant now, std::span<const NodeId>
   }
 }
 
-void FailureDetector::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat,
+bool FailureDetector::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat,
                                    Duration congestion) {
   notice_own_stall(now);
   Neighbor* neighbor = find(from);
-  if (!neighbor) return on_non_neighbor(now, from, heartbeat, congestion);
+  if (!neighbor) {
+    on_non_neighbor(now, from, heartbeat, congestion);
+    return false;
+  }
   neighbor->lost_heartbeat |= neighbor->monitor.follows_gap(heartbeat);
   const bool is_new_echo = neighbor->monitor.has_new_echo(heartbeat);
-  if (!neighbor->monitor.on_heartbeat(now, heartbeat)) return;
+  if (!neighbor->monitor.on_heartbeat(now, heartbeat)) return false;
   PeerMonitor& monitor = neighbor->monitor;
   neighbor->wants_answer |= heartbeat.wants_answer;
 
   const std::optional<Instant> echoed = echoed_by(now, heartbeat);
-  if (!echoed) return;
-  neighbor->heard_us = std::max(neighbor->heard_us, *echoed);
+  if (!echoed) return false;
   // The neighbor has received none of our replies for `late_after`, which is the same evidence as
   // if our own probes had gone unanswered for that long.
-  if (monitor.is_deaf(now)) return monitor.on_stale_echo(now - timing::late_after + congestion);
+  if (monitor.is_deaf(now)) {
+    monitor.on_stale_echo(now - timing::late_after + congestion);
+    return false;
+  }
   if (!is_new_echo && now - *echoed > timing::echo_age_max(settings_)) {
-    return monitor.on_stale_echo(now + congestion);
+    monitor.on_stale_echo(now + congestion);
+    return false;
   }
 
   // If we were isolated, or a timed-out suspect is back, the network is healing. Give the other
@@ -76,6 +80,7 @@ void FailureDetector::on_heartbeat(Instant now, NodeId from, const Heartbeat& he
   const std::optional<Suspicion> suspicion = monitor.suspicion(now, settings_);
   if (isolated_ || (suspicion && suspicion->has_timed_out())) restart_clocks(now);
   monitor.on_round_trip(now + milliseconds(heartbeat.next_in) + congestion);
+  return is_new_echo || !monitor.is_asking();
 }
 
 void FailureDetector::set_delay(NodeId node, Duration delay) {
@@ -115,6 +120,10 @@ bool FailureDetector::on_probe_result(Instant now, NodeId node, ProbeResult resu
 void FailureDetector::request_probe(NodeId node) {
   Neighbor* neighbor = find(node);
   if (neighbor && !neighbor->monitor.is_refused()) neighbor->wants_probe = true;
+}
+
+void FailureDetector::request_heartbeat(NodeId node) {
+  if (Neighbor* neighbor = find(node)) neighbor->wants_answer = true;
 }
 
 void FailureDetector::advance(Instant now, Effects& out) {
@@ -173,19 +182,6 @@ std::optional<std::pair<NodeId, Instant>> FailureDetector::oldest_suspect() cons
     }
   }
   return oldest;
-}
-
-Instant FailureDetector::last_heard_by_majority(Instant now) const {
-  std::vector<Instant> times{now};
-  std::pair lowest{settings_.self, now};
-  for (const Neighbor& neighbor : neighbors_) {
-    times.push_back(std::max(neighbor.heard_us, start_));
-    lowest = std::min(lowest, {neighbor.monitor.node(), times.back()});
-  }
-  std::ranges::sort(times, std::greater{});
-  const Instant by_most = times[times.size() / 2];
-  const Instant by_half = times[(times.size() - 1) / 2];
-  return std::max(by_most, std::min(by_half, lowest.second));
 }
 
 std::vector<NodeId> FailureDetector::late(Instant now) const {

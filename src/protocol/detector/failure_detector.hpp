@@ -53,14 +53,18 @@ class FailureDetector {
   // `successors` are the nodes that would become neighbors if the late ones were evicted, and must
   // be sorted. They are probed, but left out of the suspicion report.
   void on_successors_changed(Instant now, std::span<const NodeId> successors);
-  // `congestion` is how long a round trip to the sender waits in queues.
-  void on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat, Duration congestion);
+  // `congestion` is how long a round trip to the sender waits in queues. True if the heartbeat
+  // shows that the sender is a neighbor which hears this node.
+  [[nodiscard]] bool on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat,
+                                  Duration congestion);
   // How long a datagram takes to `node` at the least. See `timing::tolerated_delay`.
   void set_delay(NodeId node, Duration delay);
   // True if `node` is a neighbor, and has only now begun to refuse connections.
   bool on_probe_result(Instant now, NodeId node, ProbeResult result);
   // Makes the next `advance` request a TCP probe of that neighbor.
   void request_probe(NodeId node);
+  // Makes the next `advance` send that neighbor a heartbeat.
+  void request_heartbeat(NodeId node);
 
   void advance(Instant now, Effects& out);
   [[nodiscard]] Instant next_deadline() const;
@@ -74,9 +78,6 @@ class FailureDetector {
   [[nodiscard]] std::vector<NodeId> late(Instant now) const;
   // This node has several neighbors and suspects them all, so the fault is probably its own.
   [[nodiscard]] bool is_isolated() const { return isolated_; }
-  // The latest time since which a majority of this node and its neighbors is known to have heard
-  // from it. As in a ballot, a tie goes to the half with the lowest index.
-  [[nodiscard]] Instant last_heard_by_majority(Instant now) const;
 
  private:
   struct Neighbor {
@@ -86,7 +87,6 @@ class FailureDetector {
     bool wants_probe = false;
     bool lost_heartbeat = false;
     std::optional<Instant> silent_since;  // While it is suspected.
-    Instant heard_us;                     // When we sent the latest heartbeat that it has echoed.
   };
 
   [[nodiscard]] Neighbor* find(NodeId node);

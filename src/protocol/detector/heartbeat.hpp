@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <tuple>
 
 #include "base/ids.hpp"
+#include "protocol/leases/messages.hpp"
 
 namespace tocsin::protocol {
 
@@ -15,9 +17,13 @@ struct Heartbeat {
   std::uint64_t echo = 0;     // The latest `sent` heard from the receiver: proof of a round trip.
   std::uint16_t next_in = 0;  // How soon the next regular one follows.
   bool wants_answer = false;
+  // These two are for leases, and the failure detector does not read them.
+  std::uint32_t view = 0;
+  std::optional<Grant> grant;
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.sent, self.echo, self.next_in, self.wants_answer);
+    return std::tie(self.number, self.sent, self.echo, self.next_in, self.wants_answer, self.view,
+                    self.grant);
   }
 };
 

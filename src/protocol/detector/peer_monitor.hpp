@@ -32,7 +32,9 @@ class PeerMonitor {
   }
   // False if the heartbeat is stale, because a later one has already arrived.
   [[nodiscard]] bool on_heartbeat(Instant now, const Heartbeat& heartbeat);
-  // The peer has been probing us for `timing::late_after`, and has received none of our replies.
+  // The peer is probing us, and has received none of our replies.
+  [[nodiscard]] bool is_asking() const { return asking_since_.has_value(); }
+  // That has lasted for `timing::late_after`.
   [[nodiscard]] bool is_deaf(Instant now) const;
   // A round trip has succeeded, and the next heartbeat is expected at `due`.
   void on_round_trip(Instant due);

@@ -57,10 +57,25 @@ inline constexpr Duration stall_min = 1s;
   return settings.pause_tolerance + answer_margin;
 }
 
-// Short enough that the lease of a node that is cut off expires before the node can be evicted,
-// unless the pause tolerance is very short.
+// From the end of a node's lease until its eviction, at the least. Its supervisor stops its
+// processes in this time, which also covers the drift of clocks.
+inline constexpr Duration stop_margin = answer_margin / 2;
+
+// A silent node's lease ends `stop_margin` before the suspicions of it time out. Under a short
+// pause tolerance it is longer, so that a busy node does not keep losing it, and the eviction waits
+// for it. That still comes within 2 s of the tolerance.
 [[nodiscard]] inline Duration lease_length(const Settings& settings) {
-  return std::max<Duration>(2s, settings.pause_tolerance + answer_margin / 2);
+  return std::max<Duration>(silence_limit(settings) - stop_margin,
+                            std::min<Duration>(2s, settings.pause_tolerance + 1250ms));
+}
+// See leases/lease.hpp. It makes up for the time that a neighbor takes to tell of its own lease.
+inline constexpr Duration second_hand_slack = 500ms;
+
+// An eviction needs two witnesses, so each tick sends heartbeats to at least two neighbors. The
+// shortest leases need two heartbeats a second on every link.
+[[nodiscard]] inline int ticks_per_heartbeat(const Settings& settings, std::size_t neighbor_count) {
+  return std::clamp(static_cast<int>(neighbor_count / 2), 1,
+                    lease_length(settings) < 2s ? 2 : ticks_per_heartbeat_max);
 }
 
 }  // namespace tocsin::protocol::timing

@@ -17,7 +17,7 @@
 namespace tocsin::protocol {
 
 // The first byte of every datagram. Raise it whenever any message changes.
-inline constexpr std::uint8_t wire_version = 14;
+inline constexpr std::uint8_t wire_version = 15;
 
 // With IPv6 and UDP this is 1,280 bytes, which every IPv6 path must carry, and so tunnels do.
 inline constexpr std::size_t datagram_size_max = 1232;

@@ -13,12 +13,12 @@ Membership::Membership(Host& host, const Settings& settings, const Overlay& over
     : host_(host),
       overlay_(overlay),
       self_(settings.self),
-      lease_length_(timing::lease_length(settings)),
       silence_limit_(timing::silence_limit(settings)),
       detector_(settings, overlay.neighbors(), now),
       paths_(
           settings, overlay, now, [&host](NodeId peer) { return host.congestion(peer) > 0s; },
           history),
+      grants_(settings, overlay, now, history),
       consensus_(
           settings,
           [this](NodeId node) {
@@ -26,16 +26,20 @@ Membership::Membership(Host& host, const Settings& settings, const Overlay& over
                        ? overlay_.neighbors_of(node)
                        : std::vector<NodeId>{};
           },
-          history),
-      view_(consensus_.log().view()) {}
+          grants_, history),
+      lease_(settings, overlay, now, grants_.view()),
+      roll_caller_(consensus_.log(), timing::lease_length(settings)),
+      roll_applicant_(consensus_.log()),
+      view_(consensus_.log().view()) {
+  // Each neighbor's grant must have come before a short first lease ends.
+  for (const NodeId node : overlay.neighbors()) detector_.request_heartbeat(node);
+}
 
 void Membership::on_message(Instant now, NodeId from, const MembershipMessage& message) {
   std::visit(
       Overloaded{
-          [&](const Heartbeat& heartbeat) {
-            detector_.on_heartbeat(now, from, heartbeat, host_.congestion(from));
-            detector_.set_delay(from, host_.least_delay(from));
-          },
+          [&](const Heartbeat& heartbeat) { on_heartbeat(now, from, heartbeat); },
+          [&](const RollMessage& inner) { on_roll_message(now, from, inner); },
           [&](const ProbeRequest& request) {
             // The sender has asked the other witnesses too, so we need not.
             probe_request_allowed_[request.node] = now + timing::probe_interval;
@@ -45,6 +49,15 @@ void Membership::on_message(Instant now, NodeId from, const MembershipMessage& m
           [&](const PathPing& ping) { paths_.on_ping(now, from, ping, host_.round_trip(from)); },
       },
       message);
+}
+
+void Membership::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat) {
+  if (detector_.on_heartbeat(now, from, heartbeat, host_.congestion(from)) &&
+      grants_.on_heard(now, from, heartbeat)) {
+    detector_.request_heartbeat(from);
+  }
+  detector_.set_delay(from, host_.least_delay(from));
+  if (heartbeat.grant) lease_.on_grant(from, heartbeat.view, *heartbeat.grant);
 }
 
 void Membership::on_probe_result(Instant now, NodeId node, ProbeResult result) {
@@ -66,6 +79,7 @@ void Membership::request_probe(Instant now, NodeId node) {
 
 void Membership::advance(Instant now) {
   enter_new_views(now);
+  update_lease(now);
   choose_successors(now);
   run_detector(now);
   run_path_monitor(now);
@@ -76,16 +90,22 @@ void Membership::advance(Instant now) {
     if (message.wants_answer()) host_.expect_answer(now, to);
     host_.send_unreliably(to, std::move(message));
   }
+  update_lease(now);
+  run_roll_calls(now);
 
   if (consensus_.quorum_loss().must_give_up(now)) return host_.stop({ExitReason::no_majority});
   if (consensus_.is_past_waiting(now))
     return host_.stop({.reason = ExitReason::no_majority, .have_others_restarted = true});
-  extend_lease(now);
 }
 
 Instant Membership::next_deadline() const {
   if (view_ < consensus_.log().view()) return {};
-  return std::min({detector_.next_deadline(), paths_.next_deadline(), consensus_.next_deadline()});
+  const Instant next_application =
+      consensus_.is_leaving()
+          ? Instant::max()
+          : roll_applicant_.next_deadline().value_or(lease_.needs_roll_call_at());
+  return std::min({detector_.next_deadline(), paths_.next_deadline(), consensus_.next_deadline(),
+                   roll_caller_.next_deadline(), next_application});
 }
 
 std::vector<NodeId> Membership::suspects() const {
@@ -117,8 +137,13 @@ std::optional<NetworkWait> Membership::network_wait(Instant now) const {
 void Membership::enter_new_views(Instant now) {
   while (view_ < consensus_.log().view()) {
     const ViewChange change = consensus_.log().change_after(view_++);
+    const Overlay before = overlay_;
     host_.enter_view({view_, change.evictions, change.admissions});
     detector_.on_neighbors_changed(now, overlay_.neighbors());
+    for (const NodeId node : grants_.on_view(now, change, before))
+      detector_.request_heartbeat(node);
+    lease_.on_view(view_);
+    roll_caller_.on_view();
     paths_.on_view(change);
     for (const Eviction& eviction : change.evictions) probe_request_allowed_.erase(eviction.node);
     consensus_.set_path_reports(paths_.reports(now));
@@ -137,7 +162,11 @@ void Membership::choose_successors(Instant now) {
 void Membership::run_detector(Instant now) {
   FailureDetector::Effects effects;
   detector_.advance(now, effects);
-  for (const auto& [to, heartbeat] : effects.heartbeats) {
+  const auto own_lease =
+      now < reported_lease_ ? std::optional(lease_.first_hand_end()) : std::nullopt;
+  for (auto& [to, heartbeat] : effects.heartbeats) {
+    heartbeat.view = view_;
+    heartbeat.grant = grants_.grant(to, own_lease);
     if (heartbeat.wants_answer) host_.expect_answer(now, to);
     host_.send_unreliably(to, heartbeat);
   }
@@ -164,14 +193,53 @@ void Membership::run_path_monitor(Instant now) {
   if (effects.outage) host_.report(OutageTimedOut{*effects.outage});
 }
 
-void Membership::extend_lease(Instant now) {
-  if (consensus_.quorum_loss().lacks_quorum(now)) return;
-  const Instant until =
-      (consensus_.is_majority_alone() ? now : detector_.last_heard_by_majority(now)) +
-      lease_length_;
-  if (until <= now || until < lease_ + timing::tick) return;
-  lease_ = until;
-  host_.report(LeaseExtended{until});
+void Membership::on_roll_message(Instant now, NodeId from, const RollMessage& message) {
+  std::visit(Overloaded{
+                 [&](const RollCall& call) {
+                   roll_applicant_.on_call(now, {from, call.round});
+                   RollAnswer answer{call.round, grants_.grant(now, call)};
+                   if (roll_applicant_.applies_to(from)) answer.stamp = lease_.stamp(now);
+                   send_roll_message(now, from, answer);
+                 },
+                 [&](const RollAnswer& answer) { roll_caller_.on_answer(from, answer); },
+                 [&](const RollResult& result) {
+                   lease_.on_roll_result(result);
+                   if (!roll_applicant_.on_result(now, from)) return;
+                   // The neighbors' own leases depend on this one.
+                   for (const NodeId node : overlay_.neighbors()) detector_.request_heartbeat(node);
+                 },
+             },
+             message);
+}
+
+void Membership::send_roll_message(Instant now, NodeId to, const RollMessage& message) {
+  if (to == self_) return on_roll_message(now, self_, message);
+  if (std::holds_alternative<RollCall>(message)) host_.expect_answer(now, to);
+  host_.send_unreliably(to, message);
+}
+
+void Membership::run_roll_calls(Instant now) {
+  const bool is_needed = now >= lease_.needs_roll_call_at() && !consensus_.is_leaving();
+  if (const auto call = roll_applicant_.advance(now, is_needed))
+    send_roll_message(now, call->caller,
+                      RollAnswer{.round = call->round, .stamp = lease_.stamp(now)});
+  RollOutbox outbox;
+  roll_caller_.advance(now, outbox);
+  for (const auto& [to, message] : outbox) send_roll_message(now, to, message);
+}
+
+// Nobody can take over from the only member, so its processes may wind up as it leaves.
+void Membership::update_lease(Instant now) {
+  const bool is_leaving = consensus_.is_leaving() && overlay_.size() > 1;
+  if (is_leaving) grants_.stop(now);
+  lease_.advance(now, !grants_.is_stopped());
+  const bool gives_up = is_leaving || consensus_.has_accepted_own_eviction();
+  const Instant end = gives_up ? now - timing::tick : lease_.end();
+  // Small steps are not worth a report, unless the lease is about to end.
+  const Duration step_min = reported_lease_ < now + 1s ? 1ms : timing::tick;
+  if (gives_up ? reported_lease_ < now : end <= now || end < reported_lease_ + step_min) return;
+  reported_lease_ = end;
+  host_.report(LeaseChanged{end});
 }
 
 }  // namespace tocsin::protocol

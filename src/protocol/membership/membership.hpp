@@ -12,6 +12,9 @@
 #include "protocol/detector/failure_detector.hpp"
 #include "protocol/detector/heartbeat.hpp"
 #include "protocol/effects.hpp"
+#include "protocol/leases/grants.hpp"
+#include "protocol/leases/lease.hpp"
+#include "protocol/leases/roll_caller.hpp"
 #include "protocol/membership/messages.hpp"
 #include "protocol/membership/view_consensus.hpp"
 #include "protocol/overlay.hpp"
@@ -21,16 +24,12 @@
 namespace tocsin::protocol {
 
 // These tolerate loss, and are handled on arrival, whatever view they were sent in.
-using MembershipMessage = std::variant<Heartbeat, ProbeRequest, paxos::PaxosMessage, PathPing>;
+using MembershipMessage =
+    std::variant<Heartbeat, ProbeRequest, paxos::PaxosMessage, PathPing, RollMessage>;
 
 // The membership service. It passes evidence from the failure detector and the path monitor to the
-// consensus on views, installs the views that are committed, and extends the lease under which
+// consensus on views, installs the views that are committed, and reports the lease under which
 // local ranks run.
-//
-// The lease is counted from when we sent heartbeats that most neighbors have echoed. So datagrams
-// that were queued while this node was frozen cannot renew it, and nor can a few nodes that are cut
-// off together. It keeps an evicted node's processes from writing beside their successors. The
-// protocols do not depend on it: every receiver drops what an evicted node sends.
 class Membership {
  public:
   class Host {
@@ -78,19 +77,26 @@ class Membership {
   void run_path_monitor(Instant now);
   // Has the detector probe the nodes that would become neighbors if the late ones were evicted.
   void choose_successors(Instant now);
-  void extend_lease(Instant now);
+  void on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat);
+  void on_roll_message(Instant now, NodeId from, const RollMessage& message);
+  void send_roll_message(Instant now, NodeId to, const RollMessage& message);
+  void run_roll_calls(Instant now);
+  void update_lease(Instant now);
 
   Host& host_;
   const Overlay& overlay_;
   NodeId self_;
-  Duration lease_length_;
   Duration silence_limit_;
   FailureDetector detector_;
   PathMonitor paths_;
+  Grants grants_;
   paxos::ViewConsensus consensus_;
+  Lease lease_;
+  RollCaller roll_caller_;
+  RollApplicant roll_applicant_;
 
   std::uint32_t view_ = 0;
-  Instant lease_{};
+  Instant reported_lease_{};
   std::optional<std::vector<NodeId>> late_;  // The late peers as of the last `choose_successors`.
   std::map<NodeId, Instant> probe_request_allowed_;
 };

@@ -13,6 +13,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "protocol/detector/suspicion.hpp"
+#include "protocol/leases/messages.hpp"
 #include "protocol/membership/holder_wait.hpp"
 #include "protocol/membership/view_log.hpp"
 #include "protocol/paths/messages.hpp"
@@ -134,8 +135,9 @@ struct Promise {
 // Paxos phase 2b.
 struct Accepted {
   Ballot ballot;
+  OutstandingGrants grants;
 
-  static auto fields(auto& self) { return std::tie(self.ballot); }
+  static auto fields(auto& self) { return std::tie(self.ballot, self.grants); }
 };
 
 // The acceptor has promised a higher ballot.

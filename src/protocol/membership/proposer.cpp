@@ -31,7 +31,8 @@ constexpr Duration return_grace_max = 1s;
 
 Proposer::Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& witnesses_of,
                    QuorumLossTimer& quorum_loss, HolderWait& holder_wait,
-                   const FrozenCommits& frozen_commits, Ballot ballot, Instant now)
+                   const FrozenCommits& frozen_commits, const Grants& grants, Ballot ballot,
+                   Instant now)
     : log_(log),
       quorum_(quorum),
       witnesses_of_(witnesses_of),
@@ -41,6 +42,7 @@ Proposer::Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& 
       ballot_(ballot),
       phase_began_(now),
       last_advanced_(now),
+      lease_wait_(grants, quorum, ballot.proposer),
       next_burst_(now) {}
 
 void Proposer::on_promise(Instant now, NodeId from, const Promise& promise) {
@@ -56,14 +58,15 @@ void Proposer::on_promise(Instant now, NodeId from, const Promise& promise) {
   keep_latest(highest_accepted_, promise.acceptor.accepted);
 }
 
-void Proposer::on_accepted(NodeId from, Ballot ballot) {
-  if (proposed_ && ballot == ballot_) accepted_by_.insert(from);
+void Proposer::on_accepted(Instant now, NodeId from, const Accepted& accepted) {
+  if (proposed_ && accepted.ballot == ballot_) lease_wait_.on_accepted(now, from, accepted.grants);
 }
 
 void Proposer::advance(Instant now, Outbox& out) {
   // If this node has itself been paused, the reports that it holds are out of date.
   const bool stalled = now - std::exchange(last_advanced_, now) > phase_timeout;
-  if (stalled || (proposed_ && now - phase_began_ > phase_timeout)) return abandon(now, out);
+  if (stalled || (proposed_ && chosen() == nullptr && now - phase_began_ > phase_timeout))
+    return abandon(now, out);
 
   if (!proposed_ && !has_majority()) count_promises(now);
   if (!proposed_ && has_majority() && now >= next_evaluation_) choose_change(now, out);
@@ -71,14 +74,19 @@ void Proposer::advance(Instant now, Outbox& out) {
 }
 
 Instant Proposer::next_deadline() const {
+  if (chosen() != nullptr) return std::min(next_burst_, last_advanced_ + evaluation_interval);
   const bool is_choosing = !proposed_ && has_majority();
   return is_choosing ? std::min(next_burst_, next_evaluation_) : next_burst_;
 }
 
-const ViewChange* Proposer::committed() const {
+const ViewChange* Proposer::committed(Instant now) const {
+  return chosen() != nullptr && lease_wait_.is_over(now, *proposed_) ? &*proposed_ : nullptr;
+}
+
+const ViewChange* Proposer::chosen() const {
   // A node that promised a higher ballot and then left may be part of that ballot's quorum.
   const bool rejected = quorum_.last_acceptor_state().promised > ballot_;
-  return proposed_ && !rejected && quorum_.is_majority(accepted_by_) ? &*proposed_ : nullptr;
+  return proposed_ && !rejected && lease_wait_.is_accepted() ? &*proposed_ : nullptr;
 }
 
 void Proposer::count_promises(Instant now) {

@@ -11,6 +11,8 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "protocol/detector/eviction_decision.hpp"
+#include "protocol/leases/grants.hpp"
+#include "protocol/leases/lease_wait.hpp"
 #include "protocol/membership/messages.hpp"
 #include "protocol/membership/quorum.hpp"
 #include "protocol/membership/quorum_loss_timer.hpp"
@@ -34,7 +36,8 @@ inline constexpr Duration ballot_duration_max = 2500ms;
 //
 //   phase 1   send Prepare to all members, and wait for a Promise from a quorum   count_promises
 //   choose    the accepted proposal with the highest ballot, or else a new one    choose_change
-//   phase 2   send the Proposal, and wait for Accepted from a quorum              committed
+//   phase 2   send the Proposal, and wait for Accepted from a quorum
+//   commit    wait until no node that it evicts can hold a lease                  committed
 //
 // It departs from Paxos in that phase 1 also gathers the evidence for the value. Promises carry
 // suspicion reports and path reports, and a suspect that promises is evidently alive. So an
@@ -46,10 +49,10 @@ class Proposer {
   // The references must outlive the proposer.
   Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& witnesses_of,
            QuorumLossTimer& quorum_loss, HolderWait& holder_wait,
-           const FrozenCommits& frozen_commits, Ballot ballot, Instant now);
+           const FrozenCommits& frozen_commits, const Grants& grants, Ballot ballot, Instant now);
 
   void on_promise(Instant now, NodeId from, const Promise& promise);
-  void on_accepted(NodeId from, Ballot ballot);
+  void on_accepted(Instant now, NodeId from, const Accepted& accepted);
 
   void advance(Instant now, Outbox& out);
   [[nodiscard]] Instant next_deadline() const;
@@ -59,8 +62,10 @@ class Proposer {
   [[nodiscard]] bool has_proposed() const { return proposed_.has_value(); }
   // It has found a node to evict for a bad path, which it does only while commits are frozen.
   [[nodiscard]] bool would_blame() const { return would_blame_; }
-  // The chosen change once a quorum has accepted it, and null until then.
-  [[nodiscard]] const ViewChange* committed() const;
+  // The change once a quorum has accepted it, and null until then.
+  [[nodiscard]] const ViewChange* chosen() const;
+  // The same change once it may take effect, and null until then.
+  [[nodiscard]] const ViewChange* committed(Instant now) const;
   // The ballot has been abandoned, and this object can be destroyed.
   [[nodiscard]] bool is_over() const { return state_ == ProposerState::abandoned; }
 
@@ -115,7 +120,7 @@ class Proposer {
   std::optional<Proposal> highest_accepted_;
 
   std::optional<ViewChange> proposed_;
-  std::set<NodeId> accepted_by_;
+  LeaseWait lease_wait_;
 
   Instant next_burst_;
   Instant resend_began_;

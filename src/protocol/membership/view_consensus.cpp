@@ -24,12 +24,13 @@ constexpr std::size_t catch_up_size_max = 16;
 
 }  // namespace
 
-ViewConsensus::ViewConsensus(const Settings& settings, WitnessesOf witnesses_of,
+ViewConsensus::ViewConsensus(const Settings& settings, WitnessesOf witnesses_of, Grants& grants,
                              std::span<const ViewChange> history)
     : job_(settings.job),
       self_(settings.self),
       silence_limit_(timing::silence_limit(settings)),
       witnesses_of_(std::move(witnesses_of)),
+      grants_(grants),
       log_(settings.node_count, history),
       quorum_(log_),
       quorum_loss_(settings.outage_timeout, silence_limit_) {
@@ -99,6 +100,7 @@ void ViewConsensus::leave() {
   state_->proposer.reset();
   state_->propose_at.reset();
   state_->promise_pending = false;
+  state_->accepted_pending = false;
   state_->next_resend = {};
 }
 
@@ -116,6 +118,7 @@ std::vector<std::pair<NodeId, PaxosMessage>> ViewConsensus::advance(Instant now)
       // The promise is sent here, and not when the Prepare arrives, because after a pause the
       // suspicion report is stale until the failure detector has run.
       if (std::exchange(state_->promise_pending, false)) send_promise();
+      send_accepted(now);
       request_proposal(now);
       run_proposer(now);
     }
@@ -124,7 +127,8 @@ std::vector<std::pair<NodeId, PaxosMessage>> ViewConsensus::advance(Instant now)
 }
 
 Instant ViewConsensus::next_deadline() const {
-  if (!outbox_.empty() || !to_self_.empty() || state_->promise_pending) return {};
+  if (!outbox_.empty() || !to_self_.empty() || state_->promise_pending || state_->accepted_pending)
+    return {};
   if (state_->proposer) return state_->proposer->next_deadline();
   Instant deadline = state_->propose_at.value_or(Instant::max());
   if (own_leave_notice_ || has_pending_change()) deadline = std::min(deadline, state_->next_resend);
@@ -139,8 +143,9 @@ std::optional<SavedAcceptorState> ViewConsensus::take_new_saved_state() {
   return SavedAcceptorState{job_, log_.encoded(), acceptor, self_};
 }
 
-bool ViewConsensus::is_majority_alone() const {
-  return log_.members().size() <= 2 && quorum_.is_majority(std::set{self_});
+bool ViewConsensus::has_accepted_own_eviction() const {
+  const std::optional<Proposal>& accepted = state_->acceptor.accepted;
+  return accepted && std::ranges::count(accepted->change.evictions, self_, &Eviction::node) != 0;
 }
 
 bool ViewConsensus::is_past_waiting(Instant now) const {
@@ -185,7 +190,7 @@ void ViewConsensus::handle(Instant now, NodeId from, const PaxosBody& body) {
                    if (proposal.ballot.proposer == from) on_accept_request(now, proposal);
                  },
                  [&](const Accepted& accepted) {
-                   if (proposer) proposer->on_accepted(from, accepted.ballot);
+                   if (proposer) proposer->on_accepted(now, from, accepted);
                  },
                  [&](const Rejected& rejected) { on_competing_ballot(now, rejected.promised); },
                  [&](const LeaveNotice& notice) { on_leave_notice(now, notice); },
@@ -221,11 +226,13 @@ void ViewConsensus::on_accept_request(Instant now, const Proposal& proposal) {
   if (!try_promise(now, proposal.ballot)) return;
   state_->acceptor.accepted = proposal;
   state_->defer_until = now + defer_time;
-  send(proposal.ballot.proposer, Accepted{proposal.ballot});
+  state_->accepted_pending = true;
 }
 
 void ViewConsensus::on_leave_notice(Instant now, const LeaveNotice& notice) {
+  const bool was_known = quorum_.has_left(notice.node);
   quorum_.add(notice);
+  if (!was_known && quorum_.has_left(notice.node)) grants_.on_leave_notice(now);
   // Stop deferring to a proposer that has left.
   const Ballot awaited = state_->acceptor.promised;
   if (awaited.round > 0 && quorum_.has_left(awaited.proposer)) state_->defer_until = now;
@@ -277,6 +284,13 @@ void ViewConsensus::send_promise() {
   send(state_->acceptor.promised.proposer, std::move(promise));
 }
 
+// The grants enter a view a moment after the log does.
+void ViewConsensus::send_accepted(Instant now) {
+  if (grants_.view() != log_.view() || !std::exchange(state_->accepted_pending, false)) return;
+  const Proposal& accepted = *state_->acceptor.accepted;
+  send(accepted.ballot.proposer, Accepted{accepted.ballot, grants_.accept(now, accepted.change)});
+}
+
 bool ViewConsensus::has_pending_change() const {
   return !quorum_.leave_notices().empty() ||
          (!isolated_ && (suspicion_report_.needs_proposer() || health_.has_bad_path() ||
@@ -310,13 +324,13 @@ void ViewConsensus::request_proposal(Instant now) {
   state.propose_at.reset();
   on_competing_ballot(now, quorum_.last_acceptor_state().promised);
   state.proposer.emplace(log_, quorum_, witnesses_of_, quorum_loss_, holder_wait_, frozen_commits_,
-                         Ballot{++state.highest_round, self_}, now);
+                         grants_, Ballot{++state.highest_round, self_}, now);
 }
 
 void ViewConsensus::run_proposer(Instant now) {
   if (!state_->proposer) return;
   Proposer& proposer = *state_->proposer;
-  if (const ViewChange* committed = proposer.committed()) {
+  if (const ViewChange* committed = proposer.committed(now)) {
     const ViewChange change = *committed;
     for (const NodeId node : log_.members()) {
       if (node != self_) send(node, CatchUp{log_.view(), {change}});

@@ -12,6 +12,7 @@
 #include "base/time.hpp"
 #include "protocol/detector/eviction_decision.hpp"
 #include "protocol/detector/suspicion.hpp"
+#include "protocol/leases/grants.hpp"
 #include "protocol/membership/messages.hpp"
 #include "protocol/membership/proposer.hpp"
 #include "protocol/membership/quorum.hpp"
@@ -32,10 +33,11 @@ namespace tocsin::protocol::paxos {
 // committed. That node asks the preferred proposers to start a ballot. Each candidate waits longer
 // the later it is in the proposer order, so that ballots seldom compete.
 //
-// Timeouts only decide when to start a ballot and what to propose. Safety does not depend on them.
+// Timeouts only decide when to start a ballot, what to propose and when to commit it. That all
+// nodes agree does not depend on them.
 class ViewConsensus {
  public:
-  ViewConsensus(const Settings& settings, WitnessesOf witnesses_of,
+  ViewConsensus(const Settings& settings, WitnessesOf witnesses_of, Grants& grants,
                 std::span<const ViewChange> history = {});
   ViewConsensus(const ViewConsensus&) = delete;
   ViewConsensus& operator=(const ViewConsensus&) = delete;
@@ -79,7 +81,8 @@ class ViewConsensus {
   }
   [[nodiscard]] const QuorumLossTimer& quorum_loss() const { return quorum_loss_; }
   [[nodiscard]] const HolderWait& holder_wait() const { return holder_wait_; }
-  [[nodiscard]] bool is_majority_alone() const;
+  [[nodiscard]] bool is_leaving() const { return own_leave_notice_.has_value(); }
+  [[nodiscard]] bool has_accepted_own_eviction() const;
   // This node has no majority, and so many members' hosts have asked to join that the rest cannot
   // form one. In a job that is resumed if it ends, it is enough that those hosts are a majority
   // together with the members in reach. To give up is always safe, so each node decides alone.
@@ -97,6 +100,7 @@ class ViewConsensus {
   [[nodiscard]] bool try_promise(Instant now, Ballot ballot);
   void on_competing_ballot(Instant now, Ballot ballot);
   void send_promise();
+  void send_accepted(Instant now);
 
   [[nodiscard]] bool has_pending_change() const;
   void request_proposal(Instant now);
@@ -118,6 +122,7 @@ class ViewConsensus {
     Instant backoff_until{};  // Our ballots were preempted more than once.
     bool was_interrupted = false;
     bool promise_pending = false;
+    bool accepted_pending = false;
     bool has_blamed = false;     // In a proposal of ours, which any later ballot may still choose.
     std::set<NodeId> restarted;  // Members from whose addresses a claim has come.
     std::size_t members_in_reach = 1;  // By the latest ballot that found no quorum.
@@ -131,6 +136,7 @@ class ViewConsensus {
   NodeId self_;
   Duration silence_limit_;
   WitnessesOf witnesses_of_;
+  Grants& grants_;
   ViewLog log_;
   Quorum quorum_;
   QuorumLossTimer quorum_loss_;

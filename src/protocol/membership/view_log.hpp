@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -45,6 +46,10 @@ class ViewLog {
   // In ascending order.
   [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
   [[nodiscard]] bool is_member(NodeId node) const;
+  // More than half of the members, or exactly half with the lowest. `nodes` must all be members.
+  [[nodiscard]] bool is_majority(const std::set<NodeId>& nodes) const {
+    return 2 * nodes.size() + nodes.count(members_.front()) > members_.size();
+  }
   // How many seats have ever been taken, by members and by evicted nodes.
   [[nodiscard]] std::size_t seat_count() const { return is_member_.size(); }
   [[nodiscard]] std::size_t vacant_seat_count() const { return seat_limit_ - seat_count(); }

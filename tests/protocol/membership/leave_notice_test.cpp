@@ -22,7 +22,7 @@ class LastVote : public testing::Test {
     Outbox out;
     proposer.on_promise(now, proposer_id, {.acceptor = {.promised = ballot}});
     proposer.advance(now, out);
-    proposer.on_accepted(proposer_id, ballot);
+    proposer.on_accepted(now, proposer_id, {ballot});
   }
 
   Instant now{1h};
@@ -32,15 +32,18 @@ class LastVote : public testing::Test {
   QuorumLossTimer quorum_loss{60s, 4s};
   HolderWait holder_wait;
   FrozenCommits frozen_commits;
-  Proposer proposer{log,         quorum,         no_witnesses, quorum_loss,
-                    holder_wait, frozen_commits, ballot,       now};
+  Settings settings{.self = proposer_id, .node_count = 3};
+  Overlay overlay{settings};
+  Grants grants{settings, overlay, now, {}};
+  Proposer proposer{log,    quorum, no_witnesses, quorum_loss, holder_wait, frozen_commits,
+                    grants, ballot, now};
 };
 
 TEST_F(LastVote, ALeaverThatNeverVotedLetsTheLowerOfTheOtherTwoDecide) {
   quorum.add({.node = leaver});
   vote_alone();
-  ASSERT_NE(proposer.committed(), nullptr);
-  EXPECT_THAT(proposer.committed()->evictions,
+  ASSERT_NE(proposer.chosen(), nullptr);
+  EXPECT_THAT(proposer.chosen()->evictions,
               testing::ElementsAre(Eviction{leaver, EvictionCause::left}));
 }
 
@@ -48,20 +51,20 @@ TEST_F(LastVote, WhatTheLeaverVotedForMayHaveBeenCommittedAndSoIsKept) {
   const Proposal earlier{{1, competitor}, {.evictions = {{proposer_id}}}};
   quorum.add({.node = leaver, .acceptor = {earlier.ballot, earlier}});
   vote_alone();
-  ASSERT_NE(proposer.committed(), nullptr);
-  EXPECT_EQ(*proposer.committed(), earlier.change);
+  ASSERT_NE(proposer.chosen(), nullptr);
+  EXPECT_EQ(*proposer.chosen(), earlier.change);
 }
 
 TEST_F(LastVote, WhatTheLeaverPromisedToAHigherBallotStopsALowerOne) {
   quorum.add({.node = leaver, .acceptor = {.promised = {3, competitor}}});
   vote_alone();
-  EXPECT_EQ(proposer.committed(), nullptr);
+  EXPECT_EQ(proposer.chosen(), nullptr);
 }
 
 TEST_F(LastVote, ALeaveNoticeFromALaterViewSaysNothingOfThisOne) {
   quorum.add({.node = leaver, .view = 1});
   vote_alone();
-  EXPECT_EQ(proposer.committed(), nullptr);
+  EXPECT_EQ(proposer.chosen(), nullptr);
 }
 
 }  // namespace

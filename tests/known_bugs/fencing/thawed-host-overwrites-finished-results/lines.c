@@ -1,1 +1,0 @@
-../../support/fencing/lines.c
