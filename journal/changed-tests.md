@@ -954,3 +954,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `Peer.RejectsMalformedFrames` | The unknown kind is 15 and not 99, since a kind has four bits | Yes |
 | The schedule simulator | It also compares the signatures at both ends of each transfer | Stricter |
 | The fuzzer `status_server` | It runs the agent's loop until the answer comes. **It had failed** on a query for stacks, which needs more than one round | Yes |
+| `test_a_file_that_somebody_has_open_for_writing_stays_in_place` | It waits for the undo with one `stat`. **It had failed once**, when the undo moved the file aside between its two looks | Yes |

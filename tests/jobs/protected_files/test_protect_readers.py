@@ -52,6 +52,12 @@ def await_restore(job, count=1):
     job.wait_until(lambda: sum(event["state"] == "restored" for event in job.events("checkpoint")) >= count, "a restore")
 
 
+def is_cut(day):
+    with contextlib.suppress(FileNotFoundError):  # The undo has it aside for a moment.
+        return day.stat().st_size < len(WHOLE)
+    return False
+
+
 def lock(file, kind, is_exclusive):
     if kind == "flock":
         return fcntl.flock(file, fcntl.LOCK_NB | (fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH))
@@ -97,7 +103,7 @@ def test_a_file_that_somebody_has_open_for_writing_stays_in_place(job, kind, loc
             lock(locked, kind, locker == "writer")
             (job.folder / "a").unlink()
             kill_rank(job, 1)
-            job.wait_until(lambda: day.exists() and day.stat().st_size < len(WHOLE), "the undo")
+            job.wait_until(lambda: is_cut(day), "the undo")
         (job.folder / "a").touch()
         run_to_the_end(job)
         writer.write(b"night\n")
