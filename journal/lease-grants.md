@@ -45,7 +45,7 @@ Earlier views were the hard part, since a node that never hears of a view keeps 
 | A majority of the old view that no majority of the new one meets, as node 0 of two when a third has joined | For 3.8 s after a view or a leave, the acceptors must be a majority of all the recent views together |
 | Its old neighbors, while a new neighbor testifies | A new neighbor first waits as long as such a lease can last |
 
-The model has one view. These three rules are checked only by the simulator.
+The model has one view, and checks only the first of these. The simulator's scenarios fail without the third. None fails without the second, or if a node counts grants from a later view than its own, so those two rules rest on the argument alone.
 
 ## Wrong guesses
 

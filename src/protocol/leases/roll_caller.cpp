@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/membership/messages.hpp"
+
 namespace tocsin::protocol {
 namespace {
 
@@ -15,7 +17,10 @@ constexpr Duration resend_interval = 500ms;
 // A call must fit in one datagram. The other applicants wait for the next round.
 constexpr std::size_t applicants_max = 350;
 
+// The callers are tried in the proposers' order. They begin with the last of the preferred
+// proposers, whose paths are kept ready, and which is the least likely to run a ballot as well.
 constexpr std::size_t caller_count = 8;
+constexpr std::size_t first_caller = paxos::preferred_proposer_count - 1;
 // The first caller may be the very node that is missed. Later tries allow for a slow network.
 constexpr Duration first_patience = 150ms;
 constexpr Duration patience = 1s;
@@ -94,7 +99,7 @@ std::optional<RollApplicant::Call> RollApplicant::advance(Instant now, bool is_n
   Call call = last_call_;
   if (!is_first || now > last_call_at_ + patience) {
     const std::vector<NodeId> candidates = log_.preferred_proposers(caller_count);
-    call = {candidates[tries_++ % candidates.size()]};
+    call = {candidates[(first_caller + tries_++) % candidates.size()]};
   }
   next_try_ = now + (is_first ? first_patience : patience);
   if (callers_.size() == 2) callers_.erase(callers_.begin());

@@ -3,7 +3,8 @@
 import re
 import time
 
-from harness import FENCED_STATUS, processes, program
+import pytest
+from harness import FENCED_STATUS, SANITIZED, processes, program
 
 # Each attempt of a rank appends its number to the same file, so the numbers must never go down.
 WRITER = 'until [ -e stop ]; do echo $TOCSIN_ATTEMPT >>lines.$TOCSIN_RANK; sleep 0.05; done & "$0"; wait'
@@ -82,3 +83,19 @@ def test_a_node_that_was_frozen_as_the_job_formed_gets_no_first_lease(job):
     job.wait_until(lambda: len(job.events("agent_start")) == 3 or late.poll() is not None, "node 2 to start")
     time.sleep(2)
     assert (job.folder / "result.2").read_text() == "1\n"
+
+
+@pytest.mark.parametrize("nodes", [3, 13])
+@pytest.mark.parametrize("flags", [
+    pytest.param([], id="plain"),
+    pytest.param(["--protect"], id="protected", marks=pytest.mark.skipif(SANITIZED, reason="a process under a sanitizer cannot be saved"))])
+def test_nodes_that_have_waited_for_the_job_to_form_get_their_leases(job, nodes, flags):
+    job.plan(program("ticker"), ranks=nodes, nodes=nodes, flags=flags)
+    for node in range(nodes - 1):
+        job.start_node(node)
+    time.sleep(4)  # The first lease lasts a little over 3 s.
+    job.start_node(nodes - 1)
+    job.wait_for_output("^running", count=nodes)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    assert job.stdout == "running\n" * nodes and job.events("eviction") == []

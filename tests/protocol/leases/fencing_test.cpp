@@ -163,7 +163,7 @@ TEST(Leases, TheOthersKeepTheirsWhileANodeIsFrozenAndOnlyOneSendsMuch) {
       cluster.run_for(3s + cluster.random().up_to(1s));
       // The shorter lease may lapse for a moment if the first to be asked for a roll call is
       // frozen.
-      const Nodes frozen{ViewLog(size).preferred_proposers(2)[tolerance < 3s ? 1 : 0]};
+      const Nodes frozen{ViewLog(size).preferred_proposers(tolerance < 3s ? 1 : 4).back()};
       const Nodes others = sim::all_but(cluster, frozen);
       std::vector<std::size_t> sent(size);
       cluster.network().intercept([&](NodeId from, const Datagram&) {
