@@ -27,19 +27,15 @@ constexpr auto known_block = [] {
   return block;
 }();
 
-// Each segment gets a buffer of its own and a PSH flag. Offloading would otherwise merge them into
-// one packet, and one loss would count as seven.
-ssize_t send_as_segments(int socket, ByteView bytes) {
+// A block that was sent at once would overflow a short queue, and so cause the loss that the test
+// measures. The kernel's pacing spares a connection's first ten segments.
+constexpr Duration segment_interval = 10ms;
+
+// The segment gets a buffer of its own and a PSH flag. Offloading could otherwise merge it with
+// others that wait into one packet, and one loss would count as several.
+ssize_t send_segment(int socket, ByteView bytes) {
   const std::size_t segment_size = std::max<std::size_t>(tcp_info_of(socket).tcpi_snd_mss, 512);
-  std::size_t sent = 0;
-  while (sent < bytes.size()) {
-    const ssize_t count =
-        ::send(socket, bytes.data() + sent, std::min(segment_size, bytes.size() - sent),
-               MSG_NOSIGNAL | MSG_EOR);
-    if (count <= 0) return sent > 0 ? static_cast<ssize_t>(sent) : count;
-    sent += static_cast<std::size_t>(count);
-  }
-  return static_cast<ssize_t>(sent);
+  return ::send(socket, bytes.data(), std::min(segment_size, bytes.size()), MSG_NOSIGNAL | MSG_EOR);
 }
 
 }  // namespace
@@ -47,6 +43,7 @@ ssize_t send_as_segments(int socket, ByteView bytes) {
 TcpTester::Exchange::Exchange(TcpTester& owner, NodeId peer, bool caller)
     : node(peer),
       is_caller(caller),
+      pace_timer(owner.context_.loop, [this] { socket.set_events(EPOLLOUT); }),
       count_timer(owner.context_.loop, [&owner, this] { owner.count_segments(*this); }),
       timeout(owner.context_.loop, [&owner, this] { owner.finish(*this); }) {
   timeout.start(protocol::thresholds::tcp_test_timeout);
@@ -74,8 +71,8 @@ void TcpTester::advance(Exchange& exchange) {
   std::array<std::byte, block_size> block{};
   const ByteView unsent = ByteView(exchange.is_intact ? known_block : block).subspan(exchange.sent);
   const ByteView expected = ByteView(known_block).subspan(exchange.received % block_size);
-  const ssize_t count = is_sending ? send_as_segments(socket, unsent)
-                                   : ::recv(socket, block.data(), expected.size(), 0);
+  const ssize_t count =
+      is_sending ? send_segment(socket, unsent) : ::recv(socket, block.data(), expected.size(), 0);
   if (count < 0 && errno == EAGAIN) return;
   // This is also the normal end on the accepting side: the caller resets once it has its block.
   if (count <= 0) return finish(exchange);
@@ -90,6 +87,10 @@ void TcpTester::advance(Exchange& exchange) {
     exchange.lingering = exchange.socket.release();
     if (segment_totals_of(socket).resent == exchange.in_handshake.resent) count_segments(exchange);
     return;
+  }
+  if (is_sending && must_send()) {
+    exchange.socket.set_events(0);
+    return exchange.pace_timer.start(segment_interval);
   }
   exchange.socket.set_events(must_send() ? EPOLLOUT : EPOLLIN);
 }

@@ -35,6 +35,7 @@ class TcpTester {
     Instant began = Clock::now();
     IoWatcher socket;
     Descriptor lingering;  // The socket, after the end and until the count.
+    Timer pace_timer;
     Timer count_timer;
     Timer timeout;
   };

@@ -105,6 +105,9 @@ class Network:
         """What to put before a command to run it on a host."""
         return self._inside(self._hosts[node])
 
+    def enter_router(self):
+        return self._inside(self._router)
+
     def namespace(self, node):
         return os.stat(f"/run/netns/{self._hosts[node]}").st_ino
 
