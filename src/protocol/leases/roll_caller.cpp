@@ -88,6 +88,14 @@ void RollCaller::send_burst(Instant now, RollOutbox& out) {
   next_step_ = now + (next == 0 && !round_->has_majority ? resend_interval : burst_interval);
 }
 
+void RollApplicant::on_call(Instant now, Call call) {
+  last_call_ = call;
+  last_call_at_ = now;
+  // Another applicant may have found out already that the first caller does not answer.
+  if (callers_.size() == 1 && !has_result_ && !applies_to(call.caller))
+    callers_.push_back(call.caller);
+}
+
 std::optional<RollApplicant::Call> RollApplicant::advance(Instant now, bool is_needed) {
   if (!is_needed) {
     callers_.clear();

@@ -71,10 +71,7 @@ class RollApplicant {
     std::uint32_t round = 0;  // The last that this node has heard, or 0.
   };
 
-  void on_call(Instant now, Call call) {
-    last_call_ = call;
-    last_call_at_ = now;
-  }
+  void on_call(Instant now, Call call);
   // Returns where this node must apply now, if anywhere.
   [[nodiscard]] std::optional<Call> advance(Instant now, bool is_needed);
   // True for the first result since the need began.

@@ -174,7 +174,8 @@ TEST(Leases, TheOthersKeepTheirsWhileANodeIsFrozenAndOnlyOneSendsMuch) {
       for (int step = 0; step < 1000; ++step) {
         cluster.run_for(10ms);
         for (const NodeId node : others)
-          ASSERT_GT(cluster.machine(node).lease_until(), cluster.now()) << size << " " << step;
+          ASSERT_GT(cluster.machine(node).lease_until(), cluster.now())
+              << size << " nodes, " << tolerance / 1s << " s, step " << step;
       }
       // All but the one that calls the roll.
       std::ranges::sort(sent, std::greater{});
