@@ -444,7 +444,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
   } else if (topic_of(announcement) == Topic::loaded_code) {
     program_.code().on_announced(announcement);
     spare_check_.on_code_announced();
-  } else if (topic_of(announcement) == Topic::rank_programs) {
+  } else if (topic_of(announcement) == Topic::rank_programs ||
+             topic_of(announcement) == Topic::rank_builds) {
     program_.code().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::script) {
     program_.scripts().on_announced(announcement);

@@ -35,6 +35,7 @@ enum class Topic : std::uint8_t {
   wait_line,           // waits/wait_arbiter.hpp
   loaded_code,         // code/code_registry.hpp
   rank_programs,       // code/rank_programs.hpp
+  rank_builds,         // code/rank_builds.hpp
   files_visible,       // code/spare_check.hpp
   demand,              // protect/demands.hpp
   journal,             // protect/journal_exchange.hpp

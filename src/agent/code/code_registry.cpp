@@ -33,15 +33,6 @@ bool is_module_of_c_library(const CodeFile& file) {
          name.starts_with("libgcc_s.") || name.starts_with("libidn2.");
 }
 
-// Versions aside: libwind.so.1 and libwind.so.2 have one name.
-bool have_one_name(const CodeFile& one, const CodeFile& other) {
-  const auto name_of = [](const CodeFile& file) {
-    const std::string name = std::filesystem::path(file.path).filename();
-    return name.substr(0, name.find(".so"));
-  };
-  return name_of(one) == name_of(other);
-}
-
 }  // namespace
 
 void CodeRegistry::Record::insert(const CodeFile& file) {
@@ -65,6 +56,7 @@ std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
   const CodeFile& kept = *files_.insert(std::move(file)).first;
   if (!of_job_.generated_paths.contains(kept.path)) on_added_(kept);
   of_job_.insert(kept);
+  libraries_.on_loaded(kept);
   if (is_recent) recent_.insert(&kept);
   by_path_.emplace(normal_path_of(kept), &kept);
   return {&kept, true};
@@ -72,6 +64,7 @@ std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
 
 void CodeRegistry::on_announced(const protocol::Announcement& announcement) {
   if (topic_of(announcement) == Topic::rank_programs) return programs_.on_announced(announcement);
+  if (topic_of(announcement) == Topic::rank_builds) return libraries_.on_announced(announcement);
   const auto batch = wire::decode<board::CodeLoaded>(announcement.payload);
   if (!batch) return;
   search_paths_.insert(batch->search_paths);
@@ -87,7 +80,10 @@ void CodeRegistry::add(std::optional<std::uint32_t> rank, const board::CodeLoade
   board::CodeLoaded batch{.search_paths = search_paths};
   for (const CodeFile& file : loaded.files) {
     const auto [kept, is_new] = insert(file);
-    if (rank && kept != nullptr) of_ranks_[*rank].insert(*kept);
+    if (rank && kept != nullptr) {
+      of_ranks_[*rank].insert(*kept);
+      libraries_.on_loaded_by(*rank, *kept);
+    }
     if (rank && file.kind == Kind::executable) programs_.on_started(*rank, file);
     if (is_new) batch.files.emplace_back(*kept).is_recent = file.is_recent;
     if (batch.files.size() < files_per_announcement) continue;
@@ -132,7 +128,8 @@ CodeRegistry::Record CodeRegistry::assumed_record(std::uint32_t rank) const {
   Record record;
   if (program == RankPrograms::not_started) return record;
   for (const CodeFile* file : of_job_.files) {
-    if (!program || file->kind != Kind::executable || RankPrograms::key_of(*file) == *program)
+    if (file->kind != Kind::executable ? libraries_.may_have_had(rank, *file)
+                                       : !program || RankPrograms::key_of(*file) == *program)
       record.insert(*file);
   }
   return record;
@@ -160,10 +157,10 @@ bool CodeRegistry::displaces_from_elsewhere(const CodeFile& file, const Record& 
   return std::ranges::any_of(record.files, [&](const CodeFile* old) {
     const bool is_new_way = file.is_recent || has_other_search_paths;
     const bool may_have_any_name = role == Role::replacement ? is_new_way : file.has_new_link;
-    const bool has_way_changed =
-        removed_.contains(old->path) ||
-        (have_one_name(*old, file) && (is_new_way || !folder_changes_.prove_unmoved(file, *old))) ||
-        (may_have_any_name && !is_module_of_c_library(*old));
+    const bool has_way_changed = removed_.contains(old->path) ||
+                                 (name_of_library(*old) == name_of_library(file) &&
+                                  (is_new_way || !folder_changes_.prove_unmoved(file, *old))) ||
+                                 (may_have_any_name && !is_module_of_c_library(*old));
     const bool may_stand_in =
         role == Role::replacement || (role == Role::repeated_worker && !recent_.contains(old));
     const bool could_be_found_for_it =

@@ -9,6 +9,7 @@
 
 #include "agent/code/build_set.hpp"
 #include "agent/code/known_folders.hpp"
+#include "agent/code/rank_builds.hpp"
 #include "agent/code/rank_programs.hpp"
 #include "board/messages.hpp"
 
@@ -17,7 +18,8 @@ namespace tocsin::agent {
 // Records which builds of which files the job's processes have loaded, and judges later processes.
 // Each agent announces the builds that are new to it, so spare nodes know them too, and the record
 // survives the loss of a node. It also knows what each of its own ranks has loaded. A rank from
-// another host is taken to have had all of the job's code, but only its own executable.
+// another host is taken to have had all of the job's code, but only its own executable, and its own
+// build of a library that has several.
 //
 // A later process may load a build that is new to its rank, since it may get further than those
 // before it did. But that build must not *displace* one that the rank had and this process lacks.
@@ -45,7 +47,10 @@ class CodeRegistry {
 
   // `on_added` is called once for each build of each path, until one is generated there.
   CodeRegistry(const AgentContext& context, std::function<void(const board::CodeFile&)> on_added)
-      : node_(context.node), on_added_(std::move(on_added)), programs_(context) {}
+      : node_(context.node),
+        on_added_(std::move(on_added)),
+        programs_(context),
+        libraries_(context) {}
 
   // This host starts that first rank.
   void expect(std::uint32_t rank) { programs_.expect(rank); }
@@ -102,6 +107,7 @@ class CodeRegistry {
   std::set<std::string> removed_;
   FolderChanges folder_changes_;
   RankPrograms programs_;
+  RankBuilds libraries_;
 };
 
 }  // namespace tocsin::agent

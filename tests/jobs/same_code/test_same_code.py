@@ -513,3 +513,21 @@ def test_a_new_release_of_the_working_folder_is_judged_as_any_package_is(model, 
     subprocess.run("mv package old; mv staged package; touch package/log", shell=True, cwd=folder, check=True)
     kill(ranks[1])
     assert_ends_naming(model, "libkernel.so") if kernel else assert_runs_again(model)
+
+
+@pytest.mark.parametrize("others, status", [("1", 127), ("1|2", 0)], ids=["the spare lacks it", "the spare has it"])
+def test_a_rank_that_moves_must_find_its_own_build_of_a_library(model, others, status):
+    job = model.job
+    model.build_library(3, model.library)  # The first build has the plugin's bytes.
+    model.build_library(2, job.folder / "other" / model.library.name)
+    job.plan("bin/model", ranks=RANKS, nodes=3, flags=["--spare-nodes", 1])
+    for node in range(3):
+        job.start_node(node, env={"LD_LIBRARY_PATH": str(job.folder / ("other" if str(node) in others else "lib"))})
+    ranks = model.wait_until_running()
+    time.sleep(0.1)  # The nodes are due to tell of their builds by then, and a repair makes sure that they have.
+    kill(ranks[0])
+    model.wait_until_running()
+    job.kill_nodes(1)
+    job.wait_until(lambda: not job.running() or len(job.records("running")) == 3 * RANKS, "the job to end, or to run again")
+    assert model.finish() == status and ("libphysics.so is another build" in job.stderr) == (status != 0)
+    assert len({(record["rank"], record["builds"]) for record in job.records("running")}) == RANKS
