@@ -15,5 +15,5 @@ With no job, `strace -e inject=renameat2:error=EEXIST:when=1 mv a b` gave the sa
 
 **Cost.** None.
 
-**Left.** By reading, `O_EXCL` and `link` still get `EEXIST` for such a name, unless the node has first been told that it is free.
-A lock that is tried again works that way, and so would be ended for nothing. A program that elects one rank on each host that way elects none among the guests.
+**Later.** `O_EXCL` and `link` still got `EEXIST` for such a name. A program that elects one rank on each host that way elected none among the guests.
+They now end the job too, as the cases `made if the name is free` and `linked` show. So does a lock of that kind that would have been tried again, which `--same-files` allows.

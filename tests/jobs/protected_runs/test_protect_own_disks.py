@@ -230,7 +230,10 @@ def run_on_one_host(job, before, after, *flags):
     ([], ["0:echo 0 > own/block", "2:echo 2 > own/new; mv own/new own/block", "0:cp own/block result"]),
     ([], ["0:(flock 3; echo 0 >&3) 3<> own/block", "2:(flock 3; echo 2 >&3) 3<> own/block", "0:cp own/block result"]),
     ([], ["0:echo 0 > own/block", "2:echo 2 > own/new; mv -n own/new own/block; cp own/new result"]),
-], ids=["the newcomer's", "the heir's", "kept open", "appended to", "renamed into place", "locked", "renamed if the name is free"])
+    ([], ["0:echo 0 > own/block", "2:dd if=/dev/null of=own/block conv=excl || touch result"]),
+    ([], ["0:echo 0 > own/block", "2:echo 2 > own/new; link own/new own/block || touch result"]),
+], ids=["the newcomer's", "the heir's", "kept open", "appended to", "renamed into place", "locked", "renamed if the name is free",
+        "made if the name is free", "linked"])
 def test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own(job, before, after):
     assert run_on_one_host(job, before, after) == 1
     assert f"using {job.folder}/own/block, but so does" in job.stderr and not (job.folder / "result").exists()

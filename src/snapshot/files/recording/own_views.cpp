@@ -194,8 +194,8 @@ bool OwnViews::stands_in_for(const change::Change& change, NodeId node, pid_t th
   if (staged_view_.stands_in_for(change, node, thread, perform)) return true;
   const auto before_making = [&](const std::string& path) {
     require_visible(parent_of(path), node);
-    // A node that has been told that a name is free must not then be told that it is taken.
-    if (denied_.contains(path)) owned_.check_use(path, node, true);
+    // A node for which a name is free must not be told that it is taken. It may be electing a rank.
+    if (denied_.contains(path) || is_hidden(path, node)) owned_.check_use(path, node, true);
   };
   const Overloaded visitor{
       [&](const change::Open& open) {
