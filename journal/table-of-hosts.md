@@ -36,4 +36,5 @@ no second job may begin, and all hosts must return once the faults end. The mode
 ## Wrong guesses
 
 - A roll call in which every host had been dismissed passed for one in which no host has the run, and `mpiexec` exited with 1 and not 85. The model never lets a host outlive its notice, so a test on real hosts found it.
+- Only a checkpoint's flush seemed to matter to a host whose login has closed. The random search on twelve hosts (`test_protect_spot_search.py`) lost two lines of seven ranks: SIGTERM had killed those too, and the flush that follows a node's last process had noted the gap.
 - Any two hosts that show the same lock seemed to prove a shared folder. Two racks may each share one, so all hosts that have the run must show it.

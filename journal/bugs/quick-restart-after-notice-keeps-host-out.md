@@ -4,7 +4,7 @@
 
 **Found by.** The campaign's random search.
 
-**Cause.** The launcher took a host for preempted only if a probe of it failed. One that was back before the next probe seemed never to have gone.
+**Cause.** The launcher took a host for preempted only if a probe of it failed. One that lost power before its login had closed was first probed once it was back, and so seemed never to have gone. That order is inferred from the code.
 
 **Fix.** A host has restarted if its boot is another, whatever the probes saw. See [the table of hosts](../table-of-hosts.md).
 

@@ -12,7 +12,7 @@ namespace {
 using scenario::world_rank;
 using scenario::world_size;
 
-void steps() {
+void run(bool prints) {
   constexpr std::size_t state_size = 1 << 15;
   std::vector<long> state(state_size);
   std::ofstream own("steps." + std::to_string(world_rank), std::ios::app);
@@ -26,6 +26,7 @@ void steps() {
     CHECK_EQ(sums[1], step * world_size);
     for (long& value : state) ++value;
     own << step << std::endl;
+    if (prints) std::printf("line rank=%d step=%ld\n", world_rank, step);
     if (world_rank == 0) {
       std::ofstream("count") << step + 1;
       std::ofstream("progress", std::ios::app)
@@ -36,6 +37,11 @@ void steps() {
   std::printf("finished rank=%d steps=%ld\n", world_rank, step);
 }
 
+void steps() { run(false); }
+void steps_aloud() { run(true); }
+
 }  // namespace
 
-int main(int argc, char** argv) { return scenario::run_scenario(argc, argv, {SCENARIO(steps)}); }
+int main(int argc, char** argv) {
+  return scenario::run_scenario(argc, argv, {SCENARIO(steps), SCENARIO(steps_aloud)});
+}

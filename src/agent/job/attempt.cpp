@@ -134,7 +134,8 @@ void Attempt::flush_output(std::function<void()> done, std::function<void()> on_
                                 on_unsent = std::move(on_unsent)](const FlushReply& reply) {
         attribution_.on_flushed(reply);
         if (attribution_.status_flags().has(StatusFlag::stopped)) return;
-        request.is_tentative&& reply.is_unconfirmed ? on_unsent() : done();
+        if (request.is_tentative && reply.is_unconfirmed) return on_unsent();
+        done();
       }));
 }
 
@@ -142,7 +143,11 @@ bool Attempt::has_delivered_output() {
   const std::size_t count = local_processes_.forwarded_count();
   if (local_processes_.is_terminated()) return true;
   if (std::exchange(flushing_count_, count) != count) {
-    flush_output([this, count] { flushed_count_ = count; });
+    // The rollback that follows a kill prints again whatever does not arrive now.
+    const std::function<void()> done = [this, count] { flushed_count_ = count; };
+    const bool is_repeated =
+        context_.settings.protect && attribution_.status_flags().has(StatusFlag::struck);
+    flush_output(done, is_repeated ? done : nullptr);
   }
   return flushed_count_ == count && !services_.checkpoint_server.may_fill_disk() &&
          services_.program.refused_writes().lets_job_succeed();

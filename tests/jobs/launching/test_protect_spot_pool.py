@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import FENCED_STATUS, processes
@@ -31,13 +32,21 @@ def tocsin_on(site, *hosts):
     return [pid for pid in site.pids(*hosts) if "\0proxy\0" in processes.read(pid, "cmdline")]
 
 
-def give_notice(site, *hosts, closes_login=False):
+def give_notice(site, *hosts, closes_login=False, kills_ranks=False):
     """The hosts stand still until all have it, and a login that it closes has gone before they run again."""
     proxies = [processes.oldest(tocsin_on(site, host)) for host in hosts]
     logins = [int(processes.read(pid, "stat").rpartition(")")[2].split()[1]) for pid in proxies] if closes_login else []
     processes.send(proxies, signal.SIGSTOP)
     processes.send(proxies + logins, signal.SIGTERM)
     site.wait_until(lambda: not any(processes.read(pid, "cmdline") for pid in logins), "the logins to close")
+    if kills_ranks:
+        time.sleep(0.1)  # They print meanwhile.
+        ranks, agents = ([pid for pid in site.pids(*hosts) if processes.read(pid, "comm").strip() == name] for name in ("ordinary", "tocsin-agent"))
+        processes.send(agents, signal.SIGSTOP)  # They then find the ranks gone before they have begun the rollback.
+        processes.send(ranks, signal.SIGTERM)
+        site.wait_until(lambda: not any(processes.read(pid, "cmdline") for pid in ranks), "the ranks to die")
+        processes.send(agents, signal.SIGTERM)
+        processes.send(agents, signal.SIGCONT)
     processes.send(proxies, signal.SIGCONT)
     return proxies
 
@@ -115,11 +124,12 @@ def test_a_host_that_has_notice_while_it_asks_for_a_seat_is_readmitted_after_its
     finish_right(site, job)
 
 
-@pytest.mark.parametrize("hosts", [[0], [0, 1], [0, 1, 2]], ids=["one", "two", "all"])
-def test_a_notice_that_closes_the_login_loses_no_output(new_site, job, hosts):
+@pytest.mark.parametrize("hosts, kills_ranks", [([0], False), ([0], True), ([0, 1], False), ([0, 1, 2], False)],
+                         ids=["one", "one and its rank", "two", "all"])
+def test_a_notice_that_closes_the_login_loses_no_output(new_site, job, hosts, kills_ranks):
     site = new_site(3).start_sshd()
     start(site, job, *(RESUMES if len(hosts) == 3 else []), command=(ORDINARY, "counts_aloud"))
-    preempt(site, *hosts, closes_login=True)
+    preempt(site, *hosts, closes_login=True, kills_ranks=kills_ranks)
     if len(hosts) == 3:
         site.power_off(*hosts)
         boot(site, *hosts)
