@@ -21,6 +21,7 @@
 #include "agent/network/address.hpp"
 #include "agent/output/child_output.hpp"
 #include "agent/output/flush.hpp"
+#include "agent/output/transcript.hpp"
 #include "agent/protect_settings.hpp"
 #include "base/descriptor.hpp"
 #include "base/ids.hpp"
@@ -124,10 +125,12 @@ struct Resources {
 
   // Takes the reading ends of a new process's standard output and error. Must not block.
   // `rank` labels its lines, if the user has asked for that. If not set, children share the agent's
-  // streams.
-  std::function<ChildOutput(Descriptor output, Descriptor errors,
-                            std::optional<std::uint32_t> rank)>
+  // streams. `stamp` is as in PieceHeader, or 0 for the runtime's own lines.
+  std::function<ChildOutput(Descriptor output, Descriptor errors, std::optional<std::uint32_t> rank,
+                            std::uint64_t stamp)>
       forward_output;
+  // For the transcript. May be unset.
+  std::function<void(std::uint64_t first_stamp, GenerationStart start)> note_generation;
   FlushSocket output_flushes;  // Answered once a child has been forwarded.
   // Prints whole lines to standard error. Must not block. If not set, the agent writes them itself.
   std::function<void(std::string lines)> print;

@@ -58,7 +58,8 @@ struct ProtectSettings {
   // Bit N says that the run began with another output on descriptor N, as by `3>>other`.
   std::uint16_t replaced_outputs = 0;
   std::vector<std::uint64_t> printed_to;  // The inodes of the launcher's output and errors.
-  bool has_new_output = false;  // A step begins again, and its standard output has none of it yet.
+  // A step's standard output holds just what was printed before the checkpoint with this stamp.
+  std::optional<std::uint64_t> replayed_until;
   // The path of the home journal, and what the launcher has found there and in the folder. See
   // protect/journal_verdict.hpp.
   std::string journal;

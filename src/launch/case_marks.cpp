@@ -19,7 +19,6 @@
 #include "launch/options.hpp"
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
-#include "launch/replay.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -242,13 +241,21 @@ std::map<int, CaseMark> mark_inherited_outputs() {
   return marks;
 }
 
+std::vector<std::uint64_t> inodes_of_streams() {
+  std::vector<std::uint64_t> inodes;
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    struct stat status {};
+    if (::fstat(stream, &status) == 0 && S_ISREG(status.st_mode)) inodes.push_back(status.st_ino);
+  }
+  return inodes;
+}
+
 Inherited identify_inherited(const RunOptions& options) {
   // The ranks get these from the command line, whatever the launcher has inherited.
   VariableNames given;
   for (const std::string& setting : options.job.environment)
     given.insert(setting.substr(0, setting.find('=')));
-  Inherited inherited{.variables = list_variables(given),
-                      .needs_transcripts = needs_transcripts(options)};
+  Inherited inherited{.variables = list_variables(given)};
   identify_input(inherited);
   if (const std::string start = start_of_input(); !start.empty())
     inherited.input_start = checksum_of(start);

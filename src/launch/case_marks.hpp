@@ -36,13 +36,13 @@ struct Inherited {
   // Of an input that is no stream, what agent::InputRecord would have noted of one.
   std::vector<agent::InputDigest> input_digests;
   std::string variables;                  // See `list_variables`.
-  bool needs_transcripts = false;         // Its streams do: see replay.hpp.
   std::vector<std::uint64_t> printed_to;  // These two are as in agent::ProtectSettings.
-  bool has_new_output = false;
+  std::optional<std::uint64_t> replayed_until;
+  std::vector<std::string> watched_files;  // See steps/left_files.hpp.
 
   static auto fields(auto& self) {
     return std::tie(self.input, self.input_start, self.input_digests, self.variables,
-                    self.needs_transcripts, self.printed_to, self.has_new_output);
+                    self.printed_to, self.replayed_until, self.watched_files);
   }
 };
 
@@ -56,6 +56,9 @@ struct Inherited {
 // By descriptor. Such an output may be only the caller's, so another one is refused only if the job
 // writes to it.
 [[nodiscard]] std::map<int, CaseMark> mark_inherited_outputs();
+
+// Of standard output and error, if those are files.
+[[nodiscard]] std::vector<std::uint64_t> inodes_of_streams();
 
 // It may wait a moment for a pipe to fill, and takes nothing out of it.
 [[nodiscard]] Inherited identify_inherited(const RunOptions& options);

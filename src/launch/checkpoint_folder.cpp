@@ -13,19 +13,19 @@
 #include "agent/protect/case_marking.hpp"
 #include "agent/protect/folder_watch.hpp"
 #include "base/error.hpp"
+#include "base/file_archive.hpp"
 #include "base/mark_file.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "launch/renamed_folder.hpp"
-#include "launch/replay.hpp"
 #include "launch/requeue.hpp"
 #include "launch/run_journal.hpp"
-#include "launch/steps.hpp"
 #include "launch/upgrades/hand_over.hpp"
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/later_files.hpp"
+#include "snapshot/files/journal/releases.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
 #include "store/disk/folder.hpp"
 #include "store/disk/lock_files.hpp"
@@ -88,6 +88,11 @@ std::size_t count_names(const std::string& folder, std::string_view prefix) {
   const store::OpenFolder opened = store::open_folder(folder, store::FolderUse::read);
   return std::ranges::count_if(store::names_in(opened.handle.get()),
                                [&](const std::string& name) { return name.starts_with(prefix); });
+}
+
+// mpiexec writes these before any host has claimed the folder.
+bool is_launchers(const std::string& name) {
+  return name.starts_with(".tocsin-step-") || name.starts_with(".tocsin-printed");
 }
 
 bool is_present(const fs::path& path) {
@@ -336,14 +341,29 @@ void follow_folder_of_running_job(RunOptions& options) {
   folder = found.value_or(folder);
 }
 
+// A step that is skipped writes to its own folder.
+std::vector<std::string> paths_of_no_later_run(const RunOptions& options) {
+  std::vector<std::string> paths = options.job.protect->ignored_paths;
+  if (!options.is_step) return paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(fs::path(options.job.protect->folder).parent_path(), error),
+       end;
+       !error && entry != end; entry.increment(error)) {
+    if (is_present(entry->path() / agent::finished_mark) ||
+        is_present(entry->path() / archiving_mark))
+      paths.push_back(entry->path());
+  }
+  return paths;
+}
+
 // Only the host that leads looks far for a missing folder, which spares a shared file server.
 void note_journal(const CheckedFolder& folder, RunOptions& options, bool leads) {
   agent::ProtectSettings& settings = *options.job.protect;
   settings.journal = locate_journal(options, folder.journal_name());
   snapshot::files::check_not_exposed(settings.journal);  // It would seem to be missing.
   settings.journal_state = snapshot::files::inspect_journal(settings.journal);
-  settings.journal_state.later_file =
-      snapshot::files::find_later_file(settings.journal, settings.folder, settings.ignored_paths);
+  settings.journal_state.later_file = snapshot::files::find_later_file(
+      settings.journal, settings.folder, paths_of_no_later_run(options));
   settings.has_begun = folder.has(snapshot::files::list_copy_name);
   snapshot::files::JournalState& state = settings.journal_state;
   state.is_in_shared_folder =
@@ -353,7 +373,13 @@ void note_journal(const CheckedFolder& folder, RunOptions& options, bool leads) 
   settings.renamed_to = find_new_name(settings.folder, folder.journal_name(), leads);
   const bool has_saved = *state.versions.rbegin() != 0;
   // Removing the folder asks for a fresh start, but nobody has asked a requeued job for anything.
-  const bool is_unattended = options.requeues && std::getenv("SLURM_RESTART_COUNT") != nullptr;
+  // The records of another batch job are from before this one was submitted.
+  const char* batch_job = std::getenv("SLURM_JOB_ID");
+  const bool is_unattended =
+      options.requeues && std::getenv("SLURM_RESTART_COUNT") != nullptr &&
+      (batch_job == nullptr || snapshot::files::Releases(settings.journal)
+                                   .batch_jobs()
+                                   .contains(std::strtoull(batch_job, nullptr, 10)));
   state.is_folder_renamed = has_saved && (state.is_folder_renamed || is_unattended ||
                                           agent::is_folder_held(settings.journal));
 }
@@ -381,8 +407,11 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
   if (!folder) return;
   if (!is_present(route / job_record)) {
     // A new host of a run with a folder on each has been given only the copy.
+    const auto is_of_run = [](const std::string& entry) {
+      return entry.starts_with(own_prefix) && !is_launchers(entry);
+    };
     if (!is_present(route / runtime_copy_name / "bin/tocsin") ||
-        count_names(route, own_prefix) != 1)
+        std::ranges::count_if(store::names_in(folder.get()), is_of_run) != 1)
       return;
     check_owner(folder.get(), name);
     return hand_over(route, RuntimeLabel::of_bare_copy(route / runtime_copy_name), options, words);
@@ -434,11 +463,33 @@ bool has_saved_anything(const RunOptions& options) {
   return folder.has(job_record) && folder.has_saved_anything();
 }
 
+std::uint64_t newest_checkpoint_in(const std::string& folder) {
+  store::PrivateFileTable files;
+  const store::Folder::Contents contents = store::Folder(folder, files).list();
+  const auto history = checkpoints::History::from_records(contents.branches);
+  std::uint64_t newest = 0;
+  for (const store::FoundFlush& found : contents.flushes) {
+    if ((found.is_committed || found.is_salvaged) && !history.voids(found.flush.version))
+      newest = std::max(newest, found.flush.version.stamp);
+  }
+  return newest;
+}
+
 void make_checkpoint_folder(const std::string& path) {
   std::error_code ignored;
   fs::create_directories(fs::path(path).parent_path(), ignored);
   if (::mkdir(path.c_str(), S_IRWXU) < 0 && errno != EEXIST)
     throw_system_error("make the --checkpoint-dir " + path);
+}
+
+void await_vacant_folder(int folder, const std::string& name) {
+  const auto stale_locks = store::await_vacancy(folder, std::nullopt);
+  if (!stale_locks)
+    throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", name));
+  // Only all nodes together can tell one frozen node from a suspended job, so they judge the rest.
+  for (const std::string& lock : *stale_locks) {
+    if (!store::is_locked(folder, lock)) ::unlinkat(folder, lock.c_str(), 0);
+  }
 }
 
 void check_owner_of_checkpoint_folder(const std::string& path) {
@@ -504,22 +555,15 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
 
   CheckedFolder folder(options);
   if (!folder.has(job_record)) throw Error("the --checkpoint-dir " + name + " has been replaced");
-  const auto stale_locks =
-      options.joins ? std::vector<std::string>() : store::await_vacancy(folder.get(), std::nullopt);
-  if (!stale_locks)
-    throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", name));
+  if (!options.joins) await_vacant_folder(folder.get(), name);
   options.job.protect->was_stopped = folder.has(agent::stopped_mark);
   options.job.protect->markers_at_launch = agent::list_markers(folder.route());
   if (const std::string difference = folder.difference(); !difference.empty())
     throw another_job(name, difference);
   if (folder.has(agent::finished_mark)) throw Error(describe_finish(options));
   if (options.requeues) note_batch_job(folder.route());
-  if (options.is_step && !options.joins) note_start_of_step(folder.route());
-  prepare_transcripts(folder.route(), options, !options.joins && !folder.has_saved_anything());
-  // Only all nodes together can tell one frozen node from a suspended job, so they judge the rest.
-  for (const std::string& lock : *stale_locks) {
-    if (!store::is_locked(folder.get(), lock)) ::unlinkat(folder.get(), lock.c_str(), 0);
-  }
+  if (options.is_step && !leave_mark(folder.route(), archiving_mark))
+    throw_system_error("write to " + name);
 
   // Of the hosts that share a folder, one makes the copy. The first host makes up for one that
   // could not, in a later run.
@@ -558,13 +602,15 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
 void withdraw_claim(const RunOptions& options) {
   if (!options.has_made_record) return;
   const fs::path folder = options.job.protect->checked_folder;
-  const bool is_used = std::ranges::any_of(
-      store::names_in(options.checkpoint_folder->get()), [](const std::string& name) {
-        return name.starts_with(own_prefix) && name != job_record && name != runtime_copy_name &&
-               !name.starts_with(batch_job_prefix) && !name.starts_with(step_prefix) &&
-               !name.starts_with(replay_prefix);
-      });
+  const std::vector<std::string> names = store::names_in(options.checkpoint_folder->get());
+  const bool is_used = std::ranges::any_of(names, [](const std::string& name) {
+    return name.starts_with(own_prefix) && name != job_record && name != runtime_copy_name &&
+           !name.starts_with(batch_job_prefix) && !is_launchers(name);
+  });
   if (is_used) return;
+  for (const std::string& name : names) {
+    if (is_launchers(name)) ::unlink((folder / name).c_str());
+  }
   if (build_of(folder / runtime_copy_name) == RuntimeLabel::own().build)
     remove_runtime_from(folder);
   ::unlink((folder / job_record).c_str());

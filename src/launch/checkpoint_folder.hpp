@@ -9,7 +9,8 @@
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
 //   .tocsin-stream...   The standard input of rank 0 (agent/children/input_record.hpp).
 //   .tocsin-branch...   Which checkpoint each run went on from (store/disk/folder.hpp).
-//   .tocsin-printed...  What each node has printed, if that is to be printed again (replay.hpp).
+//   .tocsin-printed...  What the run has printed, to be printed again (steps/delivery.hpp).
+//   .tocsin-step-...    A step's place in its script, and the files that it has left (steps/).
 //   .tocsin-finished    The job has succeeded.
 //   .tocsin-lock...     Held by each node that runs (store/disk/lock_files.hpp).
 //   version-...         Checkpoints (store/disk/folder.hpp).
@@ -34,7 +35,11 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words);
 [[nodiscard]] bool has_record_of_run(const std::string& folder);
 // Whether the run in this host's folder has a checkpoint there, or has finished.
 [[nodiscard]] bool has_saved_anything(const RunOptions& options);
+// The stamp of the checkpoint from which a resume is likely to go on, or else 0.
+[[nodiscard]] std::uint64_t newest_checkpoint_in(const std::string& folder);
 void make_checkpoint_folder(const std::string& path);
+// Throws if a job goes on holding the open `folder`.
+void await_vacant_folder(int folder, const std::string& name);
 
 // The most that this host's folder knows of the input of earlier runs.
 [[nodiscard]] agent::InputDigest recorded_input(const RunOptions& options);

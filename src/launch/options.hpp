@@ -42,7 +42,7 @@ struct RunOptions {
   // Lets a requeued job succeed if its run has finished. It is off because another case would then
   // pass for done: set it only for the same submission. journal/run-identity.md.
   std::optional<bool> skips_if_finished;  // Empty unless the user has said.
-  bool is_step = false;                   // Of a job script: see steps.hpp.
+  bool is_step = false;                   // Of a job script: see steps/step.hpp.
   InputComparison input_comparison;
   std::string output_folder;
   agent::OutputStyle output_style;  // Its labels are patterns: see line_labels.hpp.

@@ -20,6 +20,7 @@
 #include "agent/limits.hpp"
 #include "agent/protect/file_rollback.hpp"
 #include "agent/protect/rollback_mark.hpp"
+#include "agent/protect/stamps.hpp"
 #include "base/error.hpp"
 #include "base/run_briefly.hpp"
 #include "launch/addresses.hpp"
@@ -36,6 +37,7 @@
 #include "launch/ports.hpp"
 #include "launch/programs.hpp"
 #include "launch/resident_code.hpp"
+#include "launch/steps/step.hpp"
 #include "launch/supervisor/supervisor.hpp"
 
 namespace tocsin::launch {
@@ -127,6 +129,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   }
   if (bootstrap)
     resources.answer_bootstrap = std::bind_front(&agent::Bootstrap::answer, &*bootstrap);
+  keep_transcript(options, index, output);
   if (!options.output_folder.empty()) {
     // A job that resumes does not print its earlier lines again.
     output.keep_copies(fmt::format("{}/node-{}", options.output_folder, index),
@@ -134,10 +137,12 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   }
   agent::block_signals();
   resources.forward_output = [&](Descriptor printed, Descriptor errors,
-                                 std::optional<std::uint32_t> rank) {
+                                 std::optional<std::uint32_t> rank, std::uint64_t stamp) {
     return output.adopt(std::move(printed), std::move(errors),
-                        fill_in_labels(options.output_style, rank, settings.nodes[index].name));
+                        fill_in_labels(options.output_style, rank, settings.nodes[index].name),
+                        rank, stamp);
   };
+  resources.note_generation = std::bind_front(&agent::OutputForwarder::note_generation, &output);
   auto [asking, answering] = agent::FlushSocket::make_pair();
   resources.output_flushes = std::move(asking);
   output.serve_flushes(std::move(answering));
@@ -238,12 +243,13 @@ void prepare_to_run(RunOptions& options, std::size_t first) {
   if (!options.output_folder.empty())
     options.output_folder = prepare_output_folder(options.output_folder);
   if (job.protect) job.protect->printed_to = options.inherited.printed_to;
-  if (options.inherited.has_new_output && !job.protect->markers_at_launch.empty()) {
-    job.protect->has_new_output = true;
-    // This copy does have the earlier output.
-    if (first == 0 || options.is_started_alone()) {
+  if (const auto stamp = options.inherited.replayed_until) {
+    job.protect->replayed_until = stamp;
+    // This copy does have what was printed after that checkpoint.
+    if ((first == 0 || options.is_started_alone()) && !job.protect->was_stopped &&
+        !job.protect->markers_at_launch.empty()) {
       std::ofstream(fmt::format("{}/node-{}.out", options.output_folder, first), std::ios::app)
-          << as_message(agent::RollbackMark::text_for(0));
+          << as_message(agent::RollbackMark::text_for(agent::label_of(*stamp)));
     }
   }
   if (!options.working_folder.empty()) {

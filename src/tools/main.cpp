@@ -9,12 +9,13 @@
 #include "launch/case_marks.hpp"
 #include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
+#include "launch/nested_job.hpp"
 #include "launch/remote/launch.hpp"
 #include "launch/remote/launch_proxy.hpp"
-#include "launch/replay.hpp"
 #include "launch/requeue.hpp"
 #include "launch/run.hpp"
-#include "launch/steps.hpp"
+#include "launch/steps/left_files.hpp"
+#include "launch/steps/step.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/tracer/tracer_process.hpp"
 #include "tools/await.hpp"
@@ -61,27 +62,8 @@ int show(std::string_view text) {
   return EXIT_SUCCESS;
 }
 
-launch::Ending start_or_resume(launch::RunOptions options, launch::Words given) {
+launch::Ending start_job(launch::RunOptions options) {
   const std::vector<std::string> words = options.words;
-  launch::prepare_launcher(options);
-  if (has_checkpoint_folder(options.job)) {
-    launch::hand_over_to_runtime_of_run(options, given);
-    launch::take_blocks_from(launch::describe_recorded_run(options), options.job);
-    options.inherited = launch::identify_inherited(options);
-    launch::compare_with_recorded_input(options, launch::recorded_input(options));
-  }
-  if (launch::has_finished(options)) {
-    if (launch::needs_other_hosts(options)) launch::confirm_finish_with_hosts(options, words);
-    const bool skips = options.skips_if_finished.value_or(options.is_step);
-    if (skips) launch::replay_output(options);
-    if (skips && options.is_step) {
-      launch::skip_finished_step(options);
-      return {EXIT_SUCCESS};
-    }
-    fmt::print(stderr, "{}", launch::as_message(launch::describe_finish(options)));
-    return {skips ? EXIT_SUCCESS : EXIT_FAILURE};
-  }
-  if (has_checkpoint_folder(options.job)) launch::replay_output(options);
   if (options.job.protect) options.inherited.printed_to = launch::inodes_of_streams();
   if (has_checkpoint_folder(options.job) && options.is_first_host()) {
     if (const std::string text = launch::describe_allowed_variables(options); !text.empty())
@@ -105,16 +87,22 @@ launch::Ending start_or_resume(launch::RunOptions options, launch::Words given) 
   return ending;
 }
 
+void confirm_finish(const launch::RunOptions& options) {
+  launch::needs_other_hosts(options)
+      ? launch::confirm_finish_with_hosts(options, options.words)
+      : launch::put_back_temporary_files(options, options.host_index);
+}
+
 int run(std::string_view command, launch::Words given) {
   launch::RunOptions options =
       launch::parse_run_options(command, given, {.allocation = launch::find_allocation()});
   if (!options.answer.empty()) return show(options.answer);
   launch::check_not_in_protected_job();
   return launch::run_and_requeue(options, [&] {
-    const launch::Ending ending = start_or_resume(options, given);
-    launch::note_end_of_output(options);
-    if (options.is_step && ending.status == EXIT_SUCCESS) launch::note_success_of_step(options);
-    return ending;
+    launch::prepare_launcher(options);
+    if (!has_checkpoint_folder(options.job)) return start_job(options);
+    launch::hand_over_to_runtime_of_run(options, given);
+    return launch::go_on_with_run(options, {start_job, confirm_finish});
   });
 }
 

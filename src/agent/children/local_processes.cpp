@@ -411,8 +411,18 @@ void LocalProcesses::execute(Start& start) {
   if (resources_.forward_output) {
     ++forwarded_count_;
     process.output = resources_.forward_output(std::move(output.reading), std::move(errors.reading),
-                                               process.rank());
+                                               process.rank(), output_stamp_);
   }
+}
+
+void LocalProcesses::stamp_output(std::uint64_t stamp) {
+  output_stamp_ = stamp;
+  for (const auto& [slot, process] : processes_) process.output.set_stamp(stamp);
+}
+
+void LocalProcesses::note_generation(std::uint64_t restored) const {
+  const std::size_t rank_count = placement_.ranks_on(context_.settings.self).size();
+  if (resources_.note_generation) resources_.note_generation(output_stamp_, {restored, rank_count});
 }
 
 void LocalProcesses::on_executed(pid_t child, int error) {

@@ -63,6 +63,11 @@ class LocalProcesses {
   // Removes the processes that are gone. Call it between events, when no Process& is in use.
   void remove_exited();
 
+  // For all that the processes print from now on. See PieceHeader, and GenerationStart for the
+  // next.
+  void stamp_output(std::uint64_t stamp);
+  void note_generation(std::uint64_t restored) const;
+
   // Null unless it is a process of this attempt and node that has not ended.
   [[nodiscard]] Process* find(ProcessId process);
   // The rank whose process, or whose descendant, has this thread.
@@ -168,6 +173,7 @@ class LocalProcesses {
   std::map<NodeId, ProcessId> last_spawned_;
   std::map<NodeId, std::string> old_node_names_;  // By logical node.
   std::size_t forwarded_count_ = 0;
+  std::uint64_t output_stamp_ = 0;
   std::deque<Start> unstarted_;
   std::map<pid_t, Start> executing_;
   bool is_checking_ = false;

@@ -23,6 +23,12 @@ void ChildOutput::save_unfinished_lines(std::span<char> room) const {
   }
 }
 
+void ChildOutput::set_stamp(std::uint64_t stamp) const {
+  for (const auto& source : {output.lock(), errors.lock()}) {
+    if (source) source->set_stamp(stamp);
+  }
+}
+
 void ChildOutput::withhold_unfinished_lines(bool withholds) const {
   for (const auto& source : {output.lock(), errors.lock()}) {
     if (source) source->withhold_unfinished(withholds);

@@ -17,6 +17,7 @@ struct ChildOutput {
 
   // The child must be parked. A flush must follow, since this empties its pipes.
   void save_unfinished_lines(std::span<char> room) const;
+  void set_stamp(std::uint64_t stamp) const;
   void withhold_unfinished_lines(bool withholds) const;
   void restore_unfinished_lines(std::span<const char> saved) const;
 };

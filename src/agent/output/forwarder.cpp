@@ -44,9 +44,15 @@ void OutputForwarder::keep_copies(std::string stem, bool appends) {
   inbox_.appends = appends;
 }
 
-void OutputForwarder::keep_transcript(std::string path) {
+void OutputForwarder::keep_transcript(StepOutput step) {
   const std::scoped_lock lock(mutex_);
-  inbox_.transcript = std::move(path);
+  inbox_.transcript = std::move(step);
+}
+
+void OutputForwarder::note_generation(std::uint64_t first_stamp, GenerationStart start) {
+  const std::scoped_lock lock(mutex_);
+  inbox_.generations.emplace_back(first_stamp, start);
+  if (thread_.valid()) wake();  // It runs once this node has had a child.
 }
 
 std::optional<Instant> OutputForwarder::busy_with_files_since() const {
@@ -54,16 +60,23 @@ std::optional<Instant> OutputForwarder::busy_with_files_since() const {
   return since != Instant::max() ? std::optional(since) : std::nullopt;
 }
 
-ChildOutput OutputForwarder::adopt(Descriptor output, Descriptor errors, const OutputStyle& style) {
+ChildOutput OutputForwarder::adopt(Descriptor output, Descriptor errors, const OutputStyle& style,
+                                   std::optional<std::uint32_t> rank, std::uint64_t stamp) {
   const std::scoped_lock lock(mutex_);
-  const auto add = [this](Descriptor pipe, bool to_errors, const std::string& label) {
+  const auto add = [&](Descriptor pipe, bool to_errors, const std::string& label) {
     LineSink& sink = to_errors ? sinks_.errors() : sinks_.output();
     LineSink& copy = to_errors ? sinks_.error_copy() : sinks_.output_copy();
-    return inbox_.sources.emplace_back(
-        std::make_shared<LineSource>(std::move(pipe), sink, copy, ++last_writer_id_, label));
+    const std::uint32_t writer = rank.value_or(~static_cast<std::uint32_t>(last_writer_id_));
+    const auto transcribe = [this, writer, to_errors](std::uint64_t cut, std::string_view text) {
+      const int stream = to_errors ? STDERR_FILENO : STDOUT_FILENO;
+      if (cut != 0) sinks_.transcribe({.stamp = cut, .writer = writer, .stream = stream}, text);
+    };
+    return inbox_.sources.emplace_back(std::make_shared<LineSource>(
+        std::move(pipe), sink, copy, ++last_writer_id_, label, transcribe));
   };
   ChildOutput child{add(std::move(output), false, style.output_label),
                     add(std::move(errors), !style.merges_errors, style.error_label)};
+  child.set_stamp(stamp);
   wake();
   return child;
 }
@@ -106,8 +119,10 @@ bool OutputForwarder::take_inbox() {
   lock.unlock();
 
   if (inbox.stem_of_copies || inbox.transcript) busy_since_ = Clock::now();
+  if (inbox.transcript) sinks_.open_transcript(std::move(*inbox.transcript));
   if (inbox.stem_of_copies) sinks_.open_copies(*inbox.stem_of_copies, inbox.appends);
-  if (inbox.transcript) sinks_.open_transcript(*inbox.transcript);
+  for (const auto& [stamp, start] : inbox.generations)
+    sinks_.transcribe({.stamp = stamp}, {reinterpret_cast<const char*>(&start), sizeof start});
   std::ranges::move(inbox.sources, std::back_inserter(sources_));
   std::ranges::move(inbox.clients, std::back_inserter(clients_));
   std::ranges::for_each(inbox.flushing, forward_all);

@@ -40,13 +40,15 @@ class OutputForwarder {
   // From now on, also writes everything to the files STEM.out and STEM.err, or prints why it
   // cannot. Call it before adopting any child.
   void keep_copies(std::string stem, bool appends);
-  // The same, for a transcript (transcript.hpp). Call it after that.
-  void keep_transcript(std::string path);
+  // The same, for a transcript (transcript.hpp).
+  void keep_transcript(StepOutput step);
+  void note_generation(std::uint64_t first_stamp, GenerationStart start);
   // Another process of ours reads the streams, so flushes go on to it. Call this first of all.
   void flush_through(FlushSocket next) { sinks_.flush_through(std::move(next)); }
 
-  // Takes the reading ends of a child's pipes.
-  ChildOutput adopt(Descriptor output, Descriptor errors, const OutputStyle& style = {});
+  // Takes the reading ends of a child's pipes. Only a child with a `stamp` is in the transcript.
+  ChildOutput adopt(Descriptor output, Descriptor errors, const OutputStyle& style = {},
+                    std::optional<std::uint32_t> rank = {}, std::uint64_t stamp = 0);
   // Answers the flushes that come on this socket. If they come from a child that is a forwarder
   // itself, its unfinished lines are passed on too.
   void serve_flushes(FlushSocket socket, ChildOutput child = {});
@@ -75,7 +77,8 @@ class OutputForwarder {
     std::vector<ChildOutput> flushing;
     std::optional<std::string> stem_of_copies;
     bool appends = false;
-    std::optional<std::string> transcript;
+    std::optional<StepOutput> transcript;
+    std::vector<std::pair<std::uint64_t, GenerationStart>> generations;
     std::string lines;
     bool closing = false;
   };

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <thread>
 #include <utility>
 
 #include "agent/output/unprinted_lines.hpp"
@@ -15,7 +16,7 @@
 namespace tocsin::agent {
 
 void LineSink::write(std::uint64_t writer_id, std::string_view text) {
-  if (text.empty() || (descriptor_ < 0 && !listener_)) return;
+  if (text.empty() || descriptor_ < 0) return;
   ++write_count_;
   if (writer_in_mid_line_.value_or(writer_id) != writer_id) write_all("\n");
   write_all(text);
@@ -23,14 +24,19 @@ void LineSink::write(std::uint64_t writer_id, std::string_view text) {
 }
 
 void LineSink::write_all(std::string_view text) {
-  if (listener_) listener_(text);
-  while (!text.empty() && descriptor_ >= 0 && !broken_) {
+  if (stream_copy_ && !broken_) stream_copy_->add(text);
+  if (stream_copy_ && stream_copy_->stops_at_gap() && error_ != 0) return;
+  const Instant began = Clock::now();
+  while (!text.empty() && !broken_) {
     const ssize_t written = ::write(descriptor_, text.data(), text.size());
     if (written >= 0) {
       text.remove_prefix(static_cast<std::size_t>(written));
     } else if (errno == EAGAIN) {  // Another program that shares the stream made it nonblocking.
       pollfd writable{.fd = descriptor_, .events = POLLOUT};
       ::poll(&writable, 1, -1);
+    } else if ((errno == ENOSPC || errno == EDQUOT) && error_ == 0 &&
+               Clock::now() - began < room_patience_) {
+      std::this_thread::sleep_for(100ms);
     } else if (const int error = errno; error != EINTR) {
       if (error == EPIPE && divert_if_stopping(descriptor_)) continue;
       // A full disk loses this text, but is no reason to break the pipes of a healthy job.
@@ -47,6 +53,7 @@ void LineSink::flush(bool is_durable) {
       !S_ISREG(status.st_mode)) {
     return;
   }
+  if (stream_copy_) stream_copy_->add("", is_durable);
   // NFS and FUSE write back a file's pages when any of its descriptors is closed.
   const int copy = ::fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
   const bool has_failed = (copy >= 0 && ::close(copy) < 0) ||
@@ -56,12 +63,13 @@ void LineSink::flush(bool is_durable) {
 }
 
 LineSource::LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uint64_t writer_id,
-                       std::string label)
+                       std::string label, Listener listener)
     : pipe_(std::move(pipe)),
       sink_(&sink),
       copy_(&copy),
       writer_id_(writer_id),
-      label_(std::move(label)) {
+      label_(std::move(label)),
+      listener_(std::move(listener)) {
   ::fcntl(pipe_.get(), F_SETFL, O_NONBLOCK);
 }
 
@@ -82,18 +90,26 @@ bool LineSource::read() {
   return !ended;
 }
 
+void LineSource::stamp_ready_text() {
+  if (ready_size_ > 0) stamped_.emplace_back(stamp_, text_.substr(0, ready_size_));
+  text_.erase(0, std::exchange(ready_size_, 0));
+}
+
 void LineSource::pass_on(bool with_unfinished) {
-  std::string ready;
+  decltype(stamped_) ready;
   {
     const std::scoped_lock lock(mutex_);
     if (!read() || sink_->broken()) pipe_.reset();
     if ((with_unfinished || !pipe_) && !withholds_) ready_size_ = text_.size();
-    ready = text_.substr(0, ready_size_);
-    text_.erase(0, std::exchange(ready_size_, 0));
+    stamp_ready_text();
+    ready.swap(stamped_);
   }
-  if (!label_.empty()) ready = labelled(ready);
-  copy_->write(writer_id_, ready);
-  sink_->write(writer_id_, ready);
+  for (auto& [stamp, text] : ready) {
+    if (!label_.empty()) text = labelled(text);
+    if (listener_) listener_(stamp, text);
+    copy_->write(writer_id_, text);
+    sink_->write(writer_id_, text);
+  }
   if (!sink_->broken()) return;
   const std::scoped_lock lock(mutex_);
   pipe_.reset();
@@ -124,6 +140,12 @@ std::string LineSource::unfinished_line(std::size_t size_max) {
   read();
   if (text_.size() - ready_size_ > size_max) ready_size_ = text_.size();
   return text_.substr(ready_size_);
+}
+
+void LineSource::set_stamp(std::uint64_t stamp) {
+  const std::scoped_lock lock(mutex_);
+  stamp_ready_text();
+  stamp_ = stamp;
 }
 
 void LineSource::withhold_unfinished(bool withholds) {

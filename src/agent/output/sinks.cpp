@@ -1,12 +1,13 @@
 #include "agent/output/sinks.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <system_error>
 
-#include "agent/output/transcript.hpp"
+#include "base/own_entry.hpp"
 #include "base/time.hpp"
 
 namespace tocsin::agent {
@@ -34,30 +35,37 @@ Sinks::Sinks(int output, int errors)
       shares_file_(same_file(output, errors)),
       writes_files_(is_file(output) || is_file(errors)) {}
 
-void Sinks::Copy::open(const std::string& name, bool appends) {
+void Sinks::Copy::open(const std::string& name, bool appends, Duration room_patience) {
   path = name;
   open_error = file.open(path, appends) ? 0 : errno;
-  sink = LineSink(file.descriptor());
+  sink = LineSink(file.descriptor(), room_patience);
 }
 
 void Sinks::open_copies(const std::string& stem, bool appends) {
   writes_files_ = true;
-  copies_[0].open(stem + ".out", appends);
-  copies_[1].open(stem + ".err", appends);
+  copies_[0].open(stem + ".out", appends, step_.room_patience);
+  copies_[1].open(stem + ".err", appends, step_.room_patience);
 }
 
-void Sinks::open_transcript(const std::string& path) {
+void Sinks::open_transcript(StepOutput step) {
   writes_files_ = true;
-  copies_[2].open(path, true);
-  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
-    copies_[stream - STDOUT_FILENO].sink.listen([&sink = copies_[2].sink, stream](auto text) {
-      const PieceHeader header{std::chrono::system_clock::now().time_since_epoch() / 1ns, stream,
-                               static_cast<std::uint32_t>(text.size())};
-      std::string piece(reinterpret_cast<const char*>(&header), sizeof header);
-      // Nothing could be read behind a piece that is cut short.
-      if (sink.error() == 0) sink.write(own_writer_id, piece.append(text));
-    });
-  }
+  step_ = std::move(step);
+  transcript_ = open_own_entry(step_.folder, step_.transcript_name, O_WRONLY | O_CREAT | O_EXCL);
+  Copy& copy = copies_[2];
+  copy.open_error = transcript_ ? 0 : errno;
+  copy.path = "the copy of the output in the --checkpoint-dir";
+  copy.sink = LineSink(transcript_.get(), step_.room_patience);
+  copy.sink.write(own_writer_id, transcript_magic);
+  ::fsync(step_.folder);
+}
+
+void Sinks::transcribe(PieceHeader header, std::string_view text) {
+  // Nothing could be read behind a piece that is cut short.
+  if (!transcript_ || copies_[2].sink.error() != 0) return;
+  header.time_ns = wall_clock_ns();
+  header.size = text.size();
+  std::string piece(reinterpret_cast<const char*>(&header), sizeof header);
+  copies_[2].sink.write(own_writer_id, piece.append(text));
 }
 
 void Sinks::release_copies() {
@@ -79,9 +87,15 @@ void Sinks::report_failure() {
 }
 
 FlushReply Sinks::flush(FlushRequest request) {
+  if (request.is_durable && step_.before_durable_flush) step_.before_durable_flush();
   for (Copy& copy : copies_) copy.sink.flush(request.is_durable);
-  if (FlushReply failure = failure_of_copies(); failure.error != 0 || !copies_[0].path.empty())
-    return failure;
+  if (FlushReply failure = failure_of_copies(); failure.error != 0) return failure;
+  if (copies_[0].path.empty()) return flush_streams(request);
+  // The launcher makes up from the transcripts for what its streams lack, but has to know of a gap.
+  return {.is_unconfirmed = transcript_ && flush_streams(request).is_unconfirmed};
+}
+
+FlushReply Sinks::flush_streams(FlushRequest request) {
   output_.flush(request.is_durable);
   errors_.flush(request.is_durable);
   const std::uint64_t count = output_.write_count() + errors_.write_count();

@@ -266,6 +266,7 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
   input_position_ = input != nullptr && !input->has_ended() ? input->position() : 0;
   stamp_ = cut.version;
   write_images(finish);
+  services_.attempt.local_processes().stamp_output(cut.version);
   flush_output();
   if (!parts_.empty() && !done_) return;  // An order could not be sent.
   for (const ProcessId id : parts_ | std::views::keys) {

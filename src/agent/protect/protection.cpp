@@ -184,6 +184,7 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
                          const std::function<void(PhaseResult)>& done) {
   current_.reset(
       new Current{attempt, {context_.loop, std::bind_front(&Protection::on_report, this)}});
+  attempt.local_processes().stamp_output(first_stamp_of(*run_, plan.generation));
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
   store_.expect_ranks(plan.placement.ranks_on(context_.settings.self).size());
   const std::uint64_t stamp = plan.version;
@@ -281,6 +282,7 @@ ProtectServices Protection::services() {
 
 void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   files_.on_ranks_running();
+  attempt.local_processes().note_generation(plan.version_of_processes());
   if (current_->restore) {
     current_->restore->resume();
   } else {

@@ -10,7 +10,7 @@ RollbackMark::RollbackMark(const AgentContext& context, const Resources& resourc
     : context_(context), is_first_(context.first_live_node() == context.settings.self) {
   if (!resources.forward_output || !(is_first_ || context.settings.has_own_output)) return;
   Pipe output = make_pipe();
-  resources.forward_output(std::move(output.reading), make_pipe().reading, std::nullopt);
+  resources.forward_output(std::move(output.reading), make_pipe().reading, std::nullopt, 0);
   output_ = std::move(output.writing);
 }
 
@@ -22,7 +22,7 @@ void RollbackMark::print_for_earlier_run(std::uint64_t stamp) const {
   const std::set<std::uint64_t>& saved = settings.journal_state.versions;
   const bool has_stopped_there = settings.was_stopped && saved.upper_bound(stamp) == saved.end();
   if (!has_stopped_there && (stamp != 0 || !settings.markers_at_launch.empty()))
-    print(label_of(stamp), true, stamp != 0 || !settings.has_new_output);
+    print(label_of(stamp), true, stamp != settings.replayed_until);
 }
 
 std::string RollbackMark::text_for(std::uint32_t label) {

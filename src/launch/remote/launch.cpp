@@ -23,8 +23,8 @@
 #include "launch/remote/preflight.hpp"
 #include "launch/remote/time_limit_watch.hpp"
 #include "launch/remote/unheard.hpp"
-#include "launch/replay.hpp"
 #include "launch/run.hpp"
+#include "launch/steps/delivery.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -343,16 +343,13 @@ JobEnd run_to_end(ProxySet& proxies, const RunOptions& options, Words words,
         list_briefly(names_of(proxies, silent)),
         is_kept ? "All of it is in the --output-dir." : "--output-dir would have kept it."));
     is_output_lost |= !is_kept;
-    // A step that is run again prints all of it.
-    if (outcome.status == EXIT_SUCCESS && is_output_of_step_captured(options))
-      outcome.status = EXIT_FAILURE;
+    note_gap_in_output(options);
   }
   if (outcome.status == EXIT_SUCCESS && is_output_lost) outcome.status = EXIT_FAILURE;
   if (has_checkpoint_folder(options.job))
     outcome.status = pass_on_loss_of_output(outcome.status, is_output_lost, proxies, options);
   const int error = proxies.finish_printing().error;
-  if (error != 0 && outcome.status == EXIT_SUCCESS &&
-      (options.output_folder.empty() || options.is_step))
+  if (error != 0 && outcome.status == EXIT_SUCCESS && options.output_folder.empty())
     outcome.status = error == EPIPE ? 128 + SIGPIPE : EXIT_FAILURE;
   const std::optional<int> signal = proxies.signal();
   const bool stopped_by_us = signal && (outcome.status == 128 + SIGINT || !outcome.job_is_over);
@@ -420,7 +417,7 @@ Ending launch_job(RunOptions options, Words words) {
                     .time_limit = end_of_allocation(options)};
   ::sigprocmask(SIG_BLOCK, nullptr, &launcher.first_mask);
   JobEnd end = launch_once(options, words, launcher);
-  options.inherited.has_new_output = false;
+  options.inherited.replayed_until.reset();
   // The folder may be held, or a port taken, by nodes of the last job that have yet to give up.
   Instant give_up;
   while (end.is_resumed || (end.has_failed_to_start && !launcher.jobs.empty())) {

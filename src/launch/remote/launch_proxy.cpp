@@ -23,6 +23,7 @@
 #include "launch/remote/unheard.hpp"
 #include "launch/requeue.hpp"
 #include "launch/run.hpp"
+#include "launch/steps/left_files.hpp"
 #include "store/disk/folder.hpp"
 #include "store/disk/lock_files.hpp"
 
@@ -102,6 +103,7 @@ class LaunchProxy {
 
   void confirm_finish(const std::vector<std::string>& finished_runs) {
     check_no_other_run(options_, finished_runs);
+    put_back_temporary_files(options_, control_.host());
     control_.send(Ready{});
   }
 

@@ -16,7 +16,6 @@
 #include "base/signal_name.hpp"
 #include "board/brake.hpp"
 #include "launch/messages.hpp"
-#include "launch/replay.hpp"
 #include "launch/supervisor/lease_enforcer.hpp"
 #include "launch/supervisor/leave_proxy_runner.hpp"
 #include "launch/supervisor/shared_agent_state.hpp"
@@ -155,7 +154,6 @@ class Supervisor {
     own.resources.note_saving = std::bind_front(&SharedAgentState::note_saving, &own.shared_state);
     agent::OutputForwarder output;
     output.flush_through(std::move(next_flush_));
-    keep_transcript(job_, own.index, output);
     const agent::NodeExit outcome = run_node_(own.index, std::move(own.resources), output);
     own.shared_state.write_outcome(outcome);
     // The node's processes are gone, and nobody would end a hold on a child that exiting needs,

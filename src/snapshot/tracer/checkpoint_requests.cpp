@@ -9,6 +9,7 @@
 
 #include "base/mark_file.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/recording/step_files.hpp"
 #include "snapshot/files/undo/earlier_results.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/image/exempt_paths.hpp"
@@ -255,6 +256,7 @@ void NodeFiles::carry_over(pid_t process,
 
 NodeFiles::Work NodeFiles::on(const Sync& sync) {
   Answer answer;
+  TemporaryFiles temporary;
   if (sync.is_last) {
     views_.check();
     if (const std::optional<std::string> missed = inputs_.find_missed()) {
@@ -270,11 +272,14 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
     answer.warnings = lost_work_.review(std::nullopt);
     read_log_.close();
     unsynced_.merge(outputs_.take_unsynced());
+    owned_.prune();
+    temporary = list_temporary_files(owned_, residents_, exemptions_);
   }
   return {.answer = answer,
-          .rest = [this, unsynced = std::exchange(unsynced_, {}),
+          .rest = [this, temporary, unsynced = std::exchange(unsynced_, {}),
                    version = std::exchange(unmarked_version_, {})] {
             unsynced.sync();
+            archive_for_step(journals_.checkpoint_folder(), temporary);
             if (!version) return;
             if (journals_.is_checkpoint_folder_renamed()) marks_.set_folder_renamed(true);
             marks_.add_version(*version);

@@ -12,6 +12,7 @@
 #include "base/logical_node.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/recording/shared_renames.hpp"
+#include "snapshot/files/recording/step_files.hpp"
 #include "snapshot/files/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/earlier_results.hpp"
@@ -300,6 +301,7 @@ NodeFiles::Work NodeFiles::on(const Expect& expect) {
   JobsEntries own;
   if (expect.resumed) own = {OutputStates::all_in(*expect.resumed), expect.made_names};
   std::vector<NodeRecord> records = expect.records;
+  if (expect.resumed) make_way_for_carried_files(journals_.checkpoint_folder(), records);
   for (NodeRecord& record : expect.resumed ? records : std::span<NodeRecord>())
     staged_.mark_cleaned(record);
   Work work{.answer = {.carried = reconciler_.expect(records, expect.of_other_nodes)}};

@@ -103,12 +103,14 @@ class Job:
             os.truncate(self.folder / "events.jsonl", 0)
         output, errors = (self.folder / f"{name}.{len(self.launchers)}" for name in ("out", "err"))
         environment = {**os.environ, MARK: self._mark, **(env or {})}
-        with output.open("w") as out, errors.open("w") as err:
+        # A run would print its earlier output again if the files of an earlier Job in this folder were emptied.
+        earlier = {path: len(processes.text_of(path)) for path in (output, errors)}
+        with output.open("a" if earlier[output] else "w") as out, errors.open("a" if earlier[errors] else "w") as err:
             streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": err}
             launcher = subprocess.Popen(
                 [str(word) for word in users.unprivileged(command)], cwd=self.folder, start_new_session=True,
                 env={**environment, **leaks.options(environment)}, **{**streams, **popen_options})
-        launcher.command, launcher.output, launcher.errors = command, output, errors
+        launcher.command, launcher.output, launcher.errors, launcher.earlier = command, output, errors, earlier
         self.launchers.append(launcher)
         return launcher
 
@@ -121,11 +123,11 @@ class Job:
 
     @property
     def stdout(self):
-        return "".join(processes.text_of(launcher.output) for launcher in self.launchers)
+        return "".join(processes.text_of(launcher.output)[launcher.earlier[launcher.output]:] for launcher in self.launchers)
 
     @property
     def stderr(self):
-        return "".join(processes.text_of(launcher.errors) for launcher in self.launchers)
+        return "".join(processes.text_of(launcher.errors)[launcher.earlier[launcher.errors]:] for launcher in self.launchers)
 
     def records(self, word):
         """Each line of output like `word a=1 b=two`, as {"a": 1, "b": "two"}."""

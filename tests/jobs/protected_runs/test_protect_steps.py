@@ -1,6 +1,5 @@
 """Job scripts of several steps, and the same run under other ways of launching."""
 
-import itertools
 import os
 import re
 import shutil
@@ -199,11 +198,8 @@ def test_and_where_a_new_case_has_taken_the_first_place(job, form, text):
         assert sweep(job, form, cases, text) == "".join(text % case for case in cases.split()).replace("\\n", "\n")
 
 
-# Known issue (loss): A skipped run does not print its output again to a log that was emptied in place and is appended to, if new
-# runs have printed [the same lines in its place, and more](journal/bugs/appended-steps-lose-lines.md#a-new-case-in-the-first-place).
-@pytest.mark.parametrize("form, cases", [
-    *itertools.product(["{} >table", "rm -f table; {} >>table"], ["1 2", "0 1 2"]), (": >table; {} >>table", "1 2"),
-    pytest.param(": >table; {} >>table", "0 1 2", marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))])
+@pytest.mark.parametrize("form", ["{} >table", "rm -f table; {} >>table", ": >table; {} >>table"])
+@pytest.mark.parametrize("cases", ["1 2", "0 1 2"])
 def test_even_if_that_prints_just_the_same(job, form, cases):
     sweep(job, form, "2", "passed\\n%.0s")
     assert sweep(job, form, cases, "passed\\n%.0s") == "passed\n" * len(cases.split())
@@ -214,19 +210,18 @@ def test_a_log_that_has_only_been_sorted_gets_nothing_again(job):
         assert sweep(job, "{} >>table; sort -o table table", "2", "z\\n%s\\n") == "2\nz\n"
 
 
-@pytest.mark.parametrize("form, is_repeat", [
-    ("for try in 1 2; do {} >table; done", False), ("for try in 1 2; do {} | cat >table; done", False),
-    ("for try in 1 2; do rm -f table; {} >>table; done", False),
-    ("for try in 1 2; do {} >>table; done", True), ("for try in 1 2; do {}; done >table", True)])
+@pytest.mark.parametrize("form", [
+    "for try in 1 2; do {} >table; done", "for try in 1 2; do {} | cat >table; done", "for try in 1 2; do rm -f table; {} >>table; done",
+    "for try in 1 2; do {} >>table; done", "for try in 1 2; do {}; done >table"])
 @pytest.mark.parametrize("flags", ["", "--local-nodes 2", "--hosts 127.0.0.1,127.0.0.2"])
-def test_a_step_that_begins_again_marks_only_output_that_it_repeats(job, form, is_repeat, flags):
+def test_a_step_that_begins_again_leaves_its_output_once(job, form, flags):
     step = f"{MPIEXEC} --step saved {flags} -n 2 sh -c '[ $TOCSIN_RANK = 1 ] || {{ echo 42; exit $(cat status); }}'"
     marked = "42\nmpiexec: rollback to the start; output from there on is repeated\n42\n"
     assert job.wait_for_exit(job.launch("sh", "-c", form.format(f"{{ echo $((2 - try)) >status; {step}; }}"))) == 0
-    assert processes.text_of(job.folder / "table") == (marked if is_repeat else "42\n")
+    assert processes.text_of(job.folder / "table") == "42\n"
     assert processes.text_of(job.folder / "saved/output/node-0.out") == marked
     assert job.wait_for_exit(job.launch("sh", "-c", f"{step} >again")) == 0 and "has already finished" in job.stderr
-    assert is_repeat or processes.text_of(job.folder / "again") == "42\n"
+    assert processes.text_of(job.folder / "again") == "42\n"
 
 
 @pytest.mark.parametrize("flags", ["--step saved", "--protect --checkpoint-dir saved --if-finished skip"])
@@ -244,9 +239,9 @@ def test_a_run_that_is_no_step_and_may_be_skipped_fills_its_emptied_file_too(job
 def test_a_step_whose_output_is_not_all_there_is_not_skipped_into_an_empty_file(job):
     command = [MPIEXEC, "--step", "saved/a", "--local-nodes", 2, "echo", "result"]
     assert job.wait_for_exit(job.launch(*command)) == 0
-    next(job.folder.glob("saved/a/.tocsin-printed.1-*")).unlink()  # As with a folder on each host.
+    next(job.folder.glob("saved/a/.tocsin-printed-by.1.*")).unlink()  # As with a folder on each host.
     assert job.wait_for_exit(job.launch(*command)) == 1 and "cannot be printed again" in job.stderr
-    assert job.wait_for_exit(job.launch("sh", "-c", '"$@" >>log', "sh", *command)) == 0
+    assert job.wait_for_exit(job.launch("sh", "-c", '"$@" >log', "sh", *command)) == 1
 
 
 def test_what_a_step_printed_after_its_launcher_was_lost_comes_when_it_is_skipped(new_site, job):

@@ -92,6 +92,7 @@ class Journals {
   void make_way(const std::string& folder, bool is_moved) const;
   // Since `copy_list`. It may run on another thread, beside anything but that.
   [[nodiscard]] bool is_checkpoint_folder_renamed() const;
+  [[nodiscard]] const std::string& checkpoint_folder() const { return checkpoint_folder_; }
 
  private:
   // Where hosts have folders of their own, one mount of a device may be shared and another not.
