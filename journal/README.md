@@ -162,6 +162,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [old-systems](old-systems.md) | One archive for old C libraries and kernels, and modules for any Fortran compiler |
 | [job-end](job-end.md) | Termination: one exit status, with no root to collect it |
 | [job-steps](job-steps.md) | A script of several steps, through requeues |
+| [script-of-steps](script-of-steps.md) | Making a script that runs again leave the bytes of the plain script |
 | [requeueing](requeueing.md) | Having Slurm run a job again |
 
 ## Checking and measuring

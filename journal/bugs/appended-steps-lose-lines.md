@@ -26,5 +26,4 @@ The new case may print every one of them too, and the file's contents cannot tel
 The lines are printed again if the file has another time of birth, if `>` opened it and it has been written since, or if it has the same bytes and a later time.
 A second try within one `>` thus repeats its lines if something else has printed there in between, as it would without Tocsin.
 
-**Left.** A log that `: >log` has emptied, and that new runs have filled with the same bytes and more, looks like one that has only grown.
-To have a run void its neighbours' notes would miss folders that are not neighbours. An extended attribute on the log would miss NFS 3, and stay on the user's file.
+A log that `: >log` had emptied, and that new runs had filled with the same bytes and more, looked like one that had only grown. Each step now [records where it has written](../script-of-steps.md), which settles that for steps in one parent folder.
