@@ -16,6 +16,6 @@ The outside check of a61e0e5b (model-run) found two gaps in that. So the undo al
 
 **Cost.** Three short reads for each removal of an older ignored file. One node undoes all written files in a rollback that has such a removal.
 
-**Left.** What the job has only computed from such a file, as by `gzip`, is no copy. Nor is one found that was written in odd sizes and then overwritten at a sampled piece.
+**Since replaced** by [a rule that needs no samples](rollback-deletes-result-of-consumed-inbox-file.md).
 
 Reproducers: rollback-deletes-inbox-copy-edited-and-renamed, rollback-deletes-inbox-file-whose-copy-has-changed

@@ -44,10 +44,6 @@ constexpr long removexattrat = 466;
 constexpr int append_flag = 0x10;     // RWF_APPEND
 constexpr int no_append_flag = 0x20;  // RWF_NOAPPEND
 
-std::function<void(const std::string&)> notice_handler = [](const std::string& text) {
-  fmt::print(stderr, "tocsin: {}\n", text);
-};
-
 // The path in argument `index`.
 Path path(const Tracee& t, std::size_t index, Tracee::LastLink last, int folder = AT_FDCWD) {
   const Path text = t.read_string(t.argument(index));
@@ -270,10 +266,10 @@ Decoded refuse_fuse(const Tracee& t, std::size_t type_index) {
 Decoded withhold(std::string_view facility, bool is_news = true) {
   static std::set<std::string_view> withheld;
   if (is_news && withheld.insert(facility).second) {
-    notice_handler(
-        fmt::format("--protect cannot save {}, so the program is told that this kernel "
-                    "has none (ENOSYS)",
-                    facility));
+    fmt::print(stderr,
+               "tocsin: --protect cannot save {}, so the program is told that this kernel has none "
+               "(ENOSYS)\n",
+               facility);
   }
   throw LookupError(facility, ENOSYS);
 }
@@ -403,10 +399,6 @@ constexpr auto calls = std::to_array<WatchedCall>({
 #undef DECODE
 
 }  // namespace
-
-void set_notice_handler(std::function<void(const std::string&)> handler) {
-  notice_handler = std::move(handler);
-}
 
 std::span<const WatchedCall> watched_calls() { return calls; }
 

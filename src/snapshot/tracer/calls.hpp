@@ -29,7 +29,5 @@ struct WatchedCall {
 };
 
 [[nodiscard]] std::span<const WatchedCall> watched_calls();
-// It is told, once for each, of the facilities that the program has been denied.
-void set_notice_handler(std::function<void(const std::string& text)> handler);
 
 }  // namespace tocsin::snapshot::files

@@ -53,6 +53,9 @@ class NodeFiles {
   void mark_end() {
     if (outputs_.is_durable()) contents().needed().leave_spares();
     marks_.on_end();
+    for (const auto& [folder, journal] : journals_.opened()) {
+      if (tracer_.is_idle()) journal.on_end();
+    }
   }
 
  private:

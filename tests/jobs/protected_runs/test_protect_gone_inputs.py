@@ -425,3 +425,20 @@ def test_a_read_is_on_record_after_a_loss_of_power(next_run, disk):
     (gates / "b").touch()
     refused = run()
     assert refused.wait() == 1 and REMOVAL in refused.stderr and (work / "month").read_text() == "1\n2\n"
+
+
+def test_another_jvms_counters_are_no_input(run, next_run):
+    """Each JVM opens every other's file of counters as it starts."""
+    shell(next_run(), "mkdir hsperfdata_user; echo 1 > hsperfdata_user/4711")
+    stop_at(job := reach_b(run(step := "1:cat hsperfdata_user/*")), "b")
+    shell(job, "echo 2 > hsperfdata_user/4711")
+    assert run(step).wait() == 0
+
+
+@pytest.mark.parametrize("is_saved", [False, True], ids=["made-after", "made-before"])
+def test_a_path_that_the_jobs_own_folder_has_made_valid_is_no_addition(run, next_run, is_saved):
+    shell(next_run(), "echo 1 > defaults")
+    days, step = "0:cat out/../defaults; " + "mkdir out; " * is_saved + "true", "0:mkdir -p out; echo 2 > out/field"
+    kill_all(job := reach_b(run(step, days=days)))
+    shell(job, "touch b")
+    assert run(step, days=days).wait() == 0

@@ -10,7 +10,7 @@ from harness.small_disk import SmallDisk
 from protecting import kill_rank, needs_images, pid_of
 from test_protect_generated_inputs import failing, needs_strace
 from test_protect_gone_inputs import DAYS, REMOVAL, kept_results, reach_b, run, shell  # noqa: F401
-from test_protect_resuming import ON_DEMAND, STEPS, go_on, kill_all, next_run, save_at  # noqa: F401
+from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, next_run, save_at, stop_at  # noqa: F401
 
 pytestmark = needs_images
 
@@ -76,3 +76,20 @@ def test_a_file_servers_times_are_compared_with_its_own_clock(job, tmp_path):
         b.touch()
         assert job.wait() in (0, 1) and f"{REMOVAL} {folder}/out/day1" in job.stderr
     assert "1\n2\n" in [path.read_text() for path in server.rglob("month*")]
+
+
+@pytest.mark.parametrize("ending", ["stop", "crash"])
+def test_a_large_input_that_a_rollback_has_put_back_is_the_same_at_a_resume(next_run, ending):
+    def start():
+        return next_run().start(STEPS, "0:head -c 100 served/restart > result", "@a", "0:cd served; mv restart old; echo new > restart", "@b",
+                                ranks=2, flags=ON_DISK, under=mount.enter(first.folder))
+
+    shell(first := next_run(), "mkdir server served; truncate -s 65M server/restart; sleep 0.05")
+    with Mount(first.folder / "server", first.folder / "served", script="skewed_folder.py") as mount:
+        job = reach_b(start())
+        shell(job, "rm a")
+        kill_rank(job, 1)
+        job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
+        stop_at(job, "a") if ending == "stop" else kill_all(job)
+        shell(job, "touch a b")
+        assert start().wait() == 0 and (job.folder / "server/restart").read_text() == "new\n"

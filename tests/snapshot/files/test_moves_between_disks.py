@@ -1,5 +1,6 @@
 """Between two file systems, a move out of an ignored folder is a copy and a removal. It goes back as a rename does."""
 
+import gzip
 import os
 import subprocess
 import tempfile
@@ -70,9 +71,9 @@ def test_a_copy_that_has_been_changed_is_kept(cluster, folder, box, change, remo
     cluster[0].shell(f"cp box/data run; {change}; head -c 5000 box/data >run/start")
     cluster[remover].shell("rm box/data")
     (copy,) = folder.glob("run/d*")
-    changed = copy.read_bytes()
+    changed, start = copy.read_bytes(), (folder / "run/start").read_bytes()
     cluster.roll_back(0)
-    assert os.listdir(folder / "run") == [] and cluster.end_run() == {copy: changed}
+    assert os.listdir(folder / "run") == [] and cluster.end_run() == {copy: changed, folder / "run/start": start}
 
 
 def test_so_is_another_nodes_copy_on_a_file_system_that_the_remover_has_never_used(new_cluster, folder, box):
@@ -84,11 +85,20 @@ def test_so_is_another_nodes_copy_on_a_file_system_that_the_remover_has_never_us
     assert cluster.end_run() == {box / "data": b"the only copy"}
 
 
-def test_a_file_that_has_not_been_copied_stays_removed(cluster, box):
+@pytest.mark.parametrize("remover", [0, 1], ids=["same node", "other node"])
+def test_so_is_a_result_that_is_all_that_is_left_of_the_file(cluster, folder, box, remover):
+    (box / "data").write_text("the only copy")
+    cluster[0].shell("gzip <box/data >run/data.gz")
+    cluster[remover].shell("rm box/data")
+    cluster.roll_back(0)
+    assert os.listdir(box) == [] and gzip.decompress(cluster.end_run()[folder / "run/data.gz"]) == b"the only copy"
+
+
+def test_nothing_is_kept_for_a_file_that_the_job_has_made_or_has_not_read(cluster, box):
     (box / "order").write_text("stop\n")
     (box / "flag").touch()
     os.utime(box / "flag", (1000, 1000))
-    cluster[0].shell("tr a-z A-Z <box/order >run/order; touch run/flag; rm box/*")
+    cluster[0].shell("echo own >box/scratch; tr a-z A-Z <box/scratch >run/order; cat box/flag >run/flag; rm box/*")
     cluster.roll_back(0)
     assert os.listdir(box) == [] and cluster.end_run() == {}
 

@@ -700,3 +700,17 @@ def test_a_transfer_that_nobody_can_divert_leaves_a_distant_edit_in_place(new_cl
     overwrite(folder / "out")
     cluster.roll_back(0)
     assert (folder / "out").read_bytes() == b"THE".ljust(1 << 20, b"\0")
+
+
+@pytest.mark.parametrize("cache", ["__pycache__", ".cache/fonts"])
+@pytest.mark.parametrize("was_there", [False, True], ids=["made", "renewed"])
+def test_another_programs_file_in_a_cache_stays_and_ends_no_rollback(new_cluster, folder, cache, was_there):
+    (folder / cache).mkdir(parents=True)
+    if was_there:
+        (folder / cache / "entry").write_text("outdated")
+    cluster = new_cluster(2)
+    cluster[0].shell(f"echo ours >{cache}/draft; mv {cache}/draft {cache}/entry; echo row >result")
+    (folder / cache / "theirs").write_text("theirs")
+    (folder / cache / "theirs").rename(folder / cache / "entry")
+    cluster.roll_back(0)
+    assert (folder / cache / "entry").read_text() == "theirs" and not (folder / "result").exists() and cluster.end_run() == {}

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/utsname.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -39,6 +40,16 @@ std::optional<std::uint64_t> number_after(std::string_view prefix, std::string_v
   return number;
 }
 
+constexpr const char* awake_prefix = "awake.";
+
+std::string host_suffix() {
+  utsname host{};
+  ::uname(&host);
+  std::string name = host.nodename;
+  std::ranges::replace(name, '.', '_');
+  return '.' + name;
+}
+
 }  // namespace
 
 Journal::Journal(JournalFolder folder, std::string writer, bool durable)
@@ -51,6 +62,15 @@ Journal::Journal(JournalFolder folder, std::string writer, bool durable)
   if (!is_networked() && ::flock(fence.get(), LOCK_SH | LOCK_NB) == 0) {
     ::fchmod(fence.get(), S_IRWXU);
     sign_of_life_ = std::move(fence);
+  }
+  if (is_networked()) {
+    for (const std::string& mark :
+         durable_ ? files_in(path(), awake_prefix) : std::vector<std::string>()) {
+      if (mark.ends_with(host_suffix()) &&
+          mark.find(writer_.substr(0, writer_.find('-'))) == mark.npos)
+        ::unlink(mark.c_str());
+    }
+    open_file(path(awake_prefix + writer_ + host_suffix()), O_WRONLY | O_CREAT).reset();
   }
   if (!durable_) return;
   // A full disk must not stop an undo. This is missed only if the folder is then moved.
@@ -85,6 +105,7 @@ void Journal::open_log() {
   log_.emplace(join(make_version_folder(version_), name), is_synchronous());
   if (is_synchronous())
     size_note_ = open_file(sibling_of(log_->path(), "size"), O_WRONLY | O_CREAT);
+  if (durable_) open_file(mark_of(log_->path()), O_WRONLY | O_CREAT).reset();
 }
 
 void Journal::append(Entry entry, std::uint64_t call) {
@@ -317,6 +338,18 @@ bool Journal::is_known_to_live(const std::string& writer) const {
   return ::flock(fence.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
+std::map<std::string, std::string> Journal::awake_marks() const {
+  std::map<std::string, std::string> marks;
+  for (const std::string& mark : files_in(path(), awake_prefix)) {
+    if (!mark.ends_with(host_suffix())) marks[writer_of(mark)] = mark;
+  }
+  return marks;
+}
+
+void Journal::on_end() const {
+  if (is_networked()) ::unlink(path(awake_prefix + writer_ + host_suffix()).c_str());
+}
+
 bool Journal::is_known_to_be_dead(const std::string& writer) const {
   const mode_t mode = status_of(fence_path(writer)).value_or(Status()).attributes.mode;
   return !is_networked() && (mode & S_IXUSR) != 0 && !is_known_to_live(writer);
@@ -374,8 +407,10 @@ void Journal::forget_before(std::uint64_t version, std::uint64_t time) const {
   const Descriptor clock(::open(folder_.path("clock").c_str(), O_WRONLY | O_CLOEXEC));
   ::fallocate(clock.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, time);
   for (const std::string& name : names) {
-    if (number_after(oldest_prefix, name).value_or(version) >= version) continue;
-    ::unlink(folder_.path(name).c_str());
+    if (number_after(oldest_prefix, name).value_or(version) < version ||
+        (!folders.empty() && name.starts_with("logged.") &&
+         std::strtoull(&name[name.find('.') + 1], nullptr, 10) < version))
+      ::unlink(folder_.path(name).c_str());
   }
   std::ranges::for_each(folders, remove_folder);
 }
@@ -413,6 +448,12 @@ std::vector<std::string> Journal::files_in(const std::string& folder, std::strin
 
 std::string Journal::kept_path(const std::string& version_folder, std::uint64_t inode) {
   return join(version_folder, fmt::format("kept.{}", inode));
+}
+
+std::string Journal::mark_of(const std::string& log) {
+  const std::string folder = parent_of(log);
+  return fmt::format("{}/logged.{}{}", parent_of(folder), folder.substr(folder.rfind('/') + 1),
+                     log.substr(log.find('.', folder.size())));
 }
 
 std::string Journal::sibling_of(const std::string& path, std::string_view kind) {

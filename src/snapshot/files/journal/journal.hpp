@@ -20,6 +20,8 @@ namespace tocsin::snapshot::files {
 //   writer.WRITER            Empty until that node is fenced.
 //                            If the disk is local to that node, it is executable, and is locked
 //                            while that node's tracer lives.
+//   awake.WRITER.HOST        On a file server: calls of that node may still be on their way.
+//   logged.VERSION.WRITER.N  If durable: that log has been begun, and not undone.
 //   place.WRITER             If durable, the name that this folder had for that node.
 //   home.WRITER              This is that node's home journal.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
@@ -70,6 +72,7 @@ class Journal {
   [[nodiscard]] const std::string& writer() const { return writer_; }
   [[nodiscard]] Caching caching() const { return caching_; }
   [[nodiscard]] bool is_networked() const { return caching_ != Caching::none; }
+  [[nodiscard]] bool is_durable() const { return durable_; }
   // Whether a write has to be synced in order to outlive this node.
   [[nodiscard]] bool is_synchronous() const { return is_networked() || durable_; }
   // While it is true that the job has no other host, most ticks leave the clock's file alone.
@@ -137,6 +140,12 @@ class Journal {
   // Either can be known only if this disk is local to both nodes.
   [[nodiscard]] bool is_known_to_live(const std::string& writer) const;
   [[nodiscard]] bool is_known_to_be_dead(const std::string& writer) const;
+  // On a file server a call outlives its process, and a host that has gone may wake at any time. So
+  // a writer has ended only once its host has had a later answer from the server. These are the
+  // marks of the others, by writer.
+  [[nodiscard]] std::map<std::string, std::string> awake_marks() const;
+  // For a tracer that is about to exit, and has no call under way.
+  void on_end() const;
   // A home journal may be moved between two jobs.
   [[nodiscard]] std::string folder_as_named_by(const std::string& writer) const;
 
@@ -159,6 +168,8 @@ class Journal {
                                                          std::string_view prefix);
   [[nodiscard]] static std::string kept_path(const std::string& version_folder,
                                              std::uint64_t inode);
+  // The mark that shows a log to exist, even if its folder is lost.
+  [[nodiscard]] static std::string mark_of(const std::string& log);
   // The file of that kind, such as "size", that belongs with a log or with another of its files.
   [[nodiscard]] static std::string sibling_of(const std::string& path, std::string_view kind);
   // The writer of the log at `path`.

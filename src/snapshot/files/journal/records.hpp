@@ -306,6 +306,13 @@ struct MadeIgnored {
   static auto fields(auto& self) { return std::tie(self.file); }
 };
 
+// The job has opened an ignored file to read it. If it removes that too, it cannot do so again.
+struct ReadIgnored {
+  FileKey file;
+
+  static auto fields(auto& self) { return std::tie(self.file); }
+};
+
 // How a node's own writes have left an ignored file. It is logged as the version ends, or when that
 // node moves the file in.
 struct LeftIgnored {
@@ -325,7 +332,7 @@ struct MovedByCopy {
   std::uint64_t fingerprint = 0;  // See recording/copies.hpp. Zero if the file was not read.
   std::vector<Sighting> folders;  // All above `source`, the nearest first.
   std::string host;               // Whose own disk it is on. Empty for a file server's.
-  std::vector<Written> samples;   // Without `copy`: a few of its pieces (undo/changed_copies.hpp).
+  std::vector<Written> samples;   // Only an earlier release has set these.
 
   static auto fields(auto& self) {
     return std::tie(self.source, self.copy, self.file, self.fingerprint, self.folders, self.host,
@@ -462,11 +469,12 @@ struct Share {
   static auto fields(auto& self) { return std::tie(self.left, self.is_undone); }
 };
 
-using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
-                           Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
-                           Restoring, OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden,
-                           Transit, Resetting, Share, OldHole, MadeIgnored, LeftIgnored, SavedAt,
-                           MovedByCopy, RemovedIgnored, BurstLeft, OldChecksum, LinkSource, Usage>;
+using Entry =
+    std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute, Created,
+                 Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying, Restoring,
+                 OldTime, OldOrder, Written, WritesDone, OldNames, MayBeHidden, Transit, Resetting,
+                 Share, OldHole, MadeIgnored, LeftIgnored, SavedAt, MovedByCopy, RemovedIgnored,
+                 BurstLeft, OldChecksum, LinkSource, Usage, ReadIgnored>;
 
 // A node runs its calls by path in turns (tracer/turns.hpp). The calls of one turn have no name in
 // common and run at once, so a crash may leave any of them undone. Their numbers share a prefix.

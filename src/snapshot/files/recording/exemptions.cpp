@@ -16,9 +16,9 @@ namespace {
 // Programs renew these by themselves, and the job's results do not depend on the edition.
 bool is_cache_or_credential(std::string_view path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
-  return path.find("/__pycache__/") != path.npos || path.find("/.cache/") != path.npos ||
-         path.find("/.git/") != path.npos || path.find("/.tocsin") != path.npos ||
-         name.starts_with("krb5cc_") || name.starts_with("x509up_");
+  return is_in_cache(path) || path.find("/.git/") != path.npos ||
+         path.find("/.tocsin") != path.npos || name.starts_with("krb5cc_") ||
+         name.starts_with("x509up_");
 }
 
 }  // namespace
@@ -98,6 +98,11 @@ bool Exemptions::is_needed_by_run(const std::string& path) const {
          std::ranges::any_of(folders_of_run_, [&](const std::string& folder) {
            return is_at_or_under(folder, path);
          });
+}
+
+bool is_in_cache(std::string_view path) {
+  return path.find("/__pycache__/") != path.npos || path.find("/.cache/") != path.npos ||
+         path.find("/hsperfdata_") != path.npos;
 }
 
 bool is_in_python(const std::string& path) {

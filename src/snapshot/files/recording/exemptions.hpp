@@ -53,5 +53,7 @@ class Exemptions {
 [[nodiscard]] bool is_in_python(const std::string& path);
 // DIR/NAME.py for DIR/__pycache__/NAME.TAG.pyc, and otherwise empty.
 [[nodiscard]] std::string source_of_bytecode(const std::string& path);
+// In a folder whose files any program may make anew, such as bytecode or a JVM's counters.
+[[nodiscard]] bool is_in_cache(std::string_view path);
 
 }  // namespace tocsin::snapshot::files

@@ -135,7 +135,12 @@ InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const
       return is_exempt(alias.path) || own_.diverts_any(passed) || own_.contains(passed.back());
     });
     std::erase_if(record.absences, [&](const Absence& absence) {
-      return is_exempt(absence.path) || own_.contains(walk_path(absence.path).back());
+      // What was missing of out/../defaults may have been a folder that the job has made since.
+      const std::vector<std::string> passed = walk_path(absence.path);
+      return is_exempt(absence.path) || std::ranges::any_of(passed, [&](const std::string& entry) {
+               return !is_at_or_under(parent_of(passed.back()), entry) && own_.contains(entry) &&
+                      (entry == passed.back() || !read_link(entry));
+             });
     });
     std::erase_if(record.listings,
                   [&](const InputListing& each) { return is_exempt(each.folder); });
@@ -272,7 +277,8 @@ std::optional<InputChecks::Objection> InputChecks::find_added(const MayBeUndone&
     for (const Absence& absence : record.absences) {
       const std::optional<std::string> path = place_of(absence);
       if (!path || !is_filled(absence, *path) || is_explained(record, *path) ||
-          left_folders().is_hidden(walk_path(*path).back()))
+          std::ranges::any_of(walk_path(*path),
+                              [](const auto& entry) { return left_folders().is_hidden(entry); }))
         continue;
       if (!is_empty_file(*path))
         return object(*path, ", which the run had looked for and gone on without");
@@ -354,9 +360,10 @@ std::optional<InputChecks::Objection> InputChecks::check_ahead(Forecast& forecas
   }
   if (std::optional<Objection> relinked = find_relinked(may_be_undone)) return relinked;
   if (std::optional<Objection> added = find_added(may_be_undone)) return added;
-  return find_objection([&](const Input& input, const FileEdition&) {
+  return find_objection([&](const Input& input, const FileEdition& found) {
     if (may_be_undone(input.path)) undone_.insert(input.path);
-    return undone_.contains(input.path);
+    return undone_.contains(input.path) ||
+           (is_as_undo_left_it(input, found) && forecast.is_left_by_undo(found));
   });
 }
 
@@ -366,14 +373,26 @@ std::optional<InputChecks::Objection> InputChecks::check(std::span<const image::
     std::erase_if(record.inputs, [this](const Input& input) {
       return input.use == Use::closed && own_.owns(input);
     });
+  // Later checkpoints must know the ctime that the undo has given a file with no checksum.
+  for (NodeRecord& record : records_) {
+    for (Input& input : record.inputs) {
+      const auto is_its = [&](const auto& renewal) {
+        return renewal.before.number == input.edition.inode &&
+               renewal.changed_before_ns == input.edition.changed_ns;
+      };
+      if (input.use != Use::closed || input.edition.checksum != 0 ||
+          std::ranges::none_of(renewals, is_its))
+        continue;
+      const std::optional<FileEdition> found = edition_at(input.path);
+      if (found && is_left_by(renewals, *found) && is_as_undo_left_it(input, *found))
+        input.edition = *found;
+    }
+  }
   const auto is_still_to_undo = [](const std::string&) { return false; };
   if (std::optional<Objection> relinked = find_relinked(is_still_to_undo)) return relinked;
   if (std::optional<Objection> added = find_added(is_still_to_undo)) return added;
   return find_objection([&](const Input& input, const FileEdition& found) {
-    const auto has_left_it = [&](const image::Renewal& renewal) {
-      return renewal.after.number == found.inode && renewal.changed_after_ns == found.changed_ns;
-    };
-    return (undone_.contains(input.path) || std::ranges::any_of(renewals, has_left_it)) &&
+    return (undone_.contains(input.path) || is_left_by(renewals, found)) &&
            is_as_undo_left_it(input, found);
   });
 }

@@ -75,6 +75,7 @@ Recorder::Recorder(Journals& journals, std::function<void(Journal&, const std::s
       on_change_(
           [this, on_change = std::move(on_change)](Journal& journal, const std::string& path) {
             copies_.on_change(path);
+            tell_of_reads(journal);
             on_change(journal, path);
           }),
       contents_(journals, on_change_) {}
@@ -214,6 +215,8 @@ std::set<FileId> Recorder::end_version() {
   log_ignored_files();
   links_made_.clear();
   own_ignored_.clear();
+  ignored_reads_.clear();
+  told_of_reads_.clear();
   copies_ = {};
   journals_by_device_.clear();
   spares_.clear();
@@ -242,6 +245,7 @@ void Recorder::record_lock(const change::Lock& lock) {
 
 void Recorder::record(const change::Open& open, Call& call) {
   if (is_unwatched(open.file)) {
+    if (may_only_read(open)) note_ignored_read(open.file);
     if ((open.flags & (O_CREAT | O_TRUNC)) != 0 && starts_empty(open))
       before_ignored_creation(open.file, call);
     if ((open.flags & (O_TRUNC | O_EXCL)) == O_TRUNC &&

@@ -94,6 +94,8 @@ class Recorder {
   void record_removal(const std::string& path, Call& call, Keep keep);
   void before_ignored_creation(const std::string& path, Call& call);
   void after_ignored_creation(const std::string& path);
+  void note_ignored_read(const std::string& path);
+  void tell_of_reads(Journal& journal);
   void note_if_ignored(const std::string& file, Call& call);
   [[nodiscard]] const std::set<Journal*>& journals_in_reach_of(std::uint64_t device);
   void log_ignored_files();
@@ -132,6 +134,8 @@ class Recorder {
   std::set<std::string> held_ignored_;  // At some cut, which a rollback may go back to.
   std::map<std::uint64_t, std::set<Journal*>> journals_by_device_;  // Found once in each version.
   std::uint64_t call_count_ = 0;
+  std::set<FileKey> ignored_reads_;   // Of this version.
+  std::set<Journal*> told_of_reads_;  // These have a record of each.
 };
 
 }  // namespace tocsin::snapshot::files

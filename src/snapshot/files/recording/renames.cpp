@@ -11,7 +11,6 @@
 
 #include "base/image_folder.hpp"
 #include "snapshot/files/recording/recorder.hpp"
-#include "snapshot/files/undo/changed_copies.hpp"
 #include "snapshot/files/undo/returns.hpp"
 
 namespace tocsin::snapshot::files {
@@ -116,6 +115,23 @@ const std::set<Journal*>& Recorder::journals_in_reach_of(std::uint64_t device) {
   return known->second;
 }
 
+// A result may lie on any file system, so a journal that is used later gets these records too.
+void Recorder::note_ignored_read(const std::string& path) {
+  if (is_kernel_interface(path) || is_in_image_folder(path) || own_ignored_.contains(path)) return;
+  const Status status = cached_status_of(path).value_or(Status());
+  if (!status.is_regular() || status.stamp.size == 0 ||
+      !ignored_reads_.insert({status.id.inode, status.born_ns}).second)
+    return;
+  for (Journal* journal : told_of_reads_)
+    journal->append_outcome(ReadIgnored{{status.id.inode, status.born_ns}});
+  for (Journal* journal : journals_in_reach_of(status.id.device)) tell_of_reads(*journal);
+}
+
+void Recorder::tell_of_reads(Journal& journal) {
+  if (!told_of_reads_.insert(&journal).second) return;
+  for (const FileKey file : ignored_reads_) journal.append_outcome(ReadIgnored{file});
+}
+
 // For a call that changes the contents or the time of `file`.
 void Recorder::note_if_ignored(const std::string& file, Call& call) {
   if (const auto id =
@@ -187,9 +203,7 @@ void Recorder::log_possible_move(const std::string& path, const Status& status) 
   if (!status.is_regular() || status.stamp.size == 0) return;
   const bool reads_all = journals_.has_other_hosts() && status.stamp.size <= size_max;
   const std::uint64_t fingerprint = reads_all ? fingerprint_of(path, status).value_or(0) : 0;
-  MovedByCopy moved{.source = path,
-                    .file = sighting_of(status),
-                    .samples = sample_pieces(path, status.stamp.size)};
+  MovedByCopy moved{.source = path, .file = sighting_of(status)};
   note_place_of_source(moved);
   const std::set<Journal*>& in_reach = journals_in_reach_of(status.id.device);
   if (journals_.has_other_hosts()) journals_.open_listed();

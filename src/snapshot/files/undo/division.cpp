@@ -39,6 +39,8 @@ Division::Division(const History& history, std::string_view scope,
     }
     if (const auto* made = std::get_if<MadeIgnored>(&step.entry))
       add(hash_of(made->file.inode, made_ignored), KeyUse::passes);
+    if (const auto* read = std::get_if<ReadIgnored>(&step.entry))
+      add(hash_of(read->file.inode, made_ignored), KeyUse::passes);
     if (const auto* left = std::get_if<LeftIgnored>(&step.entry))
       add(hash_of(left->file.inode, made_ignored), KeyUse::passes);
     if (const auto* moved = std::get_if<MovedByCopy>(&step.entry)) {

@@ -150,6 +150,18 @@ bool Forecast::has_others_change_of_output(const std::string& path,
          is_unexplained(now.changed_ns, left_ns);
 }
 
+bool is_left_by(std::span<const image::Renewal> renewals, const image::FileEdition& found) {
+  return std::ranges::any_of(renewals, [&](const image::Renewal& renewal) {
+    return renewal.after.number == found.inode && renewal.changed_after_ns == found.changed_ns;
+  });
+}
+
+bool Forecast::is_left_by_undo(const image::FileEdition& found) const {
+  return std::ranges::any_of(journals_.opened() | std::views::values, [&](const Journal& journal) {
+    return is_left_by(read_renewals(journal, version_), found);
+  });
+}
+
 bool Forecast::may_be_of_undo(std::uint64_t inode, std::int64_t changed_ns) const {
   const auto has_left_it = [&](const image::Renewal& renewal) {
     // An undo that removes a link lists only the folder, whose ctime it moves no earlier.

@@ -3,8 +3,12 @@
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/undo/preview.hpp"
 #include "snapshot/image/file_edition.hpp"
+#include "snapshot/image/renewals.hpp"
 
 namespace tocsin::snapshot::files {
+
+[[nodiscard]] bool is_left_by(std::span<const image::Renewal> renewals,
+                              const image::FileEdition& found);
 
 // What an undo that is still to come will do. The journals are read only at the first question,
 // which most jobs never ask.
@@ -37,6 +41,8 @@ class Forecast {
   // The same for an output, which the job may have written since. `noted` is its last state.
   [[nodiscard]] bool has_others_change_of_output(const std::string& path,
                                                  const image::FileEdition& noted);
+  // Whether an earlier undo to this version was the last to move the file's ctime. Throws Error.
+  [[nodiscard]] bool is_left_by_undo(const image::FileEdition& found) const;
   // For an output of the checkpoint. Empty when in doubt. The resume may then be refused after its
   // undo, so that is asked to hold what the last run has written (kept_folder.hpp).
   [[nodiscard]] std::optional<Preview> preview(const std::string& path);

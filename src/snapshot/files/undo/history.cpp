@@ -194,8 +194,8 @@ void add_logs(const Journal& journal, const std::vector<std::string>& logs, Undo
   std::ranges::stable_sort(steps, {}, &History::Step::time);
 }
 
-// An undo removes the note of a log's size before the log. So a note without its log shows that the
-// log has been lost, unless an undo `was_interrupted`, maybe by a loss of power.
+// An undo removes a log's mark and the note of its size before the log. So either without its log
+// shows that the log has been lost, unless an undo `was_interrupted`, maybe by a loss of power.
 std::vector<std::string> find_logs(const Journal& journal, std::uint64_t version,
                                    bool was_interrupted) {
   std::vector<std::string> logs;
@@ -211,6 +211,18 @@ std::vector<std::string> find_logs(const Journal& journal, std::uint64_t version
           read_log_size(note) > 0)
         throw Error(fmt::format("the undo log {} is missing", shown(log)));
     }
+  }
+  std::set<std::string> marks;
+  for (const std::string& log : logs) marks.insert(Journal::mark_of(log));
+  for (const std::string& mark : was_interrupted ? std::vector<std::string>()
+                                                 : Journal::files_in(journal.path(), "logged.")) {
+    char* rest = nullptr;
+    const std::uint64_t number =
+        std::strtoull(&mark[mark.find('.', mark.rfind('/')) + 1], &rest, 10);
+    const std::string log = journal.path(fmt::format("{}/log{}", number, rest));
+    if (number >= version && !marks.contains(mark) && !look_up(log) && look_up(mark) &&
+        !journal.has_forgotten(number))
+      throw Error(fmt::format("the undo log {} is missing", shown(log)));
   }
   return logs;
 }
@@ -268,7 +280,8 @@ void add_changed_paths(const History::Step& step, std::set<std::string>& paths) 
   const Entry& entry = step.entry;
   if (std::holds_alternative<CallStart>(entry) || std::holds_alternative<OldOrder>(entry) ||
       std::holds_alternative<MadeIgnored>(entry) || std::holds_alternative<LeftIgnored>(entry) ||
-      std::holds_alternative<MovedByCopy>(entry) || std::holds_alternative<RemovedIgnored>(entry))
+      std::holds_alternative<ReadIgnored>(entry) || std::holds_alternative<MovedByCopy>(entry) ||
+      std::holds_alternative<RemovedIgnored>(entry))
     return;
   paths.insert(path_of(entry));
   if (const auto* renamed = std::get_if<Renamed>(&entry)) paths.insert(renamed->to);

@@ -1,5 +1,6 @@
 #include "snapshot/files/undo/late_calls.hpp"
 
+#include <fmt/format.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -43,6 +44,16 @@ bool try_to_end(const Journal& journal, const std::string& log) {
          journal.is_known_to_be_dead(writer);
 }
 
+[[noreturn]] void refuse(const Journal& journal, const std::string& log, const std::string& path) {
+  const std::string mark = journal.awake_marks()[Journal::writer_of(log)];
+  throw_call_under_way(path,
+                       mark.empty() || !journal.is_durable()
+                           ? ""
+                           : fmt::format("\n  Resume with {} among the hosts. Or, once that is off "
+                                         "or has reached the file server again, remove {}.",
+                                         mark.substr(mark.rfind('.') + 1), shown(mark)));
+}
+
 // Whether the disk could take a copy of each file that those writers may yet change.
 bool has_room_for_copies(const Journal& journal, const History& history,
                          const std::set<std::string>& may_wake) {
@@ -80,6 +91,16 @@ void close_fenced_calls(const Journal& journal, const History& history) {
 
 std::set<std::string> stop_late_calls(const Journal& journal, const History& history,
                                       std::set<std::string> may_wake) {
+  // A host whose processes have been killed may still have had a call on its way to the server.
+  std::set<std::string> cut_short;
+  for (const History::Step& step : history.steps) {
+    if (step.outcome == History::Outcome::unknown) cut_short.insert(history.writer_of(step));
+  }
+  const auto awake =
+      cut_short.empty() ? std::map<std::string, std::string>() : journal.awake_marks();
+  for (const std::string& writer : cut_short) {
+    if (awake.contains(writer) && journal.is_fenced(writer)) may_wake.insert(writer);
+  }
   const auto is_stopped = [&](const std::string& log) {
     const std::string writer = Journal::writer_of(log);
     if (may_wake.contains(writer) && try_to_end(journal, log)) may_wake.erase(writer);
@@ -90,13 +111,14 @@ std::set<std::string> stop_late_calls(const Journal& journal, const History& his
   for (const History::Step& step : history.steps) {
     if (step.outcome != History::Outcome::unknown || step.transit) continue;
     const auto* call = std::get_if<CallStart>(&step.entry);
-    if (call != nullptr && !is_stopped(history.logs[step.log])) throw_call_under_way(call->path);
+    if (call != nullptr && !is_stopped(history.logs[step.log]))
+      refuse(journal, history.logs[step.log], call->path);
     // Otherwise a copy needs room, and has to take each of the file's names, which may not be
     // found.
     if (lacks_room || step.seen.has_other_names) is_stopped(history.logs[step.log]);
   }
   for (const History::Interruption& undo : history.interruptions) {
-    if (undo.path && !is_stopped(undo.log)) throw_call_under_way(*undo.path);
+    if (undo.path && !is_stopped(undo.log)) refuse(journal, undo.log, *undo.path);
   }
   return may_wake;
 }

@@ -341,10 +341,16 @@ void Pass::undo_move(const MovedByCopy& moved) {
   if (is_back) cut_additions(moved.source, moved.file);
 }
 
-// The node that has made such a copy has not preserved it, so it is looked for before any step.
+// The node that has made such a copy has not preserved it, so it is looked for before any step. If
+// there is none, as after `gzip`, any result may be all that is left of a file that the job has
+// read.
 void Pass::undo_moves_by_two_nodes() {
   std::optional<Copies> copies;
-  std::vector<const MovedByCopy*> unmatched;
+  std::set<FileKey> read;
+  for (const Step& step : history_.steps) {
+    if (const auto* each = std::get_if<ReadIgnored>(&step.entry)) read.insert(each->file);
+  }
+  bool has_consumed = false;
   for (const Step& step : history_.steps | std::views::reverse) {
     const auto* removal = std::get_if<MovedByCopy>(&step.entry);
     if (removal == nullptr || !removal->copy.empty()) continue;
@@ -362,10 +368,10 @@ void Pass::undo_moves_by_two_nodes() {
       moved.copy = copy->path;
       undo_move(moved);
     } else if (!left_ignored_.contains({{file.inode, file.born_ns}, file.stamp})) {
-      unmatched.push_back(removal);
+      has_consumed |= read.contains({file.inode, file.born_ns});
     }
   }
-  rescue_.keep_changed_copies(unmatched);
+  if (has_consumed) rescue_.keep_results();
 }
 
 // The job will add those bytes to the ignored file again. `moved` is the file as it was moved in.
@@ -519,6 +525,10 @@ void Pass::restore_run(const Step& newest, int file, const std::string& path) {
 }
 
 void Pass::remove_history() {
+  for (const std::string& mark : Journal::files_in(journal_.path(), "logged.")) {
+    if (std::strtoull(&mark[mark.find('.', mark.rfind('/')) + 1], nullptr, 10) >= version_)
+      remove_from_journal(mark);
+  }
   for (const std::string& folder : journal_.versions(version_)) {
     const std::vector<std::string> names = list_folder(folder);
     for (const std::string_view kind : {"size.", "log.", "writes", "kept."}) {
@@ -536,6 +546,7 @@ void Pass::remove_share() {
   for (const std::string& log : history_.logs) {
     folders.insert(parent_of(log));
     if (std::ranges::count(history_.share->left, key_of_log(log), &Share::Left::log) > 0) continue;
+    remove_from_journal(Journal::mark_of(log));
     for (const std::string_view kind : {"size", "log", "writes"})
       remove_from_journal(Journal::sibling_of(log, kind));
   }

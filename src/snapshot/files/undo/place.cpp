@@ -82,9 +82,10 @@ void throw_changed_by_others(const std::string& path, std::string_view sign) {
             "checkpoint."));
 }
 
-void throw_call_under_way(const std::string& path) {
-  throw Error(fmt::format(
-      "a node was lost in the midst of changing {}, and may yet wake and finish that", path));
+void throw_call_under_way(const std::string& path, std::string_view cure) {
+  throw Error(
+      fmt::format("a node was lost in the midst of changing {}, and may yet wake and finish that{}",
+                  path, cure));
 }
 
 }  // namespace tocsin::snapshot::files

@@ -39,6 +39,6 @@ class Place {
 // `sign` is a sentence that says how we know.
 [[noreturn]] void throw_changed_by_others(const std::string& path, std::string_view sign);
 // For a call on `path` that a silent node had begun, and that nothing can make harmless.
-[[noreturn]] void throw_call_under_way(const std::string& path);
+[[noreturn]] void throw_call_under_way(const std::string& path, std::string_view cure = "");
 
 }  // namespace tocsin::snapshot::files

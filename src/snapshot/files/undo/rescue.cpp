@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "snapshot/files/room.hpp"
-#include "snapshot/files/undo/changed_copies.hpp"
 #include "snapshot/files/undo/lease.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
@@ -168,25 +167,18 @@ void Rescue::keep_whole(int handle, const std::string& path) {
     keep_bytes(unknown_file_, open_to_undo(handle, path, O_RDONLY).get(), all, path);
 }
 
-// A command such as `sed -i` leaves the changed copy in another file, under the same name.
-void Rescue::keep_changed_copies(std::span<const MovedByCopy* const> removals) {
-  const auto all_names_of = [](const File& file) {
-    std::set<std::string> names = file.names;
-    for (const Step* step : file.steps) add_changed_paths(*step, names);
-    return names;
-  };
-  std::set<std::string> of_copies;
-  for (const File* file : find_changed_copies(removals, authorship_))
-    of_copies.merge(all_names_of(*file));
-  if (of_copies.empty()) return;
-  const auto is_of_copy = [&](const std::string& name) { return of_copies.contains(name); };
+void Rescue::keep_results() {
+  const auto reason = std::exchange(reason_to_keep_all_, KeptFolder::Reason::result);
   for (const File& file : authorship_.files()) {
-    if (file.names.empty() || std::ranges::none_of(all_names_of(file), is_of_copy)) continue;
-    const std::string& name = *file.names.begin();
-    if (!is_at_or_under(name, journal_.folder()) &&
-        reachable_status_of(name).value_or(Status()).is_regular())
-      keep_whole(Place(name).handle().get(), name);
+    if (discards_ || reason == reason_to_keep_all_ || file.names.empty() || !file.is_written())
+      continue;
+    const std::string path = journal_.reach(*file.names.begin());
+    if (!reachable_status_of(path).value_or(Status()).is_regular()) continue;
+    const Descriptor opened = open_to_undo(Place(path).handle().get(), path, O_RDONLY);
+    const Extents bytes = authorship_.examine(file, opened.get(), false).at_risk;
+    if (!bytes.empty()) keep_own(file, opened.get(), bytes, path);
   }
+  reason_to_keep_all_ = reason;
 }
 
 bool Rescue::before_change(const Step& step, int handle, const std::string& path) {

@@ -28,8 +28,8 @@ class Rescue {
                       bool offers_inode = false);
   // For a file whose bytes the job has written, but cannot write again.
   void keep_whole(int handle, const std::string& path);
-  // The same for what has become of the job's copies of those files (changed_copies.hpp).
-  void keep_changed_copies(std::span<const MovedByCopy* const> removals);
+  // Before any step: keeps all that the job has written, until it has written the same again.
+  void keep_results();
   void after_undo(bool is_share) const { folder_.after_undo(is_share); }
   // Calls `replace`, which puts a copy in the file's place. The file keeps a name, since a program
   // that this host cannot see may have it open.

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/overloaded.hpp"
+#include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/recording/name_locks.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/undo/aside.hpp"
@@ -27,6 +28,11 @@ namespace {
 
 constexpr std::string_view waiver_prefix = "waived.";
 
+// Its text is the path of a file in a cache, which another program has changed after the job.
+struct SharedCache : Error {
+  using Error::Error;
+};
+
 bool claim(const Journal& journal, JobId job, std::uint64_t round, std::string_view part = "") {
   const std::string path = journal.path(fmt::format("claim.{}.{}{}", job_name(job), round, part));
   bool is_claimed = false;
@@ -41,10 +47,11 @@ bool claim(const Journal& journal, JobId job, std::uint64_t round, std::string_v
 // Fences the lost hosts, and every host of an earlier job. Returns those that may wake.
 std::set<std::string> fence(const Journal& journal, JobId job, const std::vector<LostHost>& lost) {
   std::set<std::string> may_wake = fence_hosts(journal, job, lost);
+  const std::map<std::string, std::string> awake = journal.awake_marks();
   for (const std::string& writer : journal.writers()) {
     if (writer.starts_with(job_name(job))) continue;
     journal.fence(writer);
-    if (!journal.is_known_to_live(writer)) continue;
+    if (!awake.contains(writer) && !journal.is_known_to_live(writer)) continue;
     may_wake.insert(writer);
     RemovalBin::close(journal, writer);
   }
@@ -147,9 +154,37 @@ std::map<FileId, Stamp> audit(const Journal& journal, const History& history,
     put_back_folders(journal, history, lineage);
     return stamps;
   }
+  if (is_in_cache(change->path) && !is_in_cache(resolve_path(".") + '/'))
+    throw SharedCache(change->path);
   if (!has_strangers) throw_changed_by_others(change->path, change->sign);
   throw Error(fmt::format("{} is not as the job's last run left it{}", change->path,
                           describe_cure(journal, version)));
+}
+
+// A cache is no result, so such a file stays as it is, as if it and its drafts were ignored. An
+// audit changes its history.
+void audit_around_caches(std::optional<AuditedHistory>& audited, const Journal& journal,
+                         History& history, const UndoPaths& paths,
+                         const std::set<std::string>& may_wake, std::uint64_t version,
+                         bool has_strangers) {
+  for (std::set<std::string> shared; !audited;) {
+    const auto is_ignored = [&paths, shared](const std::string& path) {
+      return paths.is_ignored(path) || shared.contains(path);
+    };
+    try {
+      audited.emplace(journal, history, is_ignored, may_wake, version, has_strangers);
+    } catch (const SharedCache& file) {
+      if (!shared.insert(file.what()).second)
+        throw_changed_by_others(file.what(), "It is in a cache");
+      for (const History::Step& step : history.steps | std::views::reverse) {
+        const auto* renamed = std::get_if<Renamed>(&step.entry);
+        if (renamed != nullptr && shared.contains(renamed->to) && is_in_cache(renamed->path))
+          shared.insert(renamed->path);
+      }
+      history = read_history(journal, version);
+      history.may_be_cleaned = paths.may_be_cleaned;
+    }
+  }
 }
 
 }  // namespace
@@ -210,8 +245,8 @@ void rehearse_undo(Journal& journal, JobId job, const Undo& request, const UndoP
   close_fenced_calls(journal, history);
   remove_hidden_files_of_lost_nodes(journal, history);
   if (!history.interruptions.empty()) return;  // The files are in between states already.
-  const AuditedHistory audited(journal, history, paths.is_ignored, may_wake, request.version,
-                               has_strangers);
+  std::optional<AuditedHistory> audited;
+  audit_around_caches(audited, journal, history, paths, may_wake, request.version, has_strangers);
 }
 
 std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request, const UndoPaths& paths,
@@ -219,7 +254,7 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request, con
   const bool is_waived =
       request.drops_records || check_reach(journal, request.version, has_strangers);
   if (request.only_checks || !claim(journal, job, request.round)) return {};
-  std::set<std::string> may_wake = fence(journal, job, request.lost);
+  const std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);
   History history = read_history(journal, request.version);
   history.may_be_cleaned = paths.may_be_cleaned;
@@ -233,11 +268,11 @@ std::vector<KeptFile> undo(Journal& journal, JobId job, const Undo& request, con
       !JointFolders::are_stored(journal))
     return {};
 
-  AuditedHistory audited(journal, history, paths.is_ignored, std::move(may_wake), request.version,
-                         has_strangers);
+  std::optional<AuditedHistory> audited;
+  audit_around_caches(audited, journal, history, paths, may_wake, request.version, has_strangers);
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);
-  return audited.undo(request);
+  return audited->undo(request);
 }
 
 }  // namespace tocsin::snapshot::files
