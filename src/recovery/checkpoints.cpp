@@ -58,7 +58,7 @@ std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
   shared_.forget();
   const bool all_repeat = prepare_restore(comm, repeats);
   history_ = recovery::restore(comm, server_, blocks_, scope, history_, all_repeat);
-  first_stamp_ = history_.next_stamp;
+  restores_.add({history_.next_stamp, history_.restored.stamp});
   restored_on_ = comm.context_id();
   savers_ = comm.group();
   has_recovered_since_ = false;
@@ -126,8 +126,8 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   try {
     const store::Stamp rollback =
         check_with_all_ranks(comm, label, ids, before, reservation.failure_text);
-    // An earlier rollback may have been stamped by a clock that was ahead, and would abandon this
-    // version.
+    // An earlier rollback or branch may have been stamped by a clock that was ahead, and would
+    // abandon this version.
     if (rollback > history_.next_stamp) history_.next_stamp = rollback + 1;
     // Until they made this call, other ranks could write to a page of zeros through a window.
     if (writer.emplace(blocks_).size() > size_reserved) {
@@ -170,13 +170,14 @@ store::Stamp Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t 
                                                const store::Watermarks& watermarks,
                                                const std::string& no_room) {
   const auto number = static_cast<std::uint64_t>(label);
-  std::array<std::uint64_t, 7> maxima{number,
-                                      ~number,
-                                      replication_failures_,
-                                      blocks_.size(),
-                                      watermarks.rollback.next,
-                                      no_room.size(),
-                                      shared_.needs_survey(ids)};
+  std::array<std::uint64_t, 7> maxima{
+      number,
+      ~number,
+      replication_failures_,
+      blocks_.size(),
+      std::max(watermarks.rollback.next, watermarks.history.newest().next),
+      no_room.size(),
+      shared_.needs_survey(ids)};
   allreduce(comm, messaging::Operator::maximum, maxima);
   if (label < 0 || maxima[0] != ~maxima[1]) {
     throw RecoveryError(TOCSIN_ERR_USAGE,

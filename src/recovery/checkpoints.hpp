@@ -30,9 +30,9 @@ class Checkpoints {
     return server_.call(store::GetStatus{}).response.status;
   }
   // Watermarks only advance, so they go on naming a version that a restore has gone back past.
-  [[nodiscard]] std::int64_t label_unless_abandoned(const store::Version& version) const {
-    const bool is_abandoned =
-        version.stamp > history_.restored.stamp && version.stamp < first_stamp_;
+  [[nodiscard]] std::int64_t label_unless_abandoned(const store::Version& version,
+                                                    const store::Watermarks& known) const {
+    const bool is_abandoned = known.history.voids(version) || restores_.voids(version);
     return is_abandoned ? store::Version{}.label : version.label;
   }
 
@@ -49,7 +49,7 @@ class Checkpoints {
   [[nodiscard]] bool prepare_restore(Communicator& comm, bool repeats);
   // Returns what is wrong, or nothing.
   [[nodiscard]] std::string check_folder(Communicator& comm, const std::string& of_node) const;
-  // Returns the newest rollback that any rank has heard of.
+  // Returns the newest rollback or branch that any rank has heard of.
   [[nodiscard]] store::Stamp check_with_all_ranks(Communicator& comm, std::int64_t label,
                                                   const std::vector<BlockRange>& ids,
                                                   const store::Watermarks& watermarks,
@@ -65,7 +65,8 @@ class Checkpoints {
   messaging::GroupRef savers_;        // That communicator's members.
   bool has_recovered_since_ = false;  // Since they last saved or restored.
   RankHistory history_;
-  store::Stamp first_stamp_ = 0;  // No version since the last restore has a lower one.
+  // A branch for each restore by this rank. The store knows only those that have read a disk.
+  checkpoints::History restores_;
   bool saved_since_restore_ = false;
   std::uint64_t replication_failures_ = 0;
   store::DiskWarnings disk_warnings_;

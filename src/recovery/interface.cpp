@@ -332,9 +332,10 @@ int tocsin_get_status(tocsin_status* status) {
     require(status != nullptr, "status is null");
     Checkpoints& checkpoints = state().checkpoints;
     const store::Watermarks watermarks = checkpoints.watermarks();
-    *status = {.in_memory = checkpoints.label_unless_abandoned(watermarks.in_memory.version),
-               .on_disk = checkpoints.label_unless_abandoned(watermarks.on_disk.version),
-               .role = state().role,
-               .recoveries = state().recoveries};
+    *status = {
+        .in_memory = checkpoints.label_unless_abandoned(watermarks.in_memory.version, watermarks),
+        .on_disk = checkpoints.label_unless_abandoned(watermarks.on_disk.version, watermarks),
+        .role = state().role,
+        .recoveries = state().recoveries};
   });
 }

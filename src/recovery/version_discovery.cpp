@@ -165,18 +165,24 @@ void VersionDiscovery::update_locations() {
   auto replies = query_nodes({});
   locations_.clear();
   lost_.clear();
+  checkpoints::History history;
   for (const auto& [response, file] : replies) {
     committed_ = std::max(committed_, response.status.committed.version());
+    history = std::max(history, response.status.history);
     newest_search_ = std::max(
         {newest_search_, response.status.search.id, response.status.history.newest().next});
   }
+  // Watermarks only advance, so they go on naming a version that a restore has gone back past.
+  if (history.voids(committed_)) committed_ = {};
   for (std::size_t index = 0; index < replies.size(); ++index) {
     store::Response& response = replies[index].response;
     if (response.status.committed.version() == committed_) {
       lost_ = unite(std::move(lost_), response.lost);
     }
-    for (auto& info : response.shards)
-      locations_.push_back({queried_nodes_[index], std::move(info)});
+    for (auto& info : response.shards) {
+      if (!history.voids(info.key.version))
+        locations_.push_back({queried_nodes_[index], std::move(info)});
+    }
   }
 }
 

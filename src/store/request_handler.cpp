@@ -14,6 +14,8 @@ namespace {
 // How long a reservation waits for a rebuild that has stopped getting on.
 constexpr Duration layout_patience = 8s;
 constexpr Duration room_check_interval = 4ms;
+constexpr Duration room_patience = 8s;  // For a shard that a restore needs.
+constexpr Duration refetch_interval = 100ms;
 constexpr std::uint64_t list_size_max = 16 << 20;
 
 std::string failure_of(const Watermarks& watermarks) {
@@ -74,6 +76,7 @@ void RequestHandler::advance() {
     if (std::holds_alternative<Fetch>(pending.operation) && lent_.is_any_memory_lent())
       return false;
     if (fetch_from_folder(pending)) return true;
+    if (awaits_room(pending)) return false;
     auto reply = std::holds_alternative<Reserve>(pending.operation) ? reserve(pending)
                                                                     : answer(pending.operation);
     if (reply) respond(pending.respond, std::move(*reply));
@@ -175,6 +178,16 @@ bool RequestHandler::fetch_from_folder(const Pending& pending) {
   if (shard == nullptr || !shard->info.is_in_folder()) return false;
   folder_.fetch(shard->info, request->recheck,
                 std::bind_front(&RequestHandler::respond, this, pending.respond));
+  return true;
+}
+
+// Processes that have just been killed, or strangers, may hold the memory only for a moment.
+bool RequestHandler::awaits_room(const Pending& pending) {
+  const auto* request = std::get_if<Fetch>(&pending.operation);
+  const std::optional<Instant> refused = request ? fetcher_.refusal_of(request->key) : std::nullopt;
+  if (!refused || *refused > pending.since + room_patience) return false;
+  if (Clock::now() >= *refused + refetch_interval) fetcher_.fetch(request->key, request->holders);
+  reserve_timer_.start(refetch_interval);
   return true;
 }
 
@@ -338,7 +351,10 @@ std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
         return status_if(has_salvaged_ || (disk_.slowness() && disk_.slowness()->is_stalled));
       },
       [&](const Settle& request) { return answer_settle(request); },
-      [&](const List& request) { return std::optional(Reply{list(request)}); },
+      // What a search has loaded counts only once the search has begun its branch of the history.
+      [&](const List& request) {
+        return watermarks.is_searching() ? std::nullopt : std::optional(Reply{list(request)});
+      },
       [&](const LoadFromDisk& request) { return answer_load(request); },
       [&](const Fetch& request) { return answer_fetch(request); },
       [&](const auto&) { return status_if(true); }};

@@ -56,6 +56,7 @@ class RequestHandler {
   void keep(const Pending& pending);
   void reserve_in_place(Pending pending);
   void reserve_in_pool(Pending pending);
+  [[nodiscard]] bool awaits_room(const Pending& pending);
   [[nodiscard]] bool fetch_from_folder(const Pending& pending);
   [[nodiscard]] Reply take_buffer(const Pending& pending);
   [[nodiscard]] Reply publish(Publish request);

@@ -29,6 +29,13 @@ std::string describe_refusal(const SearchResult& result) {
         "remove the files .tocsin-branch.* in it",
         result.lost.label);
   }
+  if (result.lacks_record) {
+    return fmt::format(
+        "checkpoint {0} has lost the empty files that say whether it was confirmed, as by a purge. "
+        "To go on from it, make an empty file `committed` in the folder version-{0}.*. To start "
+        "over, remove that folder on every node",
+        result.lost.label);
+  }
   if (result.parts_written == 0) return "";
   if (result.counts_start) {
     return fmt::format(

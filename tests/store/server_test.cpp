@@ -89,6 +89,19 @@ TEST_P(CheckpointServerTest, OneFrozenServerStopsCommitsAndKnowsWhatCameBefore) 
   EXPECT_EQ(servers.await(0, version(2, 5), memory), confirmed);
 }
 
+// A rank that found the shards sooner could give its next version a stamp that the branch voids.
+TEST_P(CheckpointServerTest, NoShardsAreListedUntilASearchHasBegunItsBranch) {
+  std::ignore = flush_to(folder_, version(1, 5));
+  ServerCluster servers(5, folder_);
+  std::promise<Response> listed;
+  servers.server(0).submit(LoadFromDisk{.search = 2000}, [](const Reply&) {});
+  servers.server(0).submit(List{node_at(0)},
+                           [&](Reply reply) { listed.set_value(reply.response); });
+  const Response response = listed.get_future().get();
+  EXPECT_EQ(response.status.history.newest().restored, version(1, 5).stamp);
+  EXPECT_EQ(response.shards.size(), 1);
+}
+
 TEST_P(CheckpointServerTest, AConfirmedVersionDisplacesTheOneBefore) {
   ServerCluster servers(12, "");
   for (std::uint32_t label = 1; label <= 3; ++label) {
@@ -575,7 +588,7 @@ TEST_P(CheckpointServerTest, AFlushWithoutItsRecordIsNotResumedAndGoesBeforeTheN
   static_cast<void>(flush_to(folder_, version(1, 4)));
   const std::string unfinished = "/" + name_of(flush_to(scratch_ + "/away", version(2, 4)));
   fs::rename(scratch_ + "/away" + unfinished, folder_ + unfinished);
-  fs::remove(folder_ + unfinished + "/committed");
+  for (const char* record : {"/written-4", "/committed"}) fs::remove(folder_ + unfinished + record);
 
   ServerCluster servers(4, folder_);
   ASSERT_EQ(servers.ask(0, LoadFromDisk{1}).response.version, version(1, 4));

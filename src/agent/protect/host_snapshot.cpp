@@ -180,6 +180,7 @@ void HostSnapshot::park(Duration patience, Handler done) {
 }
 
 void HostSnapshot::on_place_regions(ProcessId process, const board::PlaceRegions& request) {
+  if (!parts_.contains(process)) return;
   parts_.at(process).unplaced = request;
   const auto has_asked = [](const Part& part) { return part.unplaced.has_value(); };
   if (has_placed_regions_ || std::ranges::all_of(parts_ | std::views::values, has_asked))

@@ -127,6 +127,16 @@ std::optional<FoundFlush> find_absent_flush(const Listing& listing, const Histor
   return std::nullopt;
 }
 
+// An unfinished flush lies beside a committed one, or beside the record of its run's start. One
+// with neither may have been confirmed, and have lost its records since, as to a purge.
+Version find_unrecorded(const Listing& listing, const History& history) {
+  for (const auto& [flush, found] : listing.flushes) {
+    if (flush.version && !history.voids(flush.version) && !found.seats.empty())
+      return find_start(listing) == nullptr ? flush.version : Version{};
+  }
+  return {};
+}
+
 // Only the job's first branch continues what earlier jobs have left on the disks.
 History known_history(const RootStep& step) {
   if (step.watermarks.history.revision != 0) return step.watermarks.history;
@@ -277,7 +287,7 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
   std::optional<Listing> listing = gather_listings(step, !knows_newest);
   if (!listing) return false;
 
-  Version newest = safe;
+  Version newest = history.voids(safe) ? history.source.version : safe;
   Version newest_void;
   for (const auto& [flush, found] : listing->flushes) {
     result.newest_stamp = std::max({result.newest_stamp, flush.version.stamp, flush.begun});
@@ -353,8 +363,14 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     doubted = find_absent_flush(*listing, history);
     if (doubted) newest = doubted->flush.version;
   }
-  // If all versions are void, only the user knows whether the job was meant to begin afresh.
-  result.lost = newest ? newest : newest_void;
+  if (!newest && !knows_newest && history.newest().restored == 0) {
+    newest = find_unrecorded(*listing, history);
+    result.lacks_record = static_cast<bool>(newest);
+  }
+  // If all versions are void, only the user knows whether the job was meant to begin afresh, unless
+  // it has done so itself.
+  const bool has_begun_afresh = history.revision != 0 && history.newest().restored == 0;
+  result.lost = newest || has_begun_afresh ? newest : newest_void;
   if (doubted) {
     result.parts_written = doubted->parts_written;
     result.parts_found = subtract(doubted->seats, doubted->uncounted);

@@ -164,6 +164,8 @@ struct SearchResult {
   std::uint32_t parts_written = 0;
   ShardRanges parts_found;
   bool counts_start = false;  // Those are parts of the run's start, since `lost` is only salvaged.
+  // `lost` has parts but no commit record, and nothing shows that it was unfinished.
+  bool lacks_record = false;
   // No version is left, but a branch shows that a job had resumed from one.
   bool has_vanished = false;
 
@@ -173,7 +175,7 @@ struct SearchResult {
   static auto fields(auto& self) {
     return std::tie(self.search, self.version, self.holders, self.lost, self.lost_shards,
                     self.given_up, self.failure, self.newest_stamp, self.parts_written,
-                    self.parts_found, self.counts_start, self.has_vanished);
+                    self.parts_found, self.counts_start, self.lacks_record, self.has_vanished);
   }
 };
 

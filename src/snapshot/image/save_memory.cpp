@@ -182,7 +182,7 @@ class MemoryLister {
     if (is_anonymous_shared(name) || name == "/dev/zero") {
       if (is_shared && name != "/dev/zero") return add_nameless(region);
       region.kind = Region::Kind::anonymous;
-      return add_region(region, is_shared ? Pages::all : Pages::written);
+      return add_region(region, Pages::written);
     }
     if (!name.starts_with('/') || name.starts_with("/[aio]")) return device_obstacle(name);
 

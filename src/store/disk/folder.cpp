@@ -174,6 +174,8 @@ FoundFlush examine_flush(const Flush& flush, const fs::path& folder, bool is_ret
   }
   found.seats = unite(std::move(found.seats), {});
   found.uncounted = unite(std::move(found.uncounted), {});
+  // The count is written just before the commit record, so either will do if the other is lost.
+  found.is_committed |= flush.version && found.parts_written > 0 && !found.seats.empty();
   return found;
 }
 
@@ -423,7 +425,7 @@ void Folder::record_history(const History& history) const {
   const auto source = std::ranges::find(flushes, history.source, &FoundFlush::flush);
   if (source == flushes.end()) return record_count(history.source_parts);
   // The power may have failed before this disk had the record, and older flushes are about to go.
-  if (!source->is_committed) record_commit(history.source_parts);
+  if (!may_exist(path_of(history.source) / commit_record)) record_commit(history.source_parts);
 }
 
 void Folder::remove(const Flush& flush) const {

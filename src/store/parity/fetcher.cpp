@@ -46,6 +46,13 @@ std::string Fetcher::failure_of(const ShardKey& key) const {
                      key.number, key.version.label);
 }
 
+std::optional<Instant> Fetcher::refusal_of(const ShardKey& key) const {
+  const auto failure = failures_.find(key);
+  if (failure == failures_.end() || failure->second.outcome != Transfer::Outcome::no_room)
+    return std::nullopt;
+  return failure->second.time;
+}
+
 ShardRanges Fetcher::lost_shards(const Version& version) const {
   ShardRanges lost;
   for (const auto& [key, failure] : failures_) {

@@ -18,6 +18,8 @@ class Fetcher {
   [[nodiscard]] bool is_fetching(const ShardKey& key) const { return transfers_.contains(key); }
   // For a shard that is neither here nor on its way.
   [[nodiscard]] std::string failure_of(const ShardKey& key) const;
+  // When this node last had no room for the shard, if that is why it is missing.
+  [[nodiscard]] std::optional<Instant> refusal_of(const ShardKey& key) const;
   // The shards of that version which this node has tried in vain to rebuild.
   [[nodiscard]] ShardRanges lost_shards(const Version& version) const;
   // The root's adoption, if this node could not do its part.
@@ -32,6 +34,7 @@ class Fetcher {
   struct Failure {
     Transfer::Outcome outcome = Transfer::Outcome::lost;
     std::string reason;
+    Instant time = Clock::now();
   };
 
   void start(const ShardKey& key, const std::vector<NodeId>& holders, const LoadedLayout& source);

@@ -259,3 +259,22 @@ def add_ballast(job, file, size):
         file.write_bytes(bytes(size))
     job.thaw_nodes(0, 1, 2)
     return fits
+
+
+def test_a_version_outlives_the_loss_of_its_commit_record(save, resume, tmp_path):
+    save(20, tmp_path / "saved", 5, 5)
+    (record,) = tmp_path.glob("saved/version-20.*/committed")
+    record.unlink()
+    assert resume(tmp_path / "saved", 5, 5) == 20
+
+
+def test_a_version_that_has_lost_all_its_empty_files_is_neither_used_nor_removed(save, resume, tmp_path):
+    save(20, tmp_path / "saved", 5, 5)
+    for file in list(tmp_path.glob("saved/**/*")):
+        if file.is_file() and file.stat().st_size == 0:
+            file.unlink()
+    result, errors = resume(tmp_path / "saved", 5, 5)
+    assert result == ERR_LOST and "make an empty file `committed` in the folder version-20.*" in errors
+    (version,) = tmp_path.glob("saved/version-20.*")
+    (version / "committed").touch()
+    assert resume(tmp_path / "saved", 5, 5) == 20

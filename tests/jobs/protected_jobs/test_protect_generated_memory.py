@@ -4,9 +4,11 @@ A seed draws the nodes, the ranks' areas of memory, and how those change. The pr
 For other seeds, set TOCSIN_MEMORY_SEED to the first and TOCSIN_MEMORY_SEEDS to their number.
 """
 
+import ctypes
 import os
 import random
 import re
+from pathlib import Path
 
 import pytest
 from harness import processes, program
@@ -19,15 +21,19 @@ pytestmark = needs_images
 FIRST_SEED = int(os.environ.get("TOCSIN_MEMORY_SEED", 0))
 SEED_COUNT = int(os.environ.get("TOCSIN_MEMORY_SEEDS", 6))
 KINDS = "prswWkfdh"  # See every_memory.cpp.
+# A checkpoint leaves out the pages that MADV_FREE has given up only with MADV_PAGEOUT, and without swap.
+SAVES_FREED_PAGES = ctypes.CDLL(None).madvise(None, 0, 21) != 0 or len(Path("/proc/swaps").read_text().splitlines()) > 1
 
 
 class Run:
-    def __init__(self, job, seed, kibibytes, kinds, nodes, ranks_per_node, flags):
+    def __init__(self, job, seed, kibibytes, kinds, nodes, ranks_per_node, flags, variables=None):
         """The last node is a spare."""
         self.job, self.ranks, self.step = job, (nodes - 1) * ranks_per_node, 0
         (job.folder / "gates").mkdir()
-        job.start_nodes(program("every_memory"), seed, kibibytes, kinds, ranks=self.ranks, nodes=nodes,
-                        flags=[*ON_DEMAND, "--protect-ignore", "gates", "--spare-nodes", 1, "--checkpoint-spill", "none", *flags])
+        job.plan(program("every_memory"), seed, kibibytes, kinds, ranks=self.ranks, nodes=nodes,
+                 flags=[*ON_DEMAND, "--protect-ignore", "gates", "--spare-nodes", 1, "--checkpoint-spill", "none", *flags])
+        for node in range(nodes):
+            job.start_node(node, env=variables or {})
         job.wait_for_output("^at step=0$")
 
     def take_step(self):
@@ -66,8 +72,9 @@ def test_each_try_gives_a_checkpoint_that_restores_the_same_memory(job, seed):
     draw = random.Random(seed)
     kinds = "".join(draw.sample(KINDS, 3)) + KINDS[seed % 3::3]
     nodes, ranks_per_node, mebibytes = draw.randint(4, 6), draw.randint(1, 3), 3
+    size = mebibytes * (len(kinds) + 8 * kinds.count("f") * SAVES_FREED_PAGES)
     # A rank's worst case, with its worker's copies and the library's own memory.
-    column = ranks_per_node * (len(kinds) * mebibytes * (1 + kinds.count("k")) + 8)
+    column = ranks_per_node * (size * (1 + kinds.count("k")) + 8)
     flags = [["--checkpoint-memory", f"{column * 4}M"], ["--checkpoint-memory", f"{column * 3}M"],
              ["--checkpoint-memory", f"{column}M", "--checkpoint-dir", "saved"]][seed // 2 % 3]
     print(kinds, nodes, ranks_per_node, flags)
@@ -77,7 +84,7 @@ def test_each_try_gives_a_checkpoint_that_restores_the_same_memory(job, seed):
     run.go_back(kill_rank, draw.randrange(run.ranks))
     assert all(after < before + 2048 for before, after in zip(held, run.kibibytes("RssAnon")))
     # The peak also counts 32 MiB of each image that is mapped to be read, and a worker's is compared with its rank's.
-    assert max(run.kibibytes("VmHWM")) < (len(kinds) * mebibytes + 8 + 32 * (1 + ("k" in kinds))) << 10
+    assert max(run.kibibytes("VmHWM")) < (size + 8 + 32 * (1 + ("k" in kinds))) << 10
     run.save_steps(2)
     run.lose_node(draw.randrange(nodes - 1))
     run.save_steps(2)
@@ -87,7 +94,7 @@ def test_each_try_gives_a_checkpoint_that_restores_the_same_memory(job, seed):
 @pytest.mark.cores(8)
 @pytest.mark.parametrize("nodes, ranks_per_node, kibibytes, memory, steps", [
     pytest.param(7, 4, 3072, "118M", 3, id="small"),
-    pytest.param(4, 128, 1024, "1900M", 20, id="128 ranks on each of three nodes", marks=pytest.mark.search),
+    pytest.param(4, 128, 1024, "2400M", 20, id="128 ranks on each of three nodes", marks=pytest.mark.search),
     pytest.param(41, 1, 8192, "46M", 2, id="two parity groups", marks=pytest.mark.search)])
 def test_one_copy_of_a_shared_window_and_of_work_arrays_that_vary(job, nodes, ranks_per_node, kibibytes, memory, steps):
     run = Run(job, 1, kibibytes, "PPWp", nodes, ranks_per_node, ["--checkpoint-memory", memory])

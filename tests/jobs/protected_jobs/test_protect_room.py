@@ -4,13 +4,14 @@ import ctypes
 import os
 import signal
 import subprocess
+import time
 
 import pytest
-from harness import processes, program
+from harness import BUILD, processes, program
 from harness.small_disk import SmallDisk
-from protected_jobs.test_protect_generated_memory import Run
-from protected_jobs.test_protect_one_copy import NODES, before_the_copy, go_on_to_the_end, needs_root, start
-from protecting import finish, kill_rank, needs_images, pid_of, tocsin
+from protected_jobs.test_protect_generated_memory import SAVES_FREED_PAGES, Run
+from protected_jobs.test_protect_one_copy import NODES, RANKS, before_the_copy, go_on_to_the_end, needs_root, start
+from protecting import await_rollback, finish, kill_rank, needs_images, pid_of, tocsin
 from recovering import confirmed
 from storing import ON_DEMAND, WITH_SHOWN_MEMORY, begin_checkpoint, checkpoint, go_to_stage, keepers, show_spare, thread_held, tiers
 
@@ -33,7 +34,10 @@ def writable_ranges(pid):
 def reclaim(pid):
     """Has the kernel take all that it can of a process's private memory, as on a full node."""
     process_madvise, page_out = 440, 21
-    descriptor = os.pidfd_open(pid)
+    try:
+        descriptor = os.pidfd_open(pid)
+    except OSError:
+        pytest.skip("this kernel has no pidfd_open")
     results = [ctypes.CDLL(None).syscall(process_madvise, descriptor, (ctypes.c_ulong * 2)(start, end - start), 1, page_out, 0)
                for start, end in writable_ranges(pid)]
     os.close(descriptor)
@@ -42,9 +46,11 @@ def reclaim(pid):
 
 
 @needs_root
-@pytest.mark.parametrize("kind", ["f", "d"], ids=["MADV_FREE", "MAP_DROPPABLE"])
-def test_the_kernel_can_take_no_page_that_is_lent(job, kind):
-    run = Run(job, 3, 2048, "P" * 10 + kind * 2, NODES, 1, ["--checkpoint-memory", "52M"])
+@pytest.mark.parametrize("kind, is_old", [("f", False), ("f", True), ("d", False)], ids=["freed", "freed on an old kernel", "droppable"])
+def test_the_kernel_can_take_no_page_that_is_lent(job, kind, is_old):
+    variables = {"LD_PRELOAD": str(BUILD / "tests/libold_kernel.so")} if is_old else {}
+    kinds = "P" * (3 if kind == "f" and (is_old or SAVES_FREED_PAGES) else 11) + kind
+    run = Run(job, 3, 2048, kinds, NODES, 1, ["--checkpoint-memory", "52M"], variables)
     run.save_steps(2)
     assert tiers(job)[-1] == "one_copy"
     run.take_step()
@@ -67,6 +73,18 @@ def test_a_version_that_is_lost_in_its_copy_is_taken_again_before_the_ranks_go_o
     assert job.wait_until(lambda: confirmed(job, "saved")[1:], "the next checkpoint") == [3]
     assert confirmed(job, "bad_copy") and kill_rank(job, 0)["version"] == 3
     go_on_to_the_end(job)
+
+
+@needs_root
+def test_a_restore_waits_for_memory_that_is_lacking_for_a_moment(job):
+    show_spare(job, 500)
+    start(job, WITH_SHOWN_MEMORY)
+    with before_the_copy(job):
+        victims = [keepers(job)[0], *(pid_of(job, rank) for rank in range(RANKS))]
+        await_rollback(job, lambda: processes.send(victims, signal.SIGKILL))
+        time.sleep(1)
+    go_on_to_the_end(job)
+    assert confirmed(job, "restored") == [2]
 
 
 @pytest.mark.parametrize("first, second", [(1, 3), (3, 1)])

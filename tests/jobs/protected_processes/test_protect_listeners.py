@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from gating import ON_DEMAND, checkpoint_at, model, open_gate, refusal_of, roll_back_at, run_through_checkpoint_and_rollbacks
-from protecting import kill_nodes, kill_rank, needs_images
+from protecting import kill_nodes, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 
@@ -108,3 +108,29 @@ path = "{scratch}/s"
 listener = listen()
 {change}
 """)
+
+
+# Known issue (loss): If a process binds a Unix socket to the path at which another process of the job still listens, both are
+# saved, and that checkpoint cannot be restored.
+@pytest.mark.xfail(strict=True, reason="each process compares only its own listeners")
+def test_two_processes_that_listen_at_one_path_are_restored_or_not_saved(job, scratch):
+    job.start(*model(job.folder, f"""
+def listen():
+    listener = socket.socket(socket.AF_UNIX)
+    listener.bind(path), listener.listen()
+    return listener
+def keep_listening():
+    listener = listen()
+    yield
+path = "{scratch}/s"
+worker = Worker(keep_listening)
+os.unlink(path)
+newer = listen()
+gate()
+worker.finish()
+"""), flags=ON_DEMAND)
+    job.wait_for_output("^at gate 1")
+    if tocsin(job, "checkpoint").returncode == 0:
+        kill_rank(job, 0)
+        open_gate(job, 1)
+        assert job.wait() == 0
