@@ -33,6 +33,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [own-views](own-views.md) | Hiding other nodes' entries on a host's own disk, and knowing what was staged on a host that has gone |
 | [joining](joining.md) | Letting a machine into a running job as a new node: the design, what its models rule out, and what building it decided |
 | [saved-acceptor-state](saved-acceptor-state.md) | A leave notice on behalf of a killed agent, so that a job of two nodes survives it |
+| [lease-grants](lease-grants.md) | Who grants a lease, so that no node is evicted while it can hold one |
 | [leases](leases.md) | Stopping a node's processes while it cannot know that it is still in the job |
 | [cold-paths](cold-paths.md) | Keepalives, to evict in time on a network that forgets idle peers |
 | [node-loss](node-loss.md) | Testing node loss on real processes |

@@ -955,3 +955,15 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | The schedule simulator | It also compares the signatures at both ends of each transfer | Stricter |
 | The fuzzer `status_server` | It runs the agent's loop until the answer comes. **It had failed** on a query for stacks, which needs more than one round | Yes |
 | `test_a_file_that_somebody_has_open_for_writing_stays_in_place` | It waits for the undo with one `stat`. **It had failed once**, when the undo moved the file aside between its two looks | Yes |
+| `leave_notice_test.cpp` | `Proposer::committed` is now `chosen` | Yes |
+| `silent-half-is-evicted-late`, which is expected to fail | It has **a new seed** and size. The old one no longer shows the delay, since leases have shifted the timing. That the cause is the same was not traced | It shows the same 7 s |
+| `test_nor_if_the_job_has_given_them_other_names_or_modes`, `test_nor_after_a_resume_or_if_it_has_only_listed_them` | The first is no longer expected to fail, and both assert the refusal's reason | Stricter |
+| `test_a_resume_misses_a_file_that_the_last_call_has_renamed` | It was expected to fail, and asked for a refusal or the old result. It now asks for the warning, and that the earlier result is kept | **No**: the new result still differs, as in the known issue on listed names |
+| `test_a_signal_that_kills_a_parked_rank_does_not_kill_it_again` | Its two ranks are on two nodes, since a rank now parks only once all of its node's have the library's lock | Yes |
+| `Memory.ExcludedRangesComeBackReservedOrPrivate`, now `…OrWithTheirShare` | The library's regions come back shared. It checks the same bytes, and also the offset and the other rank's share | Stricter |
+| `test_ranks_that_leap_a_hundred_times_are_not_killed` | Only leaps that meet a full store count, and it is no longer expected to fail | Stricter |
+| `AFlushWithoutItsRecordIsNotResumed…` | It removes the count of parts as well as `committed`, as an unfinished flush has neither | Yes |
+| `test_a_step_that_begins_again_marks_only_output_that_it_repeats`, now `…leaves_its_output_once` | No form may keep a repeat or a mark | Stricter |
+| `test_even_if_that_prints_just_the_same`, `test_a_step_whose_output_is_not_all_there…` | The first is no longer expected to fail. In the second, a new file that would lack lines is refused too | Stricter |
+| `Job.launch` | It appends to the output files of an earlier job in the folder, since a run now fills an emptied one again | Tests see the same text |
+| Fixed cases in `tests/known_bugs` | Each is replaced by the test that its page in `bugs` names | |
