@@ -290,3 +290,14 @@ def test_a_write_in_the_instant_before_a_file_is_cut_stays(new_node, folder, tmp
             (tmp_path / "open").touch()
     cluster[0].receive()
     assert (folder / "log").read_text() == "old\ntheirs\n"
+
+
+def test_a_hole_in_another_nodes_write_leaves_nothing_kept(new_cluster, folder):
+    (folder / "data").write_bytes(b"old" * 100_000)
+    cluster = new_cluster(2)
+    first, second = (node.worker() for node in cluster.nodes)
+    first("held[0] = os.open('data', os.O_RDWR | os.O_TRUNC); os.ftruncate(held[0], 260_000)")
+    second("os.write(os.open('data', os.O_WRONLY), b'n' * 300_000)")
+    assert first("result = libc.fallocate(held[0], 3, ctypes.c_long(16_566), ctypes.c_long(70_000))") == 0
+    cluster.roll_back(0)
+    assert (folder / "data").read_bytes() == b"old" * 100_000 and cluster.end_run() == {}

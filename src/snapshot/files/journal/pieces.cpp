@@ -210,6 +210,11 @@ void PieceMatcher::match_block(MatchedBlock& block, bool is_exhaustive) {
   if (!is_exhaustive) {
     earlier_.assign(block.bytes.begin(), block.bytes.end());
     earlier_.resize(piece_size_max);
+    // What a later hole has displaced may likewise have spoiled an older one.
+    for (const Piece& piece : pieces) {
+      if (!piece.hash && piece.matches(earlier_))
+        block.proven |= mask_of(piece.begin, piece.size) & present;
+    }
     for (const Piece& piece : pieces) {
       if (!piece.hash || !piece.matches(earlier_)) continue;
       block.proven |= mask_of(piece.begin, piece.size) & present;
