@@ -16,7 +16,6 @@ SAVED, NOBODY = 85, 65534
 GATED = "--checkpoint-every 1h --checkpoint-memory 100M --protect-ignore gates --events gates/events"
 HOLD = "'0:touch gates/in' @gates/go"
 needs_root = pytest.mark.skipif(not HAS_ROOT, reason="needs root")
-known_issue = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 
 
 def step(name):
@@ -113,7 +112,7 @@ def test_a_step_that_is_put_in_is_seen_if_the_script_is_a_containers_first_proce
 
 # Known issue (wrong): A step that is put in before a finished one does not make that stale, if each runs in a session or a batch
 # job of its own. Remove the later steps' folders.
-@known_issue
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_and_if_each_step_has_a_session_of_its_own(job):
     put_in_a_step(job, [], each="setsid --wait")
 
@@ -235,7 +234,7 @@ def test_a_line_without_an_end_is_not_taken_for_part_of_another(job):
 
 # Known issue (loss): A skipped run does not print its output again to a file that was emptied and is appended to, if a new command that is
 # no step in the same parent folder has put the very same bytes in their place.
-@known_issue
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_nor_for_the_same_from_another_parent_folder(job):
     print_after_new_step(job, "2")
 
@@ -321,7 +320,7 @@ def test_a_file_that_somebody_else_has_changed_too_is_not_overwritten(job):
 
 # Known issue (refuses): A step that has changed an earlier step's `>file`, or writes to `3>file`, resumes after a stop but not after a crash of
 # its whole job, since the script empties that file. The refusal names it.
-@pytest.mark.parametrize("goes_on", [False, pytest.param(True, marks=known_issue)], ids=["or is refused", "and goes on"])
+@pytest.mark.parametrize("goes_on", [False, pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))], ids=["or is refused", "and goes on"])
 def test_a_step_that_has_crashed_keeps_its_edit_of_an_earlier_steps_output(job, goes_on):
     script = f"set -e; {step('fill')} echo 1 >input; {step('solve')} {GATED} {STEPS} '0:sed -i s/1/2/ input' {HOLD}"
     crash_at_gate(job, script)
@@ -331,7 +330,7 @@ def test_a_step_that_has_crashed_keeps_its_edit_of_an_earlier_steps_output(job, 
 
 # Known issue (wrong): A file that one step has left in `$TMPDIR` and a later one has removed is there again after a requeue, if that later step's
 # whole job has crashed since, or it removed the file on another host than the launcher's.
-@known_issue
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_a_temporary_file_that_a_step_has_removed_before_a_crash_stays_away(job):
     for name in "work", "tmp":
         (job.folder / name).mkdir()
