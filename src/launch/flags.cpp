@@ -32,16 +32,27 @@ std::size_t edit_distance(std::string_view from, std::string_view to) {
   return row.back();
 }
 
+const Flag* look_up(std::span<const Flag> flags, std::string_view given) {
+  const auto found = std::ranges::find_if(flags, [&](const Flag& flag) {
+    return std::ranges::count(flag.names, without_dashes(given), without_dashes) > 0;
+  });
+  return found != flags.end() ? &*found : nullptr;
+}
+
 const Flag& find_flag(std::span<const Flag> flags, std::string_view given) {
+  if (const Flag* flag = look_up(flags, given)) return *flag;
   std::vector<std::string_view> known;
-  for (const Flag& flag : flags) {
-    for (const std::string_view name : flag.names) {
-      if (without_dashes(name) == without_dashes(given)) return flag;
-      known.push_back(name);
-    }
-  }
+  for (const Flag& flag : flags) std::ranges::copy(flag.names, std::back_inserter(known));
   throw Error(fmt::format("there is no flag {}.{}\n  --help lists the flags.", given,
                           suggestion(given, known)));
+}
+
+// As after `--output-dir $LOGS`, if that variable is not set. A flag's second value is the value of
+// a variable or a parameter, and may be any text.
+bool lacks_value(std::span<const Flag> flags, Words rest, bool is_first) {
+  return rest.empty() ||
+         (is_first && rest.front().starts_with('-') &&
+          look_up(flags, rest.front().substr(0, rest.front().find('='))) != nullptr);
 }
 
 // A flag that takes NAME VALUE also takes NAME=VALUE.
@@ -68,7 +79,7 @@ Words parse_flags(std::span<const Flag> flags, Words words) {
     split_assignment(flag, values);
     if (values.size() > flag.values.size()) throw Error(name + " takes no value");
     for (; values.size() < flag.values.size(); words = words.subspan(1)) {
-      if (words.empty()) {
+      if (lacks_value(flags, words, values.empty())) {
         throw Error(fmt::format("{0} needs a value: {0} {1}", name, fmt::join(flag.values, " ")));
       }
       values.push_back(words.front());

@@ -55,6 +55,8 @@ TEST(Options, EachMistakeIsNamed) {
       {"--pause 1s prog", "Did you mean --pause-tolerance?"},
       {"--zebra prog", "no flag --zebra.\n"},
       {"-n", "-n needs a value"},
+      {"--output-dir --protect prog", "--output-dir needs a value"},
+      {"--protect --checkpoint-dir --run-id=a prog", "--checkpoint-dir needs a value"},
       {"-n 0 prog", "-n: `0` is not a whole number from 1"},
       {"-n 4", "no program"},
       {"--help=me", "takes no value"},
