@@ -65,22 +65,40 @@ void refill_pipes() {
 }
 
 void replace_file(const std::string& path, const std::string& text) {
-  // Renaming over /dev/stdout, or over a link, would destroy it. But the folder may be shared, so
-  // nothing that another user has put there is written through.
+  // The way may be shared, so nothing that another user has put there is written through.
+  const std::filesystem::path absolute = std::filesystem::absolute(path);
+  const std::string action = "write " + path;
+  const auto check_way = [&](Descriptor opened) {
+    if (!opened && errno == ELOOP) {
+      throw Error(
+          fmt::format("the way to {} has another user's link in it\n"
+                      "  If you trust that link, name the file by its real path.",
+                      path));
+    }
+    checked(opened.get(), action);
+    return opened;
+  };
+  // Renaming over /dev/stdout, or over a link, would destroy it.
   struct stat status {};
   const bool in_place = ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode) &&
                         (status.st_uid == ::geteuid() || status.st_uid == 0);
-  const std::string draft =
-      in_place ? path : fmt::format("{}.{:08x}.draft", path, std::random_device()());
-  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (in_place ? O_TRUNC : O_EXCL);
-  const Descriptor file(checked(::open(draft.c_str(), flags, 0666), "write " + path));
+  const std::string name = absolute.filename();
+  const std::string draft = fmt::format("{}.{:08x}.draft", name, std::random_device()());
+  constexpr int flags = O_WRONLY | O_CREAT | O_CLOEXEC;
+  const Descriptor folder =
+      in_place ? Descriptor()
+               : check_way(open_folder_by_trusted_links(absolute.parent_path().string()));
+  const Descriptor file =
+      check_way(in_place ? open_file_by_trusted_links(absolute.string(), flags | O_TRUNC)
+                         : Descriptor(::openat(folder.get(), draft.c_str(), flags | O_EXCL, 0666)));
   try {
     for (std::string_view rest = text; !rest.empty();) {
-      rest.remove_prefix(checked(::write(file.get(), rest.data(), rest.size()), "write " + path));
+      rest.remove_prefix(checked(::write(file.get(), rest.data(), rest.size()), action));
     }
-    if (!in_place) checked(::rename(draft.c_str(), path.c_str()), "write " + path);
+    if (!in_place)
+      checked(::renameat(folder.get(), draft.c_str(), folder.get(), name.c_str()), action);
   } catch (const Error&) {
-    if (!in_place) ::unlink(draft.c_str());
+    if (!in_place) ::unlinkat(folder.get(), draft.c_str(), 0);
     throw;
   }
 }

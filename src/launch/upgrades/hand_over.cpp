@@ -1,16 +1,17 @@
 #include "launch/upgrades/hand_over.hpp"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/error.hpp"
 #include "launch/files.hpp"
 #include "launch/library_variables.hpp"
 #include "launch/messages.hpp"
 #include "launch/options.hpp"
+#include "launch/upgrades/trust.hpp"
 #include "launch/upgrades/unlabelled_folder.hpp"
 
 namespace tocsin::launch {
@@ -18,32 +19,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Whoever can change these files can run code as this user. A site's installation belongs to an
-// account of its own, which the user trusts already if it owns the running program too.
-bool is_trusted(const fs::path& runtime, bool is_installation) {
-  struct stat own {};
-  if (::stat("/proc/self/exe", &own) != 0) return false;
-  std::vector<fs::path> parts{runtime, runtime / "bin", runtime / "bin/mpiexec", runtime / "lib"};
-  std::error_code error;
-  if (!is_installation) {
-    for (fs::recursive_directory_iterator entry(runtime, error), end; !error && entry != end;
-         entry.increment(error))
-      parts.push_back(entry->path());
-  }
-  return !error && std::ranges::all_of(parts, [&](const fs::path& part) {
-    struct stat status {};
-    if (::stat(part.c_str(), &status) != 0) return false;
-    if (!is_installation)
-      return status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
-    return (status.st_uid == ::geteuid() || status.st_uid == 0 || status.st_uid == own.st_uid) &&
-           (status.st_mode & S_IWOTH) == 0;
-  });
-}
-
-bool is_installed(const RuntimeLabel& label) {
-  if (!label.installation.is_absolute() || !is_trusted(label.installation, true)) return false;
-  return label.build.empty() ? writes_unlabelled_folders(label.installation)
-                             : build_of(label.installation) == label.build;
+bool is_installed(const RuntimeLabel& label, const fs::path& installation) {
+  return label.build.empty() ? writes_unlabelled_folders(installation)
+                             : build_of(installation) == label.build;
 }
 
 // Release 0.3.0 gives the dynamic linker its own path as it is. From /tmp/run-07:40 it would load
@@ -63,13 +41,29 @@ std::vector<std::string> vouching_for_libraries(std::vector<std::string> words,
   return words;
 }
 
+// An image cannot be mended, so a run keeps the bugs of the build that began it.
+std::string describe_hand_over(const fs::path& runtime, const RuntimeLabel& label) {
+  std::string text =
+      "this run was begun by another build of Tocsin, and goes on under that one, in " +
+      runtime.string();
+  const RuntimeLabel& own = RuntimeLabel::own();
+  if (label.build == own.build || ::strverscmp(label.release.c_str(), own.release.c_str()) > 0)
+    return text;
+  return fmt::format(
+      "{}\n  {} {} known wrong answers, which this run may give. To have the fixes, begin it "
+      "afresh."
+      "\n  CHANGELOG.md lists them, as results that may be wrong.",
+      text,
+      label.release == own.release ? "Earlier builds of " + own.release
+                                   : "Release " + label.release,
+      label.release == own.release ? "have" : "has");
+}
+
 // Returns only if that fails, with the reason.
-std::string execute(const fs::path& runtime, const std::vector<std::string>& words) {
+std::string execute(const fs::path& runtime, const RuntimeLabel& label,
+                    const std::vector<std::string>& words) {
   std::error_code ignored;
-  fmt::print(
-      stderr, "{}",
-      as_message("this run was begun by another build of Tocsin, and goes on under that one, in " +
-                 fs::canonical(runtime, ignored).string()));
+  fmt::print(stderr, "{}", as_message(describe_hand_over(fs::canonical(runtime, ignored), label)));
   refill_pipes();
   std::string name = "mpiexec";
   std::vector<char*> arguments{name.data()};
@@ -103,23 +97,43 @@ void hand_over(const fs::path& folder, RuntimeLabel label, const RunOptions& opt
   if (options.requeues && requeue != command.end()) command.erase(requeue);
 
   std::string obstacle;
+  bool is_barred = false;
   if (has_copy) {
-    if (!is_trusted(copy, false)) {
+    if (!is_private_copy(copy)) {
       throw Error(
           fmt::format("{0}/{1} must be yours, and writable by nobody else, since it is to be run\n"
                       "  If nobody else can have changed it, run `chmod -R go-w {0}/{1}`.",
                       name, runtime_copy_name));
     }
-    obstacle =
-        is_safe_to_run_in(copy, label)
-            ? fmt::format("\n  The copy of it in {}/{} cannot be run: {}.", name, runtime_copy_name,
-                          execute(copy, vouching_for_libraries(command, copy, label)))
-            : "\n  Or move that folder to a path with no `:`, `;` or `$`, and name it so. "
-              "The copy of that release in it can then find its libraries.";
+    if (const auto open = find_way_into_copy(copy)) {
+      is_barred = true;
+      obstacle = fmt::format(
+          "\n  Or move that folder out of {}, where another user could replace its copy of Tocsin.",
+          open->string());
+    } else if (!is_safe_to_run_in(copy, label)) {
+      obstacle =
+          "\n  Or move that folder to a path with no `:`, `;` or `$`, and name it so. "
+          "The copy of that release in it can then find its libraries.";
+    } else {
+      obstacle =
+          fmt::format("\n  The copy of it in {}/{} cannot be run: {}.", name, runtime_copy_name,
+                      execute(copy, label, vouching_for_libraries(command, copy, label)));
+    }
   }
-  if (label.build != own.build && is_installed(label))
-    obstacle += "\n  It is there, but cannot be run: " + execute(label.installation, command) + ".";
-  if (!label.has_own_formats()) throw Error(describe_other_release(name, label) + obstacle);
+  // The path that is checked is the one that is run, so it must have no link.
+  std::error_code ignored;
+  const fs::path installation = fs::canonical(label.installation, ignored);
+  if (label.build != own.build && label.installation.is_absolute() && !installation.empty()) {
+    if (const std::optional<fs::path> open = find_way_into_installation(installation)) {
+      obstacle +=
+          "\n  What is there is not run, since another user can change " + open->string() + ".";
+    } else if (is_installed(label, installation)) {
+      obstacle +=
+          "\n  It is there, but cannot be run: " + execute(installation, label, command) + ".";
+    }
+  }
+  if (!label.has_own_formats() || is_barred)
+    throw Error(describe_other_release(name, label) + obstacle);
 }
 
 std::string describe_other_release(const std::string& name, const RuntimeLabel& label) {

@@ -17,7 +17,8 @@ struct RunOptions;
 //   this program is another build of that release   it returns, and the restore judges the images
 //   otherwise                                       it throws Error, naming the release to install
 //
-// A build that has been stripped since counts as another. It changes no file.
+// It runs nothing that another user could replace (trust.hpp). A build that has been stripped since
+// counts as another. It changes no file.
 void hand_over(const std::filesystem::path& folder, RuntimeLabel label, const RunOptions& options,
                Words words);
 

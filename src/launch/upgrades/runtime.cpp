@@ -118,7 +118,9 @@ RuntimeLabel RuntimeLabel::of_bare_copy(const fs::path& copy) {
 }
 
 RuntimeLabel RuntimeLabel::take_from(std::string& record) {
-  if (!record.starts_with(label_start)) return {};
+  // A loss of power may leave a file empty, or full of zeros.
+  const bool is_blank = label_start.starts_with(record.c_str());
+  if (!is_blank && !record.starts_with(label_start)) return {};
   const std::regex lines(std::string(label_start) +
                          "([0-9]{1,6})\nrelease (.*)\nbuild (.*)\ninstallation (.*)\n");
   std::smatch found;

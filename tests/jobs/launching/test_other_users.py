@@ -208,3 +208,16 @@ def test_another_users_sockets_do_not_hide_a_job_from_its_owner(job):
         assert job.wait_for_exit(job.launch(tool("tocsin"), "status", "--timeout", "20s", "--job", name)) == 0
     (job.folder / "stop").touch()
     assert job.wait() == 0
+
+
+@needs_root
+@pytest.mark.parametrize("page", ["planted/precious", "own"])
+def test_a_link_that_another_user_has_planted_gets_no_report(job, page):
+    assert job.start("true").wait() == 0
+    (precious := job.folder / "home/precious").parent.mkdir()
+    precious.write_text("precious")
+    (job.folder / "planted").symlink_to(precious.parent)
+    os.lchown(job.folder / "planted", NOBODY, NOBODY)
+    (job.folder / "own").symlink_to("planted/precious")
+    assert job.wait_for_exit(job.launch(tool("tocsin"), "report", "events.jsonl", "-o", page)) == 1
+    assert precious.read_text() == "precious" and "another user's link" in job.stderr

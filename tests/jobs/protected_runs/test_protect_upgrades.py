@@ -1,12 +1,13 @@
 """What one build has stored is resumed after another has been installed (promise 23)."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
 
 import pytest
-from harness import processes, program, tool
+from harness import HAS_ROOT, processes, program, tool
 from harness.job import BUILD, ROOT
 from protecting import needs_images, tocsin
 
@@ -22,6 +23,7 @@ needs_release = pytest.mark.skipif(not (RELEASE / "bin/mpiexec").exists(), reaso
 
 ON_DISK = ["-n", 2, "--local-nodes", 2, "--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]
 STEPS = ["0:echo one >> log", "@a", "0:echo two >> log", "@b", "1:echo three >> log"]
+NOBODY = 65534
 KEEPS_RUNTIME = {"TOCSIN_KEEP_RUNTIME": "1"}
 
 
@@ -150,6 +152,57 @@ def test_a_copy_that_others_can_write_is_not_run(job, model, prefix, opened):
     assert "writable by nobody else" in job.stderr and "goes on under" not in job.stderr
 
 
+def let_in(path, how):
+    if how == "everybody":
+        return path.chmod(0o777)
+    if not HAS_ROOT:
+        pytest.skip("acting as another user needs root")
+    os.chown(path, *{"its owner": (NOBODY, NOBODY), "its group": (-1, NOBODY)}[how])
+    path.chmod(0o775)
+
+
+@pytest.mark.parametrize("how", ["everybody", "its owner", "its group"])
+def test_nor_is_one_below_a_folder_in_which_others_could_replace_it(job, model, prefix, how):
+    (above := job.folder / "above").mkdir()
+    install(BUILD, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec", "--checkpoint-dir", "above/saved")
+    install_another_build(prefix)
+    let_in(above, how)
+    job.wait_for_exit(model.start(prefix / "bin/mpiexec", "--checkpoint-dir", "above/saved"))
+    assert "goes on under" not in job.stderr and f"move that folder out of {above}" in job.stderr
+    (above / "saved").rename(job.folder / "saved")
+    model.finish(prefix / "bin/mpiexec")
+
+
+def test_but_one_below_a_projects_folder_is(job, model, prefix):
+    (project := job.folder / "project").mkdir()
+    install(BUILD, prefix)
+    model.stop_at("a", prefix / "bin/mpiexec", "--checkpoint-dir", "project/saved")
+    install_another_build(prefix)
+    os.chown(project, NOBODY if HAS_ROOT else -1, os.getegid())
+    project.chmod(0o2775)
+    model.finish(prefix / "bin/mpiexec", "--checkpoint-dir", "project/saved")
+
+
+@needs_release
+@pytest.mark.parametrize("release, part, how", [(RELEASE, "..", "its owner"), (RELEASE, "lib/libmpi.so.12", "everybody"),
+                                                (RELEASE_0_3, "..", "everybody"), (RELEASE_0_3, "lib", "its group")])
+def test_an_installation_that_others_can_change_is_not_run(job, model, prefix, release, part, how):
+    install(release, installation := prefix / "old")
+    model.stop_at("a", installation / "bin/mpiexec", env={"TOCSIN_KEEP_RUNTIME": "0"})
+    let_in(changed := (installation / part).resolve(), how)
+    assert job.wait_for_exit(model.start(tool("mpiexec"))) == 1
+    assert f"another user can change {changed}." in job.stderr and "goes on under" not in job.stderr
+
+
+@pytest.mark.parametrize("record", [b"", bytes(200), b"Tocsin check"], ids=["empty", "zeros", "cut"])
+def test_a_blank_record_is_damage_and_not_a_run_of_the_first_release(job, record):
+    (job.folder / "saved").mkdir(mode=0o700)
+    (job.folder / "saved/.tocsin-job").write_bytes(record)
+    assert job.wait_for_exit(job.launch(tool("mpiexec"), *ON_DISK, "true")) == 1
+    assert "is damaged" in job.stderr and "0.2.0" not in job.stderr
+
+
 def test_a_folder_of_an_unknown_format_is_named_and_left_alone(job):
     (job.folder / "saved").mkdir(mode=0o700)
     (job.folder / "saved/.tocsin-job").write_text(
@@ -197,6 +250,7 @@ def test_a_run_of_0_3_or_later_is_handed_over_to_its_copy(job, model, prefix, re
     model.stop_at("a", prefix / "bin/mpiexec")
     install(BUILD, prefix)
     model.finish(prefix / "bin/mpiexec")
+    assert re.search(rf"{release.name.removesuffix('-rc')} ha\w+ known wrong answers", job.stderr)
 
 
 @needs_release
