@@ -14,8 +14,9 @@ The *floor* is the checkpoint before which the undo records have been removed. E
 | Its ctime is from before the floor | A write by another hard link, or under `--protect-ignore`, has no record under this name |
 | No record names it, or makes, moves or removes a folder or a link on the way to it | `mv days done` leaves the ctime of `done/out` alone |
 | It was modified since the run began | Yesterday's file of that name passes for today's |
+| The run has made it, renamed it or opened it for writing | A log that `tee` still writes passes for the job's |
 
-Or else the run has succeeded, and the file has not changed since.
+Or else the run has succeeded, and the file changed while it ran and not since.
 
 What then holds is that every later rollback or resume finds the file as it was released, and never repeats the work that made it.
 Nobody can know that the program will not open it again. If it does, that is a new change, a rollback takes back no more than that change, and the next `tocsin await` waits for it.
@@ -52,9 +53,26 @@ Where there are no extended attributes, as on NFS 3, the command makes a folder 
 
 A run that is stopped, or has failed with a folder, still has its journal, and so the rule still applies. For what that does not release, the command goes on waiting while `squeue` shows one of the run's batch jobs, and otherwise fails.
 
+## Whose word counts
+
+The first rule asked whether *some* run could still change the file. That gave 0 for yesterday's file in three ways, and for a log that `tee` still wrote. Looking for signs of the next job was a wrong guess: a script that prepares, or a controller that is silent, shows none.
+Now a run has to vouch for the file, and has to be the run that was asked for.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which run? | Compare its end with the command's start | Two clocks. Not built |
+| | **The runs that are noted as finished at the first look are earlier ones. A journal counts once its job has been seen to run, or to be queued** | Chosen. `--job` matches the batch job that the run has noted, and needs no answer from Slurm to release |
+| Who wrote it? | Ask the kernel whether anybody has it open, by a lease | Only for writers on the command's machine. Not built |
+| | The tracer's own sets of outputs | They go with a lost host, and most jobs have none. Not built |
+| | Inode numbers | ext4 gives a removed file's number to the next. Not built |
+| | **Each host appends checksums of its new paths to the journal, at each checkpoint and at the end** | Chosen: 8 bytes for each path |
+| And once the journal has gone? | Keep that list | A finished job must leave no file, and an attribute holds about 400 |
+| | **Note the run's start, its end, its batch jobs, and the awaited paths that it has not written** | Chosen: about 50 bytes for each run, and 2,000 in all |
+
 ## What is left
 
 - Runs are told apart by their working folders. All that have a journal in a folder above the file must agree, and one that fails holds back the older files of the others.
-- Until a job [shows in some way](bugs/await-releases-yesterdays-file.md), the outputs of an earlier run that succeeded there count as released.
+- A command that first looks after the run's end has left no request, so it takes any file that changed during the run for the run's.
+- A file that the run has written, and somebody else then goes on writing, passes for the run's.
 - If the hosts do not share their working folder, no list is complete, and files are released only at the end. So are those that the job dates back to before its start.
 - If all hosts die at once and the journal is on a file server, a job with its checkpoint folder on that server counts as ended after two minutes. For any other, only `--timeout` ends the wait.

@@ -240,7 +240,8 @@ void NodeAgent::close_watcher() {
     });
   }
   if (is_finished || has_job_ended()) ask(ListKept{is_finished});
-  if (is_finished) ask(Finish{shutdown_ && shutdown_->job_result().is_success()});
+  if (is_finished)
+    ask(Finish{shutdown_ && shutdown_->job_result().is_success(), settings_.protect->printed_to});
   watcher_->close(cleanup_limit());
 }
 
@@ -628,7 +629,7 @@ void NodeAgent::leave(JobResult departure) {
 }
 
 void NodeAgent::leave_if_due() {
-  if (!due_departure_) return;
+  if (!due_departure_ || job_.attempt().termination().sigterm_grace().is_running()) return;
   const bool is_flushed = last_flush_.may_leave();
   if ((protection_ || hand_over_.may_leave()) && is_flushed) leave(*due_departure_);
 }
@@ -683,11 +684,13 @@ void NodeAgent::on_signal(int signal) {
   } else if (signal == SIGTERM && saves_on_sigterm(context_.settings)) {
     context_.settings.sigterm_leaves ? protection_->exits().on_notice()
                                      : protection_->demands().ask_to_terminate(sigterm_cause);
-  } else if (signal == save_signal) {
+  } else if (signal == save_signal ||
+             (signal == SIGTERM && has_had_slurms_sigterm() && !job_.survives_evictions())) {
     job_.attempt().attribution().stop({128 + SIGTERM, "the job was stopped by SIGTERM"});
   } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
     due_departure_ = {status, fmt::format("{} got {}, and has left the job", describe_self(),
                                           signal_name(signal))};
+    if (has_had_slurms_sigterm()) job_.attempt().termination().sigterm_grace().begin();
     leave_if_due();
   } else {
     job_.attempt().attribution().stop({status, "the job was stopped by " + signal_name(signal)});

@@ -18,14 +18,22 @@ inline constexpr int save_signal = SIGPWR;
 // Whether such a handler of this process has been called for SIGTERM. Any thread may ask.
 [[nodiscard]] bool has_had_sigterm();
 [[nodiscard]] bool has_had_sigint();
-// The same, for one from a scheduler's daemon, which sends it to the ranks too.
+// The same, for one that a scheduler's daemon has sent to this very process. If that is an agent,
+// the ranks have had it too.
 [[nodiscard]] bool has_had_schedulers_sigterm();
+// The same, for one that Slurm has sent to this process or to one above it. Slurm's default
+// plug-in, proctrack/cgroup, signals only a step's task, which is the launch proxy.
+[[nodiscard]] bool has_had_slurms_sigterm();
+// Passes one of the watched signals on towards an agent, which learns whether it is Slurm's.
+void pass_on_signal(pid_t child, int signal);
 
-// Calls `handler` for each SIGUSR1 or SIGUSR2, which are meant for the program. `is_sent_to_all`
-// means something only in an agent (job/program_signals.hpp).
+// Calls `handler` for the signals that are meant for the program: for SIGUSR1, SIGUSR2 and any that
+// is relayed, and with `is_for_every_kind` for SIGALRM, SIGXCPU and the real-time signals too.
+// `is_sent_to_all` means something only in an agent (job/program_signals.hpp).
 [[nodiscard]] IoWatcher watch_program_signals(
-    EventLoop& loop, std::function<void(int signal, bool is_sent_to_all)> handler);
-// Passes one of those on from a supervisor to its agent.
-void relay_program_signal(pid_t agent, int signal);
+    EventLoop& loop, std::function<void(int signal, bool is_sent_to_all)> handler,
+    bool is_for_every_kind = false);
+// Passes one of those on from a launch proxy to its supervisor, or from that to an agent.
+void relay_program_signal(pid_t child, int signal);
 
 }  // namespace tocsin::agent

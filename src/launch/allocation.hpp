@@ -20,6 +20,7 @@ struct Allocation {
   // with `sbatch -n 10 --ntasks-per-node=4`. May be empty if it is the same.
   std::vector<std::uint32_t> capacity;
   bool has_other_launchers = false;  // srun has started this command several times.
+  std::string batch_host;            // Empty unless this command is in Slurm's batch script.
 
   // The position in `hosts` of each of `names` that is there. Lists also name a host with its
   // domain, by what Slurm has as its NodeHostname or NodeAddr, by address, or as localhost.

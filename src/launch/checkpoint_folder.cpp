@@ -377,9 +377,8 @@ void note_journal(const CheckedFolder& folder, RunOptions& options, bool leads) 
   const char* batch_job = std::getenv("SLURM_JOB_ID");
   const bool is_unattended =
       options.requeues && std::getenv("SLURM_RESTART_COUNT") != nullptr &&
-      (batch_job == nullptr || snapshot::files::Releases(settings.journal)
-                                   .batch_jobs()
-                                   .contains(std::strtoull(batch_job, nullptr, 10)));
+      (batch_job == nullptr ||
+       snapshot::files::Releases(settings.journal).run_so_far().batch_jobs.contains(batch_job));
   state.is_folder_renamed = has_saved && (state.is_folder_renamed || is_unattended ||
                                           agent::is_folder_held(settings.journal));
 }

@@ -137,6 +137,8 @@ class Planner {
             "  Leave out srun. For a separate job in each task, give --local-nodes 1.");
       }
       for (const std::string& name : allocation_->hosts) hosts.push_back({name});
+    } else if (host_lists_.empty() && needs_step_on_this_host()) {
+      hosts.push_back({.name = allocation_->batch_host, .slots = local_nodes_});
     }
     return hosts;
   }
@@ -147,6 +149,12 @@ class Planner {
   [[nodiscard]] bool stays_on_this_host() const {
     return request_.local_nodes && (local_nodes_ == 1 || allocation_->hosts.size() == 1 ||
                                     allocation_->has_other_launchers);
+  }
+
+  // Slurm's default plug-in signals a batch script's shell and its steps, and no other process.
+  [[nodiscard]] bool needs_step_on_this_host() const {
+    return uses_allocation() && (local_nodes_ > 1 || request_.is_saved_at_sigterm) &&
+           std::ranges::count(allocation_->hosts, allocation_->batch_host) > 0;
   }
 
   void list_hosts() {

@@ -32,6 +32,7 @@ struct LayoutRequest {
   std::optional<std::uint32_t> local_nodes;
   std::uint32_t spare_nodes = 0;
   bool has_node_index = false;
+  bool is_saved_at_sigterm = false;  // The job has a --checkpoint-dir.
   bool spreads = false;  // Fewer ranks than slots do not fill the first hosts: --map-by node.
   // Whether neighbouring ranks are to be on different nodes. Empty means that they are if
   // `spreads`.

@@ -443,6 +443,7 @@ Layout layout_for(Given& given, const std::optional<Allocation>& allocation) {
   count_ranks_per_node(given.options.binding, given.layout.programs.front());
   for (std::size_t host = 0; allocation && host < allocation->het_group_of_host.size(); ++host)
     given.options.het_groups[allocation->hosts[host]] = allocation->het_group_of_host[host];
+  given.layout.is_saved_at_sigterm = !given.protection.folder.empty();
   return plan_layout(given.layout, allocation);
 }
 

@@ -9,8 +9,6 @@
 #include <cstdio>
 #include <ctime>
 #include <fstream>
-#include <regex>
-#include <thread>
 
 #include "agent/signals.hpp"
 #include "base/error.hpp"
@@ -18,6 +16,7 @@
 #include "base/mark_file.hpp"
 #include "launch/hosts.hpp"
 #include "launch/messages.hpp"
+#include "launch/slurm_controller.hpp"
 #include "store/disk/folder.hpp"
 #include "store/files.hpp"
 
@@ -27,83 +26,24 @@ namespace {
 constexpr int tries_without_progress_max = 3;
 constexpr std::time_t last_moment = 30;    // In seconds before the time limit.
 constexpr std::time_t give_up_moment = 5;  // The same, for a run that could not be stopped.
-constexpr std::time_t question_interval_max = 300;
-constexpr int scontrol_tries_max = 60;  // The controller may be restarting.
+constexpr int requeue_tries_max = 3;
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : "";
 }
 
-// What `scontrol show job` says of the job that this process is in. A job inherits the variables
-// for an array and a restart from the job that submitted it, so those count only if Slurm
-// says nothing.
-class SlurmJob {
- public:
-  explicit SlurmJob(int tries_max = scontrol_tries_max) {
-    for (int tries = 1; !ask() && tries < tries_max; ++tries) std::this_thread::sleep_for(5s);
-    is_known_ = !line_.empty();
-    if (is_known_) return;
-    line_ =
-        fmt::format("JobId={} ArrayJobId={} ArrayTaskId={} UserId= JobState=RUNNING Restarts={}",
-                    variable("SLURM_JOB_ID"), variable("SLURM_ARRAY_JOB_ID"),
-                    variable("SLURM_ARRAY_TASK_ID"), variable("SLURM_RESTART_COUNT"));
-  }
-
-  [[nodiscard]] bool is_known() const { return is_known_; }
-
-  // The job's name comes before most fields, and its comment and command after them.
-  [[nodiscard]] std::string field(const std::string& name) const {
-    const std::string fields = line_.substr(std::min(line_.find(" UserId="), line_.size()));
-    std::smatch found;
-    return std::regex_search(fields, found, std::regex(" " + name + "=(\\S*)")) ? found.str(1) : "";
-  }
-  [[nodiscard]] long number(const std::string& name) const {
-    return std::strtol(field(name).c_str(), nullptr, 10);
-  }
-  // The id of one task of an array may be that of all.
-  [[nodiscard]] std::string name() const {
-    std::smatch found;
-    std::regex_search(line_, found,
-                      std::regex(R"(^JobId=(\d+)(?: ArrayJobId=(\d+) ArrayTaskId=(\d+))?)"));
-    return found[2].matched ? found.str(2) + "_" + found.str(3) : found.str(1);
-  }
-  // To requeue a job that has been cancelled would bring it back.
-  [[nodiscard]] bool is_running() const { return field("JobState") == "RUNNING"; }
-
- private:
-  // False if another try may do better.
-  bool ask() {
-    // NOLINTNEXTLINE(cert-env33-c): the command is fixed.
-    std::FILE* output = ::popen(
-        R"(all=$(SLURM_TIME_FORMAT=%s scontrol --oneliner show job "$SLURM_JOB_ID") || exit; )"
-        R"(printf '%s\n' "$all" | grep -m1 "^JobId=$SLURM_JOB_ID "; true)",
-        "re");
-    if (output == nullptr) return false;
-    for (int letter = 0; (letter = std::fgetc(output)) != EOF;) line_ += static_cast<char>(letter);
-    const int status = ::pclose(output);
-    return !line_.empty() || status == 0 || WEXITSTATUS(status) == 127;
-  }
-
-  std::string line_;
-  bool is_known_ = false;
-};
-
-// `std::system` would ignore a SIGINT that comes meanwhile.
-bool run_command(const std::string& command) {
-  FILE* input = ::popen(command.c_str(), "we");  // NOLINT(cert-env33-c): it holds only a job's id.
-  return input != nullptr && ::pclose(input) == 0;
-}
-
 void say(const std::string& text) { fmt::print(stderr, "{}", as_message(text)); }
 
-// Zero if there is none.
+// Of those that a resume could take. Zero if there is none.
 store::Stamp newest_flush_in(const std::string& path) try {
   const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle;
   store::Stamp newest = 0;
   if (!folder) return newest;
-  for (const store::Flush& flush : store::flushes_in(folder.get()))
-    newest = std::max(newest, flush.version.stamp);
+  for (const store::Flush& flush : store::flushes_in(folder.get())) {
+    if (store::has_final_record(folder.get(), flush))
+      newest = std::max(newest, flush.version.stamp);
+  }
   return newest;
 } catch (const Error&) {
   return 0;
@@ -130,7 +70,18 @@ long count_tries_without_progress(const std::string& path, const SlurmJob& job) 
   return job.number("Restarts");
 }
 
-bool requeue(const SlurmJob& job) { return run_command("scontrol requeue " + job.name()); }
+// A request that has timed out may have been served, so Slurm is asked before the next. To requeue
+// a job that has been cancelled would bring it back.
+bool requeue(const SlurmJob& job) {
+  for (int tries = 0; tries < requeue_tries_max; ++tries) {
+    if (tell_slurm("scontrol requeue " + job.name())) return true;
+    const SlurmJob now;
+    if (!now.is_known()) return false;
+    if (now.number("Restarts") > job.number("Restarts")) return true;
+    if (!now.is_running()) return false;
+  }
+  return false;
+}
 
 bool requeue_unfinished(const RunOptions& options, const SlurmJob& job) {
   if (count_tries_without_progress(options.job.protect->folder, job) < tries_without_progress_max) {
@@ -150,12 +101,16 @@ std::string mark_of_batch_job() { return batch_job_prefix + variable("SLURM_JOB_
 class LastResort {
  public:
   LastResort(const RunOptions& options, const SlurmJob& job)
-      : options_(options), end_(job.field("BatchFlag") == "0" ? 0 : job.number("EndTime")) {}
+      : options_(options),
+        is_over_(!job.is_known() || job.field("BatchFlag") == "0"),
+        end_(job.number("EndTime")) {}
 
   // Empty if there is no more to do.
   [[nodiscard]] std::optional<timespec> time_to_wait() const {
-    if (end_ == 0) return std::nullopt;
-    return timespec{std::clamp<std::time_t>(time_left(), 0, question_interval_max)};
+    if (is_over_) return std::nullopt;
+    if (end_ == 0) return timespec{interval_of_questions(std::nullopt) / 1s};
+    const std::time_t left = time_left();
+    return timespec{std::clamp<std::time_t>(left, 0, interval_of_questions(left * 1s) / 1s)};
   }
 
   void on_time() {
@@ -164,8 +119,8 @@ class LastResort {
     if (end_ == 0 || time_left() > 0) return;
     const std::time_t start = job.number("StartTime");
     const bool has_had_it_all = 20 * (began_ - start) <= end_ - start;
-    end_ = 0;
-    if (!job.is_running()) return;
+    is_over_ = true;
+    if (!job.is_running() || job.is_in_grace_time()) return;
     if (has_had_it_all && newest_flush_in(options_.job.protect->folder) == 0)
       return say(
           "the batch job is not requeued, since the run has had all of its time, and has saved "
@@ -178,7 +133,8 @@ class LastResort {
   [[nodiscard]] std::time_t time_left() const { return end_ - give_up_moment - std::time(nullptr); }
 
   const RunOptions& options_;
-  std::time_t end_;
+  bool is_over_;
+  std::time_t end_;  // Zero if there is no limit.
   std::time_t began_ = std::time(nullptr);
 };
 
@@ -205,6 +161,20 @@ std::pair<int, bool> await_child(pid_t child, LastResort last_resort) {
   return {WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status), was_signalled};
 }
 
+// Waits to be killed. A script that traps SIGTERM would otherwise go on to its later lines, and
+// work on unfinished results. And Slurm does not requeue a script that exits in its GraceTime.
+void hold_script(pid_t shell, bool is_requeued) {
+  const bool is_script = variable("SLURM_TASK_PID") == std::to_string(::getpid()) &&
+                         variable("SLURM_STEP_ID").empty();  // The script has used `exec`.
+  if (is_script && is_requeued) return;
+  const sigset_t signals = agent::watched_signals();
+  constexpr timespec interval{.tv_nsec = 200'000'000};
+  while (::getppid() == shell) {
+    const int signal = ::sigtimedwait(&signals, nullptr, &interval);
+    if (signal == SIGINT || (signal == SIGTERM && is_script)) return;
+  }
+}
+
 }  // namespace
 
 bool is_this_batch_jobs(const std::string& folder) {
@@ -218,13 +188,14 @@ void note_batch_job(const std::string& folder) {
 int run_and_requeue(RunOptions& options, const std::function<Ending()>& run) {
   if (!options.requeues || variable("SLURM_JOB_ID").empty()) return run().status;
   std::signal(SIGCHLD, SIG_DFL);
+  const pid_t shell = ::getppid();
   const SlurmJob at_start;
   const std::string folder = options.job.protect->folder;
   if (!options.skips_if_finished && !options.is_step)
     options.skips_if_finished = at_start.number("Restarts") > 0 && is_this_batch_jobs(folder);
   // A site may forbid it by default. Slurm may refuse this change once the job has lost a node.
   if (at_start.field("Requeue") == "0" && at_start.field("BatchFlag") != "0")
-    run_command("scontrol update Requeue=1 JobId=" + at_start.name());
+    tell_slurm("scontrol update Requeue=1 JobId=" + at_start.name());
 
   // An older build sets nothing here, and its status has to do.
   enum class Fault : std::uint8_t { unknown, programs, machines };
@@ -243,21 +214,20 @@ int run_and_requeue(RunOptions& options, const std::function<Ending()>& run) {
     return ending.status;
   }
 
-  // At a cancel or a preemption Slurm signals everything, and itself decides what follows.
   const auto [status, was_signalled] = await_child(child, LastResort(options, at_start));
   // An older build has left no mark.
   if (status == EXIT_SUCCESS && fault == Fault::unknown) note_batch_job(folder);
   const bool is_due = status == agent::saved_status || fault == Fault::machines ||
                       (fault == Fault::unknown && status == agent::fenced_status);
-  if (was_signalled || !is_due) return status;
-  if (const SlurmJob job; job.is_running() && requeue_unfinished(options, job) && job.is_known()) {
-    // The rest of the script must not run on unfinished results before Slurm ends it.
-    sigset_t signals = agent::watched_signals();
-    ::sigdelset(&signals, SIGCHLD);
-    constexpr timespec patience{.tv_sec = 60};
-    ::sigtimedwait(&signals, nullptr, &patience);
-    std::this_thread::sleep_for(2s);  // The shell's own signal may come later.
-  }
+  if (!is_due && (status == EXIT_SUCCESS || !at_start.is_known())) return status;
+
+  // At a cancel or a preemption Slurm itself decides what follows.
+  const SlurmJob job;
+  const bool is_requeued =
+      (job.is_known() && job.number("Restarts") > at_start.number("Restarts")) ||
+      (is_due && !was_signalled && job.is_running() && !job.is_in_grace_time() &&
+       requeue_unfinished(options, job));
+  if ((is_requeued && !job.is_absent()) || job.is_in_grace_time()) hold_script(shell, is_requeued);
   return status;
 }
 
@@ -268,7 +238,7 @@ void stand_in_for_batch_host(const RunOptions& options, const agent::NodeExit& o
   const bool is_unfinished = outcome.status == agent::saved_status || outcome.cause != Cause::other;
   do {
     const SlurmJob job;
-    if (!job.is_known() || !job.is_running()) return;
+    if (!job.is_known() || !job.is_running() || job.is_in_grace_time()) return;
     const bool is_lost =
         std::ranges::count(parse_hosts(job.field("NodeList")), job.field("BatchHost")) == 0;
     const std::time_t end = job.number("EndTime");
@@ -276,7 +246,7 @@ void stand_in_for_batch_host(const RunOptions& options, const agent::NodeExit& o
     // After a success, the script's next run skips this step, and goes on with the rest.
     const bool goes_on = is_unfinished ? requeue_unfinished(options, job)
                                        : outcome.status == EXIT_SUCCESS && requeue(job);
-    if (!goes_on && is_lost && SlurmJob().is_running()) run_command("scancel " + job.name());
+    if (!goes_on && is_lost && SlurmJob().is_running()) tell_slurm("scancel " + job.name());
     return;
   } while (wait());
 }

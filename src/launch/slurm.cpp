@@ -3,16 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdio>
 #include <cstdlib>
 #include <numeric>
 #include <regex>
 #include <sstream>
-#include <thread>
 
 #include "base/error.hpp"
 #include "launch/flags.hpp"
 #include "launch/hosts.hpp"
+#include "launch/slurm_controller.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -65,37 +64,12 @@ Allocation component_of_allocation(const std::string& suffix) {
   return component;
 }
 
-std::string output_of(const std::string& command) {
-  // NOLINTNEXTLINE(cert-env33-c): the commands are fixed.
-  std::FILE* output = ::popen(command.c_str(), "re");
-  if (output == nullptr) return {};
-  std::string text;
-  for (int letter = 0; (letter = std::fgetc(output)) != EOF;) text += static_cast<char>(letter);
-  ::pclose(output);
-  return text;
-}
-
-// Empty if squeue fails three times.
-std::string ask_squeue(std::string_view field, std::string_view suffix = "") {
-  const std::string command = squeue_command(field, suffix);
-  std::string answer;
-  for (int tries = 0; tries < 3 && answer.empty(); ++tries) {
-    if (tries > 0) std::this_thread::sleep_for(1s);
-    std::getline(std::istringstream(output_of(command)), answer);
-  }
-  return answer;
+// Empty if squeue does not say.
+std::string ask_squeue(std::string_view field, const std::string& suffix = "") {
+  return field_in(ask_slurm(squeue_command(field, suffix)).value_or(""), suffix);
 }
 
 }  // namespace
-
-std::string squeue_command(std::string_view field, std::string_view suffix) {
-  // SQUEUE_PARTITION and its like would filter the job out. One task of an array has the id of the
-  // whole array, so each line begins with its own.
-  return fmt::format(R"(unset $(env | grep -o '^SQUEUE_[A-Z_]*'); )"
-                     R"(squeue --all --noheader --format='%A {0}' --jobs="$SLURM_JOB_ID{1}" | )"
-                     R"(sed -n "s/^$SLURM_JOB_ID{1} //p")",
-                     field, suffix);
-}
 
 std::optional<Allocation> slurm_allocation() {
   if (std::getenv("SLURM_JOB_ID") == nullptr) return std::nullopt;
@@ -103,6 +77,8 @@ std::optional<Allocation> slurm_allocation() {
   // Under --pty, only the first task has the terminal, and so runs what the user types.
   Allocation allocation{.has_other_launchers = number_in("SLURM_STEP_NUM_TASKS", 1) > 1 &&
                                                std::getenv("SLURM_PTY_PORT") == nullptr};
+  const char* node = std::getenv("SLURMD_NODENAME");
+  if (node != nullptr && std::getenv("SLURM_STEP_ID") == nullptr) allocation.batch_host = node;
   for (std::uint32_t group = 0; group < suffixes.size(); ++group) {
     const Allocation component = component_of_allocation(suffixes[group]);
     for (std::size_t index = 0; index < component.hosts.size(); ++index) {
@@ -126,8 +102,7 @@ std::multimap<std::string, std::string> other_names_of_nodes() {
   std::multimap<std::string, std::string> names;
   if (const char* own = std::getenv("SLURMD_NODENAME")) names.emplace(own, "localhost");
   std::istringstream table(
-      output_of(R"(unset $(env | grep -o '^SINFO_[A-Z_]*'); )"
-                "sinfo --all --Node --noheader --format='%N %n %o' 2>/dev/null"));
+      ask_slurm("sinfo --all --Node --noheader --format='%N %n %o'").value_or(""));
   for (std::string node, host, address; table >> node >> host >> address;)
     names.insert({{node, host}, {node, address}});
   return names;

@@ -22,10 +22,6 @@ namespace tocsin::launch {
 // it gives none.
 [[nodiscard]] std::string rack_in_slurm_topology();
 
-// A shell command that prints one field of this job, such as "%L", or nothing if squeue fails.
-// `suffix` names a component of a heterogeneous job, as in its variables.
-[[nodiscard]] std::string squeue_command(std::string_view field, std::string_view suffix = "");
-
 // Asks squeue. Empty if the allocation has no time limit. Throws Error if squeue does not say.
 [[nodiscard]] std::optional<std::uint32_t> seconds_left_in_allocation();
 // Those that Slurm has not marked down. Empty if squeue does not say.

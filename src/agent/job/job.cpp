@@ -64,7 +64,7 @@ void Job::advance() {
 
 void Job::advance_sigterm_grace() {
   Termination& termination = attempt_->termination();
-  if (attempt_->attribution().is_stopped_by_sigterm()) termination.sigterm_grace().begin(true);
+  if (attempt_->attribution().is_stopped_by_sigterm()) termination.sigterm_grace().begin();
   if (termination.awaits_sigterm_grace() && services_.resources.note_saving)
     services_.resources.note_saving();
   if (recovery_.phase() == Phase::kill && !termination.sigterm_grace().is_running() &&

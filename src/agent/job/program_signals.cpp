@@ -19,17 +19,19 @@ constexpr Duration grace = 30s;  // Slurm's default for KillWait.
 SignalRelay::SignalRelay(EventLoop& loop, std::function<const LocalProcesses*()> running_processes)
     : running_processes_(std::move(running_processes)),
       timer_(loop, [this] { deliver_due(); }),
-      signals_(watch_program_signals(loop, [this](int signal, bool is_sent_to_all) {
-        State& state = states_[signal];
-        const Instant now = Clock::now();
-        if (is_sent_to_all) {
-          state = {.sent_to_all = now};
-        } else if (!state.relayed &&
-                   (!state.sent_to_all || now - *state.sent_to_all > spread_max)) {
-          state.relayed = now;
-          timer_.start(interval);
-        }
-      })) {}
+      signals_(watch_program_signals(loop, std::bind_front(&SignalRelay::on_signal, this),
+                                     /*is_for_every_kind=*/true)) {}
+
+void SignalRelay::on_signal(int signal, bool is_sent_to_all) {
+  State& state = states_[signal];
+  const Instant now = Clock::now();
+  if (is_sent_to_all) {
+    state = {.sent_to_all = now};
+  } else if (!state.relayed && (!state.sent_to_all || now - *state.sent_to_all > spread_max)) {
+    state.relayed = now;
+    timer_.start(interval);
+  }
+}
 
 // A wrapper that has started the program is spared, since a shell would die of the signal.
 void SignalRelay::deliver_due() {
@@ -54,8 +56,7 @@ SigtermGrace::SigtermGrace(const AgentContext& context, const LocalProcesses& pr
       on_begun_(std::move(on_begun)),
       timer_(context.loop, [this] { tick(); }) {}
 
-void SigtermGrace::begin(bool is_for_all) {
-  is_for_all_ |= is_for_all;
+void SigtermGrace::begin() {
   if (began_ || context_.settings.protect || processes_.is_terminated()) return;
   began_ = Clock::now();
   for (const Process& process : processes_.processes() | std::views::values) {
@@ -69,15 +70,16 @@ void SigtermGrace::begin(bool is_for_all) {
 
 // A scheduler kills the job when its own grace is over.
 Duration SigtermGrace::longest() const {
-  return spread_max +
-         (has_had_schedulers_sigterm() ? std::max(grace, context_.settings.outage_timeout) : grace);
+  return spread_max + (has_had_schedulers_sigterm() || has_had_slurms_sigterm()
+                           ? std::max(grace, context_.settings.outage_timeout)
+                           : grace);
 }
 
 void SigtermGrace::tick() {
   const Duration elapsed = Clock::now() - *began_;
   const bool is_due = elapsed >= spread_max && !std::exchange(has_delivered_, true) &&
                       !has_had_schedulers_sigterm();
-  if (has_had_sigint() || elapsed >= longest() || (is_due && !is_for_all_)) return;
+  if (has_had_sigint() || elapsed >= longest()) return;
   for (const Process& process : processes_.processes() | std::views::values) {
     if (!handlers_.contains(process.id()) || process.is_gone()) continue;
     if (is_due && !process.has_ended()) ::kill(process.pid(), SIGTERM);

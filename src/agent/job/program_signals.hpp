@@ -12,7 +12,7 @@
 
 namespace tocsin::agent {
 
-// For SIGUSR1 and SIGUSR2.
+// For the signals that are meant for the program, such as SIGUSR1.
 class SignalRelay {
  public:
   // `running_processes` returns null while the ranks are being started or restored.
@@ -24,6 +24,7 @@ class SignalRelay {
     std::optional<Instant> relayed;      // When the signal came that the ranks are yet to get.
   };
 
+  void on_signal(int signal, bool is_sent_to_all);
   void deliver_due();
 
   std::function<const LocalProcesses*()> running_processes_;
@@ -39,9 +40,8 @@ class SigtermGrace {
   SigtermGrace(const AgentContext& context, const LocalProcesses& processes,
                std::function<void()> on_begun);
 
-  // Only the first call counts. With `is_for_all` false, the rest of the job is to go on, and a
-  // handler might abort it. The ranks then get time only if a scheduler has signalled them itself.
-  void begin(bool is_for_all);
+  // Only the first call counts.
+  void begin();
   [[nodiscard]] bool is_running() const { return timer_.running() && !processes_.is_terminated(); }
   [[nodiscard]] Duration longest() const;
 
@@ -52,7 +52,6 @@ class SigtermGrace {
   const LocalProcesses& processes_;
   std::function<void()> on_begun_;
   std::optional<Instant> began_;
-  bool is_for_all_ = false;
   bool has_delivered_ = false;
   std::set<ProcessId> handlers_;
   Timer timer_;

@@ -79,6 +79,12 @@ class StdioRelay {
         seats_(std::move(pipes.seats.second)),
         seat_watch_(loop, seats_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_seat(); }),
         signals_(agent::watch_signals(loop, [this](int signal) { on_signal(signal); })),
+        program_signals_(agent::watch_program_signals(
+            loop,
+            [this](int signal, bool) {
+              if (!exit_) agent::relay_program_signal(child_, signal);
+            },
+            /*is_for_every_kind=*/true)),
         ticker_(loop, [this] { tick(); }) {}
 
   int run() {
@@ -106,6 +112,9 @@ class StdioRelay {
     using enum agent::NodeExit::Cause;
     if (outcome.cause == notice && !is_stopped_) on_notice();
     control_.send(Ended{outcome, has_dropped_ || settings_.has_lost_output});
+    // If the launcher has been lost, so has the rest of the input.
+    if (!input_has_ended_ && outcome.status == EXIT_FAILURE && outcome.job_is_over)
+      outcome.cause = agent::NodeExit::Cause::outage;
     if (settings_.on_unheard_end &&
         (control_.await_release(Duration()) || settings_.on_unheard_end(outcome)))
       return outcome.status;
@@ -206,7 +215,7 @@ class StdioRelay {
   }
 
   void on_signal(int signal) {
-    if (signal != SIGCHLD && !exit_) ::kill(child_, signal);
+    if (signal != SIGCHLD && !exit_) agent::pass_on_signal(child_, signal);
     if (signal == SIGTERM) on_notice();
     while (const std::optional<agent::ChildChange> change = agent::next_child_change()) {
       if (change->pid == child_) exit_ = change->exit;
@@ -227,6 +236,7 @@ class StdioRelay {
   agent::FlushSocket seats_;
   IoWatcher seat_watch_;
   IoWatcher signals_;
+  IoWatcher program_signals_;
   Timer ticker_;
 
   // These count pieces of output.

@@ -4,6 +4,7 @@
 
 #include "base/pipe.hpp"
 #include "launch/slurm.hpp"
+#include "launch/slurm_controller.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration tolerance = 30s;
 
 // ProxySet reaps the process. Returns no descriptor if it cannot be started.
 Descriptor start_squeue() try {
-  const std::string command = "exec </dev/null 2>/dev/null; " + squeue_command("%L");
+  const std::string command = script_for_slurm(squeue_command("%L"));
   Pipe answer = make_pipe();
   if (checked(::fork(), "start squeue") != 0) return std::move(answer.reading);
   ::dup2(answer.writing.get(), STDOUT_FILENO);
@@ -30,9 +31,8 @@ TimeLeft TimeLimitWatch::time_left() const {
   return {static_cast<std::uint32_t>(std::max(*end_ - Clock::now(), Duration()) / 1s)};
 }
 
-// A job stops with up to five minutes left, and by then the questions come every 15 s.
 void TimeLimitWatch::plan_question() {
-  timer_.start(end_ ? std::clamp<Duration>((*end_ - Clock::now()) / 20, 3s, 1min) : 1min);
+  timer_.start(interval_of_questions(end_ ? std::optional(*end_ - Clock::now()) : std::nullopt));
 }
 
 void TimeLimitWatch::ask() {
@@ -44,7 +44,7 @@ void TimeLimitWatch::ask() {
   asked_ = Clock::now();
   squeue_.emplace(proxies_.loop(), std::move(output), [this](std::string_view text) {
     answer_ += text;
-    if (answer_.ends_with('\n')) on_answer(answer_.substr(0, answer_.find('\n')));
+    if (answer_.ends_with('\n')) on_answer(field_in(answer_));
   });
 }
 

@@ -177,7 +177,7 @@ class Supervisor {
         interruption_ = number;
         deadline.start(job_.pause_tolerance + 2s);
       }
-      for (const auto& [pid, child] : agents_) ::kill(pid, number);
+      for (const auto& [pid, child] : agents_) agent::pass_on_signal(pid, number);
     });
     const IoWatcher program_signals = agent::watch_program_signals(loop, [&](int number, bool) {
       for (const auto& [pid, child] : agents_) agent::relay_program_signal(pid, number);

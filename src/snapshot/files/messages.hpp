@@ -350,8 +350,9 @@ struct ListKept {
 // There will be no more rollbacks, so the journal is removed.
 struct Finish {
   bool has_succeeded = false;
+  std::vector<std::uint64_t> printed_to;  // As in agent::ProtectSettings.
 
-  static auto fields(auto& self) { return std::tie(self.has_succeeded); }
+  static auto fields(auto& self) { return std::tie(self.has_succeeded, self.printed_to); }
 };
 
 // For `tocsin stacks`.

@@ -109,6 +109,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   for (NodeRecord& record : records_) held_inodes_.save(held, record);
   is_leaving_ = cut.is_leaving;
   held_list_.inodes = cut.printed_to;
+  releases_.note_written(journals_.home().writer());
   return {
       .answer = {.warnings = std::move(warnings),
                  .manifest = note_manifest(cut.version),
@@ -267,6 +268,10 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
                       "job again.",
                       *missed)}};
     }
+    // The agent has the inherited files, and those of --output-dir.
+    for (const std::string& descriptor : descriptors_of(::getppid()))
+      releases_.on_written(read_link(descriptor).value_or(""));
+    releases_.note_written(journals_.home().writer());
     contents().end_idle_bursts(Instant::max());
     contents().flush_open_bursts();
     answer.warnings = lost_work_.review(std::nullopt);

@@ -54,6 +54,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
            .of_changes = {.before_recording = std::bind_front(&NodeFiles::before_recording, this),
                           .after_recording =
                               [this](const change::Change& change, pid_t thread) {
+                                releases_.on_change(change);
                                 return outputs_.after_recording(
                                     change, [&] { return tracer_.families().first_of(thread); });
                               },
@@ -466,8 +467,8 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
   if (outputs_.is_durable() && !request.only_checks)
     request.drops_records ? marks_.forget_all() : marks_.forget_after(request.version);
   if (request.drops_records && !request.only_checks) reconciler_.keep_all();
-  if (runs_rank_zero_ && !request.only_checks)
-    releases_.note_start(request.drops_records && request.version == 0);
+  if (!request.only_checks)
+    releases_.note_start(runs_rank_zero_ && request.drops_records && request.version == 0);
   for_each_to_undo(request, [this](auto&&... given) {
     report_(Kept{.files = undo(given...), .is_at_end = false});
   });
@@ -559,6 +560,11 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
     marks_.add_version(quiesced_version_);
     if (!std::exchange(has_refreshed_, true)) {
       for (const Journal& journal : journals_.opened() | std::views::values) journal.keep_young();
+      // The run may have just been copied here, and the next checkpoint relies on all of it.
+      if (refresh.resumes) {
+        for (const std::string& folder : journals_.folders_of_run())
+          unsynced_.add_file_system_of(folder);
+      }
       journals_.copy_list();
       marks_.set_folder_renamed(false);
       if (refresh.spans_machines) marks_.set_shared(work.answer.shares_home);
@@ -634,6 +640,7 @@ void NodeFiles::on_full_disk() try {
 }
 
 NodeFiles::Work NodeFiles::on(const Finish& finish) {
+  if (finish.has_succeeded) releases_.note_success(finish.printed_to);
   note_end(".", finish.has_succeeded);
   contents().needed().forget_before(UINT64_MAX);
   read_log_.close();

@@ -250,6 +250,12 @@ std::vector<Flush> flushes_in(int folder) {
   return flushes;
 }
 
+bool has_final_record(int folder, const Flush& flush) {
+  return std::ranges::any_of(std::array{commit_record, salvage_record}, [&](const char* record) {
+    return ::faccessat(folder, (name_of(flush) + '/' + record).c_str(), F_OK, 0) == 0;
+  });
+}
+
 OpenFolder open_folder(const fs::path& path, FolderUse use) {
   if (use == FolderUse::write) make_folder(path);
   Descriptor handle(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));

@@ -37,6 +37,8 @@ namespace tocsin::store {
 
 // Only those of versions, and not the start of a run.
 [[nodiscard]] std::vector<Flush> flushes_in(int folder);
+// Whether that one has been committed or salvaged. Any other is unfinished.
+[[nodiscard]] bool has_final_record(int folder, const Flush& flush);
 
 enum class FolderUse { read, write, remove };
 struct OpenFolder {

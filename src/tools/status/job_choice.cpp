@@ -5,8 +5,6 @@
 #include <sodium.h>
 #include <unistd.h>
 
-#include <array>
-#include <cstdio>
 #include <filesystem>
 #include <map>
 #include <sstream>
@@ -19,6 +17,7 @@
 #include "launch/addresses.hpp"
 #include "launch/files.hpp"
 #include "launch/hosts.hpp"
+#include "launch/slurm_controller.hpp"
 
 namespace tocsin::tools::status {
 
@@ -68,8 +67,19 @@ void repeat_in_build_of_job(const std::string& id, const std::string& name, laun
   }
 }
 
+// Each host of a job is a step. Left to itself, srun prefers a node that has none.
+std::optional<std::string> node_with_step(const std::string& slurm_job) {
+  std::istringstream steps(
+      launch::ask_slurm("squeue --all --steps --noheader --format='%N %j' --jobs=" + slurm_job, 1)
+          .value_or(""));
+  for (std::string node, name; steps >> node && std::getline(steps, name);) {
+    if (name == " tocsin") return node;
+  }
+  return std::nullopt;
+}
+
 // The key of a job that Slurm has started is in no file, so only its own nodes can ask it. This
-// repeats the command on the allocation's first node. It returns only if there is no srun.
+// repeats the command on one of those. It returns only if there is no srun.
 void repeat_in_allocation(const std::string& slurm_job, const std::string& name,
                           launch::Words words) {
   std::vector<std::string> command{
@@ -77,6 +87,8 @@ void repeat_in_allocation(const std::string& slurm_job, const std::string& name,
       // On Slingshot, the hosts' steps may have taken all of the job's virtual networks.
       "--network=no_vni", "--nodes=1", "--ntasks=1", "--mem=0", "--gres=none", "--mpi=none",
       std::filesystem::read_symlink("/proc/self/exe"), name};
+  if (const std::optional<std::string> node = node_with_step(slurm_job))
+    command.insert(command.begin() + 1, "--nodelist=" + *node);
   command.insert(command.end(), words.begin(), words.end());
   command.insert(command.end(), {"--job", slurm_job});
   execute("srun", command);
@@ -94,18 +106,17 @@ std::string find_slurm_job(const std::string& id) {
       (is_number(id) && id.size() == own_id_size))
     return {};
   if (const char* own = std::getenv("SLURM_JOB_ID"); own != nullptr && id == own) return id;
-  const std::string command = fmt::format(
-      "squeue --all --noheader --format='%A %i' --user={} --jobs={} 2>/dev/null", ::geteuid(), id);
-  // NOLINTNEXTLINE(cert-env33-c): the id has no character that a shell would act on.
-  std::FILE* output = ::popen(command.c_str(), "re");
-  if (output == nullptr) return {};
-  std::map<std::string, std::string> numbers;  // By the ids that squeue shows.
-  for (std::array<char, 256> line{}; std::fgets(line.data(), line.size(), output) != nullptr;) {
-    std::string number;
-    std::string shown;
-    if (std::istringstream(line.data()) >> number >> shown) numbers[shown] = number;
+  const std::optional<std::string> answer = launch::ask_slurm(
+      fmt::format("squeue --all --noheader --format='%A %i' --user={} --jobs={}", ::geteuid(), id));
+  if (!answer) {
+    throw Error(
+        fmt::format("Slurm does not say whether {} is one of its jobs\n"
+                    "  On a node of the job, give all 16 digits of Tocsin's own id.",
+                    id));
   }
-  ::pclose(output);
+  std::map<std::string, std::string> numbers;  // By the ids that squeue shows.
+  std::istringstream lines(*answer);
+  for (std::string number, shown; lines >> number >> shown;) numbers[shown] = number;
   if (numbers.size() > 1 && numbers.begin()->first.find('_') != id.npos)
     throw Error(fmt::format("Slurm's job {} is an array\n  Name one of its tasks, as in --job {}.",
                             id, numbers.begin()->first));

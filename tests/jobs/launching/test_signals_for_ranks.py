@@ -1,6 +1,7 @@
 """A signal that is meant for the program reaches each rank once, and SIGTERM leaves it time to save itself."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -30,6 +31,7 @@ int main(int count, char** words) {
   if (count > 1 && strcmp(words[1], "survives") == 0) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   signal(SIGUSR1, note);
   signal(SIGUSR2, note);
+  signal(SIGALRM, note), signal(SIGXCPU, note), signal(SIGRTMIN, note), signal(SIGRTMAX, note);
   if (!is_alone || rank == 0) signal(SIGTERM, note);
   dprintf(1, "ready\n");
   while (!is_to_end && access("stop", F_OK) != 0) usleep(5000);
@@ -125,9 +127,9 @@ def test_it_reaches_the_ranks_of_other_hosts(new_site, job, to_all):
     check_got_usr1_once(job, launcher.pid)
 
 
-def start_under_slurm(new_site, job):
+def start_under_slurm(new_site, job, *words):
     site = new_site(2).start_slurm()
-    launcher = site.launch(job, "salloc", "-Q", "-N2", f"-n{RANKS}", "-O", "mpiexec", "./listener")
+    launcher = site.launch(job, "salloc", "-Q", "-N2", f"-n{RANKS}", "-O", "mpiexec", "./listener", *words)
     job.wait_for_output("^ready", count=RANKS)
     (mpiexec,) = processes.children(launcher.pid)
     return site, mpiexec
@@ -142,6 +144,26 @@ def test_it_does_under_slurm(new_site, job, is_slurms):
     site, mpiexec = start_under_slurm(new_site, job)
     signal_steps(site, job, mpiexec, "USR1") if is_slurms else os.kill(mpiexec, signal.SIGUSR1)
     check_got_usr1_once(job, mpiexec)
+
+
+def signal_tasks(site, job, number):
+    """As proctrack/cgroup does, where this cluster's plug-in signals every process. in_guests/test_slurm_cgroups.py has the real one."""
+    daemons = [pid for pid in site.pids(*site.hosts) if processes.read(pid, "comm").startswith("slurmstepd")]
+    tasks = [pid for daemon in daemons for pid in processes.children(daemon)]
+    assert len(tasks) == len(site.hosts)
+    shutil.copy("/bin/bash", job.folder / "slurmstepd")
+    subprocess.run([job.folder / "slurmstepd", "-c", f'kill -{int(number)} "$@"; sleep 0.2; exit', "bash", *map(str, tasks)], check=True)
+
+
+@pytest.mark.parametrize("only_tasks", [False, True], ids=["every process", "only the tasks"])
+def test_so_does_each_other_signal_that_slurm_may_warn_with(new_site, job, only_tasks):
+    site, mpiexec = start_under_slurm(new_site, job)
+    numbers = [signal.SIGUSR1, signal.SIGALRM, signal.SIGXCPU, signal.SIGRTMIN, signal.SIGRTMAX]
+    for number in numbers:
+        signal_tasks(site, job, number) if only_tasks else signal_steps(site, job, mpiexec, int(number))
+    job.wait_until(lambda: all(len(receivers(job, number)) >= RANKS for number in numbers), "the signals")
+    check_got_usr1_once(job, mpiexec)
+    assert [receivers(job, number) for number in numbers] == [list(range(RANKS))] * len(numbers)
 
 
 def let_save(job, ranks=range(RANKS)):
@@ -178,3 +200,14 @@ def test_ranks_on_other_hosts_get_their_grace(new_site, job):
     job.wait_for_output("^ready", count=RANKS)
     launcher.terminate()
     assert let_save(job) == 128 + signal.SIGTERM
+
+
+@pytest.mark.parametrize("words", [[], ["survives"]], ids=["plain", "a job that could lose a node"])
+@pytest.mark.parametrize("only_tasks", [False, True], ids=["every process", "only the tasks"])
+def test_slurms_sigterm_begins_the_grace_too(new_site, job, only_tasks, words):
+    site, mpiexec = start_under_slurm(new_site, job, *words)
+    signal_tasks(site, job, signal.SIGTERM) if only_tasks else signal_steps(site, job, mpiexec, "TERM")
+    job.wait_until(lambda: len(receivers(job, signal.SIGTERM)) >= RANKS, "SIGTERM")
+    time.sleep(1.5)  # Longer than an agent waits before it passes a signal on.
+    status = let_save(job)
+    assert status == 128 + signal.SIGTERM or (words and status == 0)

@@ -7,8 +7,9 @@ import subprocess
 import gating
 import pytest
 from gating import open_gate
-from harness import HANG_LIMIT, processes, tool
+from harness import BUILD, HANG_LIMIT, HAS_ROOT, processes, tool
 from harness.shared_folder import Mount
+from protected_runs.test_protect_upgrades import RELEASE, needs_release
 from protecting import kill_nodes, kill_rank, needs_images
 from storing import checkpoint
 
@@ -16,6 +17,7 @@ pytestmark = needs_images
 
 FOLDER = ["--checkpoint-dir", "saved"]
 PENDING = 124
+NOBODY = 65534
 HELPERS = """
 rank = int(os.environ["TOCSIN_RANK"])
 def write(name, text="whole", mode="w"):
@@ -57,6 +59,15 @@ def begin_waiting(job, name):
     requests = ".tocsin-undo-*/awaited/file.*"
     job.wait_until(lambda: any(processes.text_of(note).endswith(name) for note in job.folder.glob(requests)), "the request")
     return waiter
+
+
+def with_squeue(job, script):
+    """Variables under which that script answers for Slurm. It has the id that was asked about in $id."""
+    squeue = job.folder / "slurm/squeue"
+    squeue.parent.mkdir(exist_ok=True)
+    squeue.write_text(f'#!/bin/sh\n[ -z "$SQUEUE_PARTITION" ] || exit 0\nfor word; do id=${{word#--jobs=}}; done\n{script}\n')
+    squeue.chmod(0o755)
+    return {**os.environ, "PATH": f"{squeue.parent}:{os.environ['PATH']}", "SQUEUE_PARTITION": "other"}
 
 
 def released(job):
@@ -113,11 +124,13 @@ def test_nor_is_one_that_takes_the_jobs_standard_output_or_error(job, layout):
     launcher = job.launch("sh", "-c", 'exec "$@" >result 2>errors', "sh", tool("mpiexec"), "--protect", "--checkpoint-every", "200ms",
                           "-n", 2, *layout, *command)
     job.wait_until(lambda: processes.text_of(job.folder / "result").count("at gate 1") == 2, "the gate")
+    waiter = begin_waiting(job, "result")
     (job.folder / "control").touch()  # It is now the youngest of the three.
     assert wait_for(job, "control").returncode == 0
     assert look(job, "result") == look(job, "errors") == PENDING
     open_gate(job, 1)
-    assert job.wait_for_exit(launcher) == 0 and wait_for(job, "result").returncode == 0
+    assert job.wait_for_exit(launcher) == 0 and wait_for(job, "--finished", "result").returncode == 0
+    assert waiter.wait(HANG_LIMIT) == 0
 
 
 CHANGES = {
@@ -182,9 +195,9 @@ def test_a_job_that_succeeds_releases_all_that_it_has_written(job, store):
     waiter, in_vain = begin_waiting(job, "out"), begin_waiting(job, "never")
     open_gate(job, 1)
     assert waiter.wait(HANG_LIMIT) == 0 and in_vain.wait(HANG_LIMIT) == 1
-    assert job.wait() == 0 and look(job, "out") == 0 and not list(job.folder.glob(".tocsin-undo-*"))
+    assert job.wait() == 0 and look(job, "--finished", "out") == 0 and not list(job.folder.glob(".tocsin-undo-*"))
     (job.folder / "out").write_text("somebody else's")
-    assert look(job, "out") == 1
+    assert look(job, "--finished", "out") == 1
 
 
 @either_store
@@ -200,7 +213,7 @@ def test_a_job_that_fails_releases_nothing_even_once_another_has_succeeded(job, 
         processes.send(pids, signal.SIGKILL)
     assert waiter.wait(HANG_LIMIT) == 1 and job.wait() != 0
     assert job.wait_for_exit(job.launch(tool("mpiexec"), "--protect", "-n", 1, "true")) == 0
-    assert look(job, "out") == 1
+    assert look(job, "--finished", "out") == 1
 
 
 def test_a_job_without_protection_releases_nothing(job):
@@ -214,13 +227,9 @@ def test_a_stopped_run_is_waited_for_while_slurm_has_its_batch_job(job):
     start(job, "write('out'); gate()", flags=FOLDER, under=["env", "SLURM_JOB_ID=41"])
     checkpoint(job, "--stop")
     assert job.wait() == 85
-    squeue = job.folder / "gates/squeue"
-    squeue.write_text(f'#!/bin/sh\n[ "$2" = --jobs=41 ] && cat {job.folder}/queue\n')
-    squeue.chmod(0o755)
-    with_slurm = {**os.environ, "PATH": f"{squeue.parent}:{os.environ['PATH']}"}
-    assert look(job, "out", env=with_slurm) == 1
-    (job.folder / "queue").write_text("41 PENDING\n")
-    assert look(job, "out", env=with_slurm) == PENDING
+    assert look(job, "out", env=with_squeue(job, "true")) == 1
+    assert look(job, "out", env=with_squeue(job, "[ $id != 41 ] || echo 41")) == PENDING
+    assert look(job, "out", env=with_squeue(job, "echo Socket timed out >&2; exit 1")) == PENDING
 
 
 @either_store
@@ -235,11 +244,11 @@ def test_a_machine_that_has_only_the_file_server_can_wait(job, store, tmp_path):
         assert look(job, "second", under=login.enter(work)) == PENDING
         (host.view / "gates/1").touch()
         assert job.wait() == 0
-        assert wait_for(job, "second", under=login.enter(work)).returncode == 0
+        assert wait_for(job, "--finished", "second", under=login.enter(work)).returncode == 0
 
 
-def succeed_in(job, folder):
-    assert job.wait_for_exit(job.launch("env", "-C", folder, tool("mpiexec"), "--protect", "-n", 1, "true")) == 0
+def succeed_in(job, folder, script="true", variables=()):
+    assert job.wait_for_exit(job.launch("env", "-C", folder, *variables, tool("mpiexec"), "--protect", "-n", 1, "sh", "-c", script)) == 0
     job.launchers.pop()
 
 
@@ -263,33 +272,119 @@ def test_a_job_that_ends_in_a_nearer_folder_does_not_hide_the_writer(job, state)
 @pytest.mark.parametrize("launcher", [["mpiexec"], ["tocsin", "run"]], ids=" ".join)
 def test_a_finished_runs_file_is_not_released_while_the_next_job_starts(job, launcher):
     """The launcher stands still before it has made anything, as it reads its arguments from a pipe."""
-    (job.folder / "out").write_text("stale")
-    succeed_in(job, ".")
-    assert look(job, "out") == 0
+    succeed_in(job, ".", "echo stale >out")
+    assert look(job, "--finished", "out") == 0
     os.mkfifo(job.folder / "arguments")
     job.launch(tool(launcher[0]), *launcher[1:], "--protect", "-configfile", "arguments")
     with open(job.folder / "arguments", "w") as arguments:
-        assert look(job, "out") == PENDING
+        assert look(job, "--finished", "out") == PENDING
         arguments.write("-n 1 cp new out\n")
         (job.folder / "new").write_text("fresh")
-    assert wait_for(job, "out").returncode == 0 and (job.folder / "out").read_text() == "fresh"
+    assert wait_for(job, "--finished", "out").returncode == 0 and (job.folder / "out").read_text() == "fresh"
     assert job.wait() == 0
 
 
 def test_a_job_may_await_a_finished_runs_file(job):
-    (job.folder / "out").write_text("whole")
-    succeed_in(job, ".")
-    assert job.start(tool("tocsin"), "await", "out").wait() == 0
+    succeed_in(job, ".", "echo whole >out")
+    assert job.start(tool("tocsin"), "await", "--finished", "out").wait() == 0
 
 
-@pytest.mark.parametrize("looks_before", [0, 1])
-def test_a_finished_runs_file_is_not_released_while_slurm_has_the_named_job(job, looks_before):
-    """The job may also show only at the second look."""
-    (job.folder / "out").write_text("stale")
-    succeed_in(job, ".")
-    squeue = job.folder / "squeue"
-    squeue.write_text(f'#!/bin/sh\n[ "$2" = --jobs=41 ] && echo >>looks && [ $(wc -l <looks) -gt {looks_before} ] && echo 41 PENDING\n')
-    squeue.chmod(0o755)
-    with_slurm = {**os.environ, "PATH": f"{job.folder}:{os.environ['PATH']}"}
-    assert look(job, "--job", "41", "out", env=with_slurm) == PENDING
-    assert look(job, "--job", "40", "out", env=with_slurm) == 0
+SLURMS_ANSWERS = {"queued": ("echo $id", PENDING), "silent": ("echo Socket timed out >&2; exit 1", PENDING), "cancelled": ("true", 1),
+                  "forgotten": ("echo slurm_load_jobs error: Invalid job id specified >&2; exit 1", 1)}
+
+
+@pytest.mark.parametrize("answer", SLURMS_ANSWERS)
+def test_only_the_named_job_releases_a_file_whatever_slurm_says(job, answer):
+    succeed_in(job, ".", "echo old >out", ["SLURM_JOB_ID=40", "SLURM_ARRAY_JOB_ID=38", "SLURM_ARRAY_TASK_ID=2"])
+    succeed_in(job, ".", "echo next >later", ["SLURM_JOB_ID=39"])
+    script, status = SLURMS_ANSWERS[answer]
+    looks = {name: look(job, "--job", name, "out", env=with_squeue(job, script)) for name in ["41", "39", "38_1", "40", "38_2", "38"]}
+    assert looks == {"41": status, "39": status, "38_1": status, "40": 0, "38_2": 0, "38": 0}
+
+
+def test_nor_does_another_job_that_is_running(job):
+    start(job, "write('out'); gate()", under=["env", "SLURM_JOB_ID=40"])
+    queued = with_squeue(job, "echo $id")
+    release(job, "--job", "40", "out", env=queued)
+    assert look(job, "--job", "41", "out", env=queued) == PENDING
+
+
+@pytest.mark.parametrize("end", ["finished", "stopped"])
+def test_a_run_that_ended_before_the_command_counts_only_if_the_user_says_so(job, end):
+    start(job, "write('out'); gate()", flags=FOLDER)
+    release(job, "out")
+    open_gate(job, 1) if end == "finished" else checkpoint(job, "--stop")
+    assert job.wait() == (0 if end == "finished" else 85)
+    answer = wait_for(job, "--timeout", "1ms", "out")
+    assert answer.returncode == 1 and "give --finished" in answer.stderr
+    assert look(job, "--finished", "out") == 0
+
+
+WRITERS = {
+    "made": "write('days/out')",
+    "renamed": "write('draft'); rank or os.rename('draft', 'days/out')",
+    "in a renamed folder": "rank or os.mkdir('draft'); write('draft/out'); rank or (os.rename('days', 'old'), os.rename('draft', 'days'))",
+    "by a child": "rank or os.system('echo whole >days/out')",
+    "only read": "rank or open('days/out').close()",
+    "only linked": "rank or os.link('days/out', 'backup')",
+    "left alone": "pass",
+    "by somebody else": "pass",
+}
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+@pytest.mark.parametrize("outlives_host", [False, True], ids=["at the end", "after a loss"])
+def test_only_what_the_run_has_written_is_released(job, writer, outlives_host):
+    (job.folder / "days").mkdir()
+    (job.folder / "days/out").write_text("last week's")
+    is_runs = not writer.startswith(("only", "left", "by somebody"))
+    start(job, f"gate(); {WRITERS[writer]}; write('control'); gate(); gate()", nodes=3)
+    if writer == "by somebody else":
+        (job.folder / "days/out").write_text("a part of it, as from tee")
+    go_on(job, 1)
+    if outlives_host:
+        checkpoint(job)
+        kill_nodes(job, 0)
+        go_on(job, 2)
+        release(job, "control")
+        assert look(job, "days/out") == (0 if is_runs else PENDING)
+    else:
+        waiter = begin_waiting(job, "days/out")
+        for gate in 2, 3:
+            open_gate(job, gate)
+        assert waiter.wait(HANG_LIMIT) == (0 if is_runs else 1) and job.wait() == 0
+
+
+def test_the_end_releases_an_inherited_file_and_those_of_the_output_folder(job):
+    start(job, "os.write(5, b'row'); gate()", flags=["--output-dir", "logs"], under=["sh", "-c", 'exec "$@" 5>rows', "sh"])
+    waiters = [begin_waiting(job, name) for name in ["rows", "logs/node-0.out"]]
+    open_gate(job, 1)
+    assert [waiter.wait(HANG_LIMIT) for waiter in waiters] == [0, 0] and job.wait() == 0
+
+
+@needs_release
+def test_a_run_of_the_last_release_can_be_awaited(job):
+    command = gating.model(job.folder, HELPERS + "write('first'); file = open('second', 'w'); gate()")
+    model = job.folder / "model.py"
+    model.write_text(model.read_text().replace(str(BUILD / "lib"), str(RELEASE / "0.4.0-rc/lib")))
+    launcher = job.launch(RELEASE / "0.4.0-rc/bin/mpiexec", "--protect", "--checkpoint-every", "200ms", "-n", 1, *command)
+    job.wait_for_output("^at gate 1")
+    waiter = begin_waiting(job, "second")
+    assert wait_for(job, "first").returncode == 0
+    open_gate(job, 1)
+    assert job.wait_for_exit(launcher) == 0 and waiter.wait(HANG_LIMIT) == 0 and look(job, "--finished", "second") == 0
+
+
+@pytest.mark.skipif(not HAS_ROOT, reason="acting as another user needs root")
+@pytest.mark.parametrize("owner, mode", [(NOBODY, 0o755), (-1, 0o777)], ids=["another's", "open to all"])
+def test_the_notes_on_a_folder_that_others_can_change_count_for_nothing(job, owner, mode):
+    (work := job.folder / "scratch/work").mkdir(parents=True)
+    succeed_in(job, work, "echo whole >whole")
+    (work / "half").write_text("half")
+    for kind, text in ("runs", f"1 {2**62} 7"), ("finished", f"{2**62}"):
+        os.setxattr(work.parent, f"user.tocsin.{kind}.{os.geteuid()}", text.encode())
+    os.chown(work.parent, owner, -1)
+    work.parent.chmod(mode)
+    assert look(job, "--finished", "half", folder=work) == look(job, "--job", "7", "half", folder=work) == 1
+    os.setxattr(work.parent, f"user.tocsin.failed.{os.geteuid()}", f"{2**62}".encode())
+    assert look(job, "--finished", "whole", folder=work) == 0

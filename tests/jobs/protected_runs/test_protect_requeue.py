@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import processes, tool
+from harness import processes, program, tool
 from protected_runs.test_protect_slurm import Batch, await_steps
 from protecting import ORDINARY, check_files, needs_images
 
@@ -136,3 +136,100 @@ def test_a_serial_step_that_meets_the_time_limit_begins_again_in_a_new_allocatio
     job.wait_for_exit(launcher)
     (job.folder / "go").touch()
     assert job.wait_for_exit(job.launch(*command)) == 0 and processes.text_of(job.folder / "log") == "a\nb\n"
+
+
+HOLD = f"{program('file_steps')} @a"
+
+
+def trapping_script(job, command):
+    (job.folder / "job.sbatch").write_text(f"#!/bin/bash\n#SBATCH --requeue\ntrap : TERM\n{command}\necho $? >>after\n")
+    return ["job.sbatch"]
+
+
+@pytest.mark.parametrize("asker", ["the job", "an operator"])
+def test_the_later_lines_of_a_script_that_traps_sigterm_wait_too(new_site, job, asker):
+    site = new_site(3).start_slurm(settings="KillWait=8")
+    batch = Batch(site, job, script=trapping_script(job, f"{COMMAND} {HOLD}"))
+    await_flush(site, job)
+    if asker == "the job":
+        job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--stop", "--timeout", "60s", node=0))
+    else:
+        site.on_login("scontrol", "requeue", "1")
+    batch.await_state("PENDING")
+    (job.folder / "a").touch()
+    batch.start_again(is_brief=True)
+    batch.await_state("COMPLETED")
+    assert processes.text_of(job.folder / "after") == "0\n"
+
+
+@pytest.mark.parametrize("mode, state", [("CANCEL", "PREEMPTED"), ("REQUEUE", "PENDING")])
+def test_slurm_decides_what_follows_a_preemption_with_a_grace_time(new_site, job, mode, state):
+    site = new_site(3).start_slurm(settings=f"""KillWait=1
+        PreemptType=preempt/partition_prio
+        PreemptMode={mode}
+        PartitionName=low Nodes=ALL PriorityTier=1 PreemptMode={mode} GraceTime=8
+        PartitionName=high Nodes=ALL PriorityTier=9 PreemptMode=off""")
+    batch = Batch(site, job, "-plow", "--exclusive", script=trapping_script(job, f"{COMMAND} {HOLD}"))
+    await_flush(site, job)
+    Batch(site, job, "-phigh", "--exclusive", script=["--wrap", "true"], number=2).await_state("COMPLETED")
+    batch.await_state(state)
+    assert "Run the same command again" in batch.output and "is being requeued" not in batch.output
+    assert not (job.folder / "after").exists()
+
+
+def test_a_job_of_local_nodes_is_a_step_and_so_is_saved_by_a_signal_to_the_steps(new_site, job):
+    site = new_site(1).start_slurm()
+    command = f"{tool('mpiexec')} --protect --checkpoint-dir saved --local-nodes 2 sh -c 'echo size $TOCSIN_SIZE; exec {HOLD}'"
+    batch = Batch(site, job, "--nodes=1", "--ntasks=3", script=trapping_script(job, command))
+    site.wait_until(lambda: "at a" in batch.output, "the gate")
+    site.on_login("scancel", "--signal=TERM", "1")
+    batch.await_state("COMPLETED")
+    assert processes.text_of(job.folder / "after") == "85\n" and batch.output.count("size 2") == 2
+
+
+def launch_with_scontrol(job, script, *command):
+    """The stand-in has the line `state` about the job, and its $1 is the subcommand."""
+    (job.folder / "scontrol").write_text(f"#!/bin/sh\nnow=$(date +%s)\nstate='JobId=1 UserId=me JobState=RUNNING BatchFlag=1'\n{script}\n")
+    (job.folder / "scontrol").chmod(0o755)
+    return job.launch(tool("mpiexec"), *command, env={"SLURM_JOB_ID": "1", "PATH": f"{job.folder}:/usr/bin:/bin"})
+
+
+SERIAL = ["--step", "saved", "sh", "-c", "echo begun; sleep 1000"]
+
+
+def test_a_serial_step_notices_a_limit_that_is_cut_and_asks_a_busy_controller_again(job):
+    launcher = launch_with_scontrol(job, """
+        [ $1 != requeue ] || { echo >>requests; [ $(wc -l <requests) = 2 ]; exit; }
+        [ -e asked ] && end=$now || end=$((now + 100))
+        touch asked
+        echo $state Restarts=0 StartTime=$((now - 3000)) EndTime=$end""", *SERIAL)
+    job.wait_until(lambda: processes.text_of(job.folder / "requests") == "\n\n", "the second request", limit=60)
+    launcher.send_signal(signal.SIGINT)
+    job.wait_for_exit(launcher)
+
+
+def test_a_flush_that_has_not_ended_is_no_progress(job):
+    first = job.launch(tool("mpiexec"), "--protect", "--checkpoint-dir", "model", *HOLD.split())
+    job.wait_for_output("^at a")
+    first.terminate()
+    assert job.wait_for_exit(first) == 85
+    name = next(job.folder.glob("model/version-*")).name
+    launcher = launch_with_scontrol(job, """
+        [ -e unfinished ] && end=$now || end=$((now + 20))
+        echo $state Restarts=0 StartTime=$now EndTime=$end""", *SERIAL)
+    job.wait_for_output("^begun")
+    (job.folder / "saved" / name).mkdir(mode=0o700)
+    (job.folder / "unfinished").touch()
+    job.wait_for_output("has saved nothing|is being requeued")
+    launcher.send_signal(signal.SIGINT)
+    job.wait_for_exit(launcher)
+    assert "is being requeued" not in job.stderr
+
+
+def test_a_run_that_loses_its_input_with_the_batch_host_is_requeued(site, job):
+    command = f"{COMMAND} {program('file_steps')} @a '0:cat >table' < <(echo first; sleep 1000)"
+    batch = Batch(site, job, "--no-kill", script=trapping_script(job, command))
+    await_flush(site, job)
+    lose(site, 0)
+    (job.folder / "a").touch()
+    batch.await_state("PENDING")

@@ -929,3 +929,29 @@ def test_an_open_that_could_have_made_an_input_does_not_hide_that_it_was_overwri
     (job.folder / "b").touch()
     refused = next_run().start(*command, flags=ON_DISK)
     assert refused.wait() != 0 and f"has overwritten {job.folder}/forcing" in refused.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("copied", ["work", "work/saved"])
+def test_a_checkpoint_of_a_run_that_has_just_been_copied_outlasts_the_power(job, disk, copied):
+    def start():
+        (job.folder / "events.jsonl").unlink(missing_ok=True)
+        return job.launch(*disk.enter(job.folder), "env", "-C", "work", f"PWD={job.folder}/work", tool("mpiexec"), *ON_DISK, "--events",
+                          job.folder / "events.jsonl", "--protect-ignore", job.folder / "gates", STEPS, "0:seq 50000 >day",
+                          f"@{job.folder}/gates/a", f"@{job.folder}/gates/b")
+
+    for name in "work", "gates":
+        (job.folder / name).mkdir()
+    first = start()
+    save_at(job, ".*a$", "--stop")
+    assert job.wait_for_exit(first) == SAVED
+    subprocess.run([*disk.enter(job.folder), "sh", "-ec", f"mv {copied} {disk.folder}/moved; ln -s {disk.folder}/moved {copied}"], check=True)
+    (job.folder / "gates/a").touch()
+    second = start()
+    save_at(job, ".*b$")
+    disk.cut_power(job.pids())
+    job.wait_for_exit(second)
+    (job.folder / "gates/b").touch()
+    assert job.wait_for_exit(start()) == 0
+    day = disk.view / "moved/day" if copied == "work" else job.folder / "work/day"
+    assert len(processes.text_of(day).split()) == 50000

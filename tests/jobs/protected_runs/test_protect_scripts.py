@@ -307,7 +307,7 @@ def test_with_a_folder_on_each_host_all_hosts_lines_are_printed_again(new_site, 
 
 def test_a_table_that_a_skip_has_refilled_is_released(job):
     for _ in range(2):
-        assert run(job, f"{step('solve')} seq 9 >table && {tool('tocsin')} await table") == 0
+        assert run(job, f"{step('solve')} seq 9 >table && {tool('tocsin')} await --finished table") == 0
 
 
 # Files that a skip puts back

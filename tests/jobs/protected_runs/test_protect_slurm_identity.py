@@ -1,6 +1,8 @@
 """The batch script and the tools act on the job that is meant, and on no other."""
 
-from harness import processes, program
+import signal
+
+from harness import processes, program, tool
 from harness.job import ROOT
 from protecting import needs_images
 
@@ -71,3 +73,20 @@ def test_output_that_was_lost_before_a_stop_fails_the_runs_end(new_site, job):
     site.wait_until_clean()
     (job.folder / "a").touch()
     assert job.wait_for_exit(site.launch(job, *command)) == 1 and "before one of its stops" in job.stderr
+
+
+def test_a_job_that_has_lost_a_node_is_reached_from_the_login_node(new_site, job):
+    site = new_site(3).start_slurm()
+    submit(site, job, "-N3", "--no-kill", "--wrap", f"mpiexec --protect --spare-nodes 1 {STEPS} @a")
+    await_gate(site, job, 1)
+    processes.send([pid for pid in site.pids(1) if processes.read(pid, "comm") == "tocsin-agent\n"], signal.SIGKILL)
+    site.wait_until(lambda: "h1" not in site.on_login("squeue", "--steps", "--noheader", "--format=%N"), "that node's step to end")
+    assert job.wait_for_exit(site.launch(job, "tocsin", "status", "--timeout", "60s", "--job", "1")) == 0
+    (job.folder / "a").touch()
+    site.wait_until_clean()
+
+
+def test_a_number_is_not_taken_for_tocsins_id_while_slurm_is_silent(job):
+    (job.folder / "squeue").symlink_to("/bin/false")
+    assert job.wait_for_exit(job.launch(tool("tocsin"), "checkpoint", "--stop", "--job", "1", env={"PATH": f"{job.folder}:/usr/bin"})) == 1
+    assert "Slurm does not say" in job.stderr

@@ -27,7 +27,7 @@ namespace tocsin::snapshot::files {
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
 //   reads.JOB-NODE/          In a home journal, what that node has read (recording/read_log.hpp).
 //   saved.*, origin.*, active.*, renamed  In a durable home journal (run_marks.hpp).
-//   begun, batch.*, awaited/, VERSION/held.*  In a home journal (releases.hpp).
+//   begun, batch.*, written.*, awaited/, VERSION/held.*  In a home journal (releases.hpp).
 //   listed.HASH              In a durable home journal (noted_folders.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
 //   VERSION/writes.WRITER.N  The hashes of what it has written (write_log.hpp).

@@ -25,7 +25,7 @@ bool belongs_to_journal(std::string_view entry) {
        "listed",   "locks",  "logged",  "made",    "mapped",  "name",   "nameless", "oldest",
        "orders",   "origin", "other",   "parted",  "passage", "paths",  "place",    "probe",
        "progress", "reads",  "removed", "renamed", "saved",   "shared", "staged",   "stopped",
-       "used",     "waived", "writer"});
+       "used",     "waived", "writer",  "written"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
          entry.find_first_not_of("0123456789") == entry.npos;
 }

@@ -353,6 +353,13 @@ void Journals::start_logs(std::uint64_t version) {
   for (Journal& journal : by_folder_ | std::views::values) journal.start_log(version);
 }
 
+std::vector<std::string> Journals::folders_of_run() const {
+  std::vector<std::string> folders{checkpoint_folder_};
+  for (const Journal& journal : by_folder_ | std::views::values) folders.push_back(journal.path());
+  for (const std::string& path : ignored_) folders.insert(folders.end(), {path, parent_of(path)});
+  return folders;
+}
+
 void Journals::leave() {
   start_logs(version_);
   home_->fence(writer_);

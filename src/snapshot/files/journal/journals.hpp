@@ -93,6 +93,8 @@ class Journals {
   // Since `copy_list`. It may run on another thread, beside anything but that.
   [[nodiscard]] bool is_checkpoint_folder_renamed() const;
   [[nodiscard]] const std::string& checkpoint_folder() const { return checkpoint_folder_; }
+  // A folder on each file system that has the run's checkpoints, records or ignored files.
+  [[nodiscard]] std::vector<std::string> folders_of_run() const;
 
  private:
   // Where hosts have folders of their own, one mount of a device may be shared and another not.

@@ -6,9 +6,12 @@
 
 #include <filesystem>
 #include <ranges>
+#include <sstream>
 
+#include "base/checksum.hpp"
 #include "base/mark_file.hpp"
 #include "base/own_entry.hpp"
+#include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/listing.hpp"
 #include "snapshot/files/undo/history.hpp"
 
@@ -17,10 +20,19 @@ namespace {
 
 // Takes the place of the working folder's extended attributes, where its file system has none.
 constexpr const char* ends_folder = ".tocsin-undo-ends";
+// On ext4, all of a folder's extended attributes share one block.
+constexpr std::size_t note_size_max = 2000;
+constexpr std::size_t known_count_max = 1 << 16;
+
+std::string note_name(std::string_view kind) {
+  return fmt::format("user.tocsin.{}.{}", kind, ::geteuid());
+}
 
 std::string end_name(bool has_succeeded) {
-  return fmt::format("user.tocsin.{}.{}", has_succeeded ? "finished" : "failed", ::geteuid());
+  return note_name(has_succeeded ? "finished" : "failed");
 }
+
+std::uint64_t key_of(const std::string& path) { return checksum(std::as_bytes(std::span(path))); }
 
 // Makes the file if need be, and gives it the time of its file system.
 void touch(const std::string& path) {
@@ -28,12 +40,51 @@ void touch(const std::string& path) {
 }
 
 // The working folder may be shared, so `ends_folder` counts only if it is as private as a journal.
-Descriptor open_end_mark(const std::string& folder, bool has_succeeded, int flags) try {
+Descriptor open_end_mark(const std::string& folder, const std::string& name, int flags) try {
   const auto ends = JournalFolder::open_private(join(folder, ends_folder));
   if (!ends) return {};
-  return open_own_entry(open_file(ends->path(), O_PATH).get(), end_name(has_succeeded), flags);
+  return open_own_entry(open_file(ends->path(), O_PATH).get(), name, flags);
 } catch (const Error&) {
   return {};
+}
+
+// Whoever owns a folder can set its attributes, and so can whoever may write to it, unless it is
+// sticky. Those who can do so to the command's own folder can replace the files that it names.
+bool may_trust_attributes_of(const std::string& folder) {
+  const Status status = status_of(join(folder, ".")).value_or(Status{});
+  const bool is_open_to_all = (status.attributes.mode & (S_IWOTH | S_ISVTX)) == S_IWOTH;
+  return (status.attributes.owner == ::geteuid() && !is_open_to_all) ||
+         status.id == status_of(".").value_or(Status{}).id;
+}
+
+std::string read_attribute(const std::string& folder, const std::string& name) {
+  std::string text(may_trust_attributes_of(folder) ? note_size_max : 0, '\0');
+  const ssize_t size = ::getxattr(folder.c_str(), name.c_str(), text.data(), text.size());
+  return text.substr(0, std::max<ssize_t>(size, 0));
+}
+
+// By the clock of the folder's file system. Zero if it cannot be changed.
+std::int64_t time_in(const std::string& folder) {
+  if (::access(folder.c_str(), W_OK) != 0 || ::utimensat(AT_FDCWD, folder.c_str(), nullptr, 0) != 0)
+    return 0;
+  return status_of(join(folder, ".")).value_or(Status{}).stamp.modified_ns;
+}
+
+// Each run is a line such as "BEGUN ENDED 41 40_1 -CHECKSUM".
+void store_runs(const std::string& folder, const std::vector<FinishedRun>& runs) {
+  std::string text;
+  for (const FinishedRun& run : runs | std::views::reverse) {
+    std::string line =
+        fmt::format("{} {} {}", run.begun_ns, run.ended_ns, fmt::join(run.batch_jobs, " "));
+    for (const std::uint64_t key : run.foreign) line += fmt::format(" -{}", key);
+    if (line.size() + text.size() >= note_size_max) break;
+    text.insert(0, line + '\n');
+  }
+  const std::string name = note_name("runs");
+  if (::setxattr(folder.c_str(), name.c_str(), text.data(), text.size(), 0) == 0) return;
+  text.resize(note_size_max, ' ');  // No reader may find the file empty.
+  std::ignore =
+      ::write(open_end_mark(folder, name, O_WRONLY | O_CREAT).get(), text.data(), text.size());
 }
 
 std::int64_t time_of(const std::string& path, std::int64_t if_missing = 0) {
@@ -147,10 +198,26 @@ Releases::Verdict Releases::judge(const std::string& path) const try {
     return Verdict::pending;
   const std::optional<Status> again = status_of(follow(path, names));
   if (!again || inode_state_of(*again) != inode_state_of(*file)) return Verdict::pending;
-  return file->stamp.modified_ns < time_of(join(home_, "begun"), INT64_MAX) ? Verdict::predates_run
-                                                                            : Verdict::released;
+  const bool is_modified = file->stamp.modified_ns >= time_of(join(home_, "begun"), INT64_MAX);
+  return is_modified && (!notes_written() || has_written(real)) ? Verdict::released
+                                                                : Verdict::unwritten;
 } catch (const Error&) {
   return Verdict::pending;  // The job has removed what was being read.
+}
+
+// A path that ends with a slash stands for all that a rename has brought there.
+bool Releases::has_written(const std::string& real) const {
+  std::set<std::uint64_t> keys{key_of(real)};
+  for (std::string path = real; path != "/"; path = parent_of(path))
+    keys.insert(key_of(path + '/'));
+  return std::ranges::any_of(Journal::files_in(home_, "written."), [&](const std::string& path) {
+    const Descriptor list = open_file(path, O_RDONLY);
+    std::vector<std::uint64_t> noted(status_of(list.get()).value_or(Status{}).stamp.size /
+                                     sizeof(std::uint64_t));
+    const Bytes bytes = read_at(list.get(), 0, std::span(noted).size_bytes(), path);
+    std::ranges::copy(bytes, std::as_writable_bytes(std::span(noted)).begin());
+    return std::ranges::any_of(noted, [&](std::uint64_t key) { return keys.contains(key); });
+  });
 }
 
 void Releases::ask_for(const std::string& path) const {
@@ -166,11 +233,74 @@ void Releases::on_released(const std::string& path) const {
                          join(requests_, name_of_note("released.", path)).c_str());
 }
 
-std::set<std::uint64_t> Releases::batch_jobs() const { return numbers_in(home_, "batch."); }
+FinishedRun Releases::run_so_far() const {
+  FinishedRun run{.begun_ns = time_of(join(home_, "begun"), INT64_MAX)};
+  for (const std::string& mark : Journal::files_in(home_, "batch."))
+    run.batch_jobs.insert(mark.substr(mark.rfind('.') + 1));
+  return run;
+}
+
+bool Releases::notes_written() const { return !Journal::files_in(home_, "written.").empty(); }
 
 void Releases::note_start(bool is_afresh) const {
-  if (is_afresh || !status_of(join(home_, "begun"))) touch(join(home_, "begun"));
-  if (const char* id = std::getenv("SLURM_JOB_ID")) touch(fmt::format("{}/batch.{}", home_, id));
+  const auto mark = [this](const std::string& name) {
+    if (!status_of(join(home_, name))) touch(join(home_, name));
+  };
+  mark("written.none");
+  is_afresh ? touch(join(home_, "begun")) : mark("begun");
+  if (const char* id = std::getenv("SLURM_JOB_ID")) mark(fmt::format("batch.{}", id));
+  const char* array = std::getenv("SLURM_ARRAY_JOB_ID");
+  const char* task = std::getenv("SLURM_ARRAY_TASK_ID");
+  if (array != nullptr && task != nullptr) mark(fmt::format("batch.{}_{}", array, task));
+}
+
+void Releases::on_change(const change::Change& change) {
+  if (const auto* create = std::get_if<change::Create>(&change)) on_written(create->path);
+  if (const auto* rename = std::get_if<change::Rename>(&change)) on_written(rename->to + '/');
+  if (const auto* truncate = std::get_if<change::Truncate>(&change))
+    on_written(shown(truncate->file));
+  const auto* open = std::get_if<change::Open>(&change);
+  if (open != nullptr && (open->flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) on_written(open->file);
+}
+
+void Releases::on_written(const std::string& path) {
+  if (!path.starts_with('/') || is_kernel_interface(path)) return;
+  if (known_.size() >= known_count_max) known_.clear();
+  if (const std::uint64_t key = key_of(path); known_.insert(key).second) unnoted_.push_back(key);
+}
+
+void Releases::note_written(const std::string& writer) try {
+  if (unnoted_.empty()) return;
+  const std::string path = join(home_, "written." + writer);
+  const Descriptor list = open_file(path, O_WRONLY | O_CREAT);
+  const std::uint64_t size = status_of(list.get()).value_or(Status{}).stamp.size;
+  write_at(list.get(), size - size % sizeof(std::uint64_t), std::as_bytes(std::span(unnoted_)),
+           path);
+  unnoted_.clear();
+} catch (const Error&) {
+  // The next call tries again. Until then those files are not released.
+}
+
+// Every host does this before it removes the journal. Once one has, the others find no `begun`, and
+// so make no note from what is left.
+void Releases::note_success(const std::vector<std::uint64_t>& printed_to) const try {
+  FinishedRun run = run_so_far();
+  for (const std::string& path : read_notes(requests_, "file.")) {
+    const std::string real = resolve_path(path);
+    const Status file = status_of(real).value_or(Status{});
+    if (last_change_of(file) >= run.begun_ns &&
+        std::ranges::count(printed_to, file.id.inode) == 0 && !has_written(real))
+      run.foreign.insert(key_of(real));
+  }
+  std::vector<FinishedRun> runs = finished_runs_in(".");
+  run.ended_ns = time_in(".");
+  if (run.ended_ns == 0 || !status_of(join(home_, "begun"))) return;
+  std::erase_if(runs, [&](const FinishedRun& each) { return each.begun_ns == run.begun_ns; });
+  runs.push_back(std::move(run));
+  store_runs(".", runs);
+  ::unlink(join(home_, "begun").c_str());
+} catch (const Error&) {
+  // Another host has made the note, and is removing the journal.
 }
 
 std::optional<std::uint64_t> Releases::wanted_floor() const try {
@@ -209,22 +339,52 @@ std::vector<std::string> Releases::take_released() const try {
   return {};
 }
 
+bool FinishedRun::has_made(const std::string& real, std::int64_t changed_ns) const {
+  return begun_ns <= changed_ns && changed_ns <= ended_ns && !foreign.contains(key_of(real));
+}
+
 void note_end(const std::string& folder, bool has_succeeded) {
-  if (::access(folder.c_str(), W_OK) != 0 || ::utimensat(AT_FDCWD, folder.c_str(), nullptr, 0) != 0)
-    return;
-  const std::string now = std::to_string(time_of(join(folder, ".")));
+  const std::string now = std::to_string(time_in(folder));
   const std::string name = end_name(has_succeeded);
-  if (::setxattr(folder.c_str(), name.c_str(), now.data(), now.size(), 0) != 0)
-    ::futimens(open_end_mark(folder, has_succeeded, O_WRONLY | O_CREAT).get(), nullptr);
+  if (now != "0" && ::setxattr(folder.c_str(), name.c_str(), now.data(), now.size(), 0) != 0)
+    ::futimens(open_end_mark(folder, name, O_WRONLY | O_CREAT).get(), nullptr);
 }
 
 std::int64_t last_end_in(const std::string& folder, bool has_succeeded) {
   const std::string name = end_name(has_succeeded);
-  std::array<char, 32> text{};
-  if (::getxattr(folder.c_str(), name.c_str(), text.data(), text.size() - 1) > 0)
-    return std::strtoll(text.data(), nullptr, 10);
-  const Descriptor mark = open_end_mark(folder, has_succeeded, O_PATH);
+  if (const std::string text = read_attribute(folder, name); !text.empty())
+    return std::strtoll(text.c_str(), nullptr, 10);
+  const Descriptor mark = open_end_mark(folder, name, O_PATH);
   return mark ? status_of(mark.get()).value_or(Status{}).stamp.modified_ns : 0;
+}
+
+std::vector<FinishedRun> finished_runs_in(const std::string& folder) {
+  // The last run's output may have been written later than its note. That time is read first, so
+  // that it is never that of a newer run.
+  const std::int64_t last_end_ns = last_end_in(folder, true);
+  std::string text = read_attribute(folder, note_name("runs"));
+  if (const Descriptor file = open_end_mark(folder, note_name("runs"), O_RDONLY);
+      file && text.empty()) {
+    text.resize(note_size_max, ' ');
+    std::ignore = ::read(file.get(), text.data(), text.size());
+  }
+  std::vector<FinishedRun> runs;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    FinishedRun run;
+    if (!(words >> run.begun_ns >> run.ended_ns)) continue;
+    for (std::string word; words >> word;) {
+      if (word.starts_with('-')) {
+        run.foreign.insert(std::strtoull(&word[1], nullptr, 10));
+      } else {
+        run.batch_jobs.insert(word);
+      }
+    }
+    runs.push_back(std::move(run));
+  }
+  if (!runs.empty()) runs.back().ended_ns = std::max(runs.back().ended_ns, last_end_ns);
+  return runs;
 }
 
 }  // namespace tocsin::snapshot::files

@@ -18,6 +18,8 @@ class Unsynced {
   void add_ignored(const std::string& path);
   // A folder whose contents are not known may have been given this name.
   void add_moved_in(const std::string& path) { moved_in_.insert(path); }
+  // Anything on the file system of this folder may be unsynced.
+  void add_file_system_of(const std::string& folder) { add_moved_in(join(folder, ".")); }
   // The job has removed it, so it need not be looked for under another name.
   void drop(FileId id) { inodes_.erase(id); }
   void merge(Unsynced other);

@@ -1,1 +1,0 @@
-../../support/steps/common.sh

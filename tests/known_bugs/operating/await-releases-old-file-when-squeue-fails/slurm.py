@@ -1,1 +1,0 @@
-../../support/operating/slurm.py

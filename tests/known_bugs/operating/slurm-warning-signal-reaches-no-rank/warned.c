@@ -1,1 +1,0 @@
-../../support/operating/warned.c
