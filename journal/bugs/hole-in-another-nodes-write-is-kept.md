@@ -9,6 +9,6 @@ The truncation's hole then no longer matched.
 
 A first guess, that a fold of the records had lost the displaced bytes, was wrong: no fold had run.
 
-**Fix.** The second try at a block, which leaves out displaced zeros, also tries each hole against the block as it is.
+**Fix.** The second try at a block, which leaves out displaced zeros, also accepts each hole whose bytes are all zero or proven.
 
 **Test.** `test_a_hole_in_another_nodes_write_leaves_nothing_kept`.

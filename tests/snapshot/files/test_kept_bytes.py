@@ -292,11 +292,12 @@ def test_a_write_in_the_instant_before_a_file_is_cut_stays(new_node, folder, tmp
     assert (folder / "log").read_text() == "old\ntheirs\n"
 
 
-def test_a_hole_in_another_nodes_write_leaves_nothing_kept(new_cluster, folder):
+@pytest.mark.parametrize("size", [0, 16_400], ids=["zeros", "data and zeros"])
+def test_a_hole_in_another_nodes_write_leaves_nothing_kept(new_cluster, folder, size):
     (folder / "data").write_bytes(b"old" * 100_000)
     cluster = new_cluster(2)
     first, second = (node.worker() for node in cluster.nodes)
-    first("held[0] = os.open('data', os.O_RDWR | os.O_TRUNC); os.ftruncate(held[0], 260_000)")
+    first(f"held[0] = os.open('data', os.O_RDWR | os.O_TRUNC); os.write(held[0], b'f' * {size}); os.ftruncate(held[0], 260_000)")
     second("os.write(os.open('data', os.O_WRONLY), b'n' * 300_000)")
     assert first("result = libc.fallocate(held[0], 3, ctypes.c_long(16_566), ctypes.c_long(70_000))") == 0
     cluster.roll_back(0)

@@ -210,15 +210,18 @@ void PieceMatcher::match_block(MatchedBlock& block, bool is_exhaustive) {
   if (!is_exhaustive) {
     earlier_.assign(block.bytes.begin(), block.bytes.end());
     earlier_.resize(piece_size_max);
-    // What a later hole has displaced may likewise have spoiled an older one.
-    for (const Piece& piece : pieces) {
-      if (!piece.hash && piece.matches(earlier_))
-        block.proven |= mask_of(piece.begin, piece.size) & present;
-    }
     for (const Piece& piece : pieces) {
       if (!piece.hash || !piece.matches(earlier_)) continue;
       block.proven |= mask_of(piece.begin, piece.size) & present;
       if (!piece.displaced.empty()) piece.put_displaced_into(earlier_);
+    }
+    // What a later hole has displaced may likewise have spoiled an older one.
+    Mask unexplained;
+    for (std::size_t at = 0; at < block.bytes.size(); ++at)
+      unexplained[at] = !block.proven[at] && !is_zero(block.bytes[at]);
+    for (const Piece& piece : pieces) {
+      const Mask covered = mask_of(piece.begin, piece.size) & present;
+      if (!piece.hash && (covered & unexplained).none()) block.proven |= covered;
     }
   }
 
