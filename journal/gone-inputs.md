@@ -28,7 +28,17 @@ Wrong guesses, each of which the generated test (`test_protect_generated_inputs.
 - That the node which reads a file knows its names. Another may have linked it, so that one notes its edition.
 - That a path through the job's own symbolic link is enough. The undo removes the link, so the real path is noted too.
 
-The released code fails 11 of that test's first 40 cases.
+The released code fails 13 of that test's first 40 cases.
+
+These are the times of the undo in ms, at three kills each, on two nodes and a local disk of a busy machine. The versions were not timed alternately, and the cheap form, which copies nothing, would cost what the first column does.
+
+| | Holding nothing | Holding |
+|---|---|---|
+| OpenFOAM's cavity, a second after its checkpoint | 134, 219, 247 | 134, 128, 277 |
+| LAMMPS, which reads a file between its runs | 24, 38, 28 | 39, 29, 50 |
+| One new file of 512 MiB, once, for the whole rollback | 1,009 | 2,073 |
+
+Both programs came through three kills, a stop and a resume with the files of a plain run, and with nothing kept. So did OpenFOAM beside an archiver that moved its old time folders.
 
 The log of reads is not synced. Its write-back starts before the host's next change to a file, or after a second, and nobody waits for it. A `fdatasync` there would be one more for each file that a job makes after a read.
 

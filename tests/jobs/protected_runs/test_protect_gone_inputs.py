@@ -152,6 +152,12 @@ def test_a_resume_is_refused_until_what_the_job_had_read_is_back(run, step, away
     assert run(step).wait() == 0 and (job.folder / "month").read_text() == "1\n2\n" and not kept_results(job)
 
 
+def test_a_call_of_the_jobs_that_has_failed_explains_no_absence(run):
+    kill_all(job := reach_b(run(step := "1:cat out/day? > month; rmdir out/day1 || true")))
+    shell(job, "rm out/day1; touch b")
+    assert (job := run(step)).wait() == 1 and f"{REMOVAL} {job.folder}/out/day1" in job.stderr
+
+
 def test_or_until_the_user_says_that_it_may_do_without(run):
     job = reach_b(run(step := "1:cat out/day? > month"))
     kill_all(job)
