@@ -1,6 +1,7 @@
 """Promise 27: `tocsin await` returns once the job has closed a file and no rollback can change it, and never sooner."""
 
 import os
+import shutil
 import signal
 import subprocess
 
@@ -388,3 +389,20 @@ def test_the_notes_on_a_folder_that_others_can_change_count_for_nothing(job, own
     assert look(job, "--finished", "half", folder=work) == look(job, "--job", "7", "half", folder=work) == 1
     os.setxattr(work.parent, f"user.tocsin.failed.{os.geteuid()}", f"{2**62}".encode())
     assert look(job, "--finished", "whole", folder=work) == 0
+
+
+def test_what_an_abandoned_run_has_written_does_not_count_for_the_one_that_replaces_it(job):
+    start(job, "os.path.exists('gates/again') or write('log'); write('control'); gate()", flags=FOLDER)
+    checkpoint(job, "--stop")
+    assert job.wait() == 85
+    shutil.rmtree(job.folder / "saved")
+    for name in "events.jsonl", "log":
+        (job.folder / name).unlink()
+    (job.folder / "gates/again").touch()
+    job.launch(*job.launchers[0].command)
+    job.wait_for_output("^at gate 1", count=4)
+    (job.folder / "log").write_text("a part of it, as from tee")
+    release(job, "control")
+    for _ in range(4):
+        assert look(job, "log") == PENDING
+        checkpoint(job)

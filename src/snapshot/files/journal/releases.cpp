@@ -242,16 +242,21 @@ FinishedRun Releases::run_so_far() const {
 
 bool Releases::notes_written() const { return !Journal::files_in(home_, "written.").empty(); }
 
-void Releases::note_start(bool is_afresh) const {
+void Releases::note_start(bool is_afresh) const try {
   const auto mark = [this](const std::string& name) {
     if (!status_of(join(home_, name))) touch(join(home_, name));
   };
+  if (is_afresh) {
+    for (const std::string& list : Journal::files_in(home_, "written.")) ::unlink(list.c_str());
+  }
   mark("written.none");
   is_afresh ? touch(join(home_, "begun")) : mark("begun");
   if (const char* id = std::getenv("SLURM_JOB_ID")) mark(fmt::format("batch.{}", id));
   const char* array = std::getenv("SLURM_ARRAY_JOB_ID");
   const char* task = std::getenv("SLURM_ARRAY_TASK_ID");
   if (array != nullptr && task != nullptr) mark(fmt::format("batch.{}_{}", array, task));
+} catch (const Error&) {
+  // Without `begun`, nothing is released.
 }
 
 void Releases::on_change(const change::Change& change) {
