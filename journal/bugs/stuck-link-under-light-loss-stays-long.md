@@ -4,10 +4,13 @@
 
 **Found by.** The campaign, in `ALittleLossEverywhere.DoesNotExcuseALinkThatStaysStuck` with seed 3228878064.
 
-**Cause** (read, and not traced). `Path::is_stuck` needs a moment at which both ends measure a loss that rounds down to 0%. At 1% that is a matter of chance, and at 2 to 4% it hardly ever comes.
+**Cause.** `Path::is_stuck` needed a moment at which both ends measure a loss that rounds down to 0%. At 1% that is a matter of chance. A change of timing elsewhere then made the test fail with its usual seed too.
 
-**Not fixed.** Two changes were weighed, and neither was built. Without that condition, a sound link would be convicted where 3% of loss and 200 ms of delay make one record take over 10 s, which promise 6 tolerates.
-Dropping it only on short round trips would convict a link that is backing off behind a short, full queue, since a hold does not make it try again sooner.
-A cure has to tell a slow link from a stuck one, by the bytes that it delivers, or has to redial it during the hold.
+**Fix.** On a round trip of up to 20 ms, a loss of up to 2% no longer excuses the link, since TCP still carries a record in about 2 s. Of the same 1,000 runs, 8 failed before and none after.
 
-**Test.** [`stuck-link-under-light-loss-stays-long`](../../tests/known_bugs/network/stuck-link-under-light-loss-stays-long), which is expected to fail.
+**Not taken.** With no such condition, a sound link would be convicted where 3% of loss and 200 ms of delay make one record take over 10 s, which promise 6 tolerates.
+With any loss on a short round trip, so would a link that is backing off behind a short, full queue. So with more loss or delay, a stuck link still stays until shortly before `--outage-timeout`.
+
+**Test.** That test, which fails without the fix.
+
+**Cost.** None.

@@ -201,7 +201,9 @@ bool Path::is_stuck(Instant now) const {
   if (last_tcp_pass_ < now - window_ / 2 || may_be_backing_off(now)) return false;
   const Instant clean_since =
       std::max({tcp_working_since_, last_recovery_, last_loss_, last_traced_});
-  return loss(now).mean == 0 && link_stalled_for(now, answering_since_) >= stuck_min_ &&
+  const int harmless_loss =
+      round_trip_ <= thresholds::short_round_trip ? thresholds::light_loss_max : 0;
+  return loss(now).mean <= harmless_loss && link_stalled_for(now, answering_since_) >= stuck_min_ &&
          now - clean_since >= stuck_min_;
 }
 

@@ -95,6 +95,11 @@ inline constexpr Duration backoff_max = 10min;
 // stick.
 inline constexpr Duration stuck_link_min = 10s;
 inline constexpr int stalling_loss_min = tolerated_loss / 2;
+// Light loss slows TCP in proportion to the round trip. With these two it still carries 600 kB/s,
+// so a record of 1 MiB takes 2 s, and a link that delivers none in `stuck_link_min` is not merely
+// slow.
+inline constexpr int light_loss_max = 2;
+inline constexpr Duration short_round_trip = 20ms;
 // The few segments of the TCP tests may show such loss as this little.
 inline constexpr int segment_loss_min = 3;
 // Loss or load can stall a sound link for long, so it gets all the time that there is. After this
