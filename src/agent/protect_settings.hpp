@@ -58,6 +58,8 @@ struct ProtectSettings {
   // Bit N says that the run began with another output on descriptor N, as by `3>>other`.
   std::uint16_t replaced_outputs = 0;
   std::vector<std::uint64_t> printed_to;  // The inodes of the launcher's output and errors.
+  std::vector<std::string> own_paths;     // These two are as in snapshot::files::OwnFiles.
+  std::string output_folder;
   // A step's standard output holds just what was printed before the checkpoint with this stamp.
   std::optional<std::uint64_t> replayed_until;
   // The path of the home journal, and what the launcher has found there and in the folder. See

@@ -17,6 +17,7 @@
 #include "base/checksum.hpp"
 #include "base/pipe.hpp"
 #include "launch/options.hpp"
+#include "launch/own_files.hpp"
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
 
@@ -256,6 +257,7 @@ Inherited identify_inherited(const RunOptions& options) {
   for (const std::string& setting : options.job.environment)
     given.insert(setting.substr(0, setting.find('=')));
   Inherited inherited{.variables = list_variables(given)};
+  if (has_run_rewritten_input(options)) return inherited;
   identify_input(inherited);
   if (const std::string start = start_of_input(); !start.empty())
     inherited.input_start = checksum_of(start);

@@ -39,10 +39,11 @@ struct Inherited {
   std::vector<std::uint64_t> printed_to;  // These two are as in agent::ProtectSettings.
   std::optional<std::uint64_t> replayed_until;
   std::vector<std::string> watched_files;  // See steps/left_files.hpp.
+  std::vector<std::string> printed_paths;  // See `paths_of_streams`.
 
   static auto fields(auto& self) {
     return std::tie(self.input, self.input_start, self.input_digests, self.variables,
-                    self.printed_to, self.replayed_until, self.watched_files);
+                    self.printed_to, self.replayed_until, self.watched_files, self.printed_paths);
   }
 };
 

@@ -17,6 +17,7 @@
 #include "base/mark_file.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
+#include "launch/own_files.hpp"
 #include "launch/programs.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "launch/renamed_folder.hpp"
@@ -426,7 +427,7 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
 
 agent::InputDigest recorded_input(const RunOptions& options) {
   // Of hosts that are started one by one, only the first is sure to be given the input.
-  if (!options.is_first_host()) return {};
+  if (!options.is_first_host() || has_run_rewritten_input(options)) return {};
   const CheckedFolder folder(options);
   if (!folder.has(job_record)) return {};
   agent::InputDigest longest;

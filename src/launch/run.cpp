@@ -242,7 +242,12 @@ void prepare_to_run(RunOptions& options, std::size_t first) {
   if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
   if (!options.output_folder.empty())
     options.output_folder = prepare_output_folder(options.output_folder);
-  if (job.protect) job.protect->printed_to = options.inherited.printed_to;
+  if (job.protect) {
+    job.protect->printed_to = options.inherited.printed_to;
+    job.protect->own_paths = options.inherited.printed_paths;
+    if (!job.events_path.empty()) job.protect->own_paths.push_back(job.events_path);
+    job.protect->output_folder = options.output_folder;
+  }
   if (const auto stamp = options.inherited.replayed_until) {
     job.protect->replayed_until = stamp;
     // This copy does have what was printed after that checkpoint.
@@ -292,7 +297,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
   std::shared_ptr<const agent::InheritedFiles> inherited_files;
   if (options.job.protect || options.job.max_restarts > 0) {
     inherited_files = std::make_shared<const agent::InheritedFiles>(
-        agent::inheritable_descriptors(), options.job.protect.has_value());
+        agent::inheritable_descriptors(), spool, options.job.protect.has_value());
   }
   for (agent::Resources& node : nodes) {
     node.input_spool = spool;

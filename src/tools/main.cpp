@@ -10,6 +10,7 @@
 #include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
 #include "launch/nested_job.hpp"
+#include "launch/own_files.hpp"
 #include "launch/remote/launch.hpp"
 #include "launch/remote/launch_proxy.hpp"
 #include "launch/requeue.hpp"
@@ -65,6 +66,7 @@ int show(std::string_view text) {
 launch::Ending start_job(launch::RunOptions options) {
   const std::vector<std::string> words = options.words;
   if (options.job.protect) options.inherited.printed_to = launch::inodes_of_streams();
+  if (options.job.protect) options.inherited.printed_paths = launch::paths_of_streams();
   if (has_checkpoint_folder(options.job) && options.is_first_host()) {
     if (const std::string text = launch::describe_allowed_variables(options); !text.empty())
       fmt::print(stderr, "{}", launch::as_message(text));

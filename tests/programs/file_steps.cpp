@@ -5,6 +5,7 @@
 //   R>PATH       Rank R opens a file for writing, and keeps it open. R+PATH opens it to append.
 //   R*PATH       Rank R maps a file of one page, and closes it. R! adds 1 to its first byte.
 //   R=TEXT       Rank R writes a line to that file.
+//   R^STEP       Rank R spawns this program with that one step, and waits for it.
 //   R~           Rank R opens a socket, which no checkpoint can hold.
 #include <fcntl.h>
 #include <mpi.h>
@@ -36,6 +37,14 @@ int main(int count, char** arguments) {
           static_cast<char*>(mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, opened, 0));
       close(opened);
     }
+    if (kind == '^') {
+      char* words[] = {arguments[index] + 2, nullptr};
+      MPI_Comm child = MPI_COMM_NULL;
+      MPI_Comm_spawn(arguments[0], words, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &child,
+                     MPI_ERRCODES_IGNORE);
+      MPI_Barrier(child);
+      MPI_Comm_disconnect(&child);
+    }
     if (kind == '~') socket(AF_INET, SOCK_STREAM, 0);
     if (kind == '!' && mapped != nullptr) ++*mapped;
     if ((kind == ':' && std::system(step + 2) != 0) ||
@@ -43,6 +52,12 @@ int main(int count, char** arguments) {
       MPI_Abort(MPI_COMM_WORLD, 3);
     }
     MPI_Barrier(MPI_COMM_WORLD);
+  }
+  MPI_Comm parent = MPI_COMM_NULL;
+  MPI_Comm_get_parent(&parent);
+  if (parent != MPI_COMM_NULL) {
+    MPI_Barrier(parent);
+    MPI_Comm_disconnect(&parent);
   }
   return MPI_Finalize();
 }

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/inherited_description.hpp"
@@ -68,6 +69,22 @@ Descriptor InheritedFiles::File::duplicate() const {
   return Descriptor(checked(::fcntl(descriptor(), F_DUPFD_CLOEXEC, 0), "keep an input open"));
 }
 
+Descriptor InheritedFiles::File::open_successor() const {
+  Descriptor successor = name.open(flags);
+  mark_as_inherited(successor.get());
+  ::lseek(successor.get(), is_written_at_end() ? 0 : offset,
+          is_written_at_end() ? SEEK_END : SEEK_SET);
+  use->file =
+      snapshot::files::cached_status_of(successor.get()).value_or(snapshot::files::Status()).id;
+  use->has_substitute = use->has_successor = true;
+  return successor;
+}
+
+void InheritedFiles::File::replace_by(const Descriptor& renewed) const {
+  if (!renewed) return;
+  for (const int number : numbers) checked(::dup2(renewed.get(), number), "renew an input");
+}
+
 void InheritedFiles::File::note_if_used(off_t reached) const {
   if (use->given_offset >= 0 && (reached != use->given_offset || use->last_use != use->given_use))
     use->is_jobs = true;
@@ -80,6 +97,7 @@ std::vector<InheritedFiles::File> InheritedFiles::find_files(std::span<const int
     if (::fstat(number, &file.status) < 0 || !S_ISREG(file.status.st_mode)) continue;
     file.offset = offset_of(number);  // After the size, since the caller may be writing.
     if (file.offset < 0) continue;
+    file.name = InheritedName(number);
     // A substitute lacks the locks, as after `flock FILE mpiexec`, and a rank that took one again
     // would wait for ever. preload/kept_locks.cpp cures that for an exclusive flock alone.
     file.must_be_shared = !std::ranges::all_of(locks_held_by(number), is_exclusive_flock);
@@ -87,13 +105,17 @@ std::vector<InheritedFiles::File> InheritedFiles::find_files(std::span<const int
       return other.status.st_ino == file.status.st_ino &&
              have_same_description(other.descriptor(), number);
     });
-    same != files.end() ? same->numbers.push_back(number) : files.push_back(file);
+    same != files.end() ? same->numbers.push_back(number) : files.push_back(std::move(file));
   }
   return files;
 }
 
-InheritedFiles::InheritedFiles(std::span<const int> descriptors, bool is_protected)
-    : is_protected_(is_protected), files_(find_files(descriptors)), uses_(files_.size()) {
+InheritedFiles::InheritedFiles(std::span<const int> descriptors,
+                               std::shared_ptr<const InputSpool> input, bool is_protected)
+    : is_protected_(is_protected),
+      input_(std::move(input)),
+      files_(find_files(descriptors)),
+      uses_(files_.size()) {
   for (std::size_t index = 0; File & file : files_) {
     if (is_protected) mark_as_inherited(file.descriptor());
     file.use = &uses_.entries()[index++];
@@ -113,12 +135,11 @@ void InheritedFiles::renew(Generation generation) const {
   is_renewed_ = true;
   shared_.forget_before(generation);
   for (const File& file : files_) {
+    file.replace_by(std::exchange(file.set_aside, {}));
     if (file.is_written_at_end()) continue;
-    const Descriptor renewed = shared_.find_or_add({generation, file.key()}, [&] {
+    file.replace_by(shared_.find_or_add({generation, file.key()}, [&] {
       return is_protected_ ? open_for_rollback(file) : open_for_attempt(file, generation);
-    });
-    if (!renewed) continue;
-    for (const int number : file.numbers) checked(::dup2(renewed.get(), number), "renew an input");
+    }));
   }
 }
 
@@ -155,10 +176,18 @@ Descriptor InheritedFiles::open_for_rollback(const File& file) {
 }
 
 // An output that has kept what was added to it is not the ranks' alone, as after `>log 3>&1`.
-void InheritedFiles::rewind() const {
+void InheritedFiles::rewind(Generation generation, const Undone& undone) const {
+  input_->rewind(undone);
   for (const File& file : files_) {
     const bool is_used = file.use->last_use != image::never_used;
     if (is_used) file.use->is_jobs = true;
+    // Another agent may have missed the rollback in which this one got its successor.
+    if (file.name.has_left(file.descriptor(), undone) ||
+        (file.use->has_successor && file.name.leads_to(file.descriptor()))) {
+      file.replace_by(shared_.find_or_add({generation, file.key_of_successor()},
+                                          [&] { return file.open_successor(); }));
+      continue;
+    }
     if ((!is_used && !file.use->has_substitute) || offset_of(file.descriptor()) == file.offset)
       continue;
     struct stat now {};
@@ -170,6 +199,20 @@ void InheritedFiles::rewind() const {
   note_restored();
 }
 
+// The key begins with the ranks' first machine and the descriptor's number.
+Descriptor InheritedFiles::share(const SharedDescriptions::Name& name, Descriptor offered) const {
+  Descriptor shared = shared_.find_or_add(name, [&] { return std::move(offered); });
+  const int number = std::atoi(name.key.substr(name.key.find(' ')).c_str());
+  for (const File& file : files_) {
+    if (!shared || file.set_aside || std::ranges::count(file.numbers, number) == 0 ||
+        file.name.path().empty() || file.name.leads_to(file.descriptor()))
+      continue;
+    file.set_aside = file.duplicate();
+    file.replace_by(shared);
+  }
+  return shared;
+}
+
 void InheritedFiles::note_restored() const {
   if (!is_renewed_) return;
   for (const File& file : files_) {
@@ -179,10 +222,12 @@ void InheritedFiles::note_restored() const {
 }
 
 void InheritedFiles::hand_back() const {
-  for (const auto& [name, renewed] : shared_.take_all()) {
-    const auto file = std::ranges::find(files_, name.key, &File::key);
+  for (const SharedDescriptions::Entry& renewed : shared_.take_all()) {
+    const auto file = std::ranges::find_if(files_, [&](const File& each) {
+      return renewed.name.key == each.key() || renewed.name.key == each.key_of_successor();
+    });
     if (file == files_.end()) continue;
-    const off_t reached = offset_of(renewed.get());
+    const off_t reached = offset_of(renewed.file.get());
     is_protected_ ? hand_back_after_rollbacks(*file, reached)
                   : hand_back_after_attempts(*file, reached);
   }

@@ -3,9 +3,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "agent/children/input_spool.hpp"
 #include "agent/children/shared_descriptions.hpp"
 #include "snapshot/tracer/offset_table.hpp"
 
@@ -36,22 +38,30 @@ namespace tocsin::agent {
 //                                    only if the job has used it since the checkpoint.
 //   written at its end               Likewise, and only if what was added has been undone.
 //
+// If an undo has put a copy in the file's place, the job goes on in that (inherited_name.hpp).
+//
 // Each call may block, and throws Error.
 class InheritedFiles {
  public:
   // Make it before the agents are forked.
-  InheritedFiles(std::span<const int> descriptors, bool is_protected);
+  InheritedFiles(std::span<const int> descriptors, std::shared_ptr<const InputSpool> input,
+                 bool is_protected);
 
-  [[nodiscard]] bool is_empty() const { return files_.empty(); }
+  [[nodiscard]] bool is_empty() const {
+    return files_.empty() && input_->kind() != InputSpool::Kind::file;
+  }
+  [[nodiscard]] const InputSpool& input() const { return *input_; }
   [[nodiscard]] std::vector<int> descriptors() const;
   [[nodiscard]] const snapshot::files::OffsetTable& uses() const { return uses_; }
-  [[nodiscard]] const SharedDescriptions& shared() const { return shared_; }
 
   // Each agent calls this before it starts the processes of a generation, but for a protected job's
   // first. For a restart, which undoes no output, it also rewinds the inputs.
   void renew(Generation generation) const;
-  // For a rollback to the start, once the files are undone and while no rank runs on any node.
-  void rewind() const;
+  // For a start, or a rollback to it, once the files are undone and while no rank runs on any node.
+  void rewind(Generation generation, const Undone& undone) const;
+  // Returns the first description that a restorer on this machine has offered under `name`, or none
+  // if the generation is over. If it is of an undo's copy, processes that are spawned get it too.
+  [[nodiscard]] Descriptor share(const SharedDescriptions::Name& name, Descriptor offered) const;
   // Once this node's processes are restored, and before any runs on any node.
   void note_restored() const;
   // For the supervisor, once the agents have ended.
@@ -62,14 +72,17 @@ class InheritedFiles {
 
   struct File {
     std::vector<int> numbers;  // Several after `4<&3`.
+    InheritedName name;
     struct stat status {};
     int flags = 0;
     off_t offset = 0;
     bool must_be_shared = false;  // With --max-restarts, for the sake of the caller's lock.
     Use* use = nullptr;
+    mutable Descriptor set_aside;  // What this agent had before `share`, until the next `renew`.
 
     [[nodiscard]] int descriptor() const { return numbers.front(); }
     [[nodiscard]] std::string key() const { return std::to_string(descriptor()); }
+    [[nodiscard]] std::string key_of_successor() const { return key() + " anew"; }
     [[nodiscard]] bool is_read_only() const;
     [[nodiscard]] bool is_written_at_end() const;
     [[nodiscard]] bool is_input() const;
@@ -77,6 +90,8 @@ class InheritedFiles {
     // Empty if that is impossible, as for a file that only the caller had the right to open.
     [[nodiscard]] Descriptor open_again() const;
     [[nodiscard]] Descriptor duplicate() const;
+    [[nodiscard]] Descriptor open_successor() const;
+    void replace_by(const Descriptor& renewed) const;
     // Of the offset with which the ranks went on after the last fault.
     void note_if_used(off_t reached) const;
   };
@@ -89,6 +104,7 @@ class InheritedFiles {
   static void hand_back_after_rollbacks(const File& file, off_t reached);
 
   bool is_protected_;
+  std::shared_ptr<const InputSpool> input_;
   pid_t supervisor_ = ::getpid();
   mutable bool is_renewed_ = false;  // In this agent. Until then the offsets are the caller's.
   std::vector<File> files_;

@@ -8,6 +8,8 @@
 #include <sys/stat.h>
 #include <termios.h>
 
+#include <algorithm>
+
 #include "base/checksum.hpp"
 
 namespace tocsin::agent {
@@ -15,6 +17,7 @@ namespace {
 
 constexpr std::size_t block_size = 64 << 10;
 constexpr dev_t null_device = 1 << 8 | 3;
+constexpr std::uint64_t checksum_size_max = 64 << 20;
 
 struct stat status_of(int file) {
   struct stat status {};
@@ -67,6 +70,7 @@ InputSpool::InputSpool(Settings settings)
   const mode_t mode = status_of(source()).st_mode;
   if (S_ISREG(mode)) {
     kind_ = Kind::file;
+    name_ = InheritedName(source());
     first_offset_ = ::lseek(source(), 0, SEEK_CUR);
     if (is_compared()) digest_ = digest_of_file(source(), first_offset_);
   } else if (S_ISFIFO(mode) || S_ISSOCK(mode) || is_terminal_) {
@@ -96,6 +100,32 @@ Descriptor InputSpool::reopen() const {
   if (!input) input.reset(checked(::fcntl(source(), F_DUPFD_CLOEXEC, 0), "pass on standard input"));
   if (kind_ == Kind::file) ::lseek(input.get(), first_offset_, SEEK_SET);
   return input;
+}
+
+void InputSpool::rewind(const Undone& undone) const {
+  using enum image::FileEdition::Verdict;
+  if (kind_ != Kind::file) return;
+  if (name_.has_left(source(), undone))
+    checked(::dup3(name_.open(O_RDONLY).get(), source(), O_CLOEXEC), "keep standard input");
+  std::optional<image::FileEdition> edition = image::FileEdition::of(source());
+  if (!edition) throw_system_error("examine standard input");
+  if (!first_edition_ || undone.is_earlier_jobs_work) {
+    if (edition->size <= checksum_size_max)
+      edition->checksum = image::FileChecksum::of(source(), edition->size);
+    first_edition_ = edition;
+    return;
+  }
+  const auto covers = [&](const std::string& place) {
+    return snapshot::files::is_at_or_under(path(), snapshot::files::resolve_path(place));
+  };
+  const image::FileEdition::Verdict verdict = first_edition_->compare(source());
+  if (verdict == same || verdict == grown || std::ranges::any_of(undone.vouched_for, covers) ||
+      (verdict == unknown && edition->modified_ns == first_edition_->modified_ns))
+    return;
+  throw Error(
+      fmt::format("somebody else has changed {} since the job was given it as standard input\n"
+                  "  To go on with the new one, name it with --same-files.",
+                  path()));
 }
 
 bool InputSpool::is_in_background() const {

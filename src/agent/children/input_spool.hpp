@@ -7,10 +7,12 @@
 #include <cstdint>
 #include <string>
 
+#include "agent/children/inherited_name.hpp"
 #include "agent/children/input_digest.hpp"
 #include "agent/children/input_end.hpp"
 #include "base/descriptor.hpp"
 #include "base/pipe.hpp"
+#include "snapshot/image/file_edition.hpp"
 
 namespace tocsin::agent {
 
@@ -60,6 +62,11 @@ class InputSpool {
   [[nodiscard]] InputDigest digest() const { return digest_; }
   // Not for a stream. A file is opened anew, at the offset at which the job found it.
   [[nodiscard]] Descriptor reopen() const;
+  // Before a protected job's ranks begin, each time. It may block. Throws Error if somebody else
+  // has changed a file since the first time.
+  void rewind(const Undone& undone) const;
+  // Empty unless it is a file with a name.
+  [[nodiscard]] const std::string& path() const { return name_.path(); }
 
   // The rest is for a stream, and never blocks.
 
@@ -93,6 +100,8 @@ class InputSpool {
   bool is_terminal_ = false;
   off_t first_offset_ = 0;
   InputDigest digest_;
+  InheritedName name_;
+  mutable std::optional<image::FileEdition> first_edition_;
   // Bytes move by splice(2), which needs a pipe at one end. They are thus never in an agent's own
   // memory, and an agent that is killed loses none.
   Pipe relay_;

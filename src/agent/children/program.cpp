@@ -144,12 +144,18 @@ void Program::probe_files(std::function<void()> on_answer) {
                  });
 }
 
-void Program::rewind_inherited_files(std::function<void()> on_done) {
-  if (inherited_files_->is_empty()) return on_done();
+void Program::rewind_inherited_files(Generation generation, Undone undone,
+                                     std::function<void(const std::string&)> on_done) {
+  if (inherited_files_->is_empty()) return on_done("");
   thread_.submit("rewind the inherited files",
-                 [files = inherited_files_, on_done = std::move(on_done)](const TaskContext& task) {
-                   files->rewind();
-                   task.post(on_done);
+                 [files = inherited_files_, generation, undone = std::move(undone),
+                  on_done = std::move(on_done)](const TaskContext& task) {
+                   try {
+                     files->rewind(generation, undone);
+                     task.post(std::bind_front(on_done, ""));
+                   } catch (const Error& error) {
+                     task.post(std::bind_front(on_done, std::string(error.what())));
+                   }
                  });
 }
 
@@ -173,7 +179,7 @@ void Program::share_description(SharedDescriptions::Name name, Descriptor offere
   submit("share an inherited file", [files = inherited_files_, name = std::move(name),
                                      file = std::make_shared<Descriptor>(std::move(offered)),
                                      on_shared = std::move(on_shared)](const TaskContext& task) {
-    *file = files->shared().find_or_add(name, [&] { return std::move(*file); });
+    *file = files->share(name, std::move(*file));
     if (*file) task.post([file, on_shared] { on_shared(file->get()); });
   });
 }

@@ -45,7 +45,8 @@ class Program {
   void probe_files(std::function<void()> on_answer);
   // See InheritedFiles for these. The first two call back on the loop. The third is done before
   // the next `plan_start` is.
-  void rewind_inherited_files(std::function<void()> on_done);
+  void rewind_inherited_files(Generation generation, Undone undone,
+                              std::function<void(const std::string& error)> on_done);
   void note_restored_offsets(std::function<void()> on_done);
   void renew_inherited_files(Generation generation);
   // Calls back on the loop with the first description that any agent of this machine has offered

@@ -58,6 +58,9 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
                                              files::Watcher::Handlers handlers) {
   files::Settings for_tracer = files_settings(settings);
   for_tracer.inherited = inherited.descriptors();
+  for_tracer.input = inherited.input().path();
+  for_tracer.own = {settings.protect->own_paths, settings.protect->printed_to,
+                    settings.protect->output_folder};
   return std::make_unique<files::Watcher>(loop, for_tracer, inherited.uses(), std::move(handlers));
 }
 
@@ -282,11 +285,20 @@ void FileRollback::refresh(const Lifetime& caller, std::function<void(PhaseResul
       [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
         using enum PhaseResult::Kind;
         shares_home_ |= answer.shares_home;
+        made_inodes_ = answer.made_inodes;
         done(PhaseResult{answer.error.empty()   ? ok
                          : answer.is_host_unfit ? unfit_for_files
                                                 : fatal,
                          error_of(answer)});
       });
+}
+
+Undone FileRollback::undone() const {
+  const ProtectSettings& settings = *context_.settings.protect;
+  Undone undone{made_inodes_, is_starting_ && !settings.markers_at_launch.empty(),
+                settings.same_paths};
+  std::ranges::copy(settings.ignored_paths, std::back_inserter(undone.vouched_for));
+  return undone;
 }
 
 void FileRollback::join(bool shares_home, const protocol::Plan* running,

@@ -77,6 +77,8 @@ class FileRollback {
   void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void refresh(const Lifetime& caller, std::function<void(PhaseResult)> done);
+  // As of the last `refresh`.
+  [[nodiscard]] Undone undone() const;
 
   // What a node that joins is told, and does with that. See snapshot::files::Join.
   [[nodiscard]] bool shares_home() const { return shares_home_; }
@@ -108,6 +110,7 @@ class FileRollback {
   JournalExchange journals_;
   Rereads rereads_{context_};
   snapshot::files::Refresh refresh_;
+  std::vector<std::uint64_t> made_inodes_;
   snapshot::files::Forget last_forget_;
   std::uint64_t carried_bytes_ = 0;
   std::uint64_t wanted_floor_ = 0;

@@ -169,11 +169,15 @@ void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt
   if (phase == Phase::undo && plan.fallback && plan.fallback->takes_files_back)
     return check_fallback(plan, done);
   if (phase == Phase::undo) return undo(plan, done);
-  files_.refresh(current_->lifetime, [this, done](const PhaseResult& refreshed) {
+  files_.refresh(current_->lifetime, [this, done,
+                                      generation = plan.generation](const PhaseResult& refreshed) {
     if (refreshed.kind != PhaseResult::Kind::ok) return done(refreshed);
     Program& program = current_->attempt.local_processes().program();
     const auto finish = current_->lifetime.guard([done] { done({}); });
-    if (!current_->restore) return program.rewind_inherited_files(finish);
+    if (!current_->restore) {
+      return program.rewind_inherited_files(generation, files_.undone(),
+                                            current_->lifetime.guard(unless_failed(done, finish)));
+    }
     current_->restore->restore([&program, done, finish](const PhaseResult& result) {
       result.kind == PhaseResult::Kind::ok ? program.note_restored_offsets(finish) : done(result);
     });

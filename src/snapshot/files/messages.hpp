@@ -34,6 +34,20 @@ struct Reread {
 };
 
 // The first message to the tracer.
+// The note that a run leaves in its checkpoint folder before it changes its own standard input.
+inline constexpr std::string_view rewritten_input_prefix = ".tocsin-rewritten.";
+
+// What the runtime itself writes. No rollback takes that back, and it is no input.
+struct OwnFiles {
+  std::vector<std::string> paths;         // The launcher's output and errors, and --events.
+  std::vector<std::uint64_t> printed_to;  // The inodes of those two, since hosts' disks may differ.
+  std::string output_folder;              // --output-dir, or empty.
+
+  static auto fields(auto& self) {
+    return std::tie(self.paths, self.printed_to, self.output_folder);
+  }
+};
+
 struct Settings {
   JobId job{};
   NodeId host{};
@@ -50,12 +64,14 @@ struct Settings {
   std::optional<std::int64_t> grace_ms;
   std::int64_t room_patience_ms = 0;  // How long a full disk is waited for.
   std::vector<int>
-      inherited;  // The descriptors of the regular files that mpiexec was started with.
+      inherited;      // The descriptors of the regular files that mpiexec was started with.
+  std::string input;  // The path of standard input, if that is a file.
+  OwnFiles own;
 
   static auto fields(auto& self) {
     return std::tie(self.job, self.host, self.founder_count, self.journal, self.checkpoint_folder,
                     self.naming_key, self.durable, self.drops_sigterm, self.ignored, self.same,
-                    self.grace_ms, self.room_patience_ms, self.inherited);
+                    self.grace_ms, self.room_patience_ms, self.inherited, self.input, self.own);
   }
 };
 
@@ -396,8 +412,9 @@ struct Answer {
   bool is_host_unfit = false;  // The error is about this host, and another may do.
   bool is_to_forget = false;
   std::uint64_t affordable_from = 0;  // To a Forget: the records before that version are not cheap.
-  std::optional<ExtraTraps> extra_traps;  // To a Refresh.
-  bool shares_home = false;               // To a Refresh: all hosts have this home journal.
+  std::optional<ExtraTraps> extra_traps;   // To a Refresh.
+  bool shares_home = false;                // To a Refresh: all hosts have this home journal.
+  std::vector<std::uint64_t> made_inodes;  // To a Refresh at the start: the undos' copies.
   bool has_other_disks = false;  // To an Expect: a node had other local disks at the checkpoint.
   std::vector<StackSample> stacks;
   std::uint64_t log_bytes = 0;  // To a Quiesce: the size of this node's logs that are to be undone.
@@ -413,7 +430,7 @@ struct Answer {
                     self.shared_nameless_file, self.held_paths, self.records, self.is_host_unfit,
                     self.is_to_forget, self.affordable_from, self.extra_traps, self.shares_home,
                     self.has_other_disks, self.stacks, self.log_bytes, self.sharing, self.carried,
-                    self.was_signalled, self.wanted_floor, self.released);
+                    self.was_signalled, self.wanted_floor, self.released, self.made_inodes);
   }
 };
 

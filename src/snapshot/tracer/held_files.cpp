@@ -24,11 +24,6 @@ bool is_in_file_system(const std::string& path) {
          !path.ends_with(image::deleted_suffix);
 }
 
-bool is_agents(const std::string& path) {
-  return std::ranges::any_of(descriptors_of(::getppid()),
-                             [&](const std::string& link) { return read_link(link) == path; });
-}
-
 // A save opens each mapped file for a moment. The program's own descriptors cannot change while it
 // is parked, so one that has been closed since `path` was read from it was the save's too.
 bool is_open_for_image(pid_t process, const std::string& link, const std::string& path) {
@@ -63,7 +58,7 @@ void add_files_held_by(pid_t process, NodeId node, std::vector<HeldFile>& held) 
   std::map<std::string, HeldFile> mapped = files_mapped_by(process, node);
   for (const std::string& link : descriptors_of(process)) {
     const std::string path = read_link(link).value_or("");
-    if (!is_in_file_system(path) || (link.ends_with("/fd/0") && is_agents(path))) continue;
+    if (!is_in_file_system(path)) continue;
     if (is_hidden_until_closed(path)) continue;  // It has been removed, so the image has a copy.
     if (mapped.contains(path) && is_open_for_image(process, link, path)) continue;
     // The link's mode tells how the file was opened.

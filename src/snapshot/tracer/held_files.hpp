@@ -8,8 +8,7 @@
 
 namespace tocsin::snapshot::files {
 
-// Adds what a restore of `process` would have to find by its path. Standard input is left out,
-// since the new agent gives it, unless the job has redirected it.
+// Adds what a restore of `process` would have to find by its path.
 void add_files_held_by(pid_t process, NodeId node, std::vector<HeldFile>& held);
 
 }  // namespace tocsin::snapshot::files

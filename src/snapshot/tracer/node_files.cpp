@@ -1,4 +1,5 @@
 #include "snapshot/tracer/node_files.hpp"
+#include "base/mark_file.hpp"
 
 #include <elf.h>
 #include <fcntl.h>
@@ -29,6 +30,8 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
     : report_(report),
       job_(settings.job),
       host_(settings.host),
+      checkpoint_folder_(settings.checkpoint_folder),
+      unchanged_input_(settings.durable ? settings.input : ""),
       nameless_(offsets, settings.host),
       journals_(settings, report),
       marks_(journals_.home()),
@@ -67,6 +70,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
            .place_of = [this](const std::string& path) { return held_inodes_.place_of(path); },
            .on_lookup = std::bind_front(&NodeFiles::on_lookup, this),
            .on_executed = std::bind_front(&NodeFiles::on_executed, this)}) {
+  contents().leave_alone(settings.own);
   start_afresh({});
 }
 
@@ -184,6 +188,8 @@ void NodeFiles::on_executed(pid_t process) {
 
 void NodeFiles::on_change(const Journal& journal, const std::string& path) {
   read_log_.complete();
+  if (path == unchanged_input_ && leave_note(checkpoint_folder_, rewritten_input_prefix, path))
+    unchanged_input_.clear();
   const pid_t caller = residents_.disks().is_local(path) ? tracer_.caller() : 0;
   if (const std::optional<NodeId> node = caller != 0 ? node_of(caller) : std::nullopt) {
     owned_.on_change(path, *node);
@@ -555,6 +561,10 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   Work work{.answer = {.warnings = warnings,
                        .extra_traps = tracer_.extra_traps(),
                        .shares_home = journals_.settle_sharing()}};
+  for (const image::Renewal& renewal : tracer_.renewals()) {
+    if (!checks_ && renewal.has_new_inode())
+      work.answer.made_inodes.push_back(renewal.after.number);
+  }
   note_manifest(quiesced_version_);
   if (outputs_.is_durable()) {
     marks_.add_version(quiesced_version_);

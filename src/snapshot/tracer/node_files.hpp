@@ -118,6 +118,8 @@ class NodeFiles {
   std::function<void(const Report&)> report_;
   JobId job_;
   NodeId host_;
+  std::string checkpoint_folder_;
+  std::string unchanged_input_;  // The path of standard input, until a note says that it changes.
   NamelessFiles nameless_;
   Journals journals_;
   RunMarks marks_;

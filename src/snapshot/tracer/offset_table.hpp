@@ -24,6 +24,7 @@ class OffsetTable {
     std::atomic<std::uint64_t> last_use = image::never_used;
     std::atomic<std::uint64_t> earlier_use = image::never_used;
     std::atomic<bool> has_substitute = false;
+    std::atomic<bool> has_successor = false;  // The substitute is of an undo's copy of the file.
     std::atomic<bool> is_jobs = false;  // The caller is to get the substitute's offset in the end.
     // With which the ranks went on after a fault. The offset is negative until that is known.
     std::atomic<off_t> given_offset = -1;

@@ -52,6 +52,14 @@ Contents::Contents(Journals& journals, std::function<void(Journal&, const std::s
   }
 }
 
+void Contents::leave_alone(const OwnFiles& own) {
+  for (const std::string& path : own.paths) {
+    const std::optional<Status> status = cached_status_of(path);
+    if (status && std::ranges::count(own.printed_to, status->id.inode) > 0)
+      own_output_.insert(status->id);
+  }
+}
+
 bool Contents::has_unsaved_bytes(const std::string& file) const {
   const Status status = cached_status_of(file).value_or(Status());
   if (!status.is_regular() || own_output_.contains(status.id)) return false;

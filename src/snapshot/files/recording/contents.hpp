@@ -29,6 +29,9 @@ class Contents {
   // `on_burst` gets the path of each file at which a burst starts.
   Contents(Journals& journals, std::function<void(Journal&, const std::string& path)> on_burst);
 
+  // From now on, the job's own writes to the launcher's output are not recorded.
+  void leave_alone(const OwnFiles& own);
+
   struct Mapped {
     Descriptor handle;
     bool is_writable = true;

@@ -1,13 +1,11 @@
 #include "snapshot/files/recording/exemptions.hpp"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdlib>
 
-#include "snapshot/files/tracee.hpp"
 #include "snapshot/image/exempt_paths.hpp"
 
 namespace tocsin::snapshot::files {
@@ -39,13 +37,9 @@ Exemptions::Exemptions(const Journals& journals, const Settings& settings) : jou
   if (const char* temporary = std::getenv("TMPDIR"))
     folders_of_run_.push_back(resolve_path(temporary));
   if (const char* home = std::getenv("HOME")) hidden_in_home_ = join(resolve_path(home), ".");
-  // With several nodes on a machine, an agent's output is a pipe to its parent, the first mpiexec.
-  const std::string program = read_link("/proc/self/exe").value_or("");
-  for (pid_t process = ::getpid(); read_link(fmt::format("/proc/{}/exe", process)) == program;
-       process = std::atoi(proc_field(process, "status", "PPid").c_str())) {
-    for (const int number : {STDOUT_FILENO, STDERR_FILENO})
-      of_this_run_.insert(read_link(fmt::format("/proc/{}/fd/{}", process, number)).value_or(""));
-  }
+  for (const std::string& path : settings.own.paths) of_this_run_.insert(resolve_path(path));
+  if (!settings.own.output_folder.empty())
+    output_stem_ = join(resolve_path(settings.own.output_folder), "node-");
   for (const char* variable : {"COBALT_NODEFILE", "LSB_DJOB_HOSTFILE", "LSB_DJOB_RANKFILE",
                                "OAR_NODEFILE", "PBS_NODEFILE", "PE_HOSTFILE", "SLURM_HOSTFILE"}) {
     if (const char* path = std::getenv(variable)) of_this_run_.insert(resolve_path(path));
@@ -64,10 +58,14 @@ bool Exemptions::is_vouched_for(const std::string& path) const {
                              [&](const std::string& place) { return is_at_or_under(path, place); });
 }
 
+bool Exemptions::is_of_this_run(const std::string& path) const {
+  return of_this_run_.contains(path) || (!output_stem_.empty() && path.starts_with(output_stem_) &&
+                                         (path.ends_with(".out") || path.ends_with(".err")));
+}
+
 bool Exemptions::covers(const std::string& path) const {
   return is_vouched_for(path) || journals_.is_ignored(path) || is_cache_or_credential(path) ||
-         of_this_run_.contains(path) ||
-         (!hidden_in_home_.empty() && path.starts_with(hidden_in_home_)) ||
+         is_of_this_run(path) || (!hidden_in_home_.empty() && path.starts_with(hidden_in_home_)) ||
          image::is_system_file(path);
 }
 
@@ -81,7 +79,7 @@ bool Exemptions::covers_folder(const std::string& path) const {
 }
 
 bool Exemptions::may_be_carried(const std::string& path) const {
-  return !is_vouched_for(path) && !of_this_run_.contains(path) && !image::is_system_file(path);
+  return !is_vouched_for(path) && !is_of_this_run(path) && !image::is_system_file(path);
 }
 
 bool Exemptions::may_be_cleaned(const std::string& path) const {

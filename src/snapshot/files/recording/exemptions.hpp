@@ -14,8 +14,8 @@ class Exemptions {
   // By --same-files.
   [[nodiscard]] bool is_vouched_for(const std::string& path) const;
   // Those, and what is not the job's data: ignored paths, the system's files, the caches, settings
-  // and credentials that tools keep for the user, and the files that mpiexec was started with as
-  // its output or its list of hosts.
+  // and credentials that tools keep for the user, and the files that the runtime writes, and its
+  // list of hosts.
   [[nodiscard]] bool covers(const std::string& path) const;
   // Whether a program, a library or a module at `path` may differ between hosts: only if it is
   // vouched for or ignored.
@@ -35,13 +35,16 @@ class Exemptions {
   [[nodiscard]] bool covers_folder(const std::string& path) const;
 
  private:
+  [[nodiscard]] bool is_of_this_run(const std::string& path) const;
+
   const Journals& journals_;
   std::string checkpoint_folder_;
   std::vector<std::string> vouched_for_;
   std::vector<std::string> cleaned_;
   std::vector<std::string> above_working_folder_;
   std::vector<std::string> folders_of_run_;
-  std::set<std::string> of_this_run_;  // mpiexec's output and lists of hosts.
+  std::set<std::string> of_this_run_;  // See OwnFiles. The lists of hosts are here too.
+  std::string output_stem_;     // What the paths of --output-dir's files begin with, or empty.
   std::string hidden_in_home_;  // The user's home folder, and "/.". Empty if that is not known.
 };
 

@@ -52,6 +52,30 @@ bool is_outsider(pid_t process, const std::vector<std::string>& writers) {
          !proc_field(process, "status", "VmSize").empty();
 }
 
+// The first mpiexec of the process's line, or zero if the process does not run this program.
+pid_t launcher_of(pid_t process) {
+  const std::optional<std::string> program = read_link("/proc/self/exe");
+  pid_t launcher = 0;
+  for (; program && read_link("/proc/" + std::to_string(process) + "/exe") == program;
+       process = std::atoi(proc_field(process, "status", "PPid").c_str()))
+    launcher = process;
+  return launcher;
+}
+
+// Their agents open each inherited file anew if an undo has replaced it
+// (agent/children/inherited_name.hpp), so they are neither readers nor writers.
+std::set<pid_t> find_launchers(const std::vector<std::string>& writers) {
+  std::set<pid_t> found;
+  for (const std::string& name : list_folder("/proc")) {
+    const pid_t process = std::atoi(name.c_str());
+    if (process > 0 && proc_field(process, "status", "Name") == tracer_name &&
+        is_tracer_for(command_line_of(name), writers))
+      found.insert(launcher_of(process));
+  }
+  found.erase(0);
+  return found;
+}
+
 pid_t find_tracer_writing(const std::string& log) {
   const std::optional<Status> status = cached_status_of(log);
   const auto writes_it = [&](const std::string& link) {
@@ -81,13 +105,15 @@ bool is_open_for_writing(const std::string& path) {
 }
 
 // As by a lost node that is only frozen.
-bool is_held_by_job(FileId id, const std::vector<std::string>& writers) {
+bool is_held_by_job(FileId id, const std::vector<std::string>& writers,
+                    const std::set<pid_t>& launchers) {
   const auto is_it = [&](const std::string& descriptor) {
     return cached_status_of(descriptor).value_or(Status()).id == id;
   };
   return std::ranges::any_of(list_folder("/proc"), [&](const std::string& name) {
     const pid_t process = std::atoi(name.c_str());
-    return process > 0 && process != ::getpid() && !is_outsider(process, writers) &&
+    return process > 0 && process != ::getpid() &&
+           (!is_outsider(process, writers) || launchers.contains(launcher_of(process))) &&
            (std::ranges::any_of(descriptors_of(process), is_it) || has_mapped(name, id.inode));
   });
 }
@@ -111,8 +137,11 @@ bool has_mapped(const std::string& process, std::uint64_t inode) {
 bool LateWriters::have_open(const std::string& link, const std::string& old_path) {
   const std::optional<Status> status = cached_status_of(link);
   if (!status || (is_local_ && !is_open_for_writing(link))) return false;
+  // A file that still has its name is better left in place, since mpiexec's caller may not be seen.
+  const std::set<pid_t> launchers = link == old_path ? std::set<pid_t>() : find_launchers(writers_);
   // The job's process may exit during the search.
-  if (is_local_ && !is_held_by_job(status->id, writers_)) return is_open_for_writing(link);
+  if (is_local_ && !is_held_by_job(status->id, writers_, launchers))
+    return is_open_for_writing(link);
   if (!seen_) seen_ = find_other_writers(writers_);
   return std::ranges::any_of(*seen_, [&](const auto& each) {
     const auto& [path, writer] = each;
@@ -146,9 +175,11 @@ bool kill_writer_of(const std::string& log) {
 std::multimap<std::string, OtherWriter> find_other_writers(const std::vector<std::string>& writers,
                                                            bool for_writing) {
   std::multimap<std::string, OtherWriter> found;
+  const std::set<pid_t> launchers = find_launchers(writers);
   for (const std::string& name : list_folder("/proc")) {
     const pid_t process = std::atoi(name.c_str());
-    if (process <= 0 || !is_outsider(process, writers)) continue;
+    if (process <= 0 || !is_outsider(process, writers) || launchers.contains(launcher_of(process)))
+      continue;
     for (const std::string& descriptor : descriptors_of(process)) {
       if (is_for_writing(descriptor) != for_writing) continue;
       if (const auto path = read_link(descriptor))

@@ -1,1 +1,0 @@
-../../support/files/gate.h

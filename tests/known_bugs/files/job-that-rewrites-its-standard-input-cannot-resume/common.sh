@@ -1,1 +1,0 @@
-../../support/files/common.sh

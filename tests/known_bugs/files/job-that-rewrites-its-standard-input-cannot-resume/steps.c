@@ -1,1 +1,0 @@
-../../support/files/steps.c
