@@ -113,3 +113,22 @@ def test_the_runtimes_own_logs_are_no_inputs_and_nobody_elses(job):
     (job.folder / "b").touch()
     job.wait_until(lambda: "at a" in processes.text_of(job.folder / "run.log"), "gate a")
     assert kill_and_finish(job) == 0
+
+
+# Known issue (refuses): A job that `mpiexec` launches on other hosts cannot resume once it has rewritten the file that is its
+# standard input. Give it a copy of the first contents.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_a_job_on_other_hosts_should_resume_too_after_it_has_rewritten_its_input(job, new_site):
+    def run():
+        return site.launch(job, *redirecting("<day"), tool("mpiexec"), "--hosts", "h[0-1]", "-n", 2, *ON_DISK,
+                           STEPS, "0:cat >result; echo 11 >day", "@a")
+
+    site = new_site(2).start_sshd()
+    shell(job, "echo 1 >day")
+    first = run()
+    job.wait_for_output("^at a")
+    first.terminate()
+    if job.wait_for_exit(first) != 85:
+        pytest.fail("the job was not saved")
+    (job.folder / "a").touch()
+    assert job.wait_for_exit(run()) == 0
