@@ -204,6 +204,25 @@ void a_round_that_the_dead_rank_completed_succeeds() {
   }
 }
 
+// One item is in static memory, and one on the stack.
+void a_lone_rank_reduces_absolute_addresses() {
+  static int low = 1;
+  int high = 2;
+  const std::array lengths{1, 1};
+  std::array<MPI_Aint, 2> places{};
+  MPI_Get_address(&low, places.data());
+  MPI_Get_address(&high, &places[1]);
+  MPI_Datatype both = MPI_DATATYPE_NULL;
+  CHECK_OK(MPI_Type_create_hindexed(2, lengths.data(), places.data(), MPI_INT, &both));
+  CHECK_OK(MPI_Type_commit(&both));
+  MPI_Op never = MPI_OP_NULL;
+  CHECK_OK(MPI_Op_create(
+      [](void* /*left*/, void* /*right*/, int* /*count*/, MPI_Datatype* /*type*/) { CHECK(false); },
+      1, &never));
+  CHECK_OK(MPI_Allreduce(MPI_IN_PLACE, MPI_BOTTOM, 1, both, never, MPI_COMM_WORLD));
+  CHECK(low == 1 && high == 2);
+}
+
 }  // namespace
 
 // Replaces the C library's open(). Running out of descriptors would have the same effect, but the
@@ -220,9 +239,10 @@ int refusing_open(const char* path, int flags, mode_t mode) {
 int main(int argc, char** argv) {
   return run_scenario(
       argc, argv,
-      {SCENARIO(opening_changes_no_bit), SCENARIO(sleepers_are_woken),
-       SCENARIO(their_number_is_bounded), SCENARIO(one_rank_cannot_join),
-       SCENARIO(each_thread_has_its_own), SCENARIO(the_last_to_come_still_serves_its_sends),
+      {SCENARIO(a_lone_rank_reduces_absolute_addresses), SCENARIO(opening_changes_no_bit),
+       SCENARIO(sleepers_are_woken), SCENARIO(their_number_is_bounded),
+       SCENARIO(one_rank_cannot_join), SCENARIO(each_thread_has_its_own),
+       SCENARIO(the_last_to_come_still_serves_its_sends),
        SCENARIO(a_shrunk_group_has_the_same_sums), SCENARIO(kills_at_random),
        SCENARIO(kills_in_shrunk_groups), SCENARIO(revokes_at_random),
        SCENARIO(a_round_that_the_dead_rank_completed_succeeds)});

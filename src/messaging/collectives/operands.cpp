@@ -27,8 +27,10 @@ Reduction on_packed_items(const Reduction& operation, const DatatypeRef& packed,
 Operands::Operands(Schedule& schedule, ConstBuffer input, Buffer result)
     : schedule_(schedule), given_result_(result), input_(input), result_(result) {
   const Datatype& type = *input.type;
-  if (!schedule.reduction().is_user_defined() || type.is_array() || input.size() == 0 ||
-      type.size() > NodeMemory::unit_max) {
+  const bool may_use_memory =
+      schedule.sharing().node_size > 0 || schedule.sharing().is_on_every_node;
+  if (!may_use_memory || !schedule.reduction().is_user_defined() || type.is_array() ||
+      input.size() == 0 || type.size() > NodeMemory::unit_max) {
     return;
   }
   const TypeRun bytes{.item = predefined(Predefined::byte).share(), .length = type.size()};

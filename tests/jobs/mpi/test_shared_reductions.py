@@ -31,3 +31,7 @@ def test_a_revoke_at_any_moment_unblocks_everyone_and_spoils_no_sum(run_scenario
 
 def test_a_round_that_the_dead_had_finished_succeeds_at_sleeping_ranks(run_scenario):
     run_scenario("shared_reductions", "a_round_that_the_dead_rank_completed_succeeds", ranks=24, nodes=1, deaths=8)
+
+
+def test_a_lone_rank_reduces_a_type_that_spans_all_memory(run_scenario):
+    run_scenario("shared_reductions", "a_lone_rank_reduces_absolute_addresses", ranks=1, nodes=1)
