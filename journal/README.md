@@ -195,6 +195,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 
 | | |
 |---|---|
+| [bug-hunt-after-2543c105](bug-hunt-after-2543c105.md) | What testers found in the release candidate and in its fixes, and what is still unchecked |
 | [bugs-found](bugs-found.md) | Bugs, by how they were found, each with its test |
 | [bugs/](bugs) | One page for each bug since then: how it showed, its cause, the fix, its test and its cost |
 | [suspicions/](suspicions) | Bugs that were suspected, and the verdict on each |
