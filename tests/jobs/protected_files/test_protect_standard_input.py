@@ -132,3 +132,31 @@ def test_a_job_on_other_hosts_should_resume_too_after_it_has_rewritten_its_input
         pytest.fail("the job was not saved")
     (job.folder / "a").touch()
     assert job.wait_for_exit(run()) == 0
+
+
+# Known issue (wrong): If an inherited file such as `3<list` has lost its name before a checkpoint, restored ranks each get a copy
+# with an offset of its own, and read the same lines. Remove the file only once they are done with it.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_restored_ranks_should_share_the_offset_of_an_inherited_file_without_a_name(job):
+    shell(job, "seq 2 >list")
+    job.start(STEPS, "0:rm list", "@a", *(f"{rank}:read line <&3; echo $line >>result" for rank in range(2)), ranks=2, flags=ON_DEMAND,
+              under=redirecting("3<list"))
+    job.wait_for_output("^at a")
+    tocsin(job, "checkpoint").check_returncode()
+    kill_and_finish(job)
+    assert (job.folder / "result").read_text() == "1\n2\n"
+
+
+# Known issue (ends): A resumed job ends if it had replaced its inherited output, as by `sed -i`, and writes to that descriptor again.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_a_job_should_resume_after_it_has_replaced_its_inherited_output(job, new_job):
+    def start(each):
+        return each.start(STEPS, "1:sed -i s/$/+/ table", "1:echo new >table", "0:(flock 3; echo 2 >&3)", "1:(flock 3; echo 4 >&3)", "@a",
+                          "0:echo 7 >&3", "0:cat table >result", ranks=2, flags=ON_DISK, under=redirecting("3>>table"))
+
+    shell(job, "echo old >table")
+    start(job).wait_for_output("^at a")
+    tocsin(job, "checkpoint", "--stop").check_returncode()
+    job.wait()
+    (job.folder / "a").touch()
+    assert start(in_folder_of(job, new_job())).wait() == 0
