@@ -26,6 +26,16 @@ A model of the design passed 200,000 random scripts before any C++ was written. 
 - That the launcher's copy would do for every run that is no step. It ends when the batch host is lost, and the hosts finish. So `--requeue` keeps transcripts too.
 - That the copy could be written in line. A stalled checkpoint folder would have stopped all output, so each write waits at most a second, and then goes on in memory.
 - That a step which has failed is stale like any other. With nothing saved it has nothing to be stale, and begins again.
+- That two steps which run side by side begin in the same run of their script. The model had no concurrency.
+
+## Real programs
+
+Each ran once under Slurm 22.05, on three hosts that were network namespaces, with two ranks and a spare. The solver met a killed rank, a stop with a requeue, a lost host and a preemption, in that order. Neither script was refused, and running it once more changed no file.
+
+| Script | Steps | Against the plain script |
+|---|--:|---|
+| OpenFOAM's damBreak, from `rm -rf processor* 0.*` to a count of its log's time steps | 7 | All 3,813 files the same, but for the times, pids, hosts and paths in the logs |
+| LAMMPS, whose input one step prints and the next edits | 4 | All 6 files the same, but for the times in the logs |
 
 ## What cannot be told apart
 

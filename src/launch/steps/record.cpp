@@ -14,6 +14,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Any other error leaves open whether a step is there, and so whether another is stale.
+bool means_no_step(int error) {
+  return std::ranges::count(std::array{ENOENT, ENOTDIR, EACCES, EPERM, ELOOP}, error) > 0;
+}
+
 // Release 0.4.0-rc ordered steps by the times of their marks.
 struct OldMarks {
   std::uint64_t started_ns = 0;  // Serves as the step's id.
@@ -55,8 +60,12 @@ std::string name_of_step_record(std::uint32_t host) {
 
 std::optional<OwnFolder> open_step_folder(const std::string& path) {
   struct stat entry {};
-  if (::lstat(path.c_str(), &entry) != 0 || entry.st_uid != ::geteuid()) return std::nullopt;
-  return OwnFolder::open(S_ISLNK(entry.st_mode) ? path + "/." : path);
+  const bool is_there = ::lstat(path.c_str(), &entry) == 0;
+  if (is_there && entry.st_uid != ::geteuid()) return std::nullopt;
+  std::optional<OwnFolder> folder;
+  if (is_there) folder = OwnFolder::open(S_ISLNK(entry.st_mode) ? path + "/." : path);
+  if (!folder && !means_no_step(errno)) throw_system_error("open " + path);
+  return folder;
 }
 
 StepRecords read_step_records(const std::string& parent, std::uint32_t host) {
@@ -77,6 +86,8 @@ StepRecords read_step_records(const std::string& parent, std::uint32_t host) {
     // The hosts may have finished the step after its mpiexec was lost.
     if (found.finished_ns != 0) known.status = EXIT_SUCCESS;
   }
+  if (error && !means_no_step(error.value()))
+    throw Error(fmt::format("cannot list {}: {}", parent, error.message()));
   for (const std::string& name : old)
     records[name].saw = seen_by_old_step(marks.at(name), records, marks);
   return records;

@@ -76,6 +76,7 @@ using StepRecords = std::map<std::string, StepRecord>;
 
 [[nodiscard]] std::string name_of_step_record(std::uint32_t host);
 // Empty unless the entry is a folder that only this user can change, or this user's link to one.
+// Throws Error if that cannot be told.
 [[nodiscard]] std::optional<OwnFolder> open_step_folder(const std::string& path);
 // Of all the steps whose folders are in `parent`, which are each other's *neighbours*. Those that
 // release 0.4.0-rc has begun get records that follow from its marks. Throws Error.

@@ -66,13 +66,16 @@ class Judge {
     return seen != nullptr && seen->id == own_.id;
   }
 
-  // It began in an earlier run of the script, which came to this step too.
+  // One of the two began in an earlier run of the script, which came to the other too.
   [[nodiscard]] bool has_run_beside(const StepRecord& other) const {
     // Release 0.4.0-rc kept no callers, and took such a step's own predecessors for all.
     if (other.began_under.empty()) return own_.began_under.empty();
-    return std::ranges::any_of(other.began_under, [&](const std::string& caller) {
-      return has(own_.passed_under, caller) && !arrival_.callers.contains(caller);
-    });
+    const auto began_beside = [&](const StepRecord& first, const StepRecord& second) {
+      return std::ranges::any_of(first.began_under, [&](const std::string& caller) {
+        return has(second.passed_under, caller) && !arrival_.callers.contains(caller);
+      });
+    };
+    return began_beside(other, own_) || began_beside(own_, other);
   }
 
   const Arrival& arrival_;

@@ -137,6 +137,13 @@ def test_steps_may_run_side_by_side(job):
     assert [run(job, script) for _ in range(3)] == [0] * 3
 
 
+def test_also_if_they_began_in_different_runs_of_the_script(job):
+    first = f"{step('a')} {GATED} {STEPS} {HOLD} @gates/end"
+    assert stop_at_gate(job, first) == SAVED
+    assert run(job, f"{first} & until grep -q gates/end saved/a/output/*.out; do sleep 0.02; done; {step('b')} touch gates/end && wait $!") == 0
+    assert run(job, f"{first} & wait $! && {step('b')} touch gates/end") == 0
+
+
 def test_a_sigterm_stops_the_script_though_its_step_finishes(job):
     script = f"set -e; trap : TERM; {step('a')} --protect-ignore gates sh -c 'touch gates/in; until [ -e gates/go ]; do sleep 0.02; done'; touch ran"
     shell = start(job, script)
@@ -149,13 +156,13 @@ def test_a_sigterm_stops_the_script_though_its_step_finishes(job):
 
 
 @needs_root
-@pytest.mark.parametrize("mark", [".tocsin-step-record.0", ".tocsin-step-started", ".tocsin-finished"])
-def test_another_users_folder_is_no_neighbour(job, mark):
+def test_another_users_folder_is_no_neighbour(job):
     assert run(job, f"{step('own')} true && {step('other')} true") == 0
     shutil.rmtree(job.folder / "saved/own")
     assert run(job, f"mv saved/other saved/theirs; {step('own')} true") == 0
-    (job.folder / "saved/theirs" / mark).unlink(missing_ok=True)
-    os.mkfifo(job.folder / "saved/theirs" / mark)
+    for mark in list(job.folder.glob("saved/theirs/.tocsin-step-*")):
+        mark.unlink()
+        os.mkfifo(mark)
     os.chown(job.folder / "saved/theirs", NOBODY, NOBODY)
     assert run(job, f"{step('own')} true") == 0 and "has already finished" in job.stderr
 
