@@ -18,7 +18,7 @@ class StreamCopy : public std::enable_shared_from_this<StreamCopy> {
  public:
   // For mpiexec, before it forks or starts a thread. With `stops_at_gap`, the stream gets nothing
   // after a write that has failed, and so always holds a prefix of the copy.
-  static void keep(int stream, Descriptor file, bool stops_at_gap);
+  static void keep(int stream, const Descriptor& file, bool stops_at_gap);
   // Null unless `descriptor` leads to such a stream.
   [[nodiscard]] static std::shared_ptr<StreamCopy> of(int descriptor);
 
@@ -28,7 +28,9 @@ class StreamCopy : public std::enable_shared_from_this<StreamCopy> {
  private:
   void write_backlog(bool is_durable);
 
-  Descriptor file_;
+  // With O_PATH. To close any other descriptor would wait for a stalled file server, so only the
+  // writing thread has one, in a table of its own.
+  Descriptor handle_;
   bool stops_at_gap_ = false;
   bool has_marked_ = false;  // It is this process that has set the sticky bit.
   std::mutex mutex_;         // For the members below. Never held while writing.

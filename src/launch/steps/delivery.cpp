@@ -417,9 +417,9 @@ void Delivery::begin(RunOptions& options) {
     if (!stream.path.empty()) writes_.push_back({stream.path, stream.position()});
     if (stream.sources == 0) {
       folder_->remove(copy);  // The job may undo some of it.
-    } else if (Descriptor file =
+    } else if (const Descriptor file =
                    open_own_entry(folder_->get(), copy, O_WRONLY | O_CREAT | O_APPEND)) {
-      agent::StreamCopy::keep(stream.number, std::move(file), !stream.is_log);
+      agent::StreamCopy::keep(stream.number, file, !stream.is_log);
     }
     if (options_.is_step && stream.number == STDOUT_FILENO && stream.is_exact &&
         transcripts.are_whole())
