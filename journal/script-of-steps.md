@@ -24,7 +24,7 @@ A model of the design passed 200,000 random scripts before any C++ was written. 
 
 - That a checkpoint's carried files would overwrite an earlier step's copy in `$TMPDIR`. The restore took the copy for somebody's edit, and went on without the later step's lines. 2 of the first 24 generated scripts showed it. A resume now removes such a copy first.
 - That the launcher's copy would do for every run that is no step. It ends when the batch host is lost, and the hosts finish. So `--requeue` keeps transcripts too.
-- That the copy could be written in line. A stalled checkpoint folder would have stopped all output, so each write waits at most a second, and then goes on in memory.
+- That the copy could be written in line. A stalled checkpoint folder would have stopped all output, so each write waits at most a second, and then goes on in memory. Nor may the agent hold that file open, since closing it then blocked an exit.
 - That a step which has failed is stale like any other. With nothing saved it has nothing to be stale, and begins again.
 - That two steps which run side by side begin in the same run of their script. The model had no concurrency.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only descriptors 1 and 2 were printed again.
 
-**Fix.** What a run has written on descriptors 3 to 9 is copied when it ends or stops, and given back like its other output. See [the design](../script-of-steps.md).
+**Fix.** What a run has written on descriptors 3 to 19 is copied when it ends or stops, and given back like its other output. See [the design](../script-of-steps.md).
 
 **Cost.** A copy of that in the checkpoint folder.
 

@@ -17,6 +17,7 @@
 #include "launch/messages.hpp"
 #include "launch/steps/callers.hpp"
 #include "launch/steps/mending.hpp"
+#include "store/disk/folder.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -28,7 +29,8 @@ constexpr const char* old_part_prefix = ".tocsin-printed-from.";
 constexpr const char* copy_prefix = ".tocsin-printed-to.";
 constexpr const char* gap_mark = ".tocsin-printed-with-gap";
 constexpr const char* scratch_name = ".tocsin-printed-anew.";
-constexpr int redirected_max = 9;  // Higher numbers are what an editor or a daemon has leaked.
+// bash gives `{name}>file` a number from 10 on. Higher ones are what a daemon has leaked.
+constexpr int redirected_max = 19;
 constexpr Transcripts::Sources of_output = 1 << STDOUT_FILENO;
 constexpr Transcripts::Sources of_errors = 1 << STDERR_FILENO;
 
@@ -400,14 +402,17 @@ void Delivery::begin(RunOptions& options) {
   const std::uint64_t stamp = newest_checkpoint_in(folder_->route());
   Transcripts transcripts(*folder_, options_, std::nullopt);
   if (transcripts.are_whole()) transcripts = Transcripts(*folder_, options_, stamp);
-  if (transcripts.are_whole() && stamp == 0) folder_->remove(gap_mark);
+  // The nodes may refuse a checkpoint that is not whole, and the user may then mend it.
+  const bool has_no_checkpoint = store::flushes_in(folder_->get()).empty();
+  if (transcripts.are_whole() && has_no_checkpoint) folder_->remove(gap_mark);
 
   for (Stream& stream : streams_) {
     const std::string copy = copy_prefix + stream.key;
     const bool was_complete = stream.part && stream.part->state == Part::State::complete;
     if (was_complete) stream.part->state = Part::State::stopped;
     // Only the hosts may have the run's checkpoints.
-    const bool begins_afresh = has_record_of_run(folder_->route()) ? stamp == 0 : was_complete;
+    const bool begins_afresh =
+        has_record_of_run(folder_->route()) ? has_no_checkpoint : was_complete;
     if (begins_afresh && (!options_.is_step || stream.sources == 0)) {
       folder_->remove(copy);
       if (stream.sources != 0) stream.part.reset();
@@ -425,7 +430,7 @@ void Delivery::begin(RunOptions& options) {
         transcripts.are_whole())
       options.inherited.replayed_until = stamp;
   }
-  if (transcripts.are_whole() && stamp == 0 && !options_.host_index)
+  if (transcripts.are_whole() && has_no_checkpoint && !options_.host_index)
     Transcripts::remove_all(*folder_);
 }
 

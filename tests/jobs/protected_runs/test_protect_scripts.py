@@ -256,6 +256,24 @@ def test_a_run_that_is_no_step_prints_again_what_its_file_has_lost(job, form, fl
         assert [line for line in text(job, "table").splitlines() if line.isdigit()] == ["1", "2"]
 
 
+@pytest.mark.parametrize("flags", ["--step", "--protect --checkpoint-dir"])
+def test_a_resume_that_is_refused_for_a_purged_record_keeps_the_earlier_output(job, flags):
+    script = f"{MPIEXEC} {flags} saved {GATED} {STEPS} '0:echo 1' {HOLD} '0:echo 2' >table"
+    assert stop_at_gate(job, script) == SAVED
+    record, = job.folder.glob("saved/version-*/commit*")
+    record.rename(job.folder / "gates/record")
+    status = run(job, script)
+    if status != 0:
+        (job.folder / "gates/record").rename(record)
+        assert "committed" in job.stderr and run(job, script) == 0
+    assert [line for line in text(job, "table").splitlines() if line.isdigit()] == ["1", "2"]
+
+
+def test_a_skip_fills_a_file_on_a_descriptor_that_the_shell_has_chosen(job):
+    for _ in range(2):
+        assert run(job, f"exec {{fd}}>table; {step('solve')} bash -c \"echo 42 >&$fd\"") == 0 and text(job, "table") == "42\n"
+
+
 def on_small_disk(size, script):
     return f"mkdir -p disk; exec unshare --mount bash -c \"mount -t tmpfs -o size={size},mode=700,uid=$UID none disk; {script}\""
 
