@@ -30,6 +30,8 @@ inline constexpr const char* ended_prefix = ".tocsin-ended.";
 inline constexpr const char* accounts_record = ".tocsin-accounts";
 // Each file whose name begins so holds the path of a working folder of the run.
 inline constexpr const char* working_folder_prefix = ".tocsin-wdir.";
+// Begins the names of `journal_notes` in the home journal.
+inline constexpr const char* journal_note_prefix = "run.";
 // launch/checkpoint_folder.hpp says what these two hold.
 inline constexpr const char* job_record = ".tocsin-job";
 inline constexpr const char* runtime_copy_name = ".tocsin-runtime";
@@ -66,7 +68,12 @@ struct ProtectSettings {
   // protect/journal_verdict.hpp.
   std::string journal;
   snapshot::files::JournalState journal_state;
+  std::vector<std::string> journal_notes;  // To leave there; see launch/run_journal.hpp.
   bool has_begun = false;
+  // If `folder` is new: another host on whose own disk the run's last job has saved it, if any, and
+  // whether it has done so on this disk.
+  std::string saved_on;
+  bool was_saved_here = false;
   std::string renamed_to;  // Set if `folder` is new, and the run's own has been found there.
   // Wins back the speed that one slow host takes from the job. It is off because uneven work then
   // costs a spare: set it on a cluster whose hosts do slow down. journal/hung-and-slow-jobs.md.

@@ -129,6 +129,12 @@ bool is_set_by_site(std::string_view name, std::string_view value) {
   });
 }
 
+VariableNames names_of_task_indexes() {
+  VariableNames names(index_or_name_of_job.begin(), index_or_name_of_job.end());
+  std::erase_if(names, [](const std::string& name) { return name.ends_with("NAME"); });
+  return names;
+}
+
 std::string list_variables(const VariableNames& left_out) {
   std::set<std::string> lines{line_for(software_line, describe_loaded_software())};
   for (char** variable = environ; *variable != nullptr; ++variable) {

@@ -15,6 +15,9 @@ using VariableNames = std::set<std::string, std::less<>>;
 // Whether a scheduler or a login has set the variable, so that it says nothing about the case.
 [[nodiscard]] bool is_set_by_site(std::string_view name, std::string_view value);
 
+// Those that tell the tasks of a job array apart.
+[[nodiscard]] VariableNames names_of_task_indexes();
+
 // Which variables a resume must have as the run's start had them.
 enum class ComparedVariables : std::uint8_t {
   all,

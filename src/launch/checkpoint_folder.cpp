@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <ranges>
 #include <regex>
 
 #include "agent/children/input_record.hpp"
@@ -107,6 +108,27 @@ Error another_job(const std::string& folder, const std::string& difference) {
       difference, how_to_start_afresh));
 }
 
+// Begins the names of the notes that hold the paths which the folder at `path` has had before.
+std::string prefix_of_old_paths(const std::string& path) {
+  return name_of_note(".tocsin-moved-to.", path) + '.';
+}
+
+void note_old_paths(const std::string& folder, const std::string& working) {
+  for (const std::string& old : read_notes(folder, agent::working_folder_prefix)) {
+    std::error_code ignored;
+    if (old != working && fs::equivalent(old, working, ignored) &&
+        !leave_note(folder, prefix_of_old_paths(working), old))
+      throw_system_error("write to the --checkpoint-dir");
+  }
+}
+
+std::string describe_move(const std::string& old, const std::string& now) {
+  return fmt::format(
+      "ran in another working folder, {0}, and would go on writing there\n"
+      "  If that has been renamed to this one, leave a link in its place: `ln -s {1} {0}`.",
+      shell_word(old), shell_word(now));
+}
+
 // A process image is code that will run as this user, and so is the copy of the runtime.
 void check_owner(int folder, const std::string& name) {
   struct stat status {};
@@ -198,17 +220,24 @@ class CheckedFolder {
       std::error_code ignored;
       return fs::equivalent(path, now, ignored);
     };
-    if (std::ranges::any_of(earlier, leads_here)) return "";
+    // Other hosts may have working folders of their own, so one of these will do.
+    if (std::ranges::any_of(earlier, leads_here)) {
+      if (has(agent::finished_mark)) return "";
+      // But the program may still hold any path that this one has had.
+      for (const std::string& path : earlier | std::views::filter(leads_here)) {
+        for (const std::string& old : read_notes(route(), prefix_of_old_paths(path))) {
+          if (!leads_here(old)) return describe_move(old, now);
+        }
+      }
+      return "";
+    }
     if (earlier.empty()) {
       // Release 0.2.0 left only the note's name.
       const bool is_same = count_names(route(), agent::working_folder_prefix) == 0 ||
                            has(name_of_note(agent::working_folder_prefix, now));
       return is_same ? "" : "ran in another working folder";
     }
-    return fmt::format(
-        "ran in another working folder, {0}, and would go on writing there\n"
-        "  If that has been renamed to this one, leave a link in its place: `ln -s {1} {0}`.",
-        shell_word(earlier.front()), shell_word(now.string()));
+    return describe_move(earlier.front(), now);
   }
 
   [[nodiscard]] std::string difference_in_variables() const {
@@ -366,6 +395,7 @@ void note_journal(const CheckedFolder& folder, RunOptions& options, bool leads) 
   settings.journal_state.later_file = snapshot::files::find_later_file(
       settings.journal, settings.folder, paths_of_no_later_run(options));
   settings.has_begun = folder.has(snapshot::files::list_copy_name);
+  exchange_notes_with_journal(options);
   snapshot::files::JournalState& state = settings.journal_state;
   state.is_in_shared_folder =
       state.is_shared ||
@@ -405,6 +435,8 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
   const Descriptor folder = store::open_folder(name, store::FolderUse::read).handle;
   const fs::path route = route_to(folder);
   if (!folder) return;
+  if (count_names(route, own_prefix) > 0) check_owner(folder.get(), name);
+  agent::mend_job_record(route);
   if (!is_present(route / job_record)) {
     // A new host of a run with a folder on each has been given only the copy.
     const auto is_of_run = [](const std::string& entry) {
@@ -413,10 +445,8 @@ void hand_over_to_runtime_of_run(const RunOptions& options, Words words) {
     if (!is_present(route / runtime_copy_name / "bin/tocsin") ||
         std::ranges::count_if(store::names_in(folder.get()), is_of_run) != 1)
       return;
-    check_owner(folder.get(), name);
     return hand_over(route, RuntimeLabel::of_bare_copy(route / runtime_copy_name), options, words);
   }
-  check_owner(folder.get(), name);
   const RuntimeLabel label = JobRecord::read(route).label;
   // Tocsin's own module sets this. It has to name the installation that the run belongs to.
   const char* home = std::getenv("MPI_HOME");
@@ -561,6 +591,7 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   if (const std::string difference = folder.difference(); !difference.empty())
     throw another_job(name, difference);
   if (folder.has(agent::finished_mark)) throw Error(describe_finish(options));
+  note_old_paths(folder.route(), real_working_folder(options));
   if (options.requeues) note_batch_job(folder.route());
   if (options.is_step && !leave_mark(folder.route(), archiving_mark))
     throw_system_error("write to " + name);
@@ -626,11 +657,7 @@ void adopt_journal_of_job(const RunOptions& options, const std::string& name,
   record.journal_name = name;
   settings.journal = journal;
   settings.record = record.text();
-  // The host's other nodes may be doing the same.
-  const std::string draft = fmt::format("{}.{}", job_record, ::getpid());
-  errno = publish_file(folder, draft, settings.record);
-  if (errno != 0 || ::rename((folder / draft).c_str(), (folder / job_record).c_str()) != 0)
-    throw_system_error("write to " + settings.folder);
+  agent::replace_job_record(folder, settings.record);
 }
 
 std::set<std::uint64_t> versions_in_reach(const std::string& folder) {

@@ -2,8 +2,10 @@
 //
 //   .tocsin-job         The format and the build, the name of the journal, and then the shape, the
 //                       variables of -x and the command. Another job is refused.
+//   .tocsin-record.HASH A copy of that.
 //   .tocsin-runtime     A copy of the build that began the run (upgrades/runtime.hpp).
 //   .tocsin-wdir.HASH   The working folder's path.
+//   .tocsin-moved-to.   The paths that it has had before.
 //   .tocsin-id.HASH     The --run-id, and likewise other marks of the case (case_marks.hpp).
 //   .tocsin-inherited.  The launcher's variables (case_variables.hpp).
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).

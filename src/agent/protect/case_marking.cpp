@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <random>
+#include <sstream>
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
@@ -17,6 +20,8 @@ namespace tocsin::agent {
 namespace {
 
 constexpr std::string_view marker_prefix = ".tocsin-marked-by.";
+// A note's name has the checksum of its text, which the record itself lacks.
+constexpr std::string_view record_copy_prefix = ".tocsin-record.";
 
 std::set<std::string> names_in(const std::string& folder) {
   const Descriptor handle(::open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
@@ -37,6 +42,7 @@ void leave_all(const ProtectSettings& settings, JobId job) {
     if (errno != 0 && errno != EEXIST) throw_system_error("write there");
   }
   if (!leave(marker_of(job)) || !std::ranges::all_of(settings.case_marks, leave) ||
+      !leave_note(folder, record_copy_prefix, settings.record) ||
       !leave_note(folder, working_folder_prefix, settings.working_folder) ||
       !leave_note(folder, settings.variables_prefix, settings.variables)) {
     throw_system_error("write there");
@@ -67,6 +73,23 @@ std::set<std::string> list_markers(const std::string& folder) {
   return names;
 }
 
+void mend_job_record(const std::string& folder) {
+  const std::vector<std::string> copies = read_notes(folder, record_copy_prefix);
+  std::ostringstream record;
+  record << std::ifstream(folder + '/' + job_record).rdbuf();
+  if (!copies.empty() && std::ranges::count(copies, record.str()) == 0)
+    replace_job_record(folder, copies.front());
+}
+
+// Other nodes may be doing the same.
+void replace_job_record(const std::string& folder, const std::string& record) {
+  const std::string draft = fmt::format("{}.{:x}", job_record, std::random_device()());
+  errno = publish_file(folder, draft, record);
+  if (errno != 0 || !leave_note(folder, record_copy_prefix, record) ||
+      ::rename((folder + '/' + draft).c_str(), (folder + '/' + job_record).c_str()) != 0)
+    throw_system_error(fmt::format("write {} in the --checkpoint-dir", job_record));
+}
+
 // The marks cannot simply be compared again, since this job's other hosts may have left theirs.
 std::string mark_case(const ProtectSettings& settings, JobId job) {
   const std::string& folder = settings.checked_folder;
@@ -81,6 +104,7 @@ std::string mark_case(const ProtectSettings& settings, JobId job) {
   const auto is_present = [&](const std::string& mark) { return present.contains(mark); };
   const bool has_all =
       is_present(job_record) && std::ranges::all_of(settings.case_marks, is_present) &&
+      is_present(name_of_note(record_copy_prefix, settings.record)) &&
       std::ranges::count(read_notes(folder, settings.variables_prefix), settings.variables) > 0 &&
       std::ranges::count(read_notes(folder, working_folder_prefix), settings.working_folder) > 0;
   if (!has_all) leave_all(settings, job);

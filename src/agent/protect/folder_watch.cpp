@@ -8,6 +8,7 @@
 
 #include "base/mark_file.hpp"
 #include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/journal/names.hpp"
 #include "snapshot/files/journal/run_marks.hpp"
 #include "store/disk/lock_files.hpp"
 #include "store/files.hpp"
@@ -30,7 +31,9 @@ FolderWatch::FolderWatch(const ProtectSettings& settings, JobId job, NodeId self
       route_(settings.checked_folder),
       journal_(settings.journal),
       lock_(store::lock_name(job, self)),
-      link_(link_to(lock_)) {}
+      link_(link_to(lock_)),
+      notes_(settings.journal_notes),
+      notes_prefix_(journal_note_prefix + files::job_name(job) + '.') {}
 
 // The calling thread may have descriptors of its own, which a JournalFolder cannot use.
 void FolderWatch::before_write() try {
@@ -43,9 +46,13 @@ void FolderWatch::before_write() try {
   if (::fstat(journal.get(), &found) != 0 || ::stat(lock.c_str(), &own) != 0 ||
       found.st_uid != own.st_uid)
     return;
+  for (const std::string& note : notes_) {
+    if (!leave_note(journal_, notes_prefix_, note)) return;
+  }
   const std::string of_this_job = link_.substr(0, link_.rfind('.') + 1);
   for (const std::string& name : store::names_in(journal.get())) {
-    if (name.starts_with(link_prefix) && !name.starts_with(of_this_job))
+    if ((name.starts_with(link_prefix) && !name.starts_with(of_this_job)) ||
+        (name.starts_with(journal_note_prefix) && !name.starts_with(notes_prefix_)))
       ::unlinkat(journal.get(), name.c_str(), 0);
   }
   if (::linkat(AT_FDCWD, lock.c_str(), journal.get(), link_.c_str(), 0) == 0)

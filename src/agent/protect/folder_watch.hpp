@@ -35,6 +35,8 @@ class FolderWatch {
   std::string journal_;
   std::string lock_;
   std::string link_;
+  std::vector<std::string> notes_;
+  std::string notes_prefix_;
   std::atomic<bool> has_begun_ = false;
   bool was_displaced_ = false;
 };

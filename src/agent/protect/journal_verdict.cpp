@@ -14,7 +14,9 @@ JournalFinding JournalFinding::of(const ProtectSettings& settings, std::uint64_t
       .is_folder_renamed = settings.journal_state.is_folder_renamed || !settings.renamed_to.empty(),
       .has_later_file = !settings.journal_state.later_file.empty(),
       .is_shared = settings.journal_state.is_shared,
-      .lacking_host = settings.journal_state.is_in_shared_folder ? "" : host};
+      .lacking_host = settings.journal_state.is_in_shared_folder ? "" : host,
+      .saved_on = settings.saved_on,
+      .was_saved_here = settings.was_saved_here};
 }
 
 void JournalFinding::add(const JournalFinding& other) {
@@ -26,6 +28,8 @@ void JournalFinding::add(const JournalFinding& other) {
   has_later_file |= other.has_later_file;
   is_shared |= other.is_shared;
   if (lacking_host.empty()) lacking_host = other.lacking_host;
+  if (saved_on.empty()) saved_on = other.saved_on;
+  was_saved_here |= other.was_saved_here;
 }
 
 JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t version,
@@ -35,6 +39,12 @@ JournalVerdict judge_journals(const JournalFinding& all_hosts, std::uint64_t ver
   if (version == 0 && !all_hosts.has_begun) {
     if (settings.is_restart && all_hosts.has_journal)
       return {"no host has the run in its --checkpoint-dir any more"};
+    if (!all_hosts.saved_on.empty() && !all_hosts.was_saved_here && !settings.adopts_files) {
+      return {
+          fmt::format("the run was saved to {} on the disks of other hosts, such as {}\n"
+                      "Give the job those hosts. To start afresh, add --adopt-files.",
+                      settings.folder, all_hosts.saved_on)};
+    }
     if (!all_hosts.is_folder_renamed || settings.adopts_files)
       return {.drops_records = true, .abandons_run = all_hosts.has_journal};
     return {fmt::format(

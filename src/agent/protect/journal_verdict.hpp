@@ -5,6 +5,7 @@
 //   the hosts have                              the job              with --adopt-files
 //   no checkpoint, and no job has run           drops old records    the same
 //   the same, as the folder has been renamed    is refused           drops old records
+//   the same, as other hosts' disks have it     is refused           drops old records
 //   the same, as --readmit starts it again      is refused
 //   a shared journal, which some host lacks     is refused           as below
 //   no checkpoint                               undoes to the start  the same
@@ -33,6 +34,8 @@ struct JournalFinding {
   bool has_later_file = false;
   bool is_shared = false;    // The journal says that the hosts of the last job all saw it.
   std::string lacking_host;  // One whose working folder has no such journal.
+  std::string saved_on;      // This and the next are as in ProtectSettings.
+  bool was_saved_here = false;
 
   [[nodiscard]] static JournalFinding of(const ProtectSettings& settings, std::uint64_t version,
                                          const std::string& host);
@@ -41,7 +44,8 @@ struct JournalFinding {
 
   static auto fields(auto& self) {
     return std::tie(self.has_begun, self.has_journal, self.reaches_version, self.is_unclean_copy,
-                    self.is_folder_renamed, self.has_later_file, self.is_shared, self.lacking_host);
+                    self.is_folder_renamed, self.has_later_file, self.is_shared, self.lacking_host,
+                    self.saved_on, self.was_saved_here);
   }
 };
 

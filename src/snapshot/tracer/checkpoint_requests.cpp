@@ -98,6 +98,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   for (const auto& [node, disks] : residents_.first_disks())
     records_.push_back({node, disks, residents_.disks()});
   staged_.save(records_);
+  if (outputs_.is_durable()) waived_.save(held, records_);
   for (NodeRecord& record : records_) {
     views_.adopt_staged_folders(record.node);
     owned_.save(record);

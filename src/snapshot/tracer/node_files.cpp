@@ -12,6 +12,7 @@
 
 #include "base/logical_node.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/journal/moved_folders.hpp"
 #include "snapshot/files/recording/shared_renames.hpp"
 #include "snapshot/files/recording/step_files.hpp"
 #include "snapshot/files/tracee.hpp"
@@ -24,6 +25,20 @@
 #include "snapshot/tracer/stack_sampling.hpp"
 
 namespace tocsin::snapshot::files {
+namespace {
+
+// The paths that have links in them on purpose stay as they are, and so do those of a host's own
+// disks, which its ledger knows by the same.
+void follow_moves(NodeRecord& record) {
+  MovedFolders& moves = moved_folders();
+  for (Input& input : record.inputs) moves.follow_file(input.path);
+  for (InputListing& listing : record.listings) moves.follow(listing.folder);
+  for (Alias& alias : record.aliases) moves.follow(alias.input);
+  for (Absence& absence : record.absences) moves.follow_file(absence.real);
+  for (MadeName& name : record.made_names) moves.follow_file(name.path);
+}
+
+}  // namespace
 
 NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                      const std::function<void(const Report&)>& report)
@@ -71,6 +86,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
            .on_lookup = std::bind_front(&NodeFiles::on_lookup, this),
            .on_executed = std::bind_front(&NodeFiles::on_executed, this)}) {
   contents().leave_alone(settings.own);
+  moved_folders().set_home(journals_.home());
   start_afresh({});
 }
 
@@ -80,6 +96,7 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
   if (!only_reads) read_log_.write_back();
   outputs_.before_recording(change);
   if (std::holds_alternative<change::Write>(change)) return;
+  output_links_.before(change, version_);
   if (const auto* gone = std::get_if<change::Remove>(&change)) {
     journals_.make_way(gone->path, false);
     marks_.before_removal(gone->path);
@@ -95,6 +112,7 @@ void NodeFiles::before_recording(const change::Change& change, pid_t thread) {
     links_.before(change, *node);
     owned_.before(change, *node);
     inputs_.before(change, *node);
+    if (outputs_.is_durable()) waived_.before(change, *node);
     lost_work_.before(change, version_);
     if (notes_software_ && only_reads)
       software_.before_use(open->file, open->as_given, *node, version_);
@@ -306,18 +324,25 @@ NodeFiles::Work NodeFiles::on(const SampleStacks& wanted) {
 
 NodeFiles::Work NodeFiles::on(const Expect& expect) {
   JobsEntries own;
-  if (expect.resumed) own = {OutputStates::all_in(*expect.resumed), expect.made_names};
   std::vector<NodeRecord> records = expect.records;
-  if (expect.resumed) make_way_for_carried_files(journals_.checkpoint_folder(), records);
-  for (NodeRecord& record : expect.resumed ? records : std::span<NodeRecord>())
-    staged_.mark_cleaned(record);
+  std::vector<NodeRecord> listed_elsewhere = expect.listed_elsewhere;
+  if (expect.resumed) {
+    NodeRecord of_all{.made_names = expect.made_names};
+    follow_moves(of_all);
+    own = {OutputStates::all_in(*expect.resumed), of_all.made_names};
+    std::ranges::for_each(records, follow_moves);
+    std::ranges::for_each(listed_elsewhere, follow_moves);
+    make_way_for_carried_files(journals_.checkpoint_folder(), records);
+    for (NodeRecord& record : records) staged_.mark_cleaned(record);
+  }
+  if (outputs_.is_durable()) waived_.adopt(records);
   Work work{.answer = {.carried = reconciler_.expect(records, expect.of_other_nodes)}};
   work.answer.has_other_disks = std::ranges::any_of(records, [this](const NodeRecord& record) {
     return record.present_disks.differ_anywhere(residents_.disks());
   });
   carried_.restore(records);
   checks_.emplace(journals_, exemptions_, residents_.disks(), std::move(records),
-                  expect.resumed.has_value(), std::move(own), expect.listed_elsewhere);
+                  expect.resumed.has_value(), std::move(own), std::move(listed_elsewhere));
   if (expect.resumed) return work;
   // This only learns which of them the job has changed, while the journals still tell.
   Forecast forecast(journals_, job_, quiesced_version_, {});
@@ -424,6 +449,9 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   }
   take_reads(quiesce, blocks);
   Forecast forecast(journals_, job_, quiesce.version, {});
+  // A job that finds no checkpoint learns only from its Undo whether it begins afresh.
+  if (!objection_ && (may_have_run_ || quiesce.version != 0))
+    objection_ = output_links_.check(quiesce.version, !may_have_run_, forecast);
   if (!objection_) objection_ = lost_work_.before_undo(forecast, LostWork::Restore::rollback);
   Work work{.answer = {.error = objection_.value_or("")}};
   work.answer.log_bytes = size_of_own_logs(journals_, quiesce.version);
@@ -445,7 +473,20 @@ NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
   hints.drops_records = request.drops_records;
   forecast_.emplace(journals_, request.saver, request.version, std::move(hints));
   outputs_.states().check_ahead(refresh, *forecast_);
+  if (!request.drops_records) check_rewind(refresh);
   return {};
+}
+
+void NodeFiles::check_rewind(const Refresh& refresh) {
+  const std::set<std::uint64_t> saved = inspect_journal(journals_.home().folder()).versions;
+  if (saved.upper_bound(quiesced_version_) == saved.end()) return;
+  std::set<std::string> read;
+  for (const NodeId node : refresh.nodes) {
+    for (const ReadLog::Note& note : read_log_.read_earlier(node, quiesced_version_)) {
+      if (const auto* input = std::get_if<Input>(&note.subject)) read.insert(input->path);
+    }
+  }
+  outputs_.states().check_used_since(refresh, read, *forecast_);
 }
 
 NodeFiles::Work NodeFiles::on(const CheckFallback& check) {
@@ -470,6 +511,11 @@ NodeFiles::Work NodeFiles::on(const ShareUndo& request) {
 NodeFiles::Work NodeFiles::on(const Undo& request) {
   forecast_.reset();
   undo_round_ = request.round;
+  if (request.version == 0 && !may_have_run_ && !request.only_checks) {
+    if (request.drops_records) output_links_.forget();
+    Forecast forecast(journals_, request.saver, 0, {});
+    if (const auto objection = output_links_.check(0, true, forecast)) throw Error(*objection);
+  }
   if (outputs_.is_durable() && !request.only_checks)
     request.drops_records ? marks_.forget_all() : marks_.forget_after(request.version);
   if (request.drops_records && !request.only_checks) reconciler_.keep_all();
@@ -543,6 +589,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
     return {.answer = {.error = error.what(), .warnings = warnings, .is_host_unfit = true}};
   }
   std::ranges::move(lost_work_.after_undo(runs_rank_zero_), std::back_inserter(warnings));
+  output_links_.accept(quiesced_version_);
   survey_disks();
   const std::vector<NodeRecord> first = first_records();
   if (!checks_) staged_.restore(first);

@@ -8,11 +8,13 @@
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/local_links.hpp"
 #include "snapshot/files/recording/lost_work.hpp"
+#include "snapshot/files/recording/output_links.hpp"
 #include "snapshot/files/recording/outputs.hpp"
 #include "snapshot/files/recording/own_views.hpp"
 #include "snapshot/files/recording/parted_nodes.hpp"
 #include "snapshot/files/recording/reconciler.hpp"
 #include "snapshot/files/recording/software.hpp"
+#include "snapshot/files/recording/waived_files.hpp"
 #include "snapshot/files/undo/forecast.hpp"
 #include "snapshot/files/undo/sharing.hpp"
 #include "snapshot/tracer/nameless_files.hpp"
@@ -93,6 +95,7 @@ class NodeFiles {
   [[nodiscard]] Tracer::Views views_for(std::span<const NodeRecord> records);
   void take_reads(const Quiesce& quiesce, std::span<const Quiesce::Block> blocks);
   void take_earlier_reads();
+  void check_rewind(const Refresh& refresh);
   // Says whether a path that another host has noted is on another disk than here.
   [[nodiscard]] LostWork::IsExcused is_elsewhere() const;
   void on_lookup(const Lookup& lookup, pid_t thread);
@@ -144,6 +147,8 @@ class NodeFiles {
   // Why no rollback may go on. It outlasts the notes, in case the agent drops the first answer.
   std::optional<std::string> objection_;
   Software software_{residents_, exemptions_, owned_, staged_, read_log_};
+  WaivedFiles waived_{exemptions_};
+  OutputLinks output_links_{journals_, exemptions_};
   Outputs outputs_;
   Recorder recorder_;
   NameLocks name_locks_;

@@ -64,8 +64,8 @@ def test_nothing_is_appended_twice_where_the_hosts_share_no_working_folder_eithe
 
 
 def test_the_journal_of_a_run_that_was_given_up_goes_when_the_job_finishes(next_run):
-    def start():
-        return start_hosts(next_run(), "@a",
+    def start(*flags):
+        return start_hosts(next_run(), "@a", flags=[*ON_DEMAND, "--checkpoint-dir", "saved", *flags],
                            prefix=["unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o mode=700,uid=$(id -u) own saved && exec "$@"', "host"])
 
     if not HAS_ROOT:
@@ -74,7 +74,7 @@ def test_the_journal_of_a_run_that_was_given_up_goes_when_the_job_finishes(next_
     given_up = start()
     save_at(given_up, "a")
     kill_all(given_up)
-    job = start()
+    job = start("--adopt-files")
     save_at(job, "a")
     await_rollback(job, lambda: job.kill_nodes(0))
     (job.folder / "a").touch()

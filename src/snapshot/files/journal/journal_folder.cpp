@@ -20,12 +20,12 @@ constexpr std::string_view label_prefix = "name.";
 // journal.hpp says what these are.
 bool belongs_to_journal(std::string_view entry) {
   constexpr auto kinds = std::to_array<std::string_view>(
-      {"absent",   "active", "awaited", "awake",   "batch",   "begun",  "claim",    "clock",
-       "ctimes",   "disks",  "draft",   "earlier", "held",    "home",   "latest",   "left",
-       "listed",   "locks",  "logged",  "made",    "mapped",  "name",   "nameless", "oldest",
-       "orders",   "origin", "other",   "parted",  "passage", "paths",  "place",    "probe",
-       "progress", "reads",  "removed", "renamed", "saved",   "shared", "staged",   "stopped",
-       "used",     "waived", "writer",  "written"});
+      {"absent", "active",   "awaited", "awake",   "batch",   "begun",   "claim",  "clock",
+       "ctimes", "disks",    "draft",   "earlier", "held",    "home",    "latest", "left",
+       "links",  "listed",   "locks",   "logged",  "made",    "mapped",  "name",   "nameless",
+       "oldest", "orders",   "origin",  "other",   "parted",  "passage", "paths",  "place",
+       "probe",  "progress", "reads",   "removed", "renamed", "run",     "saved",  "shared",
+       "staged", "stopped",  "used",    "waived",  "writer",  "written"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
          entry.find_first_not_of("0123456789") == entry.npos;
 }

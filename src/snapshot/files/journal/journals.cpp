@@ -10,6 +10,7 @@
 
 #include "base/image_folder.hpp"
 #include "base/shared_pointer_file.hpp"
+#include "snapshot/files/journal/moved_folders.hpp"
 #include "snapshot/files/journal/releases.hpp"
 #include "snapshot/files/journal/store_entries.hpp"
 
@@ -167,7 +168,10 @@ Journal& Journals::adopt(JournalFolder folder) {
 
 Journal* Journals::open(const std::string& folder) {
   if (const auto found = by_folder_.find(folder); found != by_folder_.end()) return &found->second;
-  std::optional<JournalFolder> opened = JournalFolder::open(folder);
+  std::string place = folder;
+  moved_folders().follow_file(place);
+  if (const auto found = by_folder_.find(place); found != by_folder_.end()) return &found->second;
+  std::optional<JournalFolder> opened = JournalFolder::open(place);
   return opened ? &adopt(std::move(*opened)) : nullptr;
 }
 
@@ -186,10 +190,13 @@ Journal& Journals::make_in(const std::string& parent) {
 }
 
 bool Journals::is_ignored(const std::string& path) const {
-  const auto covers = [&](const std::string& folder) { return is_at_or_under(path, folder); };
   return !path.starts_with('/') || is_kernel_interface(path) || is_openmp_marker(path) ||
-         is_in_image_folder(path) ||
-         (std::ranges::any_of(ignored_, covers) && !is_shared_pointer(path));
+         is_in_image_folder(path) || is_ignored_by_flag(path);
+}
+
+bool Journals::is_ignored_by_flag(const std::string& path) const {
+  const auto covers = [&](const std::string& folder) { return is_at_or_under(path, folder); };
+  return std::ranges::any_of(ignored_, covers) && !is_shared_pointer(path);
 }
 
 Journal* Journals::journal_for(const std::string& path) {

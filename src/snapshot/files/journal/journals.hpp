@@ -40,6 +40,7 @@ class Journals {
   // Throws if this node is fenced in the journal that it uses for `path`. It touches no other disk.
   void check_fence_at(const std::string& path) const;
   [[nodiscard]] bool is_ignored(const std::string& path) const;
+  [[nodiscard]] bool is_ignored_by_flag(const std::string& path) const;
   [[nodiscard]] Journal& home() { return *home_; }
   [[nodiscard]] const Journal& home() const { return *home_; }
   [[nodiscard]] Listing listing() const {

@@ -93,6 +93,7 @@ class Search {
       if (listed == lists_.end() ? is_new(*status)
                                  : !listed->second.has(name) && is_added(*status, listed->second))
         return path;
+      if (is_rewritten(*status)) return path;
       if (status->is_folder()) subfolders.push_back(std::move(path));
     }
     return {};
@@ -101,6 +102,13 @@ class Search {
   [[nodiscard]] bool is_new(const Status& status) const {
     const std::int64_t made = made_ns(status);
     return away_.first_ns < made && made < away_.last_ns && !is_from_backup(status);
+  }
+
+  // A backup that is unpacked in place sets the time of modification back, but not the ctime.
+  [[nodiscard]] bool is_rewritten(const Status& status) const {
+    return status.is_regular() && away_.first_ns < status.stamp.modified_ns &&
+           status.changed_ns < away_.last_ns && made_ns(status) <= away_.first_ns &&
+           (status.changed_ns == status.stamp.modified_ns || status.links > 1);
   }
 
   // For a name that its folder did not have at the stop, an old time proves nothing: the file may

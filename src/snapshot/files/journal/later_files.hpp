@@ -27,8 +27,8 @@ namespace tocsin::snapshot::files {
 // Sets that attribute, where the file system allows. Throws Error.
 void note_start(const std::string& folder, std::int64_t time_ns);
 
-// If `journal` is a copy from a clean stop, returns something that was made between that stop and
-// the copy's arrival: beside it at any depth, or in another folder that the job wrote to
+// If `journal` is a copy from a clean stop, returns something that was made or written between that
+// stop and the copy's arrival: beside it at any depth, or in another folder that the job wrote to
 // (noted_folders.hpp). If a backup has been unpacked over it, returns a mark of the later job.
 // Otherwise the result is empty. It skips the checkpoints, the `ignored` paths and this process's
 // own output. Throws Error.

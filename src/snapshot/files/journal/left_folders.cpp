@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/journal/moved_folders.hpp"
 #include "snapshot/files/journal/store_entries.hpp"
 #include "snapshot/files/recording/carried_entry.hpp"
 #include "snapshot/files/recording/other_names.hpp"
@@ -46,16 +47,12 @@ struct LeftFolders::Note {
     words >> found_format >> note.state >> note.spared_removals >> note.traits >> std::ws;
     if (found_format != format || !std::getline(words, note.path, '\0'))
       throw Error(fmt::format("{} is damaged, or from another release", shown(link)));
+    moved_folders().follow_file(note.path);
     return note;
   }
 };
 
 namespace {
-
-std::string link_for(const Journal& journal, const std::string& path) {
-  return join(journal.path(left_folders_entry),
-              fmt::format("{:016x}", checksum(std::as_bytes(std::span(path)))));
-}
 
 std::vector<std::string> notes_in(const std::string& folder) {
   std::vector<std::string> links;
@@ -105,6 +102,12 @@ bool is_hidden_from_job(const std::string& folder, std::string_view name) {
          (!left_folders().is_empty() && left_folders().is_hidden(join(folder, name)));
 }
 
+std::string LeftFolders::link_for(const Journal& journal, const std::string& path) const {
+  if (const auto moved = moved_links_.find(path); moved != moved_links_.end()) return moved->second;
+  return join(journal.path(left_folders_entry),
+              fmt::format("{:016x}", checksum(std::as_bytes(std::span(path)))));
+}
+
 void LeftFolders::read_notes_of(const Journal& journal) {
   const std::string notes = journal.path(left_folders_entry);
   hidden_while_noted_.clear();
@@ -116,7 +119,10 @@ void LeftFolders::read_notes_of(const Journal& journal) {
     return known.second == &journal && unknown.erase(link_for(journal, known.first)) == 0;
   });
   for (const std::string& link : unknown) {
-    if (const std::optional<Note> note = Note::read(link)) journals_[note->path] = &journal;
+    const std::optional<Note> note = Note::read(link);
+    if (!note) continue;
+    journals_[note->path] = &journal;
+    if (link != link_for(journal, note->path)) moved_links_[note->path] = link;
   }
 }
 

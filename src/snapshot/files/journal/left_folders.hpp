@@ -59,6 +59,7 @@ class LeftFolders {
  private:
   struct Note;
 
+  [[nodiscard]] std::string link_for(const Journal& journal, const std::string& path) const;
   [[nodiscard]] std::optional<Note> note_of(const std::string& path) const;
   [[nodiscard]] std::vector<std::string> paths_at_or_under(const std::string& path) const;
   void write(const Journal& journal, const Note& note);
@@ -68,6 +69,8 @@ class LeftFolders {
 
   // By the folder's path. Another node may have removed the note since.
   std::map<std::string, const Journal*> journals_;
+  // The notes of folders that the user has moved keep their names (moved_folders.hpp).
+  std::map<std::string, std::string> moved_links_;
   // Folders that were found hidden with no spared removal. Until the next undo, such a note can
   // only go, so a listing of the notes tells as much as reading each.
   std::set<std::string> hidden_while_noted_;

@@ -184,7 +184,12 @@ Restoration find_restoration(const std::string& folder) {
   const auto& [started_ns, start_mark] = last_start;
   if (started_ns != 0 && copied_ns > started_ns) return {.later_mark = start_mark};
   if (started_ns > stop.time_ns) return {};
-  if (length_of_clock(folder) < stop.clock_length) return {.later_mark = stop.mark};
+  // A snapshot by hard links, as by `cp -al`, has shared the clock with the later jobs.
+  const bool was_linked = Origin::noted_in(stop.mark).changed_ns !=
+                          Origin::of(folder, Journal::writer_of(stop.mark)).changed_ns;
+  const std::uint64_t clock_length = length_of_clock(folder);
+  if (clock_length < stop.clock_length || (was_linked && clock_length > stop.clock_length))
+    return {.later_mark = stop.mark};
   if (!is_stop_original)
     return {.away = TimeRange{stop.time_ns, made_ns(status_of(stop.mark).value_or(Status{}))}};
   if (!has_entry_from_backup(folder, stop.time_ns)) return {};

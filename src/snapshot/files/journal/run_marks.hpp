@@ -16,6 +16,7 @@
 //   shared                  The last job on several hosts had this journal on all of them.
 //   renamed, held.JOB.NODE  What has become of the checkpoint folder. See
 //                           agent/protect/folder_watch.hpp.
+//   run.JOB.HASH            Which run this is, and whose disks have it. See launch/run_journal.hpp.
 //
 // A copy that was made while a node was active may lack the records of changes that it has, or the
 // other way round. One that was made after a clean stop is as good as the original,

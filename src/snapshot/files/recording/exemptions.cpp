@@ -64,8 +64,17 @@ bool Exemptions::is_of_this_run(const std::string& path) const {
 }
 
 bool Exemptions::covers(const std::string& path) const {
-  return is_vouched_for(path) || journals_.is_ignored(path) || is_cache_or_credential(path) ||
-         is_of_this_run(path) || (!hidden_in_home_.empty() && path.starts_with(hidden_in_home_)) ||
+  return is_vouched_for(path) || journals_.is_ignored(path) || is_no_data(path);
+}
+
+bool Exemptions::is_only_waived(const std::string& path) const {
+  return (is_vouched_for(path) || journals_.is_ignored_by_flag(path)) &&
+         !is_kernel_interface(path) && !is_no_data(path);
+}
+
+bool Exemptions::is_no_data(const std::string& path) const {
+  return is_cache_or_credential(path) || is_of_this_run(path) ||
+         (!hidden_in_home_.empty() && path.starts_with(hidden_in_home_)) ||
          image::is_system_file(path);
 }
 

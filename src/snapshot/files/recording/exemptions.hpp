@@ -17,6 +17,8 @@ class Exemptions {
   // and credentials that tools keep for the user, and the files that the runtime writes, and its
   // list of hosts.
   [[nodiscard]] bool covers(const std::string& path) const;
+  // Whether only a flag of this job covers it, which the next may lack.
+  [[nodiscard]] bool is_only_waived(const std::string& path) const;
   // Whether a program, a library or a module at `path` may differ between hosts: only if it is
   // vouched for or ignored.
   [[nodiscard]] bool covers_software(const std::string& path) const;
@@ -36,6 +38,7 @@ class Exemptions {
 
  private:
   [[nodiscard]] bool is_of_this_run(const std::string& path) const;
+  [[nodiscard]] bool is_no_data(const std::string& path) const;
 
   const Journals& journals_;
   std::string checkpoint_folder_;

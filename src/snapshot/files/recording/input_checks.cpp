@@ -120,7 +120,7 @@ InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const
       resumes_(resumes),
       own_(std::move(own)),
       listed_elsewhere_(std::move(listed_elsewhere)) {
-  // A later run may have other flags.
+  // A later job may have other flags, so the notes that still hold are kept for it.
   const auto is_exempt = [&](const std::string& path) {
     return exemptions.covers_any(walk_path(path));
   };
@@ -132,18 +132,21 @@ InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const
     if (!resumes) continue;
     std::erase_if(record.aliases, [&](const Alias& alias) {
       const std::vector<std::string> passed = walk_path(alias.path);
-      return is_exempt(alias.path) || own_.diverts_any(passed) || own_.contains(passed.back());
+      return (passed.back() != alias.input && is_exempt(alias.path)) || own_.diverts_any(passed) ||
+             own_.contains(passed.back());
     });
     std::erase_if(record.absences, [&](const Absence& absence) {
       // What was missing of out/../defaults may have been a folder that the job has made since.
       const std::vector<std::string> passed = walk_path(absence.path);
-      return is_exempt(absence.path) || std::ranges::any_of(passed, [&](const std::string& entry) {
+      return (is_exempt(absence.path) && cached_status_of(absence.path)) ||
+             std::ranges::any_of(passed, [&](const std::string& entry) {
                return !is_at_or_under(parent_of(passed.back()), entry) && own_.contains(entry) &&
                       (entry == passed.back() || !read_link(entry));
              });
     });
-    std::erase_if(record.listings,
-                  [&](const InputListing& each) { return is_exempt(each.folder); });
+    std::erase_if(record.listings, [&](const InputListing& each) {
+      return is_exempt(each.folder) && !find_new_entries(each, own_).empty();
+    });
   }
 }
 

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <ranges>
 
+#include "snapshot/files/journal/moved_folders.hpp"
 #include "snapshot/files/recording/path_list.hpp"
 
 namespace tocsin::snapshot::files {
@@ -100,12 +101,16 @@ bool may_go_on(const OutputState& state, Difference difference) {
                   has_gone && state.is_open() ? "" : ", or name it with --protect-ignore"));
 }
 
-std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
+std::vector<OutputState> decode(const std::vector<Bytes>& parts, bool is_earlier) {
   std::vector<OutputState> states;
   for (const Bytes& part : parts) {
     auto decoded = wire::decode<std::vector<OutputState>>(part);
     if (!decoded) throw Error("a checkpoint's list of files is damaged");
     std::ranges::move(*decoded, std::back_inserter(states));
+  }
+  for (OutputState& state : is_earlier ? states : std::span<OutputState>()) {
+    moved_folders().follow_file(state.path);
+    moved_folders().follow_file(state.journal);
   }
   return states;
 }
@@ -184,8 +189,8 @@ void drop_outdated(std::vector<OutputState>& own, std::vector<OutputState>& othe
 
 // All that still hold. The first so many are those of the ranks that now run here.
 std::pair<std::vector<OutputState>, std::size_t> states_in(const Refresh& refresh) {
-  std::vector<OutputState> states = decode(refresh.outputs);
-  std::vector<OutputState> of_other_hosts = decode(refresh.other_outputs);
+  std::vector<OutputState> states = decode(refresh.outputs, refresh.resumes);
+  std::vector<OutputState> of_other_hosts = decode(refresh.other_outputs, refresh.resumes);
   drop_outdated(states, of_other_hosts);
   const auto others = std::ranges::stable_partition(states, [&](const OutputState& state) {
     return state.nodes.empty() || refresh.runs_any_of(state.nodes);
@@ -431,7 +436,8 @@ std::vector<OutputState> OutputStates::all_in(const Refresh& refresh) {
 std::set<std::string> OutputStates::journals_of(const Refresh& refresh) {
   std::set<std::string> journals;
   for (const auto* parts : {&refresh.outputs, &refresh.other_outputs}) {
-    for (OutputState& state : decode(*parts)) journals.insert(std::move(state.journal));
+    for (OutputState& state : decode(*parts, refresh.resumes))
+      journals.insert(std::move(state.journal));
   }
   return journals;
 }
@@ -467,13 +473,34 @@ void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) {
   }
 }
 
+void OutputStates::check_used_since(const Refresh& refresh, const std::set<std::string>& read,
+                                    Forecast& forecast) const {
+  const std::vector<OutputState> states = all_in(refresh);
+  const StatesByPath by_path = index_by_path(states);
+  for (const OutputState& state : states) {
+    if (state.is_open() || state.stamp.size == 0 || journals_.is_ignored(state.path) ||
+        is_as_left(by_path, state, Preview(state.path), exemptions_))
+      continue;
+    const bool is_read = read.contains(state.path);
+    if ((!is_read && !forecast.may_change(state.path)) ||
+        !Journal::is_signed_by(state.journal, state.writer))
+      continue;
+    const std::optional<Preview> undone = forecast.preview(state.path);
+    if (!undone || is_as_left(by_path, state, *undone, exemptions_)) continue;
+    const Difference difference = compare(state, *undone);
+    if (difference != Difference::none && difference != Difference::gone &&
+        (is_read || difference != Difference::longer))
+      refuse(state, difference);
+  }
+}
+
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   const auto [states, own_count] = states_in(refresh);
   const StatesByPath by_path = index_by_path(states);
 
   known_.clear();
   removed_.clear();
-  for (const OutputState& state : decode(refresh.outputs)) {
+  for (const OutputState& state : decode(refresh.outputs, refresh.resumes)) {
     if (state.use == Use::removed) removed_[state.path] = state;
   }
   doubts_.clear();

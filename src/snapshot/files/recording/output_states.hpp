@@ -123,6 +123,10 @@ class OutputStates {
   [[nodiscard]] static std::set<std::string> journals_of(const Refresh& refresh);
   // Before the undo. Throws Error for an output that `restore` is sure to refuse.
   void check_ahead(const Refresh& refresh, Forecast& forecast);
+  // Likewise for a closed one that `before_open` would refuse, since the lost work has `read` it or
+  // has written to it. By then the undo would have given up the newer checkpoints.
+  void check_used_since(const Refresh& refresh, const std::set<std::string>& read,
+                        Forecast& forecast) const;
   // Takes over the files of the ranks that now run here. Returns warnings. Throws Error.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
 

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/journal/moved_folders.hpp"
 #include "snapshot/files/recording/exemptions.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/tracee.hpp"
@@ -258,6 +259,10 @@ std::vector<ReadLog::Note> ReadLog::read_earlier(NodeId node, std::uint64_t vers
     for (const auto& [number, path] : logs_in(folder)) {
       if (number >= version) add_notes(contents_of(path), number, notes);
     }
+  }
+  for (Note& note : notes) {
+    if (auto* input = std::get_if<Input>(&note.subject)) moved_folders().follow_file(input->path);
+    if (auto* alias = std::get_if<Alias>(&note.subject)) moved_folders().follow(alias->input);
   }
   return notes;
 }

@@ -7,6 +7,7 @@
 
 #include "base/overloaded.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/journal/moved_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -24,13 +25,12 @@ struct Undone {
 
 using UndoneByLog = std::map<std::string, Undone>;  // By `key_of_log`.
 
-// Records name the files that the journal keeps by the place that it had then.
-void follow_move(Entry& entry, const std::string& from, const std::string& to) {
-  const auto follow = [&](std::string& path) {
-    if (from != to && is_at_or_under(path, from)) path.replace(0, from.size(), to);
-  };
+void for_each_path(Entry& entry, const auto& follow) {
   std::visit(
       [&](auto& kind) {
+        if constexpr (requires { follow(kind.place); }) follow(kind.place);
+        if constexpr (requires { follow(kind.copy); }) follow(kind.copy);
+        if constexpr (requires { follow(kind.source); }) follow(kind.source);
         if constexpr (requires { kind.path; }) follow(kind.path);
         if constexpr (requires { kind.to; }) follow(kind.to);
       },
@@ -182,8 +182,17 @@ void add_logs(const Journal& journal, const std::vector<std::string>& logs, Undo
     const std::size_t first = steps.size();
     read_log(log, state.from, history);
     const std::string place = journal.folder_as_named_by(Journal::writer_of(log));
+    const bool is_earlier = !Journal::writer_of(log).starts_with(history.this_job);
+    // Records name the files that the journal keeps by the place that it had then.
+    const auto follow_move = [&](std::string& path) {
+      if (is_at_or_under(path, place)) {
+        path.replace(0, place.size(), journal.folder());
+      } else if (is_earlier) {
+        moved_folders().follow(path);
+      }
+    };
     for (History::Step& step : steps | std::views::drop(first)) {
-      follow_move(step.entry, place, journal.folder());
+      for_each_path(step.entry, follow_move);
       if (!std::ranges::binary_search(state.left, step.offset)) step.share = state.share;
     }
     const auto is_undone = [&](const History::Step& step) {
