@@ -969,5 +969,6 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | Fixed cases in `tests/known_bugs` | Each is replaced by the test that its page in `bugs` names | |
 | `test_protect_await.py`, `test_a_table_that_a_skip_has_refilled_is_released` | Calls after a run's end have `--finished`. Two tests have the job write the file that the test wrote before | Yes |
 | `test_a_finished_runs_file_is_not_released_while_slurm_has_the_named_job` | It expected 0 for a job that had not made the file, which was the bug. `test_only_the_named_job_releases_a_file_whatever_slurm_says` replaces it | Stricter |
+| `test_the_journal_of_a_run_that_was_given_up_goes_when_the_job_finishes` | Its second job has `--adopt-files`, since a fresh start on other disks is now refused | Yes |
 | `test_a_copy_that_has_been_changed_is_kept` | It also expects the other result that was made from the removed file | Stricter |
 | `test_a_file_that_has_not_been_copied_stays_removed` | It asserted that nothing is kept of a consumed inbox, which was a loss. `test_so_is_a_result_that_is_all_that_is_left_of_the_file` and `test_nothing_is_kept_for_a_file_that_the_job_has_made_or_has_not_read` replace it | **Reversed** |
