@@ -972,3 +972,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_the_journal_of_a_run_that_was_given_up_goes_when_the_job_finishes` | Its second job has `--adopt-files`, since a fresh start on other disks is now refused | Yes |
 | `test_a_copy_that_has_been_changed_is_kept` | It also expects the other result that was made from the removed file | Stricter |
 | `test_a_file_that_has_not_been_copied_stays_removed` | It asserted that nothing is kept of a consumed inbox, which was a loss. `test_so_is_a_result_that_is_all_that_is_left_of_the_file` and `test_nothing_is_kept_for_a_file_that_the_job_has_made_or_has_not_read` replace it | **Reversed** |
+| `test_a_run_that_finishes_without_its_batch_host_is_requeued_even_with_no_variables` | The host is lost only after a checkpoint that follows the first step. **It had failed once** under load, when the run went back to before that step and rightly ended with none | Yes |

@@ -27,6 +27,10 @@ def await_flush(site, job):
     site.wait_until(lambda: list(job.folder.glob("saved/version-*/committed")), "a checkpoint on disk")
 
 
+def newest_flush(job):
+    return max((int(record.parent.name.split(".")[0].removeprefix("version-")) for record in job.folder.glob("saved/version-*/committed")), default=0)
+
+
 def lose(site, *hosts):
     site.power_off(*hosts)
     site.on_login("scontrol", "update", "NodeName=" + ",".join(f"h{host}" for host in hosts), "State=DOWN", "Reason=silent")
@@ -64,6 +68,10 @@ def test_a_requeued_run_whose_folder_is_lost_does_not_begin_again_over_its_resul
 def test_a_run_that_finishes_without_its_batch_host_is_requeued_even_with_no_variables(site, job):
     batch = submit(site, job, "--export=NONE")
     await_flush(site, job)
+    # The run must not go back to before its first step, since it would then end with none.
+    site.wait_until(lambda: processes.text_of(job.folder / "count"), "a step")
+    early = newest_flush(job)
+    site.wait_until(lambda: newest_flush(job) >= early + 2, "a later checkpoint on disk")
     lose(site, 0)
     (job.folder / "stop").touch()
     batch.await_state("PENDING")
