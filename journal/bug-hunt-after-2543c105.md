@@ -36,6 +36,9 @@ It has not run whole. `simulations`, `libfabric` and `fuzz` passed, on four core
 - `tocsin await --job` or `--finished`, begun after the run's end, takes any file that changed during the run for the run's. A file that the run wrote and another program goes on writing is released too.
 - A script with `mpiexec & wait` and a trap reaches its later lines after a requeue.
 - A resume checks nobody's memory, and `RoomForRanks::check_wait` can give 85 without asking whose disks hold the checkpoint.
+- After a move, notes of carried files keep their old paths. A file that is first missed under `--same-files` or `--protect-ignore` gets no note.
+- A failed step keeps no copy of its files in `$TMPDIR`.
+- `test_a_notice_that_closes_the_login_loses_no_output` has failed three times on overloaded cores, with "contact with h0 was lost". A checkpoint probably comes between the login's end and the notice.
 - On one node, an `MPI_Allgatherv` with room to spare at only one rank now fails. It was seen once, and succeeded before.
 
 ## Older suspicions
