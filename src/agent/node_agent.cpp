@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdio>
 
+#include "agent/job/preemption_note.hpp"
 #include "agent/job/wording.hpp"
 #include "agent/protect/kept_bytes.hpp"
 #include "agent/protocol_events.hpp"
@@ -231,6 +232,11 @@ void NodeAgent::close_watcher() {
              !protection_->is_waiting_for_host()) {
     // A job that waits for a host has files yet to undo, so its stop is not a clean one.
     run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, stopped_mark); });
+  }
+  if (shutdown_ && cause_of_exit(shutdown_->job_result()) == NodeExit::Cause::preempted) {
+    run_briefly(cleanup_limit(), [folder, job = name_in_notes(context_.settings.job)] {
+      std::ignore = leave_note(folder, preempted_prefix, job);
+    });
   }
   if (context_.settings.protect->launcher_resumes && shutdown_ &&
       (shutdown_->is_final() || is_interrupted()) &&
@@ -690,6 +696,7 @@ void NodeAgent::on_signal(int signal) {
   } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
     due_departure_ = {status, fmt::format("{} got {}, and has left the job", describe_self(),
                                           signal_name(signal))};
+    host_health_.on_notice();
     if (has_had_slurms_sigterm()) job_.attempt().termination().sigterm_grace().begin();
     leave_if_due();
   } else {

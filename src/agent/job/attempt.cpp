@@ -147,7 +147,8 @@ bool Attempt::has_delivered_output() {
     const std::function<void()> done = [this, count] { flushed_count_ = count; };
     const bool is_repeated =
         context_.settings.protect && attribution_.status_flags().has(StatusFlag::struck);
-    flush_output(done, is_repeated ? done : nullptr);
+    // A shutdown that kills the ranks costs what the host's crash would, and fails no job.
+    flush_output(done, is_repeated || is_killed_by_shutdown_ ? done : nullptr);
   }
   return flushed_count_ == count && !services_.checkpoint_server.may_fill_disk() &&
          services_.program.refused_writes().lets_job_succeed();
@@ -438,6 +439,7 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   const bool may_be_cause = context_.settings.protect && record.was_killed_from_outside();
   if (ended_late_.contains(record.process) && !may_be_cause) return;
   attribution_.on_exit_record(record);
+  is_killed_by_shutdown_ |= record.was_killed() && services_.host_health.has_notice();
   if (!placement_.rank_of(record.process)) spawner_.on_exit_record(record);
   if (record.kind() == ExitRecord::Kind::succeeded) {
     if (record.has_departed)

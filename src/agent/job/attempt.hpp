@@ -156,6 +156,7 @@ class Attempt final : Process::Observer {
   // How many processes had been forwarded when the last flush began, and when it ended.
   std::size_t flushing_count_ = 0;
   std::size_t flushed_count_ = 0;
+  bool is_killed_by_shutdown_ = false;  // A process has been killed since the host got notice.
   Lifetime lifetime_;
   bool has_events_ = false;
   bool has_events_for_others_ = false;  // Revokes of contexts not in use here, which woke nobody.

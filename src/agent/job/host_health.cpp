@@ -118,6 +118,7 @@ HostHealth::Victims& HostHealth::current_victims() {
 }
 
 bool HostHealth::refuses_spawn(std::optional<ContextId> repairs) {
+  if (has_notice_) return true;
   const bool is_new_round = !repairs || std::exchange(last_repair_, repairs) != repairs;
   if (is_new_round && weigh_deaths()) exclude_for_deaths();
   return is_excluded(context_.settings.self);

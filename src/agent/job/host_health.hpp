@@ -41,6 +41,9 @@ class HostHealth {
   void on_late_death(const protocol::Announcement& announcement);
   void on_admission() { exclusions_.on_admission(); }
   void on_eviction(NodeId host) { exclusions_.on_eviction(host); }
+  // This host is about to leave, and its login may have closed, so it takes no new process.
+  void on_notice() { has_notice_ = true; }
+  [[nodiscard]] bool has_notice() const { return has_notice_; }
 
   // This host cannot run `ranks`, which are sorted. True if it is now excluded, so that they will
   // move. False if moving them has been tried enough, or no other host is left to try.
@@ -94,6 +97,7 @@ class HostHealth {
   const CheckpointServerHost& checkpoint_server_;
   protocol::Exclusions exclusions_;
   bool has_failed_to_start_ = false;
+  bool has_notice_ = false;
   bool has_printed_ = false;
   Victims victims_;
   // What to ask for beyond the limit. It is fixed when processes are placed, so that hosts whose

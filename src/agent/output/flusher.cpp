@@ -53,7 +53,9 @@ void OutputFlusher::on_announced(const protocol::Announcement& announcement) {
   unconfirmed_.erase(confirmation->node);
   if (confirmation->is_missing) unconfirmed_.insert(confirmation->node);
   // Every host notes the gap, since the checkpoint may outlive the disk of the one that has it.
-  if (was_whole != unconfirmed_.empty()) flush({}, [](const FlushReply&) {});
+  // No checkpoint stands on this flush, so it opens no gap of this host's own.
+  if (was_whole != unconfirmed_.empty())
+    flush({.is_tentative = !has_own_gap()}, [](const FlushReply&) {});
 }
 
 }  // namespace tocsin::agent

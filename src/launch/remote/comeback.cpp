@@ -44,8 +44,8 @@ HostTable::Roll call_roll(ProxySet& proxies, HostTable& table) {
   std::map<std::string, HostTable::Answer> answers;
   for (const Host& host : hosts) {
     if (host.notice) table.on_notice(Clock::now(), host.name, host.notice->boot);
-    if (host.present && !host.present->lacks_ports)
-      answers[host.name] = {host.present->has_run, host.present->first_lock};
+    if (const auto& present = host.present; present && !present->lacks_ports)
+      answers[host.name] = {present->has_run, present->first_lock, present->has_seen_end};
   }
   return table.call_roll(answers);
 }

@@ -180,30 +180,49 @@ HostTable::Roll HostTable::call_roll(const std::map<std::string, Answer>& answer
                     std::ranges::count(locks, locks[0]) == std::ssize(locks);
   if (Roll roll = count(answers); roll.missing_count == 0 && roll.needed.empty()) return roll;
   for (Host& host : hosts_ | std::views::values) host.is_unfit = false;
+  // If only stale folders are left, there is no host to wait for.
+  const Names wanted = wanted_hosts();
+  if (answers.size() == wanted.size() && !are_all_current(answers) &&
+      std::ranges::none_of(wanted, [this](auto& name) { return hosts_.at(name).has_seat; }))
+    count_min_ = wanted.size() + 1;
   return count(answers);
+}
+
+bool HostTable::are_all_current(const std::map<std::string, Answer>& answers) const {
+  return shares_folder_ || std::ranges::any_of(answers, [this](const auto& each) {
+           const Host& host = hosts_.at(each.first);
+           return each.second.has_seen_end && !host.has_seat && !host.is_unfit;
+         });
 }
 
 HostTable::Roll HostTable::count(const std::map<std::string, Answer>& answers) const {
   Roll roll;
   bool has_run = false;
+  const bool counts_all = are_all_current(answers);
+  std::size_t current_count = 0;
+  std::size_t current_present = 0;
   const Names wanted = wanted_hosts();
   for (const std::string& name : wanted) {
     const Host& host = hosts_.at(name);
     const auto answer = answers.find(name);
+    const bool is_current = host.has_seat || counts_all;
+    current_count += is_current ? 1 : 0;
     // A host that lacks the run in a folder that the others share has not mounted it.
     if (answer != answers.end() && !host.is_unfit && (answer->second.has_run || !shares_folder_)) {
       roll.present.push_back(name);
-      has_run |= answer->second.has_run;
+      current_present += is_current ? 1 : 0;
+      has_run |= is_current && answer->second.has_run;
     } else {
       roll.absent.push_back(name);
       if (host.may_run_job && !shares_folder_) roll.needed.push_back(name);
     }
   }
-  roll.has_lost_run = !answers.empty() && answers.size() == wanted.size() &&
-                      std::ranges::none_of(answers | std::views::values, &Answer::has_run);
+  roll.has_lost_run = current_count > 0 && answers.size() == wanted.size() && !has_run;
   // Hosts without the run would begin it again, over its own results.
   const std::size_t count_min = std::max(count_min_, has_run ? 0 : roll.present.size() + 1);
   roll.missing_count = count_min - std::min(count_min, roll.present.size());
+  if (const std::size_t most = current_count / 2 + 1; !counts_all && current_present < most)
+    roll.missing_count = std::max(roll.missing_count, most - current_present);
   return roll;
 }
 

@@ -16,6 +16,9 @@
 // and a host that sees such a lock refuses to start. So either the hosts must share their folder,
 // or each on which the last job may be running must take part.
 //
+// A host that the job had lost earlier has a stale folder, unless that is shared. It takes part in
+// the next job, but that also needs more than half of the hosts that had a seat at the end.
+//
 // See journal/table-of-hosts.md.
 #pragma once
 
@@ -43,15 +46,16 @@ class HostTable {
   };
   // From a host that could start a job.
   struct Answer {
-    bool has_run = false;    // A job has held its checkpoint folder.
-    std::string first_lock;  // In that folder. Empty if it has none.
+    bool has_run = false;       // A job has held its checkpoint folder.
+    std::string first_lock;     // In that folder. Empty if it has none.
+    bool has_seen_end = false;  // The last job has noted its end there.
   };
   struct Roll {
     Names present;  // The next job is to start on these, unless it has to wait.
     Names absent;
     std::size_t missing_count = 0;  // It waits for so many of the absent ones,
     Names needed;                   // and for each of these.
-    bool has_lost_run = false;      // Every host has answered, and none has the run.
+    bool has_lost_run = false;      // Every host has answered, and no current one has the run.
   };
 
   HostTable(const Settings& settings, const Names& listed);
@@ -115,6 +119,8 @@ class HostTable {
   };
 
   [[nodiscard]] Names select(const std::function<bool(const Host&)>& selects) const;
+  // Whether the hosts that had no seat at the last job's end are known to see its folder.
+  [[nodiscard]] bool are_all_current(const std::map<std::string, Answer>& answers) const;
   [[nodiscard]] Roll count(const std::map<std::string, Answer>& answers) const;
 
   Settings settings_;

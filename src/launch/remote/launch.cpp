@@ -130,6 +130,14 @@ bool has_ended(const ProxySet& proxies) {
          std::ranges::count_if(proxies.hosts(), saw_end) >= std::ssize(unreported_hosts(proxies));
 }
 
+// Each ssh dies with the launcher, so it gets a moment to pass the word on. The loop must not run
+// meanwhile, since a failed write to the terminal would stop the job.
+[[noreturn]] void exit_with_farewell(ProxySet& proxies) {
+  proxies.send(Farewell{});
+  std::this_thread::sleep_for(200ms);
+  std::_Exit(128 + SIGHUP);
+}
+
 // Once the job has ended or was told to stop, this gives up when no host has sent anything for
 // longer than a pause. A host whose last output may only be held up is given the outage timeout,
 // since after a cut TCP takes as long again to resend.
@@ -172,7 +180,7 @@ void wait_for_job(ProxySet& proxies, LateHosts& late_hosts, const RunOptions& op
     input.pause(!proxies.awaits_input());
 
     // The terminal has closed. The launcher exits, and the job keeps running.
-    if (proxies.signal() == SIGHUP) std::_Exit(128 + SIGHUP);
+    if (proxies.signal() == SIGHUP) exit_with_farewell(proxies);
     if (proxies.signal() == SIGTERM && has_checkpoint_folder(job)) {
       proxies.forget_signal();
       if (!asked_to_save) asked_to_save = Clock::now();

@@ -334,8 +334,11 @@ int run_launch_proxy(std::string_view index, Words words) {
       control.send(Notice{boot.id()});
     } else if (job_spec->is_probe) {
       const std::string& folder = job_spec->checkpoint_folder;
-      if (!agent::find_own_listener(name))
-        control.send(Present{first_lock_in(folder), has_run(folder), lacks_ports(options)});
+      if (!agent::find_own_listener(name)) {
+        control.send(Present{
+            first_lock_in(folder), has_run(folder), lacks_ports(options),
+            job_spec->is_restart() && has_seen_preemption(folder, job_spec->earlier_jobs.back())});
+      }
     } else {
       boot.remove_record();
       const Descriptor sign = listen_abstractly(name);

@@ -142,14 +142,18 @@ struct StdinData {
 // task's lines whole once the task has closed its output.
 struct Released {};
 
+// The launcher's terminal has closed, so no later job of its own will print lost lines again.
+struct Farewell {};
+
 struct FlushAck {
   std::uint64_t number = 0;
   agent::FlushReply reply;
   static auto fields(auto& self) { return std::tie(self.number, self.reply); }
 };
 
-using LauncherMessage = std::variant<JobSpec, AddressTable, Go, LauncherHeartbeat, Stop, StdinData,
-                                     Released, FlushAck, RecordedRun, TimeLeft, ProgramSignal>;
+using LauncherMessage =
+    std::variant<JobSpec, AddressTable, Go, LauncherHeartbeat, Stop, StdinData, Released, FlushAck,
+                 RecordedRun, TimeLeft, ProgramSignal, Farewell>;
 
 struct Ready {
   std::vector<ListenAddress> nodes;
@@ -222,12 +226,13 @@ struct Notice {
 
 // Answers a probe. Under --readmit, and after a Stop, it answers each heartbeat too.
 struct Present {
-  std::string first_lock;    // For a probe: in the host's checkpoint folder, if it has any.
-  bool has_run = false;      // Likewise: whether a job has held that folder.
-  bool lacks_ports = false;  // Likewise: whether a job could not start there now.
+  std::string first_lock;     // For a probe: in the host's checkpoint folder, if it has any.
+  bool has_run = false;       // Likewise: whether a job has held that folder.
+  bool lacks_ports = false;   // Likewise: whether a job could not start there now.
+  bool has_seen_end = false;  // Likewise: whether the last job has noted its end in that folder.
 
   static auto fields(auto& self) {
-    return std::tie(self.first_lock, self.has_run, self.lacks_ports);
+    return std::tie(self.first_lock, self.has_run, self.lacks_ports, self.has_seen_end);
   }
 };
 

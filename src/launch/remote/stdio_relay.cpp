@@ -136,6 +136,7 @@ class StdioRelay {
       ::kill(child_, stop->saves ? agent::save_signal : SIGINT);
     }
     if (const auto* signal = std::get_if<ProgramSignal>(&message)) ::kill(child_, signal->number);
+    has_had_farewell_ |= std::holds_alternative<Farewell>(message);
     if (const auto* ack = std::get_if<FlushAck>(&message)) {
       arrived_count_ = ack->number;
       reply_ = ack->reply;
@@ -192,9 +193,12 @@ class StdioRelay {
     const bool has_arrived = arrived_count_ >= *awaited_count_;
     if (!has_arrived && !control_.is_launcher_gone()) return;
     reply_.is_unconfirmed = !has_arrived || has_dropped_;
-    const bool is_unsent = (reply_.is_unconfirmed && !is_tentative_) || has_gap_;
+    const bool may_withhold = is_tentative_ && !has_had_farewell_;
+    const bool is_unsent = (reply_.is_unconfirmed && !may_withhold) || has_gap_;
     if (std::exchange(was_unsent_, is_unsent) != is_unsent && settings_.on_unsent_output)
       settings_.on_unsent_output(is_unsent);
+    // The gap is noted, and no checkpoint is to be withheld for lines that nobody awaits.
+    if (is_tentative_ && has_had_farewell_) reply_.is_unconfirmed = false;
     flushes_.send(reply_);
     awaited_count_.reset();
   }
@@ -253,6 +257,7 @@ class StdioRelay {
   bool has_dropped_ = false;
   bool has_gap_ = false;  // See FlushRequest, for the next too.
   bool is_tentative_ = false;
+  bool has_had_farewell_ = false;
   bool has_notice_ = false;
   bool is_stopped_ = false;  // By the launcher.
   bool was_unsent_ = false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "agent/job/preemption_note.hpp"
 #include "agent/protect_settings.hpp"
 #include "base/mark_file.hpp"
 
@@ -15,7 +16,7 @@ constexpr const char* unsent_prefix = ".tocsin-unsent-output.";
 }  // namespace
 
 void forget_unheard(const std::string& folder) {
-  for (const char* prefix : {agent::ended_prefix, unsent_prefix}) {
+  for (const char* prefix : {agent::ended_prefix, agent::preempted_prefix, unsent_prefix}) {
     for (const std::string& note : read_notes(folder, prefix))
       std::ignore = remove_mark(folder, name_of_note(prefix, note));
   }
@@ -24,6 +25,11 @@ void forget_unheard(const std::string& folder) {
 bool has_ended_unheard(const std::string& folder, JobId job) {
   const std::string name = name_of_note(agent::ended_prefix, agent::name_in_notes(job));
   return ::access((folder + '/' + name).c_str(), F_OK) == 0;
+}
+
+bool has_seen_preemption(const std::string& folder, JobId job) {
+  return std::ranges::count(read_notes(folder, agent::preempted_prefix),
+                            agent::name_in_notes(job)) > 0;
 }
 
 void note_unsent_output(const std::string& folder, JobId job, const std::string& login,

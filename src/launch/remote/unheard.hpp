@@ -18,6 +18,8 @@ inline constexpr std::string_view ended_unheard =
 // For a launcher's first job.
 void forget_unheard(const std::string& folder);
 [[nodiscard]] bool has_ended_unheard(const std::string& folder, JobId job);
+// Whether `job` was using the folder when SIGTERM to all its hosts ended it.
+[[nodiscard]] bool has_seen_preemption(const std::string& folder, JobId job);
 
 // Call it before a checkpoint is confirmed, since a job that resumes from that does not print the
 // earlier lines again. `login` is never used twice in one job.

@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import pytest
+import recovering
 from harness import FENCED_STATUS, processes
 from protecting import ORDINARY, await_fresh_checkpoint, check_files, finish, needs_images
 
@@ -41,7 +42,8 @@ def give_notice(site, *hosts, closes_login=False, kills_ranks=False):
     site.wait_until(lambda: not any(processes.read(pid, "cmdline") for pid in logins), "the logins to close")
     if kills_ranks:
         time.sleep(0.1)  # They print meanwhile.
-        ranks, agents = ([pid for pid in site.pids(*hosts) if processes.read(pid, "comm").strip() == name] for name in ("ordinary", "tocsin-agent"))
+        ranks, agents = ([pid for pid in site.pids(*hosts) if processes.read(pid, "comm").strip() in names]
+                         for names in (["ordinary", "checkpoints"], ["tocsin-agent"]))
         processes.send(agents, signal.SIGSTOP)  # They then find the ranks gone before they have begun the rollback.
         processes.send(ranks, signal.SIGTERM)
         site.wait_until(lambda: not any(processes.read(pid, "cmdline") for pid in ranks), "the ranks to die")
@@ -153,6 +155,59 @@ def test_a_run_whose_hosts_are_preempted_in_waves_goes_on_with_those_that_return
     job.wait_for_output("resuming from checkpoint")
     finish_right(site, job)
     assert len(jobs(job)) == 2 and "h0" not in jobs(job)[1]
+
+
+def test_a_host_that_the_job_had_lost_waits_for_the_one_that_has_the_checkpoint(new_site, job):
+    site = new_site(2).start_sshd(own_folder=job.folder / "saved")
+    start(site, job, *RESUMES)
+    site.power_off(1)
+    job.wait_until(lambda: job.events("rollback"), "the rollback")
+    await_disk(job)
+    preempt(site, 0)
+    site.power_off(0)
+    boot(site, 1, still_off=[0])
+    job.wait_for_output("the run waits for 1 more of h0$")
+    boot(site, 0)
+    job.wait_for_output("resuming from checkpoint")
+    finish_right(site, job)
+    assert len(jobs(job)) == 2 and "h0" in jobs(job)[1]
+
+
+def test_an_orderly_shutdown_fails_no_job_that_repairs_itself(new_site, job):
+    site = new_site(3).start_sshd()
+    site.launch(job, "mpiexec", "--hosts", "h[0-2]", "--events", "events.jsonl", *recovering.checkpoints())
+    job.wait_until(lambda: recovering.confirmed(job), "a checkpoint")
+    preempt(site, 0, closes_login=True, kills_ranks=True)
+    recovering.wait_until_running_without(job, 0)
+    recovering.finish(job, 3)
+    assert job.wait() == 0 and "may be missing" not in job.stderr
+
+
+def test_a_job_whose_terminal_has_closed_saves_at_sigterm(new_site, job):
+    site = new_site(3).start_sshd()
+    launcher = site.launch(job, "mpiexec", "--hosts", "h[0-2]", *FLAGS[:-1], "1h", *RESUMES, ORDINARY, "counts_aloud")
+    job.wait_for_output("^step number=10$")
+    launcher.send_signal(signal.SIGHUP)
+    job.wait_for_exit(launcher)
+    preempt(site, 0, 1, 2)
+    assert (job.folder / "saved/.tocsin-stopped").exists()
+
+
+def test_a_notice_while_the_launcher_is_cut_off_loses_no_output(new_site, job):
+    """Every rank prints, so the hosts that stay note gaps of their own."""
+    site = new_site(3).start_sshd()
+    site.launch(job, "mpiexec", "--hosts", "h[0-2]", *FLAGS[:-1], "1h", ORDINARY, "counts_aloud")
+    job.wait_for_output("^step number=10$")
+    site.network.partition([0, 1, 2], [site.login])
+    time.sleep(12)  # The hosts give up on the launcher after 10 s.
+    give_notice(site, 0)
+    job.wait_until(lambda: job.events("rollback"), "the host to leave")
+    site.power_off(0)
+    site.network.heal()
+    site.network.isolate(0)
+    job.wait_for_output("^step number=10$", count=2)
+    steps = finish(job, 3)
+    assert {record["number"] for record in job.records("step")} >= set(range(steps))
 
 
 def test_a_run_ends_as_saved_if_its_hosts_outlive_their_notice(new_site, job):

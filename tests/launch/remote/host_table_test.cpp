@@ -65,6 +65,37 @@ TEST(HostTable, AFolderThatOnlySomeHostsShareExcusesNoAbsentHost) {
               ElementsAre("d"));
 }
 
+// The job has lost "b", and has then been saved on "a".
+HostTable table_with_stale_host() {
+  HostTable table = table_of({"a", "b"});
+  table.on_seats({"a"});
+  table.end_job(true, false);
+  return table;
+}
+
+TEST(HostTable, AStaleHostCountsOnlyIfTheFolderIsShared) {
+  HostTable table = table_with_stale_host();
+  EXPECT_EQ(table.call_roll({{"b", {true, "1"}}}).missing_count, 1);
+  EXPECT_EQ(table.call_roll({{"b", {.has_run = true, .has_seen_end = true}}}).missing_count, 0);
+  EXPECT_EQ(table.call_roll({{"a", {true, "0"}}}).missing_count, 0);
+  const HostTable::Roll both = table.call_roll({{"a", {true, "0"}}, {"b", {true, "1"}}});
+  EXPECT_EQ(both.missing_count, 0);
+  EXPECT_THAT(both.present, ElementsAre("a", "b"));
+  EXPECT_TRUE(table.call_roll({{"a", {false}}, {"b", {true, "1"}}}).has_lost_run);
+
+  EXPECT_EQ(table.call_roll({{"a", {true, "0"}}, {"b", {true, "0"}}}).missing_count, 0);
+  EXPECT_EQ(table.call_roll({{"b", {true, "0"}}}).missing_count, 0);
+}
+
+TEST(HostTable, ARunDoesNotGoOnIfOnlyStaleHostsAreLeft) {
+  HostTable table = table_with_stale_host();
+  table.on_notice(start, "a", "first boot");
+  table.on_notice(start + notice_length + 1s, "a", "first boot");
+  const HostTable::Roll roll = table.call_roll({{"b", {true, "1"}}});
+  EXPECT_GT(roll.missing_count, 0);
+  EXPECT_FALSE(roll.has_lost_run || table.may_go_on());
+}
+
 TEST(JobReports, AnEndThatIsNotFinalCountsOnlyUntilItsNodeIsEvicted) {
   const agent::NodeExit alone{.status = 3, .job_is_over = true, .node = node_at(2)};
   const agent::SeatChange eviction{.node = node_at(2), .is_evicted = true};
