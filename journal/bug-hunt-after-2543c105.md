@@ -13,7 +13,7 @@ All finds are by models, testing as users would, and all counts are model-labell
 | … hosts and notices | 5 | | 3 |
 | … checkpoints and steps | 2 | | 6 |
 
-Nine of those last 20 were caused by the fixes. **Nobody has yet tried to break the fixes to inputs, inherited descriptors, moved runs, Slurm and `tocsin await`.**
+Nine of those last 20 were caused by the fixes. **Nobody has yet tried to break the fixes to inputs, inherited descriptors, moved runs, Slurm and `tocsin await`, or the fixes of these last finds.**
 
 ## The campaign
 
