@@ -45,6 +45,10 @@ bool leave_mark(const std::string& folder, const std::string& name) {
   return leave_file(open_parent(folder), name, "");
 }
 
+std::string read_mark(const std::string& folder, const std::string& name) {
+  return text_of(open_parent(folder), name);
+}
+
 bool remove_mark(const std::string& folder, const std::string& name) {
   const Descriptor parent = open_parent(folder);
   return (::unlinkat(parent.get(), name.c_str(), 0) == 0 || errno == ENOENT) &&

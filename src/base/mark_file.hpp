@@ -11,6 +11,8 @@ namespace tocsin {
 [[nodiscard]] bool leave_mark(const std::string& folder, const std::string& name);
 // Returns whether its absence will.
 [[nodiscard]] bool remove_mark(const std::string& folder, const std::string& name);
+// What a file of the user's own holds, or nothing.
+[[nodiscard]] std::string read_mark(const std::string& folder, const std::string& name);
 
 // Like `leave_mark`, for a file that holds `text`. Its name is `prefix` and the text's checksum.
 [[nodiscard]] bool leave_note(const std::string& folder, std::string_view prefix,

@@ -5,9 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <random>
-#include <sstream>
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
@@ -75,9 +73,7 @@ std::set<std::string> list_markers(const std::string& folder) {
 
 void mend_job_record(const std::string& folder) {
   const std::vector<std::string> copies = read_notes(folder, record_copy_prefix);
-  std::ostringstream record;
-  record << std::ifstream(folder + '/' + job_record).rdbuf();
-  if (!copies.empty() && std::ranges::count(copies, record.str()) == 0)
+  if (!copies.empty() && std::ranges::count(copies, read_mark(folder, job_record)) == 0)
     replace_job_record(folder, copies.front());
 }
 
