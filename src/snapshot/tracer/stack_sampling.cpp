@@ -79,7 +79,11 @@ std::vector<StackSample> sample_all(std::span<const int> pids,
   for (const int pid : pids) {
     const std::vector<std::string> call = read_call(pid);
     StackSample& sample = samples.emplace_back(StackSample{pid});
-    if (may_be_stopped(call) && trace(pid) &&
+    // A process that a signal has stopped shows its last call, but is no longer in it.
+    const std::string state = files::proc_field(pid, "status", "State");
+    const bool is_stopped = state.starts_with('T') || state.starts_with('t');
+    if (is_stopped && sample_stopped(sample)) continue;  // It waits for this very thread.
+    if ((is_stopped || may_be_stopped(call)) && trace(pid) &&
         ::ptrace(PTRACE_INTERRUPT, pid, nullptr, nullptr) == 0)
       stopping.push_back(samples.size() - 1);
     sample_blocked(sample, call);

@@ -102,6 +102,19 @@ def test_a_stopped_rank_is_shown_and_stays_stopped(job):
     assert job.wait() == 0
 
 
+@pytest.mark.parametrize("flags", [[], pytest.param(PROTECT, marks=needs_images)], ids=["plain", "protected"])
+def test_a_rank_that_stops_as_a_call_returns_shows_its_whole_stack(job, flags):
+    source = MODEL.replace("<stdio.h>", "<signal.h>").replace("void spin(void) {", "void spin(void) { kill(getpid(), SIGSTOP);")
+    start(job, source=source, ranks=6, nodes=2, flags=[*flags, "--stall-timeout", "never"])
+    job.wait_until(lambda: "stopped" in tocsin(job, "status").stdout, "the status to show the stop")
+    for _ in range(3):
+        await_stacks(job, TREE)
+    assert "stopped" in tocsin(job, "status").stdout
+    os.kill(pid_of(job, 1), signal.SIGCONT)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+
+
 def test_a_call_that_a_stop_would_cut_short_is_left_alone(job):
     start(job, "waits", ranks=1)
     call = f"/proc/{pid_of(job, 0)}/syscall"
