@@ -40,7 +40,7 @@ def test_a_replacement_waits_for_its_files(model, file):
     ranks = model.start(nodes=4, flags=SHORT_TIMEOUTS)
     with StalledOpens(getattr(model, file)) as server:
         os.kill(ranks[1]["pid"], signal.SIGKILL)
-        job.wait_for_output(r"node 1 .* has waited \d+ s for the program bin/model to start")
+        job.wait_for_output(r"node 1 .* has waited \d\d s for the program bin/model to start")
         (wait,) = job.wait_until(lambda: job.events("wait"), "the event")
         assert (wait["for"], wait["node"], server.stalled) == ("program", 1, 1)
     model.wait_until_running()

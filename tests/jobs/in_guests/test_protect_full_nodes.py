@@ -118,7 +118,7 @@ def test_a_file_server_that_stalls_amid_the_images_evicts_nobody(job, guests):
     job.wait_for_output("^holding")
     job.launch(*guests.enter(0), tool("tocsin"), "checkpoint", "--timeout", "5m")
     guests.run(0, "until find /disk/export -path '*/drafts.*' -size +4M | grep -q .; do sleep 0.1; done; rpc.nfsd 0")
-    job.wait_for_output(r"has waited \d+ s for the disk")
+    job.wait_for_output(r"has waited \d\d s for the disk")
     guests.run(0, "exportfs -r; rpc.nfsd --grace-time 10 8")
     job.wait_for_output("is on disk")
     (job.folder / "stop").touch()

@@ -111,12 +111,16 @@ def test_a_rebooted_host_is_found_though_its_old_connection_never_ends(new_site,
     check_files(job, HOSTS, finish(job, HOSTS))
 
 
-def test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice(new_site, job):
+@pytest.mark.parametrize("is_interrupted", [False, True], ids=["finishes", "SIGINT"])
+def test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice(new_site, job, is_interrupted):
     site = new_site(HOSTS).start_sshd()
     start(site, job)
     launcher = job.launchers[0]
     break_logins(job)
     await_fresh_checkpoint(job)
+    if is_interrupted:
+        launcher.send_signal(signal.SIGINT)
+        assert job.wait_for_exit(launcher) != 0
     (job.folder / "stop").touch()
     assert job.wait_for_exit(launcher) != 0
     site.wait_until_clean()

@@ -130,7 +130,7 @@ def test_nor_is_one_that_takes_the_jobs_standard_output_or_error(job, layout):
     assert wait_for(job, "control").returncode == 0
     assert look(job, "result") == look(job, "errors") == PENDING
     open_gate(job, 1)
-    assert job.wait_for_exit(launcher) == 0 and wait_for(job, "--finished", "result").returncode == 0
+    assert job.wait_for_exit(launcher) == 0 and wait_for(job, "--finished", "result", "errors").returncode == 0
     assert waiter.wait(HANG_LIMIT) == 0
 
 

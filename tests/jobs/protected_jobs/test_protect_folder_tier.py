@@ -104,7 +104,8 @@ def test_each_image_is_written_once_and_a_new_job_resumes_from_it(job):
     assert sum("version-2." in str(path) for path in saved) == 4 and all(path.stat().st_size > 8 * MEBIBYTE for path in saved)
     parts = b"".join(part.read_bytes() for part in job.folder.glob("saved/version-*/part-*"))
     samples = (image[offset:offset + 256] for image in map(Path.read_bytes, saved) for offset in range(0, len(image), MEBIBYTE // 4))
-    assert parts and not any(sample in parts for sample in samples if len(set(sample)) > 100), "a part holds some of an image"
+    varied = [sample for sample in samples if len(set(sample)) > 100]
+    assert parts and len(varied) >= 30 * len(saved) and not any(sample in parts for sample in varied), "a part holds some of an image"
 
     job.launchers.clear()
     start()

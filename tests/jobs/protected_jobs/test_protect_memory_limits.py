@@ -228,21 +228,16 @@ def test_memory_may_run_short_at_any_moment_of_checkpoints_and_rollbacks(job, se
     show_spare(job, 800)
     job.start("sh", "-c", '"$@"; exit', "sh", ORDINARY, "holds_much", ranks=4, nodes=4, under=ON_TWO_CORES,
               flags=[*PROTECT, "--checkpoint-spill", job.folder])
-    for turn in range(60):
-        show_spare(job, dice.choice([800, 800, 60, 10]))
-        time.sleep(dice.uniform(0, 0.3))
-        if turn % 15 == 14:
-            confirmed = await_checkpoint(job)
-            assert kill_rank(job, turn // 15)["version"] >= confirmed
-
-    def has_braked():
-        """On a slow machine, every shortage that was drawn may have met a store with nothing to give back."""
-        for spare in () if job.events("brake") else (800, 800, 10):
-            show_spare(job, spare)
-            await_checkpoint(job)
-        return job.events("brake")
-
-    job.wait_until(has_braked, "a brake")
+    kills = 0
+    # On a slow machine, the first shortages may all meet a store with nothing to give back.
+    while kills < 4 or not job.events("brake"):
+        assert kills < 16, "no shortage made the store brake"
+        for _ in range(15):
+            show_spare(job, dice.choice([800, 800, 60, 10]))
+            time.sleep(dice.uniform(0, 0.3))
+        confirmed = await_checkpoint(job)
+        assert kill_rank(job, kills % 4)["version"] >= confirmed
+        kills += 1
     finish(job, 4)
-    assert len(job.events("rollback")) == 4 * 4
+    assert len(job.events("rollback")) == 4 * kills
     assert not [event for event in job.events("checkpoint") if event["state"] == "bad_copy"]

@@ -133,7 +133,7 @@ def test_the_ranks_run_on_while_a_flush_keeps_the_memory_of_their_next_checkpoin
         job.wait_until(lambda: 2 in confirmed(job, "saved"), "the checkpoint")
         model.step("rrrrrr")
         command = begin_checkpoint(job)
-        job.wait_for_output(r"has waited \d+ s for the disk")
+        job.wait_for_output(r"has waited \d\d s for the disk")
         model.step("rrrrrr")
         assert max(confirmed(job)) == 2
     assert job.wait_for_exit(command) == 0

@@ -26,9 +26,10 @@ def reboot(job, hosts, host):
     await_rollback(job, lambda: hosts.bring_back(host))
 
 
-def survive_loss_of(job, lost):
+def survive_loss_of(job, lost, status=""):
     """The job goes back to its newest checkpoint, and the program finds every word of its memory right."""
     newest = int(re.search(r"Checkpoint (\d+) is in memory", tocsin(job, "checkpoint").stdout)[1])
+    assert status in tocsin(job, "status").stdout
     job.freeze_nodes(*lost)
     assert await_rollback(job, lambda: job.kill_nodes(*lost))["version"] == newest
     (job.folder / "stop").touch()
@@ -40,9 +41,7 @@ def test_a_fifth_of_the_host_list_may_be_lost_after_hosts_have_come_back(job):
     hosts = start(job, [None] * 20)
     for host in (1, 10):
         reboot(job, hosts, host)
-    checkpoint(job)
-    assert "can lose any 2 hosts, or 4 in a row of the host list\n" in tocsin(job, "status").stdout
-    survive_loss_of(job, [0, 1, 2, 3])
+    survive_loss_of(job, [0, 1, 2, 3], status="can lose any 2 hosts, or 4 in a row of the host list\n")
 
 
 @pytest.mark.parametrize("racks", ["aaaabbbbcccc", "abcabcabcabc", "aaaaabbbbbcc", "aaabbbb"], ids=str)

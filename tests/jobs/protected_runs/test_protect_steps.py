@@ -241,7 +241,8 @@ def test_a_step_whose_output_is_not_all_there_is_not_skipped_into_an_empty_file(
     assert job.wait_for_exit(job.launch(*command)) == 0
     next(job.folder.glob("saved/a/.tocsin-printed-by.1.*")).unlink()  # As with a folder on each host.
     assert job.wait_for_exit(job.launch(*command)) == 1 and "cannot be printed again" in job.stderr
-    assert job.wait_for_exit(job.launch("sh", "-c", '"$@" >log', "sh", *command)) == 1
+    for redirection in (">log", ">>log"):
+        assert job.wait_for_exit(job.launch("sh", "-c", f'"$@" {redirection}', "sh", *command)) == 1
 
 
 def test_what_a_step_printed_after_its_launcher_was_lost_comes_when_it_is_skipped(new_site, job):
