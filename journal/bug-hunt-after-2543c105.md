@@ -26,7 +26,7 @@ It has not run whole. `simulations`, `libfabric` and `fuzz` passed, on four core
 | The outsider's seeds 40 and 426 | Fixed, and all 500 seeds pass |
 | `test_the_newest_checkpoint_is_always_resumed` on the old kernel | It passed once. The failure was never reproduced, so its cause is a guess |
 | A host that loses power just after its notice | Probably cured by the table of hosts. That test was not run again |
-| `test_a_stopped_rank_is_shown_and_stays_stopped` on the old kernel | Not looked into |
+| `test_a_stopped_rank_is_shown_and_stays_stopped` on the old kernel | [Fixed](bugs/stack-of-stopped-rank-is-cut-short.md) |
 
 ## Open by reading, with no test yet
 
@@ -38,7 +38,6 @@ It has not run whole. `simulations`, `libfabric` and `fuzz` passed, on four core
 - A resume checks nobody's memory, and `RoomForRanks::check_wait` can give 85 without asking whose disks hold the checkpoint.
 - After a move, notes of carried files keep their old paths. A file that is first missed under `--same-files` or `--protect-ignore` gets no note.
 - A failed step keeps no copy of its files in `$TMPDIR`.
-- `test_a_notice_that_closes_the_login_loses_no_output` has failed three times on overloaded cores, with "contact with h0 was lost". A checkpoint probably comes between the login's end and the notice.
 - On one node, an `MPI_Allgatherv` with room to spare at only one rank now fails. It was seen once, and succeeded before.
 
 ## Older suspicions

@@ -974,3 +974,4 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | `test_a_file_that_has_not_been_copied_stays_removed` | It asserted that nothing is kept of a consumed inbox, which was a loss. `test_so_is_a_result_that_is_all_that_is_left_of_the_file` and `test_nothing_is_kept_for_a_file_that_the_job_has_made_or_has_not_read` replace it | **Reversed** |
 | `test_a_run_that_finishes_without_its_batch_host_is_requeued_even_with_no_variables` | The host is lost only after a checkpoint that follows the first step. **It had failed once** under load, when the run went back to before that step and rightly ended with none | Yes |
 | `test_nor_is_one_that_takes_the_jobs_standard_output_or_error`, `test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice`, `test_a_fifth_of_the_host_list…`, `test_memory_may_run_short_at_any_moment…`, `test_each_image_is_written_once…`, `test_a_step_whose_output_is_not_all_there…`, and three waits for "waited 10 s" | Each has the remedy that [the review](checks/review-of-changed-tests.md#weaker-than-before) names, or the least of them. The step's test has only the refusal for `>>log` | Stricter |
+| `test_a_notice_that_closes_the_login_loses_no_output` | Its checkpoints are asked for. **It had failed three times** under load. By our reading, one came between the login's end and the notice, and the run rightly reported a gap | All four cases still fail at 2543c105 |

@@ -129,15 +129,24 @@ def test_a_host_that_has_notice_while_it_asks_for_a_seat_is_readmitted_after_its
 @pytest.mark.parametrize("hosts, kills_ranks", [([0], False), ([0], True), ([0, 1], False), ([0, 1, 2], False)],
                          ids=["one", "one and its rank", "two", "all"])
 def test_a_notice_that_closes_the_login_loses_no_output(new_site, job, hosts, kills_ranks):
+    """No checkpoint comes by itself. One between the login's end and the notice would rightly report a gap, as after any cut."""
+    def save():
+        assert job.wait_for_exit(site.launch(job, "tocsin", "checkpoint", "--timeout", "3m")) == 0
+
     site = new_site(3).start_sshd()
-    start(site, job, *(RESUMES if len(hosts) == 3 else []), command=(ORDINARY, "counts_aloud"))
+    site.launch(job, "mpiexec", "--hosts", "h[0-2]", *FLAGS[:-1], "1h", *(RESUMES if len(hosts) == 3 else []), ORDINARY, "counts_aloud")
+    job.wait_for_output("^step")
+    save()
+    if len(hosts) == 3:
+        job.wait_until(lambda: any(event["state"] == "on_disk" for event in job.events("checkpoint")), "a flush")
     preempt(site, *hosts, closes_login=True, kills_ranks=kills_ranks)
     if len(hosts) == 3:
         site.power_off(*hosts)
         boot(site, *hosts)
         job.wait_for_output("resuming from checkpoint")
     job.wait_until(lambda: job.events("rollback") or len(jobs(job)) == 2, "the job to go on")
-    await_fresh_checkpoint(job)
+    job.wait_for_output("^step", count=len(job.records("step")) + 10)
+    save()
     steps = finish(job, 3)
     assert {record["number"] for record in job.records("step")} >= set(range(steps))
 
