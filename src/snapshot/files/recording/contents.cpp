@@ -22,7 +22,7 @@ constexpr std::uint64_t read_ahead_max = 4 << 20;
 // A file that is changed between this node's writes so often is shared with other nodes.
 constexpr unsigned interruptions_max = 16;
 constexpr std::uint64_t bulk_size_min = 64 << 10;  // No line of a log is so long.
-// Each burst holds a descriptor or two.
+// Each burst holds a descriptor or two. Only those that cannot end go beyond this number.
 constexpr std::size_t bursts_max = 512;
 
 }  // namespace
@@ -217,8 +217,28 @@ void Contents::before_mapping(const change::Map& map) {
   edit_watch_.add(id, path_through(state->handle.get()), IN_MODIFY);
   save(id, {0, state->first_size});
   state->is_mapped = true;
+  state->was_mapped_earlier |= map.file.starts_with("/proc/self/");
   state->has_written = true;
   state->hashes.before_unseen_changes(state->held());
+}
+
+// `munmap` does not stop, so /proc has to tell. A `fork` or an `mremap` could hide a mapping from
+// that look, but not from the one at the cut, when all processes are parked.
+void Contents::forget_ended_mappings() {
+  const auto may_end = [this](FileId id) {
+    return files_.at(id).is_mapped && !files_.at(id).was_mapped_earlier;
+  };
+  if (std::ranges::none_of(bursting_, may_end)) return;
+  const std::set<std::uint64_t> in_use = removed_.inodes_in_use();
+  save_edits_of_mapped();
+  for (const FileId id : bursting_) {
+    if (!may_end(id) || in_use.contains(id.inode)) continue;
+    File& file = files_.at(id);
+    file.is_mapped = false;
+    if (const auto status = cached_status_of(file.handle.get()))
+      file.left = inode_state_of(*status);  // The stores have moved its time.
+    unwatched_mappings_[id] = true;
+  }
 }
 
 // A file that is written more often than this is shared with another node of this host, and each
@@ -430,7 +450,12 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
 }
 
 Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause cause) {
-  if (bursting_.size() >= bursts_max) end_idle_bursts(Instant::max());
+  // A sweep that frees little is not repeated until there are many more bursts.
+  if (bursting_.size() >= std::max(bursts_max, lasting_count_ * 3 / 2)) {
+    forget_ended_mappings();
+    end_idle_bursts(Instant::max());
+    lasting_count_ = bursting_.size();
+  }
   std::optional<Target> target = find_written(file, journals_);
   if (!target || !target->status.is_regular()) return nullptr;
   std::optional<Descriptor> opened = cause == Cause::naming ? Descriptor() : open_to_sync(*target);
@@ -658,6 +683,7 @@ std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {
   probe_servers();
   grants_.end_version();
   files_.clear();
+  lasting_count_ = 0;
   has_met_moved_file_ = false;
   return mapped;
 }

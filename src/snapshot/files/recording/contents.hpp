@@ -62,8 +62,9 @@ class Contents {
   // Call it every `Grants::collect_interval` while there are grants.
   void collect_covered_writes();
   [[nodiscard]] Grants& grants() { return grants_; }
-  // Saves the whole file, whose burst then lasts until `end_all`. For a mapping that is read-only
-  // that is put off until some shared mapping is made writable, so that any change is another's.
+  // Saves the whole file, whose burst then lasts at least as long as the mapping. For one that is
+  // read-only that is put off until some shared mapping is made writable, so that any change is
+  // another's.
   void before_mapping(const change::Map& map);
   void before_unprotecting(const change::Unprotect& unprotect);
   // Saves each mapped file again that another process has written. Call it whenever that descriptor
@@ -144,6 +145,8 @@ class Contents {
     Stamp flushed;                      // On a file server, by this node's last burst.
     Instant last_write;
     bool is_mapped = false;
+    bool was_mapped_earlier =
+        false;  // Perhaps before the cut. Then the burst lasts until the next.
     bool has_written = false;
     unsigned interruption_count = 0;
     std::uint64_t edit_count = 0;  // Of those that have been saved while it was mapped.
@@ -172,6 +175,7 @@ class Contents {
   File* start_burst(const std::string& file, FileId& id, Cause cause);
   // Takes the target's handle.
   void follow(File& file, Target& target);
+  void forget_ended_mappings();
   void note_unwatched_mapping(const change::Map& map);
   void note_if_removed(const std::string& file, FileId id);
   [[nodiscard]] bool holds(FileId id) const;
@@ -190,6 +194,7 @@ class Contents {
   std::set<FileId> own_output_;  // What mpiexec's output is redirected to. It is not rolled back.
   std::map<FileId, File> files_;
   std::set<FileId> bursting_;
+  std::size_t lasting_count_ = 0;  // Of the bursts that the last sweep could not end.
   UnrecordedWrites unrecorded_;
   // With `hides_refused_writes`: the journals whose files have been flushed, each with one of
   // those.
@@ -203,7 +208,8 @@ class Contents {
                     return files_.at(id).hashes.edits().end_if_rewritten(range);
                   }}};
   std::map<FileId, Descriptor> mapped_read_only_;
-  // Files that were ignored or had no name when they were mapped. True if for writing.
+  // Files that were ignored or had no name when they were mapped, and those that seem to have been
+  // unmapped. True if for writing.
   std::map<FileId, bool> unwatched_mappings_;
   // Such a file shares its cached size with whatever has its old name. See Target::is_moved.
   bool has_met_moved_file_ = false;

@@ -22,12 +22,13 @@ class EditWatch {
 
  private:
   struct Watch {
-    FileId id;
+    int number = 0;
     std::uint32_t events = 0;
   };
 
   Descriptor events_;
-  std::map<int, Watch> files_;  // By watch descriptor.
+  std::map<FileId, Watch> watches_;
+  std::map<int, FileId> files_;  // By the number of the watch.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -7,6 +7,22 @@
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::files {
+namespace {
+
+// Descriptors come first, since the process may be about to map a file and close it.
+void for_each_use(pid_t process,
+                  const std::function<void(FileId, const std::string& link)>& visit) {
+  for (const std::string& link : descriptors_of(process))
+    visit(cached_status_of(link).value_or(Status()).id, link);
+  image::LineReader lines(fmt::format("/proc/{}/maps", process).c_str());
+  while (const auto line = lines.next()) {
+    const auto [region, inode, name] = image::parse_maps_line(*line);
+    visit({inode.device, inode.number}, fmt::format("/proc/{}/map_files/{:x}-{:x}", process,
+                                                    region.range.start, region.range.end));
+  }
+}
+
+}  // namespace
 
 void RemovedFiles::add(FileId id, const std::string& link) {
   uses_[id] = {link, link.starts_with("/proc/self/") ? "" : read_link(link).value_or("")};
@@ -18,27 +34,22 @@ std::set<FileId> RemovedFiles::take_unused(const std::function<bool(FileId)>& ma
   for (const auto& [id, use] : uses_) {
     if (read_link(use.link) != use.name) (may_be_mapped(id) ? sought : unused).insert(id);
   }
-  for (auto process = processes_->begin(); !sought.empty() && process != processes_->end();
-       ++process)
-    find_uses(sought, *process);
+  for (const pid_t process : *processes_) {
+    if (sought.empty()) break;
+    for_each_use(process, [&](FileId id, const std::string& link) {
+      if (sought.erase(id) > 0) add(id, link);
+    });
+  }
   unused.merge(sought);
   for (const FileId id : unused) uses_.erase(id);
   return unused;
 }
 
-// In this order, since the process may be about to map a file and close it.
-void RemovedFiles::find_uses(std::set<FileId>& files, pid_t process) {
-  for (const std::string& link : descriptors_of(process)) {
-    const FileId id = cached_status_of(link).value_or(Status()).id;
-    if (files.erase(id) > 0) add(id, link);
-  }
-  image::LineReader lines(fmt::format("/proc/{}/maps", process).c_str());
-  while (const auto line = lines.next()) {
-    const auto [region, inode, name] = image::parse_maps_line(*line);
-    if (const FileId id{inode.device, inode.number}; files.erase(id) > 0)
-      add(id, fmt::format("/proc/{}/map_files/{:x}-{:x}", process, region.range.start,
-                          region.range.end));
-  }
+std::set<std::uint64_t> RemovedFiles::inodes_in_use() const {
+  std::set<std::uint64_t> inodes;
+  for (const pid_t process : *processes_)
+    for_each_use(process, [&](FileId id, const std::string&) { inodes.insert(id.inode); });
+  return inodes;
 }
 
 }  // namespace tocsin::snapshot::files

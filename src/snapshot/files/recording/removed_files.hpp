@@ -25,15 +25,14 @@ class RemovedFiles {
   // Returns and forgets the files whose known descriptor has been closed, since a write through
   // another adds them again. One that `may_be_mapped` stays for as long as any process has it.
   [[nodiscard]] std::set<FileId> take_unused(const std::function<bool(FileId)>& may_be_mapped);
+  // The numbers of all files that the processes have open or mapped, removed or not.
+  [[nodiscard]] std::set<std::uint64_t> inodes_in_use() const;
 
  private:
   struct Use {
     std::string link;
     std::string name;  // That the link has shown. Only root may follow the link of a mapping.
   };
-
-  // Takes those that it finds out of `files`.
-  void find_uses(std::set<FileId>& files, pid_t process);
 
   const std::set<pid_t>* processes_ = nullptr;
   std::map<FileId, Use> uses_;

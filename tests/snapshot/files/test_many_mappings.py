@@ -1,0 +1,54 @@
+"""The tracer's work grows in proportion to the files that are mapped, and it lets go of those that no longer are."""
+
+import os
+
+from nodes import Cluster, preloading
+
+# Python's own `mmap` would keep a descriptor.
+MAP = """libc.mmap.restype = ctypes.c_void_p
+def map_file(name):
+    file = os.open(name, os.O_RDWR | os.O_CREAT)
+    os.ftruncate(file, 4)
+    address = libc.mmap(None, 4, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+    os.close(file)
+    return ctypes.c_void_p(address)"""
+
+COUNTS_LOOKS = """#define _GNU_SOURCE
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t readlink(const char* path, char* text, size_t size) {
+  const int counter = open("../looks", O_WRONLY | O_APPEND);
+  if (counter >= 0) (void)!write(counter, "", 1), close(counter);
+  return syscall(SYS_readlink, path, text, size);
+}"""
+
+
+def test_only_files_that_are_still_mapped_keep_their_descriptors(new_cluster, folder):
+    (folder / "old").write_text("zero")
+    cluster = new_cluster()
+    worker = cluster[0].worker()
+    worker(f"{MAP}\nlasting = map_file('lasting'); libc.munmap(map_file('old'), 4)")
+    worker("for index in range(2000): view = map_file(f'tile{index}'); ctypes.memmove(view, b'tile', 4); libc.munmap(view, 4)")
+    assert len(os.listdir(f"/proc/{cluster[0].tracer}/fd")) < 600
+    worker("ctypes.memmove(lasting, b'1111', 4); ctypes.memmove(map_file('old'), b'1111', 4)")
+    cluster.cut(1)
+    worker("ctypes.memmove(lasting, b'2222', 4)")
+    cluster.roll_back(1)
+    assert [(folder / name).read_text() for name in ("lasting", "old", "tile0")] == ["1111", "1111", "tile"]
+    cluster.roll_back(0)
+    assert [path.read_text() for path in folder.glob("[!.]*")] == ["zero"]
+
+
+def test_a_cut_looks_at_each_mapped_file_a_few_times(new_node, folder, tmp_path):
+    cluster = Cluster([new_node(folder, 0, enter=["prlimit", "--nofile=8192", *preloading(COUNTS_LOOKS, tmp_path / "counts.so")])])
+    worker = cluster[0].worker()
+    worker(MAP)
+    looks = []
+    for version in (1, 2):
+        worker(f"for index in range(600): map_file(f'array{version}.{{index}}')")
+        (tmp_path / "looks").touch()
+        cluster.cut(version)
+        looks.append((tmp_path / "looks").stat().st_size)
+        (tmp_path / "looks").unlink()
+    assert 600 <= looks[0] and looks[1] < 3 * looks[0] and looks[1] < 30 * 1200
