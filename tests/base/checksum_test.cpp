@@ -1,5 +1,6 @@
 #include "base/checksum.hpp"
 
+#include <cpuid.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -12,6 +13,27 @@
 
 namespace tocsin {
 namespace {
+
+// While they are in use, each SSE instruction of the program's has to preserve them.
+TEST(Checksum, LeavesTheUpperHalvesOfTheVectorRegistersUnused) {
+  std::array<unsigned, 4> words{};
+  __cpuid_count(0xd, 1, words[0], words[1], words[2], words[3]);
+  if ((words[0] & 4) == 0)
+    GTEST_SKIP() << "this processor does not tell which registers are in use";
+  const auto are_in_use = [] {
+    constexpr unsigned upper_halves = 1 << 2 | 1 << 6;
+    unsigned state = 0;
+    asm volatile("xgetbv" : "=a"(state) : "c"(1) : "edx", "memory");
+    return (state & upper_halves) != 0;
+  };
+  const Bytes bytes(4096);
+  std::ignore = checksum(bytes);
+  const bool after_checksum = are_in_use();
+  std::ignore = wide_hash(bytes, 1);
+  const bool after_wide_hash = are_in_use();
+  EXPECT_FALSE(after_checksum);
+  EXPECT_FALSE(after_wide_hash);
+}
 
 // Nodes with different processors must agree.
 TEST(Checksum, IsThatOfTheBaselineInstructionsHoweverTheBytesAreSplit) {
