@@ -86,7 +86,7 @@ void Attempt::on_eviction(const protocol::Eviction& eviction) {
   const ProcessId first{eviction.node, number_, 0};
   post_failure({.whole_node = true, .death = {first}});
   spawner_.on_eviction(eviction.node);
-  attribution_.on_eviction(eviction);
+  attribution_.on_eviction(eviction, bool(services_.checkpoint_server.confirmed().committed));
   if (const auto victim = attribution_.ledger().any_process_on(eviction.node)) {
     termination_.on_loss(*victim);
   }

@@ -266,10 +266,12 @@ void Job::report_recovery(const std::string& crash) const {
     RollbackMark(context_, services_.resources).print(label);
 
   if (recovery_.first_host() != settings.self) return;
-  context_.print(rollback_ != nullptr
-                     ? fmt::format("{}\n  {}", crash, describe_rollback(plan))
-                     : fmt::format("{}\n  Starting all ranks again: restart {} of at most {}.",
-                                   crash, plan.generation, settings.max_restarts));
+  const std::string next = rollback_ != nullptr ? describe_rollback(plan)
+                           : plan.generation > settings.max_restarts
+                               ? "Starting all ranks again, since none is left to repair the job."
+                               : fmt::format("Starting all ranks again: restart {} of at most {}.",
+                                             plan.generation, settings.max_restarts);
+  context_.print(fmt::format("{}\n  {}", crash, next));
 }
 
 void Job::begin_rollback_phase(Phase phase) {

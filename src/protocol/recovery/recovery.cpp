@@ -332,10 +332,16 @@ void Recovery::enter(Phase phase) {
 // A protected program's abort is its own failure, unless a fault struck too. The dead lose their
 // file locks at once, so a survivor may have read what they left half written. If the failure is
 // the program's own after all, the next generation repeats it.
+//
+// Hosts that leave may take the last ranks with them, so that none is left to start replacements.
+// Those then start as a new generation, which needs no --max-restarts.
 bool Recovery::may_recover(StatusFlags flags) const {
   if (policy_.protect && flags.has(StatusFlag::aborted) && !flags.has(StatusFlag::struck))
     return false;
-  return flags.crashed() && !is_final(flags) && has_generations_left();
+  const bool is_vacated = flags.has(StatusFlag::handed_over) && !flags.has(StatusFlag::aborted) &&
+                          !flags.has(StatusFlag::exited_nonzero) &&
+                          !flags.has(StatusFlag::succeeded);
+  return flags.crashed() && !is_final(flags) && (has_generations_left() || is_vacated);
 }
 
 bool Recovery::has_generations_left() const {

@@ -23,6 +23,7 @@ enum class StatusFlag : std::uint8_t {
   untold_death,    // All processes have ended, and none was told of some death. Nobody votes this.
   struck,          // A signal has killed a process, or a host with processes was lost.
   incurable,       // An abort stands, whatever has struck: the job is in a crash loop, say.
+  handed_over,     // A host with processes has left, and the others hold the program's checkpoint.
 };
 
 class StatusFlags {

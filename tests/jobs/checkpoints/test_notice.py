@@ -24,3 +24,17 @@ def test_hosts_that_get_notice_together_take_no_checkpoint_with_them(job, leavin
     if "last" not in options:
         wait_for_checkpoint(job)
     finish(job, 8)
+
+
+@pytest.mark.parametrize("waves", [1, 2])
+def test_spares_go_on_from_the_checkpoint_if_all_hosts_with_ranks_get_notice(job, waves):
+    job.start_nodes(*checkpoints(), ranks=4, nodes=2 + 2 * waves, flags=["--spare-nodes", 2 * waves])
+    for wave in range(waves):
+        version = wait_for_checkpoint(job)
+        leaving = {record["node"] for record in job.records("restored")[-4:]}
+        processes.send([job.agent_pid(node) for node in leaving], signal.SIGTERM)
+        assert {job.wait_for_exit(job.launchers[node]) for node in leaving} == {128 + signal.SIGTERM}
+        restored = job.wait_until(lambda: len(later := job.records("restored")) == 4 * (wave + 2) and later, "the ranks to start again")
+        assert sum(record["version"] >= version for record in restored) == 4
+    finish(job, 4)
+    assert job.stderr.count("Starting all ranks again, since none is left") == waves
