@@ -96,6 +96,14 @@ void receivers_have_room_to_spare() {
   for (int round = 0; round < 10; ++round) room_to_spare();
 }
 
+void root_has_no_block_of_its_own() {
+  std::vector all(world_size, -1);
+  int own = 0;
+  if (world_rank != 0) return;
+  CHECK_EQ(MPI_Gather(&own, 0, MPI_INT, all.data(), 1, MPI_INT, 0, world), MPI_ERR_COUNT);
+  CHECK_EQ(MPI_Scatter(all.data(), 1, MPI_INT, &own, 0, MPI_INT, 0, world), MPI_ERR_COUNT);
+}
+
 // Rank 0's first write is refused, and its second must not pass for that one.
 void one_ranks_write_to_a_file_is_refused() {
   MPI_File file = MPI_FILE_NULL;
@@ -121,8 +129,9 @@ void a_call_that_is_refused_everywhere_does_no_harm() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv,
-                      {SCENARIO(each_rank_differs_in_turn), SCENARIO(receivers_have_room_to_spare),
-                       SCENARIO(one_ranks_write_to_a_file_is_refused),
-                       SCENARIO(a_call_that_is_refused_everywhere_does_no_harm)});
+  return run_scenario(
+      argc, argv,
+      {SCENARIO(each_rank_differs_in_turn), SCENARIO(receivers_have_room_to_spare),
+       SCENARIO(root_has_no_block_of_its_own), SCENARIO(one_ranks_write_to_a_file_is_refused),
+       SCENARIO(a_call_that_is_refused_everywhere_does_no_harm)});
 }

@@ -8,6 +8,16 @@ namespace {
 using collectives::Sizes;
 using messaging::Communicator;
 
+// A rank whose own block is empty sends no message, so such a root could not tell whether the
+// others have blocks.
+void check_no_blocks(std::size_t block_size, const char* own_count) {
+  if (block_size == 0) return;
+  reject(MPI_ERR_COUNT,
+         "{} is for 0 bytes, but must match the {} of each rank's block. To leave out the root's "
+         "own, use MPI_IN_PLACE",
+         own_count, block_size);
+}
+
 // `mine()` checks and returns this rank's buffer, and `all()` the root's blocks. They are callbacks
 // because MPI ignores those arguments at some ranks, where they may be invalid.
 void gather_with(Schedule& schedule, const void* sendbuf, auto mine, auto all, int root,
@@ -20,6 +30,8 @@ void gather_with(Schedule& schedule, const void* sendbuf, auto mine, auto all, i
   const bool is_root = comm.rank() == root;
   const auto blocks = is_root ? all() : collectives::Blocks();
   const messaging::ConstBuffer own = is_root && in_place(sendbuf, comm) ? blocks[root] : mine();
+  if (is_root && sizes == Sizes::equal && own.size() == 0)
+    check_no_blocks(blocks[root].size(), "sendcount");
   sign_root(schedule, root, comm);
   if (sizes == Sizes::equal) schedule.sign_size(own.size());
   collectives::gather(schedule, layout_of(comm), own, blocks, root, sizes);
@@ -44,6 +56,8 @@ void scatter_with(Schedule& schedule, const void* recvbuf, auto mine, auto all, 
     reject(MPI_ERR_COUNT, "recvcount is for {} bytes, but must match the {} that each rank is sent",
            own.size(), blocks[root].size());
   }
+  if (is_root && sizes == Sizes::equal && own.size() == 0)
+    check_no_blocks(blocks[root].size(), "recvcount");
   sign_root(schedule, root, comm);
   if (sizes == Sizes::equal) {
     schedule.sign_size(own.size());

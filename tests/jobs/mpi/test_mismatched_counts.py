@@ -16,6 +16,10 @@ def test_receivers_may_have_room_to_spare(run_scenario, ranks, nodes):
     run_scenario("mismatched_counts", "receivers_have_room_to_spare", ranks=ranks, nodes=nodes)
 
 
+def test_a_root_whose_own_block_is_empty_gets_an_error(run_scenario):
+    run_scenario("mismatched_counts", "root_has_no_block_of_its_own", ranks=4, nodes=2)
+
+
 @pytest.mark.parametrize("scenario", ["one_ranks_write_to_a_file_is_refused", "a_call_that_is_refused_everywhere_does_no_harm"])
 def test_a_refused_call_is_not_taken_for_the_next(run_scenario, scenario):
     run_scenario("mismatched_counts", scenario, ranks=4, nodes=2)
