@@ -16,6 +16,7 @@ namespace {
 // A write never does: it would have to lock the holes, and a crash could leave old bytes in them.
 constexpr std::int64_t sieved_hole_max = 4096;
 constexpr std::int64_t sieve_size_max = 1 << 20;
+constexpr std::int64_t read_ahead_size = 128 << 10;
 
 template <typename Byte, typename Call>
 Outcome transfer_all(int file, std::int64_t offset, std::span<Byte> data, Call call) {
@@ -92,6 +93,28 @@ Outcome write(Target target, std::span<const Extent> extents, ByteView data) {
     const Outcome part = write(target, extent.offset, data.subspan(total.size, extent.size));
     total = {total.size + part.size, part.error};
     if (!total.ok()) break;
+  }
+  return total;
+}
+
+Outcome ReadAhead::read(int file, std::span<const Extent> extents, std::span<std::byte> data) {
+  const Extent span = span_of(extents);
+  const auto has_span = [&] {
+    return span.offset >= offset_ && span.end() <= offset_ + std::ssize(bytes_);
+  };
+  // Only a read that follows the last one is worth more bytes than it asks for.
+  if (!has_span() && span.size <= read_ahead_size / 2) {
+    const std::int64_t gap = span.offset - (offset_ + std::ssize(bytes_));
+    const bool follows = span.offset >= offset_ && gap <= sieved_hole_max;
+    offset_ = span.offset;
+    bytes_.resize(follows ? read_ahead_size : std::max(span.size, sieved_hole_max));
+    bytes_.resize(io::read(file, offset_, bytes_).size);
+  }
+  if (!has_span()) return io::read(file, extents, data);
+  Outcome total;
+  for (const Extent& extent : extents) {
+    std::copy_n(bytes_.begin() + (extent.offset - offset_), extent.size, data.begin() + total.size);
+    total.size += extent.size;
   }
   return total;
 }

@@ -34,6 +34,17 @@ struct Target {
 [[nodiscard]] Outcome read(int file, std::int64_t offset, std::span<std::byte> data);
 [[nodiscard]] Outcome write(Target target, std::int64_t offset, ByteView data);
 
+// Takes the place of the node's cache for short reads of a file that is open only for reading. No
+// other process shares it, so it is sure to be empty after MPI_File_open and MPI_File_sync.
+class ReadAhead {
+ public:
+  [[nodiscard]] Outcome read(int file, std::span<const Extent> extents, std::span<std::byte> data);
+
+ private:
+  std::int64_t offset_ = 0;  // Of `bytes_` in the file.
+  Bytes bytes_;
+};
+
 // `Outcome::size` is the size of the file.
 [[nodiscard]] Outcome size_of(int file);
 

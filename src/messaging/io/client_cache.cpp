@@ -109,7 +109,7 @@ std::uint64_t inode_on_server(int file) {
 bool write_through_if_cached(int file) {
   if (is_coherent(file)) return false;
   const int flags = ::fcntl(file, F_GETFL);
-  if ((flags & O_ACCMODE) == O_RDONLY || (flags & O_DSYNC) != 0) return true;
+  if ((flags & O_DSYNC) != 0) return true;
   const std::string path = fmt::format("/proc/thread-self/fd/{}", file);
   const std::string action = "open an MPI file again, on a host that caches it";
   const Descriptor again(
@@ -124,7 +124,7 @@ void drop_client_cache(int file) {
   ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
 }
 
-// Only a file that is written through has O_DSYNC. On NFS, O_DIRECT needs no alignment.
+// Only a file that may be cached has O_DSYNC. On NFS, O_DIRECT needs no alignment.
 ReadsFromServer::ReadsFromServer(int file) : file_(file), flags_(::fcntl(file, F_GETFL)) {
   is_switched_ = (flags_ & (O_DSYNC | O_DIRECT)) == O_DSYNC && is_on_nfs(file) &&
                  ::fcntl(file, F_SETFL, flags_ | O_DIRECT) == 0;

@@ -23,8 +23,8 @@ void revalidate_names(const std::string& path);
 
 // Makes this node ask the server again for the file's size and contents.
 void drop_client_cache(int file);
-// That spares a page which another process of this node is writing. So while this object lives, the
-// reads of a writable file on NFS go past the cache. No checkpoint may be taken meanwhile.
+// That spares a page which another process of this node is using. So while this object lives, the
+// reads of a file on NFS go past the cache. No checkpoint may be taken meanwhile.
 class ReadsFromServer {
  public:
   explicit ReadsFromServer(int file);

@@ -42,7 +42,9 @@ io::Outcome take_offset(File& file, StartOrOffset start, std::int64_t size) {
 
 io::Outcome read_alone(File& file, std::span<const io::Extent> extents, std::span<std::byte> data) {
   file.comm->engine().agent_client().slot().count_operation();
-  return io::read(file.descriptor.get(), extents, data);
+  return file.is_cached_here && (file.amode & MPI_MODE_RDONLY) != 0
+             ? file.read_ahead.read(file.descriptor.get(), extents, data)
+             : io::read(file.descriptor.get(), extents, data);
 }
 
 io::Outcome write_alone(File& file, std::span<const io::Extent> extents, ByteView data) {

@@ -45,6 +45,7 @@ struct File {
   MPI_Offset individual_pointer = 0;
   FileView view{0, MPI_BYTE, MPI_BYTE, find_representation("native")};
   io::Buffering buffering;
+  io::ReadAhead read_ahead;
   // MPI_File_set_atomicity: overlapping accesses then do not interleave. It is off, as MPI
   // prescribes, since each access takes a lock; neither gain nor cost was measured. Turn it on if
   // ranks touch the same bytes with no sync between. See journal/file-io.md.

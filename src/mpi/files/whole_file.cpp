@@ -57,7 +57,7 @@ int open_here(File& file, bool may_create) {
   }
   file.is_cached_here = io::may_cache_old_bytes(file.path);
   if (file.is_cached_here) io::revalidate_names(file.path);
-  if (file.is_cached_here && !has(MPI_MODE_RDONLY)) flags |= O_DSYNC;
+  if (file.is_cached_here) flags |= O_DSYNC;
   // This node may remember that the name was missing, which only a creation looks past.
   if (file.is_cached_here && has(MPI_MODE_CREATE)) flags |= O_CREAT;
   file.descriptor.reset(::open(file.path.c_str(), flags | O_CLOEXEC, 0666));
@@ -308,6 +308,7 @@ Result file_get_size(File& fh, MPI_Offset& size) {
 Result file_sync(File& fh) {
   const io::Outcome synced = io::share_error(*fh.comm, sync_here(fh));
   if (fh.is_cached_here) io::drop_client_cache(fh.descriptor.get());
+  fh.read_ahead = {};
   return outcome(fh, synced);
 }
 
