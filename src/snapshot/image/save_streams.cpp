@@ -143,11 +143,17 @@ std::optional<ServerName> server_name_of(int socket) {
 }
 
 // Of two listeners with one path, only the newer can be reached, and only one could be restored.
-bool has_earlier_listener(const Draft& draft, std::size_t index, std::string_view path) {
-  for (std::size_t other = 0; other < index; ++other) {
-    if (draft.open_files[other].kind != OpenFile::Kind::listener) continue;
-    const std::optional<ServerName> name = server_name_of(draft.open_files[other].number);
-    if (name && name->address.sun_path == path) return true;
+// The other may be any process's. Each line of the kernel's list is "Num RefCount Protocol Flags
+// Type St Inode Path".
+bool may_be_older_listener(Inode own, const char* path) {
+  struct stat status {};
+  if (raw::stat(path, &status) == 0 && is_bound_to(own, status.st_ino)) return false;
+  constexpr std::string_view listens = "00010000";
+  LineReader sockets("/proc/net/unix");
+  while (auto line = sockets.next()) {
+    std::array<std::string_view, 6> words;
+    for (std::string_view& word : words) word = take_word(*line);
+    if (words[3] == listens && take_number(*line) != own.number && *line == path) return true;
   }
   return false;
 }
@@ -284,8 +290,8 @@ MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   if (is_to_service) return std::nullopt;
   if (has_filter(file.number)) return socket_obstacle(file.number);
   if (server && socket_option<int>(file.number, SO_ACCEPTCONN) != 0) {
-    if (has_earlier_listener(draft, index, server->address.sun_path))
-      return passing("has two sockets that listen at {}; have it close the older",
+    if (may_be_older_listener(draft.open_inodes[index], server->address.sun_path))
+      return passing("has one of two sockets that listen at {}; have the older closed",
                      server->address.sun_path);
     file.kind = OpenFile::Kind::listener;
     pollfd entry{.fd = file.number, .events = POLLIN};

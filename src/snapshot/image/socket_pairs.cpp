@@ -7,16 +7,16 @@
 
 #include <array>
 
-#include "base/descriptor.hpp"
 #include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/remote.hpp"
+#include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
 
 namespace {
 
-// See sock_diag(7).
-Inode ask_kernel_for_peer(Inode socket) {
+// The inode number with which an attribute of the socket begins, or zero. See sock_diag(7).
+std::uint32_t ask_kernel(Inode socket, std::uint32_t show, std::uint16_t attribute) {
   struct Request {
     nlmsghdr header;
     unix_diag_req body;
@@ -25,25 +25,32 @@ Inode ask_kernel_for_peer(Inode socket) {
     nlmsghdr header;
     unix_diag_msg body;
     nlattr attribute;
-    std::uint32_t peer;
+    std::uint32_t number;
   };
   const Request request{{.nlmsg_len = sizeof request,
                          .nlmsg_type = SOCK_DIAG_BY_FAMILY,
                          .nlmsg_flags = NLM_F_REQUEST},
                         {.sdiag_family = AF_UNIX,
                          .udiag_ino = static_cast<std::uint32_t>(socket.number),
-                         .udiag_show = UDIAG_SHOW_PEER,
+                         .udiag_show = show,
                          .udiag_cookie = {UINT32_MAX, UINT32_MAX}}};
-  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  const long kernel =
+      system_call(SYS_socket, AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG);
   Reply reply{};
-  ::send(kernel.get(), &request, sizeof request, MSG_DONTWAIT);
-  ::recv(kernel.get(), &reply, sizeof reply, MSG_DONTWAIT);
-  const bool has_peer = reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
-                        reply.attribute.nla_type == UNIX_DIAG_PEER && reply.peer != 0;
-  return has_peer ? Inode{socket.device, reply.peer} : Inode{};
+  system_call(SYS_sendto, kernel, &request, sizeof request, MSG_DONTWAIT, 0, 0);
+  system_call(SYS_recvfrom, kernel, &reply, sizeof reply, MSG_DONTWAIT, 0, 0);
+  system_call(SYS_close, kernel);
+  const bool has_it =
+      reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && reply.attribute.nla_type == attribute;
+  return has_it ? reply.number : 0;
 }
 
 }  // namespace
+
+bool is_bound_to(Inode socket, std::uint64_t file_number) {
+  return ask_kernel(socket, UDIAG_SHOW_VFS, UNIX_DIAG_VFS) ==
+         static_cast<std::uint32_t>(file_number);
+}
 
 void SocketPairs::on_made(pid_t thread, const user_regs_struct& call) {
   const auto ends = read_remote<std::array<int, 2>>(thread, call.r10);
@@ -64,7 +71,9 @@ void SocketPairs::answer(pid_t thread, std::uint64_t address) const {
 
 Inode SocketPairs::peer_of(Inode socket) const {
   const auto found = peers_.find(socket);
-  return found != peers_.end() ? found->second : ask_kernel_for_peer(socket);
+  if (found != peers_.end()) return found->second;
+  const std::uint32_t peer = ask_kernel(socket, UDIAG_SHOW_PEER, UNIX_DIAG_PEER);
+  return peer != 0 ? Inode{socket.device, peer} : Inode{};
 }
 
 void SocketPairs::forget_closed(const std::function<std::set<Inode>()>& list_open) {

@@ -24,6 +24,10 @@ struct PeerQuery {
   Inode peer;  // All zero unless the asker's family has made the socket by socketpair(2).
 };
 
+// Whether the file with that inode number is the socket's own. False without the module. A process
+// may call this while it is being saved.
+[[nodiscard]] bool is_bound_to(Inode socket, std::uint64_t file_number);
+
 // The tracer's notes, for one family.
 class SocketPairs {
  public:

@@ -1,12 +1,13 @@
 """A rank's own processes may talk through a Unix socket with a path, as Python's forkserver and Manager do."""
 
 import shutil
+import socket
 import tempfile
 from pathlib import Path
 
 import pytest
 from gating import ON_DEMAND, checkpoint_at, model, open_gate, refusal_of, roll_back_at, run_through_checkpoint_and_rollbacks
-from protecting import kill_nodes, kill_rank, needs_images, tocsin
+from protecting import kill_nodes, kill_rank, needs_images
 
 pytestmark = needs_images
 
@@ -110,27 +111,29 @@ listener = listen()
 """)
 
 
-# Known issue (loss): If a process binds a Unix socket to the path at which another process of the job still listens, both are
-# saved, and that checkpoint cannot be restored.
-@pytest.mark.xfail(strict=True, reason="each process compares only its own listeners")
-def test_two_processes_that_listen_at_one_path_are_restored_or_not_saved(job, scratch):
-    job.start(*model(job.folder, f"""
+def test_nor_is_one_whose_path_another_process_has_taken(job, scratch):
+    assert "two sockets that listen" in refusal_of(job, f"""
 def listen():
     listener = socket.socket(socket.AF_UNIX)
     listener.bind(path), listener.listen()
     return listener
-def keep_listening():
-    listener = listen()
+def take_over():
+    older.close(), os.unlink(path)
+    newer = listen()
     yield
 path = "{scratch}/s"
-worker = Worker(keep_listening)
-os.unlink(path)
-newer = listen()
-gate()
-worker.finish()
-"""), flags=ON_DEMAND)
-    job.wait_for_output("^at gate 1")
-    if tocsin(job, "checkpoint").returncode == 0:
-        kill_rank(job, 0)
-        open_gate(job, 1)
-        assert job.wait() == 0
+older = listen()
+worker = Worker(take_over)
+""")
+
+
+def test_but_a_strangers_older_listener_at_that_path_does_no_harm(job, scratch):
+    with socket.socket(socket.AF_UNIX) as older:
+        older.bind(f"{scratch}/s"), older.listen()
+        run_through_checkpoint_and_rollbacks(job, f"""
+os.unlink("{scratch}/s")
+listener = socket.socket(socket.AF_UNIX)
+listener.bind("{scratch}/s"), listener.listen()
+for _ in range(3):
+    gate()
+""")
