@@ -286,7 +286,8 @@ struct OpenFile {
   std::int64_t other = -1;
   std::uint64_t position = 0;
   std::uint64_t contents_size = 0;  // Of an unlinked file, whose bytes are in the image.
-  std::uint64_t owner = 0;          // Of a named file.
+  // Of a named file. For an unlinked one whose offset is inherited, the number under which it was.
+  std::uint64_t owner = 0;
   // Of an unlinked file, which may yet be given a name.
   // For a named file, 1 if it is open for writing and the offset is at its end.
   // For a named pipe, 1 if this reader has never had a writer, and so shows no POLLHUP.

@@ -97,6 +97,10 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
     file.kind = Kind::unlinked;
     file.mode = status.st_mode & ALLPERMS;
     file.unlinked = inode;
+    if (inherited_as > STDERR_FILENO && file.other < 0 && is_marked_as_inherited(file.number)) {
+      file.owner = inherited_as;
+      file.last_use = ask_about_offset(file.number).last_use;
+    }
     file.details =
         add_unlinked_state(draft, file.number, status, !is_lost && was_removed(file.number, path));
     const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0;

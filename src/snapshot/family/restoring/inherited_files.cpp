@@ -28,8 +28,15 @@ using board::CheckpointMessage;
 using image::OpenFile;
 using image::Parting;
 
+bool is_unlinked(const OpenFile& file) { return file.kind == OpenFile::Kind::unlinked; }
+
+int inherited_number(const OpenFile& file) {
+  return is_unlinked(file) ? static_cast<int>(file.owner) : static_cast<int>(file.other);
+}
+
 // Standard input is one rank's own.
 bool was_inherited(const image::Description& image, const OpenFile& file) {
+  if (is_unlinked(file)) return inherited_number(file) > STDERR_FILENO;
   return file.kind == OpenFile::Kind::named && file.other > STDERR_FILENO &&
          (file.status_flags & O_PATH) == 0 && image::is_heir(image, file);
 }
@@ -55,13 +62,14 @@ bool is_parted(const CheckpointMessage& order, const std::string& path, const Op
   const bool is_only_locked = file.locks.size > 0 && file.position == 0;
   struct stat status {};
   return order.is_parted && !only_appends && !is_only_locked && !image::is_ignored(path) &&
-         !image::is_system_file(path) && ::stat(path.c_str(), &status) == 0 &&
-         S_ISREG(status.st_mode);
+         !image::is_system_file(path) &&
+         (is_unlinked(file) || (::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode)));
 }
 
 Parting parting_of(const CheckpointMessage& order, const std::string& path, const OpenFile& file) {
   if (is_parted(order, path, file)) return Parting::from_ranks;
-  const bool is_replaced = file.other < 16 && (order.replaced_outputs >> file.other & 1) != 0;
+  const bool is_replaced =
+      !is_unlinked(file) && file.other < 16 && (order.replaced_outputs >> file.other & 1) != 0;
   return is_replaced && !image::is_ignored(path) &&
                  !has_inherited(path, static_cast<int>(file.other))
              ? Parting::from_caller
@@ -120,8 +128,8 @@ InheritedFiles::InheritedFiles(std::vector<image::Description>& images,
     check_can_share(image, order);
     for (OpenFile& file : image.open_files) {
       if (!was_inherited(image, file)) continue;
-      const auto number = static_cast<int>(file.other);
-      const bool agent_has_it = has_inherited(image.text(file.path), number);
+      const int number = inherited_number(file);
+      const bool agent_has_it = !is_unlinked(file) && has_inherited(image.text(file.path), number);
       const Parting parting = parting_of(order, image.text(file.path), file);
       for (const int copy : numbers_of(image, file)) {
         if (!agent_has_it || copy != number) copies_.insert(copy);
@@ -144,12 +152,14 @@ void InheritedFiles::share(int shard, const board::CheckpointChannel& agent,
     const image::Description& image = images_[each.member];
     OpenFile file = each.saved;
     const std::string path = image.text(file.path);
-    const auto number = static_cast<int>(file.other);
+    const int number = inherited_number(file);
     const auto known = std::ranges::find_if(opened, [&](const OpenedFile& other) {
       return other.member == each.member && other.number == file.number;
     });
-    const int own = known != opened.end() ? known->descriptor
-                                          : image::DescriptorTable(image, shard).open_one(file);
+    const int own =
+        known != opened.end()
+            ? known->descriptor
+            : image::DescriptorTable(image, shard).open_one(*image.find_open_file(file.number));
     if (known == opened.end()) opened.push_back({each.member, file.number, own});
     const int access = file.status_flags & O_ACCMODE;
     const Descriptor shared(
