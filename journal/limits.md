@@ -215,3 +215,22 @@ A store with room for k checkpoints has to drop one for the next. Let the troubl
 | Keep a second version in memory | That makes k two. It costs every job half as much memory again, and the next checkpoint defeats it |
 
 So a folder [keeps older versions, and a job tries them](fallback-checkpoints.md#trying-an-older-one). A job without a folder has only its newest.
+
+## The same bytes from another command
+
+A finished step has appended `2` to an empty `table`. In one history the script now runs `: >table; printf 2 >>table` before that step. In the other, the user has run `touch table`, or has copied the case without its times.
+The step arrives with the same words, records and descriptors, and the file has the same bytes and a newer time. The first history needs `22`, and the second `2`.
+
+| Attempt to refute it | Why it fails |
+|---|---|
+| Compare the inode or the time of birth | `: >table` keeps both, and a copy keeps neither |
+| Put an extended attribute on the file | It outlasts the truncation, and a plain command sets none |
+| Refuse whenever the time has changed | That refuses the second history, and every script in which a plain command appends after the step |
+
+No second reader has tried to refute this.
+
+## A step in a batch job of its own
+
+Five batch jobs come to the steps `mesh`, `solve`, `mesh`, `x` and `solve`, and share no caller. In one history `x` has been put in, and refines the mesh. In the other it is a second solver for the same mesh, and the user has submitted `solve` again by mistake or in a loop over all cases.
+The arrivals and records are the same. The first history needs a refusal, and the second a skip.
+That does not prove that no fix exists, since to refuse both would be safe. It was not tried: it needs the order of visits in each record, and so a new format, and it would refuse a sweep to which a case has been added.

@@ -14,6 +14,8 @@ The next command that a rank ran loaded it, as `libtocsin-preload.so` or as `lib
 | Only the descriptor | Run: neither library was loaded. But an image outlives that descriptor, and [this has broken the next resume before](moved-folder-ends-handed-over-run.md) |
 | The descriptor first | Not run. A name that the copy lacks, such as `libm.so.6`, would still be sought under the path |
 | Refuse a copy below a folder that others can write to | Not run. It would refuse an ordinary run in a project's folder after each upgrade |
+| Take the old name again when the folder is renamed | Not run. Another user who watches the parent folder can be quicker |
+| Run a second copy in a private place | Not run. No such place is sure to be on every host, and to last as long as the images that name it |
 
 None of these reaches a copy of 0.3.0, which sets the variable itself. SECURITY.md says where to keep the folder.
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -14,9 +15,13 @@
 #include "base/error.hpp"
 #include "base/mapping.hpp"
 #include "base/mark_file.hpp"
+#include "launch/case_marks.hpp"
+#include "launch/checkpoint_folder.hpp"
 #include "launch/hosts.hpp"
 #include "launch/messages.hpp"
 #include "launch/slurm_controller.hpp"
+#include "snapshot/files/file_system.hpp"
+#include "snapshot/files/recording/disks.hpp"
 #include "store/disk/folder.hpp"
 #include "store/files.hpp"
 
@@ -95,6 +100,43 @@ bool requeue_unfinished(const RunOptions& options, const SlurmJob& job) {
 
 // The id stays the same when a job is requeued.
 std::string mark_of_batch_job() { return batch_job_prefix + variable("SLURM_JOB_ID"); }
+
+bool is_on_one_disk(const std::string& first, const std::string& second) {
+  struct stat one {};
+  struct stat other {};
+  return ::stat(first.c_str(), &one) == 0 && ::stat(second.c_str(), &other) == 0 &&
+         one.st_dev == other.st_dev;
+}
+
+// A requeued job may get none of the hosts that have the run's folder. The working folder then has
+// the only sign that the run has finished. It names the batch job, its try and the folder.
+std::string mark_of_finish(const RunOptions& options, long restarts) {
+  return name_of_note(fmt::format(".tocsin-finished.{}.{}.", variable("SLURM_JOB_ID"), restarts),
+                      options.job.protect->folder);
+}
+
+void note_finish(const RunOptions& options, const SlurmJob& job) {
+  const std::string working = real_working_folder(options);
+  const std::string folder = snapshot::files::resolve_path(options.job.protect->folder);
+  if (snapshot::files::Disks::of_this_host().is_local(folder) && !is_on_one_disk(folder, working))
+    std::ignore = leave_mark(working, mark_of_finish(options, job.number("Restarts")));
+}
+
+// Without the folder, nothing proves that this is the same case, and no output can be given again.
+void check_not_finished_elsewhere(const RunOptions& options, const SlurmJob& job) {
+  for (long restarts = 0; restarts < job.number("Restarts"); ++restarts) {
+    const std::string mark = real_working_folder(options) / mark_of_finish(options, restarts);
+    struct stat status {};
+    if (::lstat(mark.c_str(), &status) != 0 || status.st_uid != ::geteuid() ||
+        has_record_of_run(options.job.protect->folder))
+      continue;
+    throw Error(fmt::format(
+        "the run in {} has finished before this batch job was requeued, and this host has no "
+        "record of it, so nothing was run\n  Submit the rest of the script. To run it again, "
+        "remove {}.",
+        options.job.protect->folder, mark));
+  }
+}
 
 // A run that can take no checkpoint, such as a serial step, does not stop before the time limit. It
 // runs on for as long as it can, and then goes back to its last checkpoint or to its start.
@@ -191,6 +233,7 @@ int run_and_requeue(RunOptions& options, const std::function<Ending()>& run) {
   const pid_t shell = ::getppid();
   const SlurmJob at_start;
   const std::string folder = options.job.protect->folder;
+  check_not_finished_elsewhere(options, at_start);
   if (!options.skips_if_finished && !options.is_step)
     options.skips_if_finished = at_start.number("Restarts") > 0 && is_this_batch_jobs(folder);
   // A site may forbid it by default. Slurm may refuse this change once the job has lost a node.
@@ -215,6 +258,7 @@ int run_and_requeue(RunOptions& options, const std::function<Ending()>& run) {
   }
 
   const auto [status, was_signalled] = await_child(child, LastResort(options, at_start));
+  if (status == EXIT_SUCCESS) note_finish(options, at_start);
   // An older build has left no mark.
   if (status == EXIT_SUCCESS && fault == Fault::unknown) note_batch_job(folder);
   const bool is_due = status == agent::saved_status || fault == Fault::machines ||
@@ -243,6 +287,7 @@ void stand_in_for_batch_host(const RunOptions& options, const agent::NodeExit& o
         std::ranges::count(parse_hosts(job.field("NodeList")), job.field("BatchHost")) == 0;
     const std::time_t end = job.number("EndTime");
     if (!is_lost && (end == 0 || std::time(nullptr) + last_moment < end)) continue;
+    if (outcome.status == EXIT_SUCCESS) note_finish(options, job);
     // After a success, the script's next run skips this step, and goes on with the rest.
     const bool goes_on = is_unfinished ? requeue_unfinished(options, job)
                                        : outcome.status == EXIT_SUCCESS && requeue(job);

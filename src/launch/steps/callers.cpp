@@ -86,7 +86,8 @@ std::vector<pid_t> own_callers() {
   do {
     callers.push_back(pid);
     pid = agent::parent_of(pid);
-  } while (pid > 0 && ::getsid(pid) == ::getsid(0) && !agent::ignores(pid, SIGTSTP));
+  } while (pid > 0 && (::getsid(pid) == ::getsid(callers.back()) || is_shell(pid)) &&
+           !agent::ignores(pid, SIGTSTP));
   return callers;
 }
 

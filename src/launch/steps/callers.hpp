@@ -14,8 +14,8 @@ namespace tocsin::launch {
 // False for a process of another machine.
 [[nodiscard]] bool is_caller_alive(const std::string& name);
 
-// This process and those above it, up to the end of its session. An interactive shell, which
-// ignores SIGTSTP, runs no script, and so is none.
+// This process and those above it, up to the end of a session that no shell has started, as by
+// `setsid`. An interactive shell, which ignores SIGTSTP, runs no script, and so is none.
 [[nodiscard]] std::vector<pid_t> own_callers();
 // The nearest of those that is a shell, but no subshell of another. Zero if there is none.
 [[nodiscard]] pid_t own_script();

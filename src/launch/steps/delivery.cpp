@@ -29,7 +29,7 @@ constexpr const char* old_part_prefix = ".tocsin-printed-from.";
 constexpr const char* copy_prefix = ".tocsin-printed-to.";
 constexpr const char* gap_mark = ".tocsin-printed-with-gap";
 constexpr const char* scratch_name = ".tocsin-printed-anew.";
-// bash gives `{name}>file` a number from 10 on. Higher ones are what a daemon has leaked.
+// bash gives `{name}>file` a number from 10 on. Higher ones may be what a daemon has leaked.
 constexpr int redirected_max = 19;
 constexpr Transcripts::Sources of_output = 1 << STDOUT_FILENO;
 constexpr Transcripts::Sources of_errors = 1 << STDERR_FILENO;
@@ -48,6 +48,17 @@ bool is_same_file(int first, int second) {
 
 std::int64_t modified_ns(const struct stat& status) {
   return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+}
+
+// A script may also pass on a file that the ranks read or update in place, or a daemon's log. Those
+// are not the run's to print again, but nothing is at stake in a file that ends at the offset.
+bool is_output_file(int descriptor) {
+  const struct stat status = status_of(descriptor);
+  const int flags = ::fcntl(descriptor, F_GETFL);
+  if (!S_ISREG(status.st_mode) || (flags & O_ACCMODE) == O_RDONLY) return false;
+  if (descriptor <= redirected_max && (flags & O_ACCMODE) == O_WRONLY) return true;
+  return (descriptor <= redirected_max || status.st_uid == ::geteuid()) &&
+         ((flags & O_APPEND) != 0 || ::lseek(descriptor, 0, SEEK_CUR) == status.st_size);
 }
 
 std::string link_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
@@ -102,9 +113,7 @@ Delivery::Delivery(const RunOptions& options, OtherUses uses)
   if (!is_merged) add_stream(STDERR_FILENO, of_errors);
   for (const int number : agent::inheritable_descriptors()) {
     const auto is_known = [&](const Stream& other) { return is_same_file(number, other.number); };
-    if (number <= redirected_max && (::fcntl(number, F_GETFL) & O_ACCMODE) == O_WRONLY &&
-        S_ISREG(status_of(number).st_mode) && std::ranges::none_of(streams_, is_known))
-      add_stream(number, 0);
+    if (is_output_file(number) && std::ranges::none_of(streams_, is_known)) add_stream(number, 0);
   }
   if (streams_.empty()) return;
   const std::string& name = options.job.protect->folder;
@@ -336,9 +345,16 @@ void Delivery::leave(Stream& stream, Part::State state) const {
   save(stream, state);
 }
 
+// The next run of the script opens the path, where the ranks may have put another file, as by
+// `sed -i`. All of that is the run's, unless it begins as the first did.
 void Delivery::copy_part(Stream& stream) const {
-  const MappedText contents = stream.contents();
+  const Descriptor named(::open(stream.path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const bool is_replaced = stream.sources == 0 && S_ISREG(status_of(named.get()).st_mode) &&
+                           !is_same_file(named.get(), stream.number);
+  const MappedText contents = is_replaced ? MappedText(named.get()) : stream.contents();
   const std::string_view text = contents.text();
+  if (is_replaced && !begins_with(text, stream.part.value().before))
+    stream.part->before = digest_of("");
   const std::size_t start = std::min(text.size(), stream.part.value().before.size);
   folder_->replace(copy_prefix + stream.key,
                    [&](int file) { write_whole(file, text.substr(start), folder_->name()); });

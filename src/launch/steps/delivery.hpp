@@ -10,7 +10,7 @@
 //                                                   and loses Tocsin's own lines.
 //   a pipe             prints everything            If that differs, the step stops with 85.
 //   a log              mends it, and never cuts it  It gets the lines that it lacks.
-//   a file on 3 to 19  mends it, and never cuts it  The ranks have written it, so it is copied.
+//   a file from 3 on   mends it, and never cuts it  The ranks have written it, so it is copied.
 //
 // A log is a pipe that has standard error, and what the script itself was started with, unless that
 // is a file for standard output alone. A run that is no step treats its files as logs, and prints
@@ -66,7 +66,7 @@ class Delivery {
 
   struct Stream {
     int number = 0;
-    Transcripts::Sources sources = 0;  // Zero for descriptors 3 to 19.
+    Transcripts::Sources sources = 0;  // Zero for descriptors from 3 on.
     std::string path;                  // Empty for a pipe.
     bool appends = false;
     bool is_scripts = false;

@@ -128,7 +128,7 @@ std::vector<std::string> LeftFiles::begin() {
 
 void LeftFiles::end() {
   std::ranges::for_each(at_begin_, std::bind_front(note_if_changed, folder_.route()));
-  // A node's archive lists only what is there.
+  // The nodes make no archives if the step stops or fails.
   for (const auto& [state, offset] : temporary_.entries) {
     if (FileState::glance_at(state.path).mode == 0) note_if_changed(folder_.route(), state);
   }
@@ -168,7 +168,11 @@ void put_back_temporary_files(const RunOptions& options, std::optional<std::size
   for (const FileArchive& archive : archives_in(*folder)) {
     const std::size_t node = std::strtoul(archive.name.c_str(), nullptr, 10) % options.node_count();
     if (!is_of_node(archive) || (host && node / options.local_nodes != host)) continue;
-    for (const FileArchive::Entry& entry : archive.entries) {
+    // A folder can be removed only after its files.
+    std::vector<FileArchive::Entry> entries = archive.entries;
+    const auto is_kept = [](const FileArchive::Entry& entry) { return entry.state.mode != 0; };
+    std::ranges::reverse(std::ranges::stable_partition(entries, is_kept));
+    for (const FileArchive::Entry& entry : entries) {
       const FileState now = FileState::of(archive.place_of(entry));
       if (now.has_contents_of(entry.state) || (now.mode != 0 && !has_state(earlier, now))) continue;
       if (!archive.put_back(*folder, entry))

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from harness import processes, tool, users
-from protecting import await_rollback, needs_images, pid_of, tocsin
+from protecting import await_rollback, kill_rank, needs_images, pid_of, tocsin
 from test_protect_inherited_files import ON_DEMAND, STEPS, in_folder_of, redirecting
 
 pytestmark = needs_images
@@ -134,22 +134,22 @@ def test_a_job_on_other_hosts_should_resume_too_after_it_has_rewritten_its_input
     assert job.wait_for_exit(run()) == 0
 
 
-# Known issue (wrong): If an inherited file such as `3<list` has lost its name before a checkpoint, restored ranks each get a copy
-# with an offset of its own, and read the same lines. Remove the file only once they are done with it.
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-def test_restored_ranks_should_share_the_offset_of_an_inherited_file_without_a_name(job):
-    shell(job, "seq 2 >list")
-    job.start(STEPS, "0:rm list", "@a", *(f"{rank}:read line <&3; echo $line >>result" for rank in range(2)), ranks=2, flags=ON_DEMAND,
-              under=redirecting("3<list"))
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_restored_ranks_share_the_offset_of_an_inherited_file_without_a_name(job, nodes):
+    shell(job, "seq 4 >list")
+    reads = [f"{rank}:read line <&3; echo $line >>result" for rank in range(2)]
+    job.start(STEPS, "0:rm list", "@b", *reads, "@a", *reads, ranks=2, nodes=nodes, flags=ON_DEMAND, under=redirecting("3<list"))
+    job.wait_for_output("^at b")
+    tocsin(job, "checkpoint").check_returncode()
+    kill_rank(job, 0)
+    (job.folder / "b").touch()
     job.wait_for_output("^at a")
     tocsin(job, "checkpoint").check_returncode()
     kill_and_finish(job)
-    assert (job.folder / "result").read_text() == "1\n2\n"
+    assert (job.folder / "result").read_text() == "1\n2\n3\n4\n"
 
 
-# Known issue (ends): A resumed job ends if it had replaced its inherited output, as by `sed -i`, and writes to that descriptor again.
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-def test_a_job_should_resume_after_it_has_replaced_its_inherited_output(job, new_job):
+def test_a_job_resumes_after_it_has_replaced_its_inherited_output(job, new_job):
     def start(each):
         return each.start(STEPS, "1:sed -i s/$/+/ table", "1:echo new >table", "0:(flock 3; echo 2 >&3)", "1:(flock 3; echo 4 >&3)", "@a",
                           "0:echo 7 >&3", "0:cat table >result", ranks=2, flags=ON_DISK, under=redirecting("3>>table"))
@@ -160,3 +160,4 @@ def test_a_job_should_resume_after_it_has_replaced_its_inherited_output(job, new
     job.wait()
     (job.folder / "a").touch()
     assert start(in_folder_of(job, new_job())).wait() == 0
+    assert [(job.folder / name).read_text() for name in ("table", "result")] == ["new\n"] * 2

@@ -110,11 +110,16 @@ def test_a_step_that_is_put_in_is_seen_if_the_script_is_a_containers_first_proce
     put_in_a_step(job, ["unshare", "--pid", "--fork", "--mount-proc", "setsid"])
 
 
-# Known issue (wrong): A step that is put in before a finished one does not make that stale, if each runs in a session or a batch
-# job of its own. Remove the later steps' folders.
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_and_if_each_step_has_a_session_of_its_own(job):
     put_in_a_step(job, [], each="setsid --wait")
+
+
+# Known issue (wrong): A step that is put in before a finished one does [not make that stale](journal/limits.md#a-step-in-a-batch-job-of-its-own),
+# if each is a batch job of its own. Remove the later steps' folders.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_and_if_each_step_is_a_batch_job_of_its_own(job):
+    names = ["mesh", "solve", "mesh", "refine", "solve"]
+    assert [run(job, f"{step(name)} -n 1 true", **in_batch_job(job, number)) for number, name in enumerate(names, 1)] == [0, 0, 0, 0, 1]
 
 
 @pytest.mark.parametrize("form", ["{} || {}", "{} | cat; {}"])
@@ -239,8 +244,8 @@ def test_a_line_without_an_end_is_not_taken_for_part_of_another(job):
     print_after_new_step(job, "12")
 
 
-# Known issue (loss): A skipped run does not print its output again to a file that was emptied and is appended to, if a new command that is
-# no step in the same parent folder has put the very same bytes in their place.
+# Known issue (loss): A skipped run does [not print its output again](journal/limits.md#the-same-bytes-from-another-command) to a file that was emptied and is
+# appended to, if a new command that is no step in the same parent folder has put the very same bytes in their place.
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_nor_for_the_same_from_another_parent_folder(job):
     print_after_new_step(job, "2")
@@ -269,13 +274,39 @@ def test_a_resume_that_is_refused_for_a_purged_record_keeps_the_earlier_output(j
     assert [line for line in text(job, "table").splitlines() if line.isdigit()] == ["1", "2"]
 
 
-def test_a_skip_fills_a_file_on_a_descriptor_that_the_shell_has_chosen(job):
-    for _ in range(2):
-        assert run(job, f"exec {{fd}}>table; {step('solve')} bash -c \"echo 42 >&$fd\"") == 0 and text(job, "table") == "42\n"
+@pytest.mark.parametrize("opening", ["exec {fd}>table", "fd=3; : >table; exec 3<>table", "fd=3; exec 3<>table", "fd=25; exec 25>table",
+                                     "fd=200; : >table; exec 200>>table"])
+def test_a_skip_fills_a_file_on_another_descriptor(job, opening):
+    for _ in range(3):
+        assert run(job, f"{opening}; {step('solve')} bash -c \"echo 42 >&$fd\"") == 0 and text(job, "table") == "42\n"
+
+
+def test_it_fills_it_as_the_file_that_the_step_has_put_in_its_place(job):
+    for _ in range(3):
+        assert run(job, f"{step('solve')} bash -c 'echo 1 >&3; sed -i s/1/2/ table' 3>table") == 0 and text(job, "table") == "2\n"
+
+
+def test_a_skip_leaves_a_file_that_the_step_has_updated_in_place(job):
+    script = f"{step('solve')} bash -c 'echo 42 >&3' 3<>table"
+    assert run(job, script) == run(job, f"echo edited >table; {script}") == 0 and text(job, "table") == "edited\n"
 
 
 def on_small_disk(size, script):
     return f"mkdir -p disk; exec unshare --mount bash -c \"mount -t tmpfs -o size={size},mode=700,uid=$UID none disk; {script}\""
+
+
+@needs_root
+@pytest.mark.parametrize("flags", ["--step", "--requeue --protect --checkpoint-dir"])
+def test_a_finished_run_is_not_made_again_by_a_requeue_on_other_disks(job, flags):
+    def allocate(number, restarts):
+        script = on_small_disk("1g", f"{MPIEXEC} {flags} disk/saved -n 1 sh -c 'echo {number} >>table'")
+        return run(job, script, **in_batch_job(job, number, SLURM_RESTART_COUNT=str(restarts), PATH=f"{job.folder}:{os.environ['PATH']}"))
+
+    assert [allocate(1, 0), allocate(1, 2), allocate(2, 1)] == [0, 1, 0] and text(job, "table") == "1\n2\n"
+    assert "has finished before this batch job was requeued" in job.stderr
+    mark, = job.folder.glob(".tocsin-finished.1.*")
+    mark.unlink()
+    assert allocate(1, 3) == 0 and text(job, "table") == "1\n2\n1\n"
 
 
 @needs_root
@@ -353,9 +384,6 @@ def test_a_step_that_has_crashed_keeps_its_edit_of_an_earlier_steps_output(job, 
     assert is_right or (not goes_on and "/input is not as the step in" in job.stderr)
 
 
-# Known issue (wrong): A file that one step has left in `$TMPDIR` and a later one has removed is there again after a requeue, if that later step's
-# whole job has crashed since, or it removed the file on another host than the launcher's.
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_a_temporary_file_that_a_step_has_removed_before_a_crash_stays_away(job):
     for name in "work", "tmp":
         (job.folder / name).mkdir()
@@ -363,6 +391,36 @@ def test_a_temporary_file_that_a_step_has_removed_before_a_crash_stays_away(job)
     script = f"set -e; export TMPDIR=$PWD/tmp; cd work; {step('make')} touch $TMPDIR/t; {step('use')} {gated}"
     crash_at_gate(job, script)
     assert run(job, script) == 0 and not (job.folder / "tmp/t").exists()
+
+
+# Known issue (refuses): A step cannot resume after a crash of its whole job if it has removed an earlier step's file in `$TMPDIR` since its
+# checkpoint, and that folder has not been cleaned.
+@pytest.mark.parametrize("goes_on", [False, pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue"))], ids=["or is refused", "and goes on"])
+def test_but_one_that_it_has_removed_since_its_checkpoint_is_there_for_it(job, goes_on):
+    for name in "work", "tmp":
+        (job.folder / name).mkdir()
+    gated = f"{GATED} {STEPS} {HOLD} '0:mv $TMPDIR/t result' '0:touch gates/moved' @gates/end".replace("gates", "../gates")
+    script = f"set -e; export TMPDIR=$PWD/tmp; cd work; {step('make')} sh -c 'echo 1 >$TMPDIR/t'; {step('use')} {gated}"
+    start(job, script)
+    checkpoint(job)
+    (job.folder / "gates/go").touch()
+    job.wait_until((job.folder / "gates/moved").exists, "the removal")
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        processes.send(job.pids(), number)
+    job.wait()
+    (job.folder / "gates/end").touch()
+    is_right = run(job, script) == 0 and text(job, "work/result") == "1\n" and not (job.folder / "tmp/t").exists()
+    assert is_right or (not goes_on and "somebody else has changed" in job.stderr and text(job, "tmp/t") == "1\n")
+
+
+def test_a_temporary_folder_that_a_step_has_removed_stays_away_on_every_host(new_site, job):
+    site = new_site(2).start_sshd(own_folder=job.folder / "tmp")
+    (job.folder / "work").mkdir()
+    hosts = "--hosts h0,h1 -n 2"
+    steps = f"{step('make')} {hosts} sh -c 'mkdir $TMPDIR/d; echo 1 >$TMPDIR/d/f'; {step('use')} {hosts} sh -c 'rm -r $TMPDIR/d'"
+    check = f"{MPIEXEC} {hosts} sh -c 'test ! -e $TMPDIR/d'"
+    for _ in range(2):
+        assert job.wait_for_exit(site.launch(job, "sh", "-ec", f"export TMPDIR=$PWD/tmp; cd work; {steps}; {check}")) == 0
 
 
 def test_each_host_gets_back_its_own_temporary_files(new_site, job):

@@ -132,6 +132,9 @@ bool OwnedPaths::belongs_to_stranger(const std::string& path, NodeId node) const
 }
 
 void OwnedPaths::prune() {
+  for (const std::string& path : left_by_steps_) {
+    for (Owner& owner : owners_of(owners_, path)) owner.was_there |= !has_entry(path);
+  }
   std::erase_if(owners_, [](const auto& entry) {
     const auto& [path, owner] = entry;
     if (owner.was_there) return false;
@@ -151,7 +154,8 @@ void OwnedPaths::restore(std::span<const NodeRecord> records) {
     std::set<std::string_view> carried;
     for (const CarriedEntry& entry : record.local.carried) carried.insert(entry.path);
     for (const auto& [path, was_there] : record.local.owned) {
-      if (carried.contains(path) || !record.present_disks.differ_at(path, residents_.disks()))
+      if (carried.contains(path) || (was_there && left_by_steps_.contains(path)) ||
+          !record.present_disks.differ_at(path, residents_.disks()))
         owners_.emplace(path, Owner{record.node, was_there});
     }
   }

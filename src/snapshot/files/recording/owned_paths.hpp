@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 
 #include "snapshot/files/recording/changes.hpp"
@@ -21,8 +22,13 @@ class OwnedPaths {
  public:
   using ListHeld = std::function<std::vector<HeldFile>()>;
 
-  OwnedPaths(const Residents& residents, const Exemptions& exemptions, ListHeld list_held)
-      : residents_(residents), exemptions_(exemptions), list_held_(std::move(list_held)) {}
+  // `left_by_steps` are the files that the skip of an earlier step puts back (step_files.hpp).
+  OwnedPaths(const Residents& residents, const Exemptions& exemptions, ListHeld list_held,
+             std::set<std::string> left_by_steps)
+      : residents_(residents),
+        exemptions_(exemptions),
+        list_held_(std::move(list_held)),
+        left_by_steps_(std::move(left_by_steps)) {}
 
   // For each call of `node` that has yet to run. Throws Error if it must not.
   void before(const change::Change& change, NodeId node);
@@ -62,6 +68,7 @@ class OwnedPaths {
   const Residents& residents_;
   const Exemptions& exemptions_;
   ListHeld list_held_;
+  std::set<std::string> left_by_steps_;
   std::multimap<std::string, Owner> owners_;
 };
 

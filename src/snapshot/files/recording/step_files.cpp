@@ -12,6 +12,15 @@ std::optional<OwnFolder> open_step_folder(const std::string& path) {
   return folder && folder->has(archiving_mark) ? std::move(folder) : std::nullopt;
 }
 
+std::vector<FileState> earlier_files(const std::string& checkpoint_folder) {
+  const std::optional<OwnFolder> folder = open_step_folder(checkpoint_folder);
+  const auto list = folder ? folder->load<FileArchive>(earlier_files_list) : std::nullopt;
+  std::vector<FileState> states;
+  if (list)
+    std::ranges::transform(list->entries, std::back_inserter(states), &FileArchive::Entry::state);
+  return states;
+}
+
 }  // namespace
 
 TemporaryFiles list_temporary_files(const OwnedPaths& owned, const Residents& residents,
@@ -37,23 +46,34 @@ void archive_for_step(const std::string& checkpoint_folder, const TemporaryFiles
     FileArchive::make(*folder, std::to_string(index_of(node)), paths);
 }
 
+std::set<std::string> list_earlier_files(const std::string& checkpoint_folder) {
+  std::set<std::string> paths;
+  for (const FileState& state : earlier_files(checkpoint_folder)) paths.insert(state.path);
+  return paths;
+}
+
 void make_way_for_carried_files(const std::string& checkpoint_folder,
                                 std::span<const NodeRecord> records) {
-  const std::optional<OwnFolder> folder = open_step_folder(checkpoint_folder);
-  const auto earlier = folder ? folder->load<FileArchive>(earlier_files_list) : std::nullopt;
-  if (!earlier) return;
-  std::map<std::string_view, std::int64_t> carried;
+  const std::vector<FileState> earlier = earlier_files(checkpoint_folder);
+  if (earlier.empty()) return;
+  std::set<std::string_view> removed;
+  std::map<std::string_view, const CarriedEntry*> carried;
   for (const NodeRecord& record : records) {
-    for (const CarriedEntry& entry : record.local.carried) {
-      if (entry.is_regular()) carried[entry.path] = entry.modified_ns;
+    for (const OwnedPath& owned : record.local.owned) {
+      if (owned.was_there) removed.insert(owned.path);
     }
+    for (const CarriedEntry& entry : record.local.carried) carried[entry.path] = &entry;
   }
-  for (const auto& [state, offset] : earlier->entries) {
+  // A folder can be removed only after its files.
+  for (const FileState& state : earlier | std::views::reverse) {
     const auto found = carried.find(state.path);
-    if (found != carried.end() && found->second != state.modified_ns &&
-        FileState::glance_at(state.path).looks_like(state) &&
+    const bool is_in_way =
+        found == carried.end()
+            ? removed.contains(state.path)
+            : found->second->is_regular() && found->second->modified_ns != state.modified_ns;
+    if (is_in_way && (!S_ISREG(state.mode) || FileState::glance_at(state.path).looks_like(state)) &&
         FileState::of(state.path).has_contents_of(state))
-      ::unlink(state.path.c_str());
+      std::ignore = ::remove(state.path.c_str());
   }
 }
 

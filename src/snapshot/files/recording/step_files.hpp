@@ -15,8 +15,12 @@ using TemporaryFiles = std::map<NodeId, std::set<std::string>>;
 // It does nothing unless the job is a step.
 void archive_for_step(const std::string& checkpoint_folder, const TemporaryFiles& files);
 
+// The paths of the temporary files that the steps before this one have copies of.
+[[nodiscard]] std::set<std::string> list_earlier_files(const std::string& checkpoint_folder);
+
 // The skip of an earlier step may have put back its own version of a file that the checkpoint
-// carries. This removes that, so that the restore finds the place as it was cleaned.
+// carries, or that the job had removed by then. This removes that, so that the restore finds the
+// place as it was cleaned.
 void make_way_for_carried_files(const std::string& checkpoint_folder,
                                 std::span<const NodeRecord> records);
 
