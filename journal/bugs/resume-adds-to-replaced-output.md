@@ -2,7 +2,7 @@
 
 **Showed.** A job with `3>>table` had replaced that file by `sed -i`, and written on to the old one. Its resume put those lines in the new file, and reported that somebody else had added them.
 
-**Found by.** The generated test of inherited descriptors.
+**Found by.** Its test, which was an expected failure.
 
 **Cause.** The launcher's copy of that output was taken from its descriptor, and given back to the path.
 

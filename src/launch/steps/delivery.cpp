@@ -50,15 +50,16 @@ std::int64_t modified_ns(const struct stat& status) {
   return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
 }
 
-// A script may also pass on a file that the ranks read or update in place, or a daemon's log. Those
-// are not the run's to print again, but nothing is at stake in a file that ends at the offset.
 bool is_output_file(int descriptor) {
   const struct stat status = status_of(descriptor);
-  const int flags = ::fcntl(descriptor, F_GETFL);
-  if (!S_ISREG(status.st_mode) || (flags & O_ACCMODE) == O_RDONLY) return false;
-  if (descriptor <= redirected_max && (flags & O_ACCMODE) == O_WRONLY) return true;
-  return (descriptor <= redirected_max || status.st_uid == ::geteuid()) &&
-         ((flags & O_APPEND) != 0 || ::lseek(descriptor, 0, SEEK_CUR) == status.st_size);
+  return S_ISREG(status.st_mode) && (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
+         (descriptor <= redirected_max || status.st_uid == ::geteuid());
+}
+
+// As after `3<>file`, unless the script has emptied that. To print there would overwrite something.
+bool is_updated_in_place(int descriptor) {
+  return (::fcntl(descriptor, F_GETFL) & (O_ACCMODE | O_APPEND)) == O_RDWR &&
+         ::lseek(descriptor, 0, SEEK_CUR) != status_of(descriptor).st_size;
 }
 
 std::string link_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
@@ -131,6 +132,13 @@ Delivery::Delivery(const RunOptions& options, OtherUses uses)
     stream.part = folder_->load<Part>(part_prefix + stream.key);
     if (!stream.part && !stream.path.empty()) stream.part = read_old_part(stream);
   }
+  std::erase_if(streams_, [this](const Stream& stream) {
+    if (stream.sources != 0 || !is_updated_in_place(stream.number)) return false;
+    // A job that goes on there would leave the copy behind.
+    if (stream.part && stream.part->state != Part::State::complete)
+      folder_->remove(copy_prefix + stream.key);
+    return true;
+  });
 }
 
 void Delivery::add_stream(int number, Transcripts::Sources sources) {

@@ -291,6 +291,13 @@ def test_a_skip_leaves_a_file_that_the_step_has_updated_in_place(job):
     assert run(job, script) == run(job, f"echo edited >table; {script}") == 0 and text(job, "table") == "edited\n"
 
 
+def test_nor_does_it_fill_that_with_what_it_held_at_a_stop(job):
+    script = f"{step('solve')} {GATED} {STEPS} '0:echo 1 >&3' {HOLD} '0:echo 2 >&3' 3<>table"
+    assert stop_at_gate(job, script) == SAVED
+    assert run(job, script) == 0 and text(job, "table") == "1\n2\n"
+    assert run(job, f"rm table; {script}") == 1 and "has no copy of what it wrote" in job.stderr
+
+
 def on_small_disk(size, script):
     return f"mkdir -p disk; exec unshare --mount bash -c \"mount -t tmpfs -o size={size},mode=700,uid=$UID none disk; {script}\""
 
