@@ -63,11 +63,12 @@ fs::path path_of_executable() {
              : fs::read_symlink(own_executable, ignored);
 }
 
-// The paths of the mapped files, as the kernel has them now, by the ends of their mappings.
-std::map<std::uintptr_t, std::string> read_mappings() {
+// The paths of the mapped files, as the kernel has them now, by the ends of their mappings. It
+// stops after the one at `address`: a new library lies below the older ones, so it comes early.
+std::map<std::uintptr_t, std::string> read_mappings_up_to(std::uintptr_t address) {
   std::map<std::uintptr_t, std::string> paths;
   std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
+  for (std::string line; paths.upper_bound(address) == paths.end() && std::getline(maps, line);) {
     const std::size_t path = line.find('/');
     if (path == std::string::npos) continue;
     paths[std::strtoull(&line[line.find('-') + 1], nullptr, 16)] = line.substr(path);
@@ -190,7 +191,8 @@ void LoadedCode::note_changes() {
   if (std::exchange(change_count_, count) == count) return;
   const std::vector<Object> objects = list_new_objects();
   if (objects.empty()) return;
-  const std::map<std::uintptr_t, std::string> mappings = read_mappings();
+  const std::map<std::uintptr_t, std::string> mappings =
+      read_mappings_up_to(std::ranges::max(objects, {}, &Object::address).address);
   for (const Object& object : objects) {
     constexpr std::string_view removed = " (deleted)";
     const auto mapping = mappings.upper_bound(object.address);
