@@ -71,6 +71,14 @@ void switch_stack(pid_t thread, std::uint64_t stack) {
   }
 }
 
+// The translator would only make such a call again, which costs a second stop.
+bool opens_outside_proc(pid_t thread, const user_regs_struct& call) {
+  if (call.orig_rax != SYS_open && call.orig_rax != SYS_openat) return false;
+  using Start = std::array<char, 6>;
+  const auto start = read_remote<Start>(thread, call.orig_rax == SYS_open ? call.rdi : call.rsi);
+  return start && start != Start{'/', 'p', 'r', 'o', 'c', '/'};
+}
+
 }  // namespace
 
 void on_signal_stop(pid_t thread, int signal, Duration waited, std::uint64_t copy_size) {
@@ -122,10 +130,13 @@ void on_timer_created(pid_t thread, user_regs_struct registers) {
 
 bool on_seccomp_stop(pid_t thread, std::uint64_t data) {
   if ((data & divert_flag) == 0) return false;
+  user_regs_struct registers{};
+  if (::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0 ||
+      opens_outside_proc(thread, registers))
+    return false;
   // A program that the restored process has run inherits the filter, but has no mailbox.
   const auto mailbox = read_mailbox(thread);
-  user_regs_struct registers{};
-  if (!mailbox || ::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return false;
+  if (!mailbox) return false;
   registers.rax = std::exchange(registers.orig_rax, -1);  // The kernel skips call number -1.
   registers.rcx = std::exchange(registers.rip, mailbox->translator);
   return ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers) == 0;
