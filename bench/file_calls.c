@@ -1,15 +1,17 @@
 // file_calls COUNT CASE...: what one call costs when every rank makes it COUNT times. Rank 0 prints
 // the microseconds until all ranks are done, divided by COUNT. Run it in an empty folder, with and
 // without --protect: see watching.py.
+#include <errno.h>
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-enum { block_size = 4096, line_size = 80 };
+enum { block_size = 4096, line_size = 80, fields_per_folder = 11 };
 
 static char block[block_size];
 static char own_name[32];
@@ -44,6 +46,22 @@ static void renamed_record(int index) {
   MPI_Barrier(MPI_COMM_WORLD);
 }
 
+// A field of an output, as OpenFOAM writes it: it makes sure of the folder, and looks for older
+// files.
+static void new_field(int index) {
+  char folder[64], name[96], packed[96];
+  snprintf(folder, sizeof folder, "%s.%d", own_name, index / fields_per_folder);
+  snprintf(name, sizeof name, "%s/%d", folder, index);
+  snprintf(packed, sizeof packed, "%s/%d.gz", folder, index);
+  struct stat status;
+  check(mkdir(folder, 0700) == 0 || errno == EEXIST ? 0 : -1);
+  check(lstat(packed, &status) == 0 || lstat(name, &status) == 0 ? -1 : 0);
+  const int created = open(name, O_WRONLY | O_CREAT | O_TRUNC, 0600);
+  check(write(created, block, block_size));
+  close(created);
+  if ((index + 1) % fields_per_folder == 0) MPI_Barrier(MPI_COMM_WORLD);
+}
+
 static const struct {
   const char* name;
   void (*call)(int index);
@@ -56,6 +74,7 @@ static const struct {
     {"overwrite", overwrite, "old"},  // The caller has filled it.
     {"reopen_and_append", reopen_and_append, own_name},
     {"renamed_record", renamed_record, "/dev/null"},
+    {"new_field", new_field, "/dev/null"},
 };
 
 int main(int argc, char** argv) {

@@ -4,6 +4,7 @@
   calls    one rank makes each kind of call (file_calls.c)
   appends  64 ranks on one node append lines to files of their own
   record   32 nodes of 128 ranks write a file each and rename it
+  fields   64 ranks on one node write folders of small files, as OpenFOAM does
   model    ocean.c, which logs each step and writes history and restart files
 
 No checkpoint is taken, so this is the cost of watching alone. Prints every sample as CSV, in
@@ -29,9 +30,10 @@ class Workload(NamedTuple):
 
 
 WORKLOADS = {
-    "calls": Workload(1, 1, 5000, ("unwatched", "not_a_file", "append_line", "append", "overwrite", "reopen_and_append", "renamed_record")),
+    "calls": Workload(1, 1, 5000, ("unwatched", "not_a_file", "append_line", "append", "overwrite", "reopen_and_append", "renamed_record", "new_field")),
     "appends": Workload(64, 1, 50_000, ("append_line",)),
     "record": Workload(4096, 32, 9, ("renamed_record",)),
+    "fields": Workload(64, 1, 440, ("new_field",)),
     "model": Workload(32, 4, 4000),
 }
 MODEL_MIB = 8
