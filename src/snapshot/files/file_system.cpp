@@ -20,6 +20,7 @@
 #include <random>
 
 #include "base/checksum.hpp"
+#include "snapshot/files/known_folders.hpp"
 #include "snapshot/files/listed_folders.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/files/stale_handles.hpp"
@@ -38,7 +39,10 @@ std::int64_t in_nanoseconds(const statx_timestamp& time) {
 
 // The kernel reads a time's seconds and nanoseconds apart, with no lock. Beside a write that moves
 // it on to the next second, that gives a time which the file never had. A second look shows it.
+// A new file needs none, since it has had its time of birth.
 bool may_be_torn(int folder, const char* path, int flags, const struct statx& found) {
+  if (const Status status = status_from(found); status.born_ns == status.stamp.modified_ns)
+    return false;
   struct statx again {};
   flags = (flags & ~AT_STATX_SYNC_TYPE) | AT_STATX_DONT_SYNC;
   return S_ISREG(found.stx_mode) && ::statx(folder, path, flags, STATX_BASIC_STATS, &again) == 0 &&
@@ -69,8 +73,6 @@ void revalidate_nfs_folder(const std::string& folder) {
 }
 
 thread_local CachedLookups* cached_lookups = nullptr;
-// Kept for as long as any CachedLookups exists.
-thread_local std::map<std::string, Caching> caching_by_folder;
 
 std::optional<Caching> ask_for_caching(const char* path) {
   constexpr long xfs = 0x58465342;
@@ -85,13 +87,8 @@ std::optional<Caching> ask_for_caching(const char* path) {
 }
 
 Caching caching_of_folder(const std::string& folder) {
-  if (const auto known = caching_by_folder.find(folder); known != caching_by_folder.end())
-    return known->second;
-  const std::optional<Status> status = cached_status_of(folder);
-  if (!status) return Caching::none;
-  const Caching caching = caching_of(folder, status->id.device);
-  if (cached_lookups != nullptr) caching_by_folder[folder] = caching;
-  return caching;
+  const std::optional<std::uint64_t> device = KnownFolders::device_of(folder);
+  return device ? caching_of(folder, *device) : Caching::none;
 }
 
 // The file system keeps these itself.
@@ -161,10 +158,7 @@ CachedLookups::CachedLookups(const std::set<std::string>& locked_paths)
   for (const std::string& path : locked_paths) covered_.insert(parent_of(path));
 }
 
-CachedLookups::~CachedLookups() {
-  cached_lookups = outer_;
-  if (outer_ == nullptr) caching_by_folder.clear();
-}
+CachedLookups::~CachedLookups() { cached_lookups = outer_; }
 
 std::optional<Status> CachedLookups::status_on_nfs(const std::string& path) {
   if (believes_all_ || fresh_entries_.contains(path))
@@ -296,7 +290,10 @@ std::string parent_of(std::string_view path) {
 }
 
 std::string join(std::string_view folder, std::string_view name) {
-  return fmt::format("{}{}{}", folder, folder.ends_with('/') ? "" : "/", name);
+  std::string path;
+  path.reserve(folder.size() + 1 + name.size());
+  path.append(folder).append(folder.ends_with('/') ? "" : "/").append(name);
+  return path;
 }
 
 std::string temporary_beside(std::string_view path) {

@@ -9,10 +9,12 @@
 #include <climits>
 #include <filesystem>
 #include <fstream>
+#include <map>
 
 #include "base/error.hpp"
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/known_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -39,7 +41,10 @@ std::optional<std::string> real_folder(pid_t thread, const std::string& folder) 
     std::optional<std::string> path = read_link(path_through(handle.get()));
     if (!path) throw_system_error("find the name of " + folder);
     const std::optional<Status> named = cached_status_of(*path);
-    if (named && opened->id == named->id) return path;
+    if (named && opened->id == named->id) {
+      KnownFolders::note(*path, named->id.device);
+      return path;
+    }
     if (!named && !is_lasting(errno)) throw LookupError(*path, errno);
     if (std::exchange(earlier, path) != path) continue;  // Another node may just have renamed it.
     if (!path->ends_with(" (deleted)")) return fmt::format("/proc/{}/root{}", thread, *path);
@@ -60,10 +65,15 @@ std::optional<std::string> find_way_through_hidden(pid_t thread, const std::stri
   return std::nullopt;
 }
 
-bool is_same_file(const std::string& path, const std::string& other) {
-  const std::optional<Status> first = cached_status_of(path);
-  const std::optional<Status> second = cached_status_of(other);
-  return first && second && first->id == second->id;
+// Whether an entry in /proc, such as "root", leads to the same for the thread as for the tracer.
+bool shares_with_us(pid_t thread, const std::string& entry) {
+  const auto find = [&](const auto& process) {
+    return cached_status_of(fmt::format("/proc/{}/{}", process, entry)).value_or(Status()).id;
+  };
+  thread_local std::map<std::string, FileId> ours;
+  FileId& own = ours[entry];
+  if (own == FileId()) own = find("self");
+  return own != FileId() && find(thread) == own;
 }
 
 std::string read_proc(pid_t thread, std::string_view file) {
@@ -89,15 +99,13 @@ bool Tracee::is_thread_of(pid_t process) const {
 }
 
 bool Tracee::has_our_rights() const {
-  const auto is_same = [this](std::string_view field) {
-    return proc_field(thread_, "status", field) == proc_field(::getpid(), "status", field);
-  };
-  const auto is_shared = [this](std::string_view space) {
-    return is_same_file(fmt::format("/proc/{}/ns/{}", thread_, space),
-                        join("/proc/self/ns", space));
+  static const std::string ours = read_proc(::getpid(), "status");
+  const std::string its = read_proc(thread_, "status");
+  const auto is_same = [&](const char* name) {
+    return field_of(its, name) == field_of(ours, name);
   };
   return std::ranges::all_of(std::array{"Uid", "Gid", "Groups", "CapEff"}, is_same) &&
-         is_shared("user") && is_shared("mnt");
+         shares_with_us(thread_, "ns/user") && shares_with_us(thread_, "ns/mnt");
 }
 
 bool Tracee::read(std::uint64_t address, std::span<std::byte> out) const {
@@ -109,14 +117,17 @@ bool Tracee::read(std::uint64_t address, std::span<std::byte> out) const {
 }
 
 std::optional<std::string> Tracee::read_string(std::uint64_t address) const {
+  if (last_string_ && last_string_->first == address) return last_string_->second;
   std::string text;
   while (text.size() < PATH_MAX) {
+    std::array<char, 256> buffer;
     // The page after the string's last may not be mapped.
-    std::string piece(page_size - (address + text.size()) % page_size, '\0');
-    if (!read(address + text.size(), std::as_writable_bytes(std::span(piece)))) break;
-    const std::size_t end = piece.find('\0');
-    text.append(piece, 0, end);
-    if (end != std::string::npos) return text;
+    const std::span piece = std::span(buffer).first(
+        std::min(buffer.size(), page_size - (address + text.size()) % page_size));
+    if (!read(address + text.size(), std::as_writable_bytes(piece))) break;
+    const auto end = std::ranges::find(piece, '\0');
+    text.append(piece.begin(), end);
+    if (end != piece.end()) return last_string_.emplace(address, std::move(text)).second;
   }
   return std::nullopt;
 }
@@ -146,8 +157,7 @@ bool Tracee::resolves_as_we_do(int folder, const std::string& path) const {
   const bool is_anchored = path.starts_with('/')
                                ? !is_at_or_under(path, "/proc") && !is_at_or_under(path, "/dev/fd")
                                : cached_status_of(descriptor(folder)).has_value();
-  return is_anchored && is_same_file(fmt::format("/proc/{}/root", thread_), "/") &&
-         is_same_file(fmt::format("/proc/{}/ns/mnt", thread_), "/proc/self/ns/mnt");
+  return is_anchored && shares_with_us(thread_, "root") && shares_with_us(thread_, "ns/mnt");
 }
 
 bool Tracee::may_be_stale(const std::string& path) const {

@@ -66,6 +66,7 @@ class Tracee {
   pid_t thread_;
   std::array<std::uint64_t, 6> arguments_;
   const MissingNames* missing_;
+  mutable std::optional<std::pair<std::uint64_t, std::string>> last_string_;  // With its address.
 };
 
 // The value of the line `name:` of /proc/THREAD/FILE, or empty.

@@ -158,10 +158,12 @@ Decoded open(const Tracee& t, int folder, std::size_t index, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) return std::nullopt;  // Includes O_TMPFILE.
   if ((flags & O_CREAT) == 0) flags &= ~O_EXCL;
   const bool follows = (flags & (O_NOFOLLOW | O_EXCL)) == 0;
-  const auto as_given = [&t, folder, index] { return t.path_as_given(folder, index); };
   try {
     const Path file = path(t, index, follows ? follow : keep, folder);
     if (file) check_opened_library(*file);
+    const auto as_given = [t, folder, index, given = Path()]() mutable {
+      return given ? *given : given.emplace(t.path_as_given(folder, index));
+    };
     return make<Open>(file, flags, as_given);
   } catch (const LookupError&) {
     if ((flags & (O_CREAT | O_TRUNC)) != 0) throw;

@@ -113,7 +113,7 @@ std::optional<Lookup> decode_lookup(long number, const Tracee& call) {
 
   Lookup lookup{.path = std::move(path), .call = number, .thread = call.thread()};
   lookup.is_from_working_folder =
-      folder == AT_FDCWD && call.read<char>(call.argument(known->path_index)) != '/';
+      folder == AT_FDCWD && call.read_string(call.argument(known->path_index)) != lookup.path;
   lookup.follows = known->follows && (flags_of(*known, call) &
                                       (known->opens ? O_NOFOLLOW : AT_SYMLINK_NOFOLLOW)) == 0;
   if (removes) lookup.kind = Lookup::Kind::discards;

@@ -12,10 +12,9 @@
 #include "snapshot/family/remote.hpp"
 #include "snapshot/family/stopped_call.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/known_folders.hpp"
 #include "snapshot/files/listed_folders.hpp"
 #include "snapshot/image/hidden_links.hpp"
-#include "snapshot/image/inspection.hpp"
-#include "snapshot/image/open_again.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/true_name.hpp"
 #include "snapshot/tracer/calls.hpp"
@@ -80,6 +79,7 @@ void Tracer::attach(pid_t child) {
 }
 
 bool Tracer::poll() {
+  const KnownFolders folders;
   const bool has_handled_all = handle_stops();
   turns_.start();
   attempt(0, [this] { link_counts_.watch_holders(processes_); });
@@ -178,16 +178,16 @@ void Tracer::on_trap(pid_t thread) {
     return resume_until_return(thread);
   if (may_have_seen_sigterm(thread)) return void(::kill(thread, SIGKILL));
   const std::optional<unsigned long> data = event_data_of(thread);
-  const bool checks_lookups = extra_traps().lookups || has_noted_listings();
-  if (data && *data != foreign_call && checks_lookups && answers_lookup(thread)) return;
-  if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
+  if (!data || !registers || turns_.holds_back(thread, *registers)) return;
+  const bool checks_lookups = extra_traps().lookups || has_noted_listings();
+  if (*data != foreign_call && checks_lookups && answers_lookup(thread, *registers)) return;
+  if (image::on_seccomp_stop(thread, *data)) return resume(thread);
   // That filter hides the data of a restored process's own, which is older.
-  const bool counts_links = data == open_status && registers;
+  const bool counts_links = data == open_status;
   if (counts_links && !family::is_raw(thread, *registers) &&
       image::on_seccomp_stop(thread, image::divert_flag))
     return resume(thread);
-  if (!data || !registers) return;
   bool syncs_first = true;
   attempt(thread, [&] { syncs_first = writer_syncs_.on_call(thread, *registers); });
   if (syncs_first || families_.on_call(thread, *registers)) return;
@@ -223,43 +223,16 @@ void Tracer::on_trap(pid_t thread) {
         leave_room_for_pids(thread, r);
       return resume_until_return(thread);
     }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::NameQuery::address) {
-      answer_name_query(thread, r.rsi, recorder_.journals());
-      return resume(thread);
-    }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::RenewalQuery::address) {
-      answer_renewal_query(thread, r.rsi);
-      return resume(thread);
-    }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::ChangeQuery::address) {
-      answer_change_query(thread, r.rsi);
-      return resume(thread);
-    }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::PlaceQuery::address) {
-      answer_place_query(thread, r.rsi);
-      return resume(thread);
-    }
-    if (watched->number == SYS_write &&
-        static_cast<int>(r.rdi) == image::HiddenLinksQuery::address) {
-      answer_hidden_links_query(thread, r.rsi);
-      return resume(thread);
-    }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::OffsetQuery::address) {
-      offsets_.answer_query(thread, r.rsi);
-      return resume(thread);
-    }
-    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::GrantQuery::address) {
-      if (answer_grant_query(thread, r.rsi)) resume(thread);
+    if (watched->number == SYS_write && answers_query(thread, static_cast<int>(r.rdi), r.rsi))
       return;
-    }
-
     if (watched->number == SYS_copy_file_range) cut_transfers_.on_copy(thread, tracee);
     turns_.on_call(thread, tracee, watched->decode);
   });
   if (!turns_.is_under_way(thread)) offsets_.end_write(thread);
 }
 
-// After a rollback these stop even if Tocsin's own code in the process makes them.
+// After a rollback these stop even if Tocsin's own code in the process makes them. A restored
+// process corrects the results of its program's calls by itself.
 void Tracer::on_status_call(pid_t thread, const user_regs_struct& r) {
   const auto note = [&] {
     const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}, &missing_names_);
@@ -267,7 +240,9 @@ void Tracer::on_status_call(pid_t thread, const user_regs_struct& r) {
     if (lookup && (r.r9 == image::translated_status_mark || !family::is_raw(thread, r)))
       handlers_.on_lookup(*lookup, thread);
   };
-  if (r.orig_rax == SYS_fstat || attempt(thread, note)) resume_until_return(thread);
+  if (r.orig_rax != SYS_fstat && !attempt(thread, note)) return;
+  const bool is_translated = r.r9 == image::translated_status_mark && family::is_raw(thread, r);
+  is_translated ? resume(thread) : resume_until_return(thread);
 }
 
 // No rank has opened an inherited file, so its first read makes it an input.
@@ -313,41 +288,61 @@ void Tracer::set_views(Views views) {
 }
 
 // True if the call must not run.
-bool Tracer::answers_lookup(pid_t thread) {
-  const std::optional<user_regs_struct> r = registers_of(thread);
-  if (!r) return true;
-  const Tracee call(thread, {r->rdi, r->rsi, r->rdx, r->r10, r->r8, r->r9}, &missing_names_);
+bool Tracer::answers_lookup(pid_t thread, const user_regs_struct& r) {
+  const Tracee call(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}, &missing_names_);
   std::optional<long> result;
   bool comes_again = false;
   const auto look = [&] {
-    if (looks_up_hidden_path(r->orig_rax, call)) result = -ENOENT;
+    if (looks_up_hidden_path(r.orig_rax, call)) result = -ENOENT;
     if (result || !views_.answer) return;
-    const std::optional<Lookup> lookup = decode_lookup(static_cast<int>(r->orig_rax), call);
+    const std::optional<Lookup> lookup = decode_lookup(static_cast<int>(r.orig_rax), call);
     for (const Lookup& each :
-         lookup ? std::vector{*lookup} : decode_passes(static_cast<int>(r->orig_rax), call)) {
+         lookup ? std::vector{*lookup} : decode_passes(static_cast<int>(r.orig_rax), call)) {
       LookupAnswer answer = views_.answer(each, thread);
       if (each.kind == Lookup::Kind::lists)
         additions_.begin(thread, each.path, std::move(answer.added));
-      if (answer.status && needs_true_answer(each, *r)) return;
-      const std::optional<AddedFilters::Need> need = filter_for_answer(thread, *r, answer);
+      if (answer.status && needs_true_answer(each, r)) return;
+      const std::optional<AddedFilters::Need> need = filter_for_answer(thread, r, answer);
       comes_again = need && !added_filters_.has(process_of(thread), need->key);
       if (comes_again) return added_filters_.add_at_trap(process_of(thread), thread, *need);
-      if (!result) result = give_answer(thread, *r, answer);
+      if (!result) result = give_answer(thread, r, answer);
     }
   };
   if (!attempt(thread, look) || comes_again) return true;
-  if (result) skip_call(thread, *r, *result);
+  if (result) skip_call(thread, r, *result);
   return result.has_value();
 }
 
-void Tracer::answer_renewal_query(pid_t thread, std::uint64_t address) const {
-  auto query = family::read_remote<image::RenewalQuery>(thread, address);
-  if (!query) return;
-  const auto rest = std::span(renewals_).subspan(std::min(query->first, renewals_.size()));
-  query->count = std::min(rest.size(), query->renewals.size());
-  std::copy_n(rest.begin(), query->count, query->renewals.begin());
-  query->stops_lookups = extra_traps().lookups;
-  family::write_remote(thread, address, &*query, sizeof *query);
+// A process asks its tracer by a write to a descriptor that cannot exist.
+bool Tracer::answers_query(pid_t thread, int descriptor, std::uint64_t address) {
+  if (descriptor == image::NameQuery::address) {
+    answer_name_query(thread, address, recorder_.journals());
+  } else if (descriptor == image::RenewalQuery::address) {
+    family::edit_result<image::RenewalQuery>(thread, address,
+                                             [this](auto& query) { answer(query); });
+  } else if (descriptor == image::ChangeQuery::address) {
+    family::edit_result<image::ChangeQuery>(thread, address,
+                                            [this](auto& query) { answer(query); });
+  } else if (descriptor == image::PlaceQuery::address) {
+    family::edit_result<image::PlaceQuery>(thread, address, [this](auto& query) { answer(query); });
+  } else if (descriptor == image::HiddenLinksQuery::address) {
+    answer_hidden_links_query(thread, address);
+  } else if (descriptor == image::OffsetQuery::address) {
+    offsets_.answer_query(thread, address);
+  } else if (descriptor != image::GrantQuery::address) {
+    return false;
+  } else if (!answer_grant_query(thread, address)) {
+    return true;
+  }
+  resume(thread);
+  return true;
+}
+
+void Tracer::answer(image::RenewalQuery& query) const {
+  const auto rest = std::span(renewals_).subspan(std::min(query.first, renewals_.size()));
+  query.count = std::min(rest.size(), query.renewals.size());
+  std::copy_n(rest.begin(), query.count, query.renewals.begin());
+  query.stops_lookups = extra_traps().lookups;
 }
 
 bool Tracer::answer_grant_query(pid_t thread, std::uint64_t address) {
@@ -386,23 +381,17 @@ bool Tracer::may_get_grant(pid_t thread, int descriptor) {
          !(drops_sigterm_ && families_.has_been_unshielded(thread));
 }
 
-void Tracer::answer_change_query(pid_t thread, std::uint64_t address) const {
-  auto query = family::read_remote<image::ChangeQuery>(thread, address);
-  if (!query) return;
-  query->path.back() = '\0';
-  query->may_be_undone = handlers_.may_be_undone(query->path.data());
-  family::write_remote(thread, address, &*query, sizeof *query);
+void Tracer::answer(image::ChangeQuery& query) const {
+  query.path.back() = '\0';
+  query.may_be_undone = handlers_.may_be_undone(query.path.data());
 }
 
-void Tracer::answer_place_query(pid_t thread, std::uint64_t address) const {
-  auto query = family::read_remote<image::PlaceQuery>(thread, address);
-  if (!query) return;
-  query->path.back() = '\0';
-  const std::string place = handlers_.place_of(query->path.data());
-  if (place.size() >= query->path.size())
+void Tracer::answer(image::PlaceQuery& query) const {
+  query.path.back() = '\0';
+  const std::string place = handlers_.place_of(query.path.data());
+  if (place.size() >= query.path.size())
     throw Error("its file has moved to too long a path, " + place);
-  query->path[place.copy(query->path.data(), place.size())] = '\0';
-  family::write_remote(thread, address, &*query, sizeof *query);
+  query.path[place.copy(query.path.data(), place.size())] = '\0';
 }
 
 bool Tracer::ends_reserved_write(pid_t thread) {

@@ -11,6 +11,8 @@
 #include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/image/fatal_signals.hpp"
+#include "snapshot/image/inspection.hpp"
+#include "snapshot/image/open_again.hpp"
 #include "snapshot/image/renewals.hpp"
 #include "snapshot/tracer/answered_lookups.hpp"
 #include "snapshot/tracer/change_times.hpp"
@@ -124,10 +126,11 @@ class Tracer {
   [[nodiscard]] bool answer_grant_query(pid_t thread, std::uint64_t address);
   void on_created(pid_t thread, int descriptor);
   [[nodiscard]] bool may_get_grant(pid_t thread, int descriptor);
-  void answer_place_query(pid_t thread, std::uint64_t address) const;
-  void answer_change_query(pid_t thread, std::uint64_t address) const;
-  void answer_renewal_query(pid_t thread, std::uint64_t address) const;
-  bool answers_lookup(pid_t thread);
+  [[nodiscard]] bool answers_query(pid_t thread, int descriptor, std::uint64_t address);
+  void answer(image::PlaceQuery& query) const;
+  void answer(image::ChangeQuery& query) const;
+  void answer(image::RenewalQuery& query) const;
+  bool answers_lookup(pid_t thread, const user_regs_struct& r);
   // False if the program's own call has yet to return.
   [[nodiscard]] bool ends_reserved_write(pid_t thread);
   void on_call_returned(pid_t thread);

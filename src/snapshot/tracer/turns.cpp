@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/files/known_folders.hpp"
 #include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/room.hpp"
 #include "snapshot/tracer/detours.hpp"
@@ -51,6 +52,17 @@ bool is_overlapping_sendfile(const Tracee& call, std::uint64_t target_offset) {
 
 }  // namespace
 
+bool Turns::holds_back(pid_t thread, const user_regs_struct& call) {
+  constexpr auto of_names = std::to_array<unsigned long>(
+      {SYS_mkdir, SYS_mkdirat, SYS_unlink, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2});
+  const bool opens_anew = call.orig_rax == SYS_openat && (call.rdx & O_CREAT) != 0 &&
+                          (call.rdx & (O_TRUNC | O_EXCL)) != 0;
+  if (running_count_ == 0 || (!opens_anew && std::ranges::count(of_names, call.orig_rax) == 0))
+    return false;
+  wait(thread);
+  return true;
+}
+
 void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder decode) {
   using namespace change;
   fail_or_hold_on_error(thread, [&] {
@@ -75,8 +87,10 @@ void Turns::on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder dec
 
     if (handlers_.stands_in_for(*change, thread)) return finish_without_running(thread, 0);
     NameLocks::Claim claim = guess_claim(*change);
-    if (claim.journal != nullptr)
-      return gather({thread, tracee, decode, std::move(claim), !can_share_turn(*change)});
+    if (claim.journal != nullptr) {
+      return gather({thread, tracee, decode, std::move(claim), !can_share_turn(*change),
+                     recorder_.journals().is_only_host() ? std::move(change) : std::nullopt});
+    }
     // An open that needs no lock changes no name. Other such calls, as fchmod, may need a turn.
     if (!gathered_.empty() && !is_any_of<Open>(*change)) return wait(thread);
     run_without_lock(thread, std::move(*change));
@@ -197,12 +211,14 @@ void Turns::reopen(pid_t thread, change::Open open) {
 }
 
 void Turns::perform(pid_t thread, const change::Change& change, const std::function<int()>& call) {
+  for (Gathered& each : gathered_) each.change.reset();
   handlers_.before_recording(change, thread);
   const Recorder::Call recorded = recorder_.before(change);
   handlers_.after_recording(change, thread);
   recorder_.commit(std::array{&recorded});
   const std::string disk = recorded.journal != nullptr ? recorded.journal->folder() : "";
   with_room(disk, [&] { checked(call(), "make a moved rank's change on this host's disk"); });
+  KnownFolders::forget();
   recorder_.after(recorded, 0);
   recorder_.end_turn();
   if (recorded.journal != nullptr) recorded.journal->sync_outcomes();
@@ -252,7 +268,7 @@ void Turns::start_turn() {
 
 // Empty if the call has been dealt with in another way.
 std::optional<Turns::Recorded> Turns::record_gathered(const Gathered& call) {
-  const std::optional<change::Change> change = call.decode(call.tracee);
+  const std::optional<change::Change> change = call.change ? call.change : call.decode(call.tracee);
   if (!change || reopens(call.thread, *change)) {
     change ? reopen(call.thread, std::get<change::Open>(*change)) : resume(call.thread);
     return std::nullopt;
@@ -373,6 +389,7 @@ bool Turns::on_returned(pid_t thread, std::optional<long> result) {
 }
 
 bool Turns::end_turn(pid_t thread) {
+  KnownFolders::forget();
   lookups_of_turn_.reset();
   recorder_.end_turn();
   const bool is_synced = host_.attempt(thread, [this] {

@@ -6,7 +6,7 @@
 //
 //   gather   Decode each call, to learn its names.
 //   lock     Lock them all against the other nodes (recording/name_locks.hpp).
-//   record   Decode each call again, as its meaning may have changed until then, and log its undo.
+//   record   Decode each call again, if other nodes could change its meaning, and log its undo.
 //   commit   One tick of the shared clock, one sync and one look at the fence, for all of them.
 //   run      All calls run at once. Each thread goes on when its own has returned.
 //   end      One sync tells the other hosts that the calls are over, and the locks are removed.
@@ -66,6 +66,9 @@ class Turns {
         handlers_(std::move(handlers)),
         host_(std::move(host)) {}
 
+  // True if the call is sure to wait for the turn that runs, so that to decode it now would be a
+  // waste. It is then retried after that turn.
+  [[nodiscard]] bool holds_back(pid_t thread, const user_regs_struct& call);
   // The thread is resumed now, by `start`, or after a later retry. Throws Error.
   void on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder decode);
   // Starts the turn that has gathered. Call it once the stops that are at hand have been handled.
@@ -96,6 +99,7 @@ class Turns {
     WatchedCall::Decoder decode = nullptr;
     NameLocks::Claim claim;
     bool is_alone = false;
+    std::optional<change::Change> change;  // Empty if its meaning may have changed since.
   };
 
   struct Recorded {

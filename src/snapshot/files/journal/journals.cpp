@@ -13,6 +13,7 @@
 #include "snapshot/files/journal/moved_folders.hpp"
 #include "snapshot/files/journal/releases.hpp"
 #include "snapshot/files/journal/store_entries.hpp"
+#include "snapshot/files/known_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -250,9 +251,9 @@ void Journals::check_fence_at(const std::string& path) const {
 }
 
 std::optional<Journals::Disk> Journals::disk_of(const std::string& folder) const {
-  const std::optional<Status> status = cached_status_of(folder);
-  if (!status) return std::nullopt;
-  return Disk{status->id.device, shares_home_ == true ? 0 : mount_of(folder)};
+  const std::optional<std::uint64_t> device = KnownFolders::device_of(folder);
+  if (!device) return std::nullopt;
+  return Disk{*device, shares_home_ == true ? 0 : mount_of(folder)};
 }
 
 // The highest folder that can be written is the least likely to be moved or removed by the job.

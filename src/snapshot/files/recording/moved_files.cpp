@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "snapshot/files/known_folders.hpp"
 #include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracee.hpp"
@@ -67,14 +68,13 @@ std::optional<Target> find_moved(int handle, FileId id, bool may_have_name, Jour
 }  // namespace
 
 bool is_on_fuse(const std::string& file) {
-  const std::optional<Status> status = cached_status_of(file);
-  if (!status) return false;
+  const std::optional<std::uint64_t> device = KnownFolders::device_of(file);
+  if (!device) return false;
   static std::map<std::uint64_t, bool> by_device;
-  if (const auto known = by_device.find(status->id.device); known != by_device.end())
-    return known->second;
+  if (const auto known = by_device.find(*device); known != by_device.end()) return known->second;
   struct statfs disk {};
   if (::statfs(file.c_str(), &disk) != 0) return errno == ENOENT;  // That went by the old name too.
-  return by_device[status->id.device] = disk.f_type == fuse_magic;
+  return by_device[*device] = disk.f_type == fuse_magic;
 }
 
 // A seek from the end asks about the open file itself. This one fails, so it moves nothing, but
