@@ -180,6 +180,11 @@ class Waiter {
            folder = parent_of(folder)) {
         const bool is_nearest = std::ranges::none_of(
             with_run, [&](auto& each) { return is_at_or_under(each, folder); });
+        // These come first, since a run may end as soon as it has been asked.
+        const auto [earlier, is_first_look] = earlier_starts_.try_emplace(folder);
+        for (const auto& run :
+             is_first_look ? finished_runs_in(folder) : std::vector<FinishedRun>())
+          earlier->second.insert(run.begun_ns);
         if (ask_runs_in(folder, path, changed_ns, is_nearest)) with_run.push_back(folder);
         is_from_other_run |= ask_finished_runs_in(folder, real, changed_ns, is_nearest);
         if (folder == "/") break;
@@ -211,9 +216,6 @@ class Waiter {
   bool ask_finished_runs_in(const std::string& folder, const std::string& real,
                             std::int64_t changed_ns, bool may_vouch) {
     std::vector<FinishedRun> runs = finished_runs_in(folder);
-    const auto [earlier, is_first_look] = earlier_starts_.try_emplace(folder);
-    for (const FinishedRun& run : is_first_look ? runs : std::span<FinishedRun>())
-      earlier->second.insert(run.begun_ns);
     // An earlier build notes only the time of its end.
     const std::int64_t end_ns = last_end_in(folder, true);
     const bool is_unlisted = runs.empty() && changed_ns <= end_ns;
@@ -222,7 +224,7 @@ class Waiter {
     bool is_from_other_run = is_unlisted;
     for (const FinishedRun& run : runs) {
       if (!may_vouch || !run.has_made(real, changed_ns)) continue;
-      const bool is_current = !earlier->second.contains(run.begun_ns);
+      const bool is_current = !earlier_starts_.at(folder).contains(run.begun_ns);
       (is_asked_for(run, is_current) ? is_vouched_for_ : is_from_other_run) = true;
     }
     if (is_from_other_run && takes_finished_) ended_in_.insert(folder);
