@@ -5,7 +5,6 @@ Nobody else touches a file, so each job has to succeed, keep nothing, and leave 
 
 import os
 import random
-import re
 import signal
 
 import pytest
@@ -119,11 +118,5 @@ def test_the_files_are_those_of_a_run_without_faults(new_job, seed):
 
 @pytest.mark.search
 @pytest.mark.parametrize("seed", range(40, 500))
-def test_so_they_are_in_many_more_cases(new_job, request, seed):
-    case = Case(seed, [*QUICK, "frozen node"])
-    saved = case.steps[:case.struck_at if case.fault == "stop" else case.saved_at * case.is_saved]
-    if any(re.search("(rm|gzip -nf|sed -i .*) (list|table);", step) for step in saved):
-        # Known issue (other): The long search of inherited descriptors gives no verdict on a case that saves an inherited file
-        # without a name, since two issues above strike some of those.
-        request.applymarker(pytest.mark.xfail(reason="it saves an inherited file without a name: see test_protect_standard_input.py"))
-    check(new_job, case)
+def test_so_they_are_in_many_more_cases(new_job, seed):
+    check(new_job, Case(seed, [*QUICK, "frozen node"]))
