@@ -423,6 +423,32 @@ std::uint64_t next_data_in(int file, std::uint64_t offset) {
   return errno == ENXIO ? UINT64_MAX : offset;
 }
 
+// SEEK_HOLE would walk a dense file to its end for each range. Steps that double while the data
+// goes on take few calls, and overshoot it by no more than its own size.
+Extents data_in(int file, Extent range) {
+  constexpr std::uint64_t step_min = 64 << 10;
+  Extents data;
+  const std::optional<Status> status = cached_status_of(file);
+  if (range.end - range.begin <= step_min || !status || status->stamp.size <= step_min) {
+    data.add(range);
+    return data;
+  }
+  for (std::uint64_t offset = range.begin; offset < range.end;) {
+    const std::uint64_t begin = next_data_in(file, offset);
+    if (begin >= range.end) break;
+    offset = begin >= status->stamp.size
+                 ? range.end
+                 : std::min(begin + std::max(data.run_before(begin), step_min), range.end);
+    data.add({begin, offset});
+  }
+  return data;
+}
+
+bool is_all_zeros(ByteView bytes) {
+  return bytes.empty() || (bytes.front() == std::byte{} &&
+                           std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
 bool is_hole(int file, std::uint64_t offset, std::uint64_t size) {
   struct stat status {};
   return ::fstat(file, &status) == 0 && status.st_blocks * S_BLKSIZE < status.st_size &&

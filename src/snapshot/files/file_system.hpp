@@ -18,6 +18,7 @@
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/wire.hpp"
+#include "snapshot/files/extents.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -196,6 +197,10 @@ void make_private_folder(const std::string& path);
                             std::string_view path);
 // The first offset from `offset` on that is not in a hole. UINT64_MAX if there is none.
 [[nodiscard]] std::uint64_t next_data_in(int file, std::uint64_t offset);
+// The parts of `range` that may have data. The rest is holes, or lies beyond the file's end. Ask
+// before reading any of it: reserved space counts as data once the kernel has read ahead into it.
+[[nodiscard]] Extents data_in(int file, Extent range);
+[[nodiscard]] bool is_all_zeros(ByteView bytes);
 // Whether that part of a file has no blocks, not even reserved ones.
 [[nodiscard]] bool is_hole(int file, std::uint64_t offset, std::uint64_t size);
 // Makes it so, and leaves the file's size alone. False if the file system cannot.

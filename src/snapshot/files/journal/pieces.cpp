@@ -133,7 +133,7 @@ struct PieceMatcher::Piece {
 
   [[nodiscard]] bool matches(ByteView block) const {
     const ByteView bytes = block.subspan(begin, size);
-    return hash ? checksum(bytes) == *hash : std::ranges::all_of(bytes, is_zero);
+    return hash ? checksum(bytes) == *hash : is_all_zeros(bytes);
   }
 
   void put_displaced_into(std::span<std::byte> block) const {
@@ -146,6 +146,9 @@ struct PieceMatcher::Piece {
 PieceMatcher::PieceMatcher(int file, std::vector<const Written*> writes)
     : file_(file), writes_(std::move(writes)), tallies_(writes_.size()) {
   std::ranges::stable_sort(writes_, {}, &Written::offset);
+  for (const Written* write : writes_) {
+    if (!write->hashes.empty()) hashed_.add({write->offset, write->end()});
+  }
 }
 
 std::vector<PieceMatcher::Piece> PieceMatcher::pieces_in(std::uint64_t block) {
@@ -177,6 +180,7 @@ std::vector<PieceMatcher::Piece> PieceMatcher::pieces_in(std::uint64_t block) {
 // as all are.
 void PieceMatcher::match_block(MatchedBlock& block, bool is_exhaustive) {
   std::vector<Piece> pieces = pieces_in(block.offset);
+  if (pieces.empty()) return;
   earlier_.assign(block.bytes.begin(), block.bytes.end());
   earlier_.resize(piece_size_max);
   const Mask present = mask_of(0, block.bytes.size());
@@ -254,11 +258,18 @@ void PieceMatcher::for_each_block(Extent range,
   }
 }
 
-void PieceMatcher::match(Extent range, const std::function<void(const MatchedBlock&)>& visit) {
-  for_each_block(range, [&](MatchedBlock& block) {
-    match_block(block, false);
-    visit(block);
-  });
+void PieceMatcher::match(Extent range, const std::function<void(const MatchedBlock&)>& visit,
+                         const Extents& also) {
+  Extents parts = data_in(file_, range);
+  for (const Extent part : hashed_.within(range)) parts.add(part);
+  for (const Extent part : also.within(range)) parts.add(part);
+  for (const auto [begin, end] : parts.runs()) {
+    for_each_block({std::max(begin, unmatched_), end}, [&](MatchedBlock& block) {
+      match_block(block, false);
+      visit(block);
+      unmatched_ = block.offset + piece_size_max;
+    });
+  }
 }
 
 bool PieceMatcher::is_found(std::size_t index) const {
@@ -336,12 +347,12 @@ PieceMatcher::Folded PieceMatcher::fold(bool keeps_moved) {
   if (writes_.empty()) return folded;
   const Written& newest = **std::ranges::max_element(writes_, {}, &Written::time_ns);
   const Written like{.file = newest.file, .time_ns = newest.time_ns};
-  Extents written;
   Extents holes;
-  for (const Written* write : writes_)
-    (write->hashes.empty() ? holes : written).add({write->offset, write->end()});
+  for (const Written* write : writes_) {
+    if (write->hashes.empty()) holes.add({write->offset, write->end()});
+  }
   Extents blocks;  // Those that a hole begins in may have displaced bytes to pass on.
-  for (const auto [begin, end] : written.runs())
+  for (const auto [begin, end] : hashed_.runs())
     blocks.add({block_of(begin), block_of(end - 1) + piece_size_max});
   for (const auto [begin, end] : holes.runs())
     blocks.add({block_of(begin), block_of(begin) + piece_size_max});
@@ -353,7 +364,7 @@ PieceMatcher::Folded PieceMatcher::fold(bool keeps_moved) {
                 ByteView(earlier_).subspan(begin - block.offset, end - begin));
     }
     for (const auto [begin, end] : block.runs(false)) {
-      if (written.first_from(begin).begin < end) folded.is_whole = false;
+      if (hashed_.first_from(begin).begin < end) folded.is_whole = false;
     }
   };
   for (const Extent range : blocks.runs()) for_each_block(range, fold_block);

@@ -66,8 +66,10 @@ class PieceMatcher {
   // The records have to outlive this object.
   PieceMatcher(int file, std::vector<const Written*> writes);
 
-  // Visits each block that has a part of `range`, in order. Ranges have to ascend too.
-  void match(Extent range, const std::function<void(const MatchedBlock&)>& visit);
+  // Visits each block that has a part of `range`, in order. Ranges have to ascend too. It may pass
+  // over a hole, unless a write with hashes or `also` has a part of that.
+  void match(Extent range, const std::function<void(const MatchedBlock&)>& visit,
+             const Extents& also = {});
   // After that, looks for the writes that have been pushed on from their recorded offsets, and
   // takes them out of `unproven`.
   void find_moved(Extents& unproven);
@@ -98,7 +100,9 @@ class PieceMatcher {
 
   int file_;
   std::vector<const Written*> writes_;  // By offset.
-  std::vector<Tally> tallies_;          // One for each of those.
+  Extents hashed_;                      // What those with hashes cover.
+  std::vector<Tally> tallies_;          // One for each write.
+  std::uint64_t unmatched_ = 0;         // Where the last block that `match` has visited ends.
   std::size_t next_ = 0;                // The first write beyond the last block.
   std::vector<std::size_t> active_;     // Those that reach into that block, newest first.
   Bytes earlier_;                       // That block, with the displaced bytes put back.

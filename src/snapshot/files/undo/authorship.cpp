@@ -41,12 +41,17 @@ class Restoration {
       const auto* old = std::get_if<OldBytes>(&step->entry);
       if (old == nullptr) continue;
       const std::uint64_t end = std::min(saturated_sum(old->offset, step->old_size), size_);
-      for (const Extent part : at_risk_.add({old->offset, end})) parts_[part.end] = {part, step};
+      for (const Extent part : at_risk_.add({old->offset, end})) {
+        parts_[part.end] = {part, step};
+        if (!step->was_hole) rewritten_.add(part);
+      }
     }
     for (const Step* step : file.bursts) at_risk_.add({burst_of(step).before.size, UINT64_MAX});
   }
 
   [[nodiscard]] const Extents& at_risk() const { return at_risk_; }
+  // Where old bytes come back. Only there can anything be lost with a zero.
+  [[nodiscard]] const Extents& rewritten() const { return rewritten_; }
 
   // Whether anything is lost with the byte `value` at `offset`. Offsets should ascend.
   [[nodiscard]] bool loses(std::uint64_t offset, std::byte value) {
@@ -66,6 +71,7 @@ class Restoration {
   const History& history_;
   std::uint64_t size_ = UINT64_MAX;  // That the file is left with.
   Extents at_risk_;
+  Extents rewritten_;
   // The OldBytes step that each range is restored from, by the range's end.
   std::map<std::uint64_t, std::pair<Extent, const Step*>> parts_;
   const Step* loaded_step_ = nullptr;
@@ -84,6 +90,9 @@ MatchedBlock by_newest_writes(MatchedBlock block, Extent range = {0, UINT64_MAX}
 // Adds each run of unproven bytes in `block`, from its first byte that would be lost to its last.
 void judge(const MatchedBlock& block, Restoration& restoration, Authorship::Verdict& verdict) {
   for (const auto [begin, end] : block.runs(false)) {
+    if (restoration.rewritten().first_from(begin).begin >= end &&
+        is_all_zeros(block.bytes.subspan(begin - block.offset, end - begin)))
+      continue;
     Extent lost;
     for (std::uint64_t offset = begin; offset < end; ++offset) {
       if (!restoration.loses(offset, block.bytes[offset - block.offset])) continue;
@@ -390,13 +399,11 @@ Authorship::Verdict Authorship::examine(const File& file, int opened, bool loses
                      : (is_recorded && has_one_writer(history_, file)) ||
                            (!is_being_restored(history_, status) &&
                             is_later_than_all(file.bursts, inode_state_of(status)));
-  std::uint64_t next = 0;  // Two ranges may share a block.
-  for (const auto [begin, end] : verdict.at_risk.runs()) {
-    if (end <= next || begin > INT64_MAX / 2) continue;
-    matcher.match({std::max(begin, next), end}, [&](const MatchedBlock& block) {
-      judge(was_changed ? by_newest_writes(block) : block, restoration, verdict);
-      next = block.offset + piece_size_max;
-    });
+  const auto judge_block = [&](const MatchedBlock& block) {
+    judge(was_changed ? by_newest_writes(block) : block, restoration, verdict);
+  };
+  for (const Extent range : verdict.at_risk.runs()) {
+    if (range.begin <= INT64_MAX / 2) matcher.match(range, judge_block, restoration.rewritten());
   }
   verdict.at_risk.remove({status.stamp.size, UINT64_MAX});
   if (verdict.unproven.empty() || is_recorded) return verdict;

@@ -36,7 +36,8 @@ std::vector<NodeId> EarlierResults::askers() const {
 // The job will need as much room again for its new results.
 void EarlierResults::hold(int file, const Extents& bytes, const KeptFolder::Names& names) try {
   struct statvfs disk {};
-  const std::uint64_t size = size_of(bytes.runs());
+  std::uint64_t size = 0;
+  for (const Extent run : bytes.runs()) size += size_of(data_in(file, run).runs());
   if (has_failed_ || (::fstatvfs(file, &disk) == 0 && disk.f_blocks != 0 &&
                       disk.f_bavail * disk.f_frsize < 2 * (held_size_ + size)))
     return;

@@ -72,7 +72,16 @@ bool link_if_possible(int file, const std::string& link, const std::string& name
 
 // Takes out of `left` each block's part that `file` holds just as `kept` does.
 void remove_equal(int kept, int file, Extents& left, const std::function<void()>& on_progress) {
-  for_each_part(left.runs(), [&](Extent part) {
+  const auto size = [](int each) { return status_through(each, path_through(each)).stamp.size; };
+  Extents data;
+  for (const Extent run : left.within({0, std::min(size(kept), size(file))})) {
+    left.remove(run);
+    for (const int each : {kept, file}) {
+      for (const Extent part : data_in(each, run).runs()) data.add(part);
+    }
+  }
+  for (const Extent part : data.runs()) left.add(part);
+  for_each_part(data.runs(), [&](Extent part) {
     const Bytes old = read_at(kept, part.begin, part.end - part.begin, path_through(kept));
     const Bytes now = read_at(file, part.begin, old.size(), path_through(file));
     for (std::size_t begin = 0, end = 0; begin < old.size(); begin = end) {
@@ -157,10 +166,7 @@ KeptFile KeptFolder::keep_bytes(int file, const Extents& extents, const Names& n
   const std::string draft = join(path_, ".bytes." + journal_.writer());
   try {
     const Descriptor copy = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
-    for_each_part(note.extents, [&](Extent part) {
-      const Bytes bytes = read_at(file, part.begin, part.end - part.begin, names.front());
-      write_at(copy.get(), part.begin, bytes, draft);
-    });
+    for (const Extent extent : note.extents) copy_bytes(file, copy.get(), extent, draft);
     if (is_synced_) sync_file(copy.get(), draft);
     write_note(entry, note);
     checked(::rename(draft.c_str(), join(path_, entry).c_str()), "write " + shown(draft));
@@ -212,11 +218,16 @@ std::optional<std::string> KeptFolder::keep_file(int file,
     note.sealed_ns = 0;
     for (const Written* write : writes) hashed.add({write->offset, write->end()});
   }
-  for (const auto [begin, end] : hashed.runs()) {
-    std::ranges::move(hash_pieces({.time_ns = INT64_MAX, .offset = begin, .size = end - begin},
-                                  bytes_of_file(file, begin)),
-                      std::back_inserter(note.known));
+  for (const Extent run : hashed.within({0, status.stamp.size})) {
+    for (const auto [begin, end] : data_in(file, run).runs()) {
+      std::ranges::move(hash_pieces({.time_ns = INT64_MAX, .offset = begin, .size = end - begin},
+                                    bytes_of_file(file, begin)),
+                        std::back_inserter(note.known));
+      hashed.remove({begin, end});
+    }
   }
+  for (const auto [begin, end] : hashed.within({0, status.stamp.size}))  // These are holes.
+    note.known.push_back({.time_ns = INT64_MAX, .offset = begin, .size = end - begin});
   for (const Written* write : PieceMatcher(file, writes).find_absent())
     note.known.push_back(*write);
   write_note(entry, note);
@@ -440,10 +451,7 @@ void KeptFolder::drop_if_unwritten(const std::string& entry,
       on_progress();
       for (const auto [begin, end] : block.runs(false)) {
         const ByteView bytes = block.bytes.subspan(begin - block.offset, end - begin);
-        const bool is_hole =
-            begin >= note->replaced->size &&
-            std::ranges::all_of(bytes, [](std::byte each) { return each == std::byte{}; });
-        if (!is_hole) unproven.add({begin, end});
+        if (begin < note->replaced->size || !is_all_zeros(bytes)) unproven.add({begin, end});
       }
     });
     matcher.find_moved(unproven);
@@ -464,12 +472,11 @@ void KeptFolder::on_checkpoint(std::uint64_t version) const {
 }
 
 // If the place beside the journal cannot be written, the folder stays where it is.
-void KeptFolder::move_out() {
-  Descriptor folder(::open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+void KeptFolder::move_out(Descriptor folder) {
   const std::string job = journal_.writer().substr(0, journal_.writer().find('-'));
   std::string place = journal_.path(fmt::format("../tocsin-kept-{}", job));
   if (status_of(place)) place += fmt::format("-{:08x}", std::random_device()());
-  if (!folder || ::rename(path_.c_str(), place.c_str()) != 0) return;
+  if (::rename(path_.c_str(), place.c_str()) != 0) return;
   moved_ = std::move(folder);
   path_ = path_through(moved_.get());
   ::rmdir(shown(journal_.path()).c_str());  // Another node may have emptied it already.
@@ -482,8 +489,15 @@ void KeptFolder::on_end(const ListKept& end, bool has_had_checkpoint,
   } catch (const Error&) {
     // Another node may be doing the same, or be removing the journal.
   }
-  if (!status_of(path_) || !claim("end")) return;
-  if (end.is_final) move_out();
+  if (!status_of(path_)) return;
+  Descriptor folder(::open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || !claim("end")) return;
+  if (!status_of(path_)) {  // Another node has won, moved the folder and removed its own claim.
+    const std::string moved = path_through(folder.get());
+    for (const std::string& claim : Journal::files_in(moved, claim_prefix)) ::unlink(claim.c_str());
+    return void(::rmdir(shown(moved).c_str()));
+  }
+  if (end.is_final) move_out(std::move(folder));
   Instant reported = Clock::now();
   const auto on_progress = [&] {
     if (Clock::now() < reported + 1s) return;

@@ -109,7 +109,7 @@ class KeptFolder {
   void review_emptied(const std::vector<std::string>& inodes, bool is_final) const;
   [[nodiscard]] std::string offer_for(const std::string& path) const;
   void give_times_back() const;
-  void move_out();
+  void move_out(Descriptor folder);
   void tidy_up(const Kept& kept) const;
   [[nodiscard]] std::vector<std::string> entries() const;
   [[nodiscard]] std::string note_path(const std::string& entry) const;

@@ -510,8 +510,9 @@ void Pass::restore_run(const Step& newest, int file, const std::string& path) {
         wanted.before.modified_ns = step->others_time_ns.value_or(burst->before.modified_ns);
         reverse(wanted, file);
       } else {
-        const OldBytes old = read_old_bytes(history_, *step);
-        if (!step->was_hole || !punch_hole(file, old.offset, step->old_size)) reverse(old, file);
+        const std::uint64_t offset = std::get<OldBytes>(step->entry).offset;
+        if (!step->was_hole || !punch_hole(file, offset, step->old_size))
+          reverse(read_old_bytes(history_, *step), file);
         has_written = journal_.is_networked();
       }
     }

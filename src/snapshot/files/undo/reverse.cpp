@@ -21,7 +21,6 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr mode_t permission_bits = 07777;
-constexpr std::size_t copy_block_size = 1 << 20;
 constexpr std::array access_lists{"system.posix_acl_access", "system.posix_acl_default"};
 
 std::array<timespec, 2> times_for(std::int64_t modified_ns) {
@@ -115,18 +114,6 @@ void check_attribute_call(int result, const std::string& path) {
     throw_system_error("restore an extended attribute of " + path);
 }
 
-void copy_bytes(int from, int to, std::uint64_t size, const std::string& path) {
-  loff_t offset = 0;
-  // Where the file system can, this shares the blocks, or copies them on the server.
-  while (::copy_file_range(from, &offset, to, nullptr, size - offset, 0) > 0) continue;
-  while (std::cmp_less(offset, size)) {
-    const Bytes block = read_at(from, offset, copy_block_size, path);
-    if (block.empty()) break;
-    write_at(to, offset, block, path);
-    offset += block.size();
-  }
-}
-
 void copy_extended_attributes(int from, int to) {
   // A new file inherits its folder's default access control list, which may let others in.
   ::fremovexattr(to, "system.posix_acl_access");
@@ -140,6 +127,27 @@ void copy_extended_attributes(int from, int to) {
 }
 
 }  // namespace
+
+void copy_bytes(int from, int to, Extent range, const std::string& path) {
+  constexpr std::uint64_t block_size = 1 << 20;
+  std::uint64_t reached = 0;
+  for (const auto [begin, end] : data_in(from, range).runs()) {
+    auto offset = static_cast<loff_t>(begin);
+    // Where the file system can, this shares the blocks, or copies them on the server.
+    // That takes a round trip, which few bytes are not worth.
+    loff_t place = offset;
+    while (end - offset >= block_size / 16 &&
+           ::copy_file_range(from, &offset, to, &place, end - offset, 0) > 0)
+      continue;
+    for (reached = offset; reached < end;) {
+      const Bytes block = read_at(from, reached, std::min(block_size, end - reached), path);
+      if (block.empty()) return;
+      write_at(to, reached, block, path);
+      reached += block.size();
+    }
+  }
+  if (reached < range.end) checked(::ftruncate(to, range.end), "write " + shown(path));
+}
 
 void drop_inherited_lists(const Place& place) {
   if (!has_access_lists(place)) return;
@@ -325,7 +333,7 @@ Status make_copy(int handle, const Place& place, std::uint64_t size) {
   const Status status = status_through(original.get(), place.name());
   const Descriptor copy = create_with_layout_of(original.get(), place);
   copy_flags(original.get(), copy.get());
-  copy_bytes(original.get(), copy.get(), std::min(size, status.stamp.size), place.name());
+  copy_bytes(original.get(), copy.get(), {0, std::min(size, status.stamp.size)}, place.name());
   copy_extended_attributes(original.get(), copy.get());
   set_attributes(copy.get(), status.attributes, place.name());
   sync_file(copy.get(), place.name());

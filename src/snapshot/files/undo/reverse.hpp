@@ -34,6 +34,8 @@ void reverse(const Renamed& record);
 // Goes by the inode, for when both names exist.
 [[nodiscard]] bool is_at_new_name(const Renamed& record);
 
+// Copies `range` to the same offsets of `to`, which must end before it. Holes stay holes.
+void copy_bytes(int from, int to, Extent range, const std::string& path);
 // Copies the regular file behind `handle` to a new one. Bytes beyond the first `size` may be left
 // out. Returns the copy's status.
 Status make_copy(int handle, const Place& copy, std::uint64_t size);
