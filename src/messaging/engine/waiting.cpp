@@ -82,6 +82,8 @@ void Engine::block(const std::function<bool()>& condition) {
   Instant counted_until;
   std::uint64_t calls_seen = calls_ended_;
   Instant others_ended;
+  // A caller that retries may find each of its waits over at once, and would never get to sleep.
+  thread_gate_.give_way();
   for (bool moved = progress(); !condition();) {
     if (thread_gate_.give_way()) moved = was_nudged_ = true;
     moved |= take_turn();

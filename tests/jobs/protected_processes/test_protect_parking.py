@@ -338,3 +338,14 @@ def test_a_job_that_never_stops_spawning_is_saved(job):
         checkpoint(job)
         assert kill_rank(job, rank)["version"] > 0
     finish(job, 2)
+
+
+@pytest.mark.usefixtures("as_root")
+def test_a_rank_whose_spawn_is_sent_back_at_once_lets_itself_be_parked(job):
+    """On one core, an agent with real-time priority has answered before the rank would sleep."""
+    job.start(PARKING, "spawning", ranks=1, flags=ON_DEMAND, under=["taskset", "-c", str(max(os.sched_getaffinity(0)))])
+    job.wait_for_output("^ready")
+    for _ in range(5):
+        checkpoint(job)
+    assert not job.events("parking_failed")
+    finish(job, 2)  # The spawned processes come in pairs.
