@@ -14,6 +14,7 @@
 #include "snapshot/image/host.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/save_streams.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -36,19 +37,7 @@ Descriptor open_pipe(const std::string& path) {
 
 void refill(int writer, ByteView bytes) {
   if (!bytes.empty() && ::write(writer, bytes.data(), bytes.size()) != std::ssize(bytes))
-    throw Error("cannot put back the unread bytes of a pipe or a socket");
-}
-
-void refill_pipe(int pipe, SavedEnd reader) {
-  ByteView rest = reader.image->bytes(reader.file->details);
-  ::fcntl(pipe, F_SETFL, O_NONBLOCK | O_DIRECT);
-  for (const std::size_t size : reader.image->array<std::uint32_t>(reader.file->packets)) {
-    const ByteView packet = rest.first(std::min(size, rest.size()));
-    refill(pipe, packet);
-    rest = rest.subspan(packet.size());
-  }
-  ::fcntl(pipe, F_SETFL, O_NONBLOCK);
-  refill(pipe, rest);
+    throw Error("cannot put back the unread bytes of a socket");
 }
 
 std::array<int, 2> make_pipe_ends(SavedEnd first, SavedEnd second) {
@@ -56,7 +45,9 @@ std::array<int, 2> make_pipe_ends(SavedEnd first, SavedEnd second) {
   ::fcntl(pipe.get(), F_SETPIPE_SZ, static_cast<int>(first.file->position));
   // Each end that can read has a copy of the same bytes.
   const SavedEnd reader = first.file->details.size > 0 || second.file == nullptr ? first : second;
-  refill_pipe(pipe.get(), reader);
+  if (!fill_pipe(pipe.get(), reader.image->bytes(reader.file->details),
+                 reader.image->bytes(reader.file->packets)))
+    throw Error("cannot put back the unread bytes of a pipe\n  Raise fs.pipe-user-pages-soft.");
   const auto open_end = [&](const OpenFile* end) {
     const int access = end != nullptr ? end->status_flags & O_ACCMODE : O_WRONLY;
     const ShortText link("/proc/self/fd/{}", pipe.get());

@@ -19,6 +19,7 @@
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/save_descriptors.hpp"
 #include "snapshot/image/save_memory.hpp"
+#include "snapshot/image/save_streams.hpp"
 #include "snapshot/image/true_name.hpp"
 #include "snapshot/image/write_image.hpp"
 
@@ -157,6 +158,9 @@ Saved save(const Targets& targets, const Exclusions& exclusions) {
   return saved;
 }
 
-void resume() { release_threads(); }
+void resume() {
+  enlarge_pipes();
+  release_threads();
+}
 
 }  // namespace tocsin::image

@@ -9,6 +9,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <bitset>
 #include <cstring>
 #include <utility>
 
@@ -21,6 +22,12 @@
 
 namespace tocsin::image {
 namespace {
+
+constexpr int usual_capacity = 16 * page_size;
+constexpr int least_capacity = 2 * page_size;
+
+// By descriptor, the pipes that an image describes as smaller than they are. See `enlarge_pipes`.
+std::bitset<1 << 16> understated_pipes;
 
 int unread_size(int stream) {
   int size = 0;
@@ -60,28 +67,56 @@ bool has_no_writer(int pipe) {
       [&](int, int writer) { return raw::tee(pipe, writer, 1, SPLICE_F_NONBLOCK) == 0; });
 }
 
-// A read stops at the end of each packet, as a writer with O_DIRECT makes them. So one more byte
-// follows the copy, to show whether that ends with a packet.
+// Moves the bytes of `file` from a pipe into the draft. A read stops at the end of each packet, as
+// a writer with O_DIRECT makes them. So one more byte follows them, to show whether they end with
+// one.
+bool drain_pipe(Draft& draft, OpenFile& file, int reader, int writer) {
+  const auto size = static_cast<int>(file.details.size);
+  const std::size_t offset = draft.blob.size();
+  bool is_followed = false;
+  for (int done = 0; done < size + (is_followed ? 1 : 0);) {
+    is_followed = is_followed || raw::write(writer, "", 1, 0, writer, unwatched_mark) == 1;
+    const auto count =
+        static_cast<int>(raw::read(reader, draft.at(file.details) + done, size + 1 - done));
+    if (count <= 0) return false;
+    done += count;
+    if (done < size || (done == size && is_followed)) draft.add_object<std::uint32_t>(count);
+  }
+  file.packets = draft.since(offset);
+  return true;
+}
+
+// Takes the bytes out of the pipe itself, and puts them back. Its other holders are parked, and are
+// saved one at a time.
+bool copy_pipe_in_place(Draft& draft, OpenFile& file) {
+  const raw::File pipe(
+      raw::open(ShortText("/proc/self/fd/{}", file.number).c_str(), O_RDWR | O_NONBLOCK));
+  return pipe.get() >= 0 && file.details.size <= file.position &&
+         drain_pipe(draft, file, pipe.get(), pipe.get()) &&
+         fill_pipe(pipe.get(), {draft.at(file.details), file.details.size},
+                   {draft.at(file.packets), file.packets.size});
+}
+
 bool copy_pipe(Draft& draft, OpenFile& file, int size) {
-  file.details = draft.add_room(size + 1);
+  // A pipe that is drained has to have its packets noted, so their room is made sure of first.
+  const std::size_t offset = draft.blob.size();
+  draft.add_room(size + 1 + (file.position / page_size + 2) * sizeof(std::uint32_t));
   if (draft.has_overflowed()) return true;
+  draft.blob.shrink_to(offset);
+  file.details = draft.add_room(size + 1);
   file.details.size = size;
   return with_pipe([&](int reader, int writer) {
     raw::fcntl(writer, F_SETPIPE_SZ, file.position);
-    if (raw::tee(file.number, writer, size, SPLICE_F_NONBLOCK) != size) return false;
-    const std::size_t offset = draft.blob.size();
-    bool is_followed = false;
-    for (int done = 0; done < size;) {
-      is_followed = is_followed || raw::write(writer, "", 1, 0, writer, unwatched_mark) == 1;
-      const auto count =
-          static_cast<int>(raw::read(reader, draft.at(file.details) + done, size + 1 - done));
-      if (count <= 0) return false;
-      done += count;
-      if (done < size || (done == size && is_followed)) draft.add_object<std::uint32_t>(count);
-    }
-    file.packets = draft.since(offset);
-    return true;
+    return raw::tee(file.number, writer, size, SPLICE_F_NONBLOCK) == size
+               ? drain_pipe(draft, file, reader, writer)
+               : copy_pipe_in_place(draft, file);
   });
+}
+
+// Whether the user's pipes have used up fs.pipe-user-pages-soft, so that none can grow.
+bool is_pipe_allowance_spent() {
+  return with_pipe(
+      [](int reader, int) { return raw::fcntl(reader, F_GETPIPE_SZ) < usual_capacity; });
 }
 
 // The lowest number under which the process has the pipe's other end, or -1.
@@ -250,8 +285,34 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
   const int capacity = raw::fcntl(file.number, F_GETPIPE_SZ);
   file.position = capacity;
   const int size = unread_size(file.number);
+  if (size == 0 && capacity == usual_capacity &&
+      std::cmp_less(file.number, understated_pipes.size()) && is_pipe_allowance_spent()) {
+    file.position = least_capacity;
+    understated_pipes.set(file.number);
+  }
   if (access == O_WRONLY || size == 0 || copy_pipe(draft, file, size)) return std::nullopt;
   return cannot("copy a pipe");
+}
+
+void enlarge_pipes() {
+  for (std::size_t number = 0; understated_pipes.any(); understated_pipes.reset(number++)) {
+    if (understated_pipes[number]) raw::fcntl(number, F_SETPIPE_SZ, usual_capacity);
+  }
+}
+
+bool fill_pipe(int pipe, ByteView bytes, ByteView packet_sizes) {
+  const auto put = [&](std::size_t size, int flags) {
+    const ByteView part = bytes.first(std::min(size, bytes.size()));
+    bytes = bytes.subspan(part.size());
+    raw::fcntl(pipe, F_SETFL, O_NONBLOCK | flags);
+    return raw::write(pipe, part.data(), part.size(), 0, pipe, unwatched_mark) == std::ssize(part);
+  };
+  for (std::uint32_t size = 0; packet_sizes.size() >= sizeof size;
+       packet_sizes = packet_sizes.subspan(sizeof size)) {
+    std::memcpy(&size, packet_sizes.data(), sizeof size);
+    if (!put(size, O_DIRECT)) return false;
+  }
+  return put(bytes.size(), 0);
 }
 
 MaybeObstacle describe_named_pipe(Draft& draft, std::size_t index, std::string_view path) {

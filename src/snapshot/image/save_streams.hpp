@@ -18,4 +18,11 @@ namespace tocsin::image {
                                                 std::string_view path);
 [[nodiscard]] MaybeObstacle describe_socket(Draft& draft, std::size_t index);
 
+// Once a user has too many pipes, none can grow, and small ones count too. So in that state an
+// image has its empty pipes as small, which leaves room for all the node's full ones in a restore.
+// This gives them their size back, as far as it can, when every process is ready to go on.
+void enlarge_pipes();
+// Writes unread bytes back, the first of them as packets. `packet_sizes` has 32 bits for each.
+[[nodiscard]] bool fill_pipe(int pipe, ByteView bytes, ByteView packet_sizes);
+
 }  // namespace tocsin::image
