@@ -4,9 +4,18 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/descriptor.hpp"
 
 namespace tocsin::agent {
+namespace {
+
+// A channel, a doorbell, two for output and two for each KillGuard.
+constexpr std::size_t for_each_rank = 8;
+constexpr std::size_t for_the_rest = 64;
+
+}  // namespace
 
 void raise_descriptor_limit() {
   rlimit limit{};
@@ -18,10 +27,11 @@ void raise_descriptor_limit() {
 std::size_t descriptor_limit() { return ::sysconf(_SC_OPEN_MAX); }
 
 std::size_t descriptors_needed(std::size_t rank_count) {
-  // A channel, a doorbell, two for output and two for each KillGuard.
-  constexpr std::size_t for_each_process = 8;
-  constexpr std::size_t for_the_rest = 64;
-  return rank_count * for_each_process + for_the_rest;
+  return rank_count * for_each_rank + for_the_rest;
+}
+
+std::size_t ranks_within_descriptor_limit() {
+  return (std::max(descriptor_limit(), for_the_rest) - for_the_rest) / for_each_rank;
 }
 
 std::size_t descriptors_for_checkpoints(std::size_t rank_count) {

@@ -10,6 +10,8 @@ void raise_descriptor_limit();
 [[nodiscard]] std::size_t descriptor_limit();
 // How many the agent of a node with `rank_count` ranks needs.
 [[nodiscard]] std::size_t descriptors_needed(std::size_t rank_count);
+// The most ranks for which that is within the limit.
+[[nodiscard]] std::size_t ranks_within_descriptor_limit();
 // How many more it needs if those ranks take checkpoints.
 [[nodiscard]] std::size_t descriptors_for_checkpoints(std::size_t rank_count);
 // Whether about three quarters of the limit are in use.

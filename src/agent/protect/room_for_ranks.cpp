@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/job/wording.hpp"
+#include "agent/limits.hpp"
 #include "protocol/checkpoints/crowding.hpp"
 #include "store/memory/spare_memory.hpp"
 
@@ -20,7 +21,16 @@ RoomForRanks::RoomForRanks(const AgentContext& context, std::function<bool()> is
 
 void RoomForRanks::on_measured(const protocol::Placement& placement,
                                const std::map<NodeId, HostLoad>& loads) {
-  placement_ = placement;
+  const bool is_first = std::exchange(placement_, placement).blocks().empty();
+  const AgentSettings& settings = context_.settings;
+  if (const std::size_t ranks = 2 * placement.largest_block();
+      is_first && context_.first_live_node() == settings.self && settings.nodes.size() > 1 &&
+      settings.spare_nodes == 0 && ranks > ranks_within_descriptor_limit()) {
+    context_.print(
+        fmt::format("this host has too few file descriptors to take over a lost node's ranks\n"
+                    "Raise `ulimit -n` to {}, or give the job --spare-nodes.",
+                    descriptors_needed(ranks) + descriptors_for_checkpoints(ranks)));
+  }
   for (const auto& [host, load] : loads) {
     const std::size_t count = placement.ranks_on(host).size();
     for (const protocol::Placement::Block& block : placement.blocks_on(host))
@@ -41,12 +51,34 @@ HostLoad RoomForRanks::load_on(NodeId host, const protocol::Placement& placement
 std::optional<protocol::Recovery::Room> RoomForRanks::statement() const {
   const protocol::SharedMachines machines = shared_machines(context_.settings);
   const NodeId self = context_.settings.self;
-  const protocol::Recovery::Room room{self, protocol::machine_of(self, machines),
-                                      ranks_max(machines)};
+  protocol::Recovery::Room room{self, protocol::machine_of(self, machines),
+                                ranks_max_by_memory(machines)};
+  if (const auto limit = ranks_max_by_descriptors())
+    room.ranks_max = std::min(*limit, room.ranks_max.value_or(*limit));
   return room.ranks_max || room.machine != self ? std::optional(room) : std::nullopt;
 }
 
-std::optional<std::uint32_t> RoomForRanks::ranks_max(
+// The limit is each agent's own, so the nodes of one machine cannot pool what is left of theirs.
+std::optional<std::uint32_t> RoomForRanks::ranks_max_by_descriptors() const {
+  const std::size_t limit = ranks_within_descriptor_limit();
+  if (placement_.blocks().empty() || limit >= context_.settings.rank_count) return std::nullopt;
+  std::size_t total = 0;
+  const std::vector<NodeId> nodes = nodes_on_own_machine(context_.settings);
+  for (const NodeId node : nodes) {
+    const std::size_t own = placement_.ranks_on(node).size();
+    const std::size_t left = limit - std::min(limit, own);
+    if (!context_.node.is_evicted(node)) total += own + left - left % placement_.largest_block();
+  }
+  return nodes.empty() ? limit : total;
+}
+
+std::string_view RoomForRanks::what_is_lacking() const {
+  const bool lacks_descriptors =
+      ranks_max_by_descriptors() && !ranks_max_by_memory(shared_machines(context_.settings));
+  return lacks_descriptors ? "the file descriptors (see `ulimit -n`)" : "the memory";
+}
+
+std::optional<std::uint32_t> RoomForRanks::ranks_max_by_memory(
     const protocol::SharedMachines& machines) const {
   // If one mpiexec runs every node, the lost ranks have left their memory free.
   if (context_.settings.nodes_per_mpiexec == context_.settings.nodes.size()) return std::nullopt;
@@ -99,10 +131,10 @@ void RoomForRanks::wait_for_host(Attempt& attempt) {
   if (context_.first_live_node() != context_.settings.self) return;
   wait_ = context_.waits.add(WaitKind::program,
                              "a host to join, since none has room for the lost ranks");
-  context_.print(fmt::format(
-      "no host has the memory for the lost ranks, so the job waits up to {} for one to join\n"
-      "Bring one in with `tocsin join HOST`, or with `mpiexec --join`.",
-      in_words(context_.settings.outage_timeout)));
+  context_.print(
+      fmt::format("no host has {} for the lost ranks, so the job waits up to {} for one to join\n"
+                  "Bring one in with `tocsin join HOST`, or with `mpiexec --join`.",
+                  what_is_lacking(), in_words(context_.settings.outage_timeout)));
 }
 
 void RoomForRanks::stop_waiting() {
@@ -118,7 +150,7 @@ void RoomForRanks::check_wait() {
   waiting_attempt_->attribution().stop(
       {static_cast<std::uint8_t>(is_saved ? saved_status : 1),
        fmt::format(
-           "the job stopped because no host had the memory for the lost ranks\n{}",
+           "the job stopped because no host had {} for the lost ranks\n{}", what_is_lacking(),
            is_saved
                ? "Run it again on enough hosts, to go on from its last checkpoint."
                : "Give it --spare-nodes to avoid that, or a --checkpoint-dir to resume from.")});

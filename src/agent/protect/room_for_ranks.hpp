@@ -11,8 +11,8 @@
 
 namespace tocsin::agent {
 
-// Keeps a rollback from giving this machine more ranks than fit in its memory. The OOM killer would
-// end them, and they would then move on to overfill the next host.
+// Keeps a rollback from giving this machine more ranks than it has the memory or the descriptors
+// for. They would fail, and would then move on to overfill the next host.
 //
 // The ranks of a logical node share memory, so they move together. If no host has room for them,
 // the job waits for one to join, and stops after --outage-timeout.
@@ -41,8 +41,11 @@ class RoomForRanks {
 
  private:
   // Sizes that are unknown set no limit.
-  [[nodiscard]] std::optional<std::uint32_t> ranks_max(
+  [[nodiscard]] std::optional<std::uint32_t> ranks_max_by_memory(
       const protocol::SharedMachines& machines) const;
+  [[nodiscard]] std::optional<std::uint32_t> ranks_max_by_descriptors() const;
+  // Completes "no host has".
+  [[nodiscard]] std::string_view what_is_lacking() const;
   // For ranks whose images are `packed_share` of their memory.
   [[nodiscard]] std::int64_t memory_for_ranks(double packed_share) const;
   void check_wait();

@@ -1,14 +1,19 @@
 """What has been confirmed can be restored, under the limits that it ran with."""
 
 import os
+from pathlib import Path
 
 import pytest
-from harness import program
+from gating import checkpoint_at, open_gate, roll_back_at, start
+from harness import BUILD, program, users
 from protecting import ORDINARY, check_files, finish, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 
 RESTORING = program("restoring")
+PIPES_ALLOWED = int(Path("/proc/sys/fs/pipe-user-pages-soft").read_text()) // 16
+
+needs_allowance = pytest.mark.skipif(not (0 < PIPES_ALLOWED <= 4096 and users.can_reach(BUILD)), reason="needs a user of its own, with few pipes")
 
 
 def roll_back_once(job, *command, ranks=1, **options):
@@ -60,3 +65,56 @@ def test_a_restored_thread_can_lock_a_robust_mutex(job):
 
 def test_a_thread_keeps_its_files_in_proc_its_timers_and_its_barriers(job):
     roll_back_once(job, RESTORING, "thread_state")
+
+
+@needs_allowance
+@pytest.mark.usefixtures("as_lone_user")
+def test_pipes_come_back_though_the_user_has_too_many_for_any_to_grow(job):
+    ranks = 8
+    start(job, f"""
+empty, stream, packets, text = os.pipe(), os.pipe(), os.pipe2(os.O_DIRECT), os.urandom(20_000)
+mpi.MPI_Barrier(WORLD)
+idle = [os.pipe() for _ in range({PIPES_ALLOWED // ranks + 20})]
+worker = Worker(lambda: iter([1]))
+mpi.MPI_Barrier(WORLD)
+assert fcntl.fcntl(os.pipe()[0], fcntl.F_GETPIPE_SZ) < 20_000
+for _ in range(3):
+    os.write(stream[1], text)
+    for size in range(1, 6): os.write(packets[1], text[:size])
+    gate()
+    assert os.read(stream[0], 99_999) == text and [len(os.read(packets[0], 99)) for _ in range(5)] == [1, 2, 3, 4, 5]
+    assert not select.select([stream[0], packets[0]], [], [], 0)[0]
+worker.finish()
+""", ranks=ranks, under=["prlimit", "--nofile=9000"])
+    checkpoint_at(job, 1)
+    open_gate(job, 1)
+    roll_back_at(job, 2, 3)
+    assert job.wait() == 0
+
+
+@needs_allowance
+@pytest.mark.usefixtures("as_lone_user")
+def test_an_empty_pipe_gets_its_size_back_though_the_user_has_too_many(job):
+    start(job, f"""
+first, *idle = [os.pipe() for _ in range({PIPES_ALLOWED + 20})]
+gate()
+assert fcntl.fcntl(first[0], fcntl.F_GETPIPE_SZ) == 65_536
+""", under=["prlimit", "--nofile=9000"])
+    roll_back_at(job, 1)
+    assert job.wait() == 0
+
+
+@pytest.mark.parametrize("limit", [448, 1024])
+@pytest.mark.usefixtures("as_lone_user")
+def test_a_lost_nodes_ranks_go_only_to_a_host_with_the_descriptors_for_them(job, limit):
+    flags = ["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved", "--outage-timeout", "5s"]
+    job.start(ORDINARY, "messages", ranks=3 * 26, nodes=3, flags=flags, under=["prlimit", f"--nofile={limit}"])
+    job.wait_for_output("^running", count=3 * 26)
+    assert tocsin(job, "checkpoint").returncode == 0
+    job.kill_nodes(1)
+    if limit == 448:
+        assert job.wait() == 85 and "no host had the file descriptors" in job.stderr
+    else:
+        job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the rollback")
+        finish(job, 3 * 26)
+    assert ("too few file descriptors to take over" in job.stderr) == (limit == 448)
