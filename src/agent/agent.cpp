@@ -32,6 +32,8 @@ protocol::Settings protocol_settings(const AgentSettings& settings, NodeId self)
   return {.job = settings.job,
           .self = self,
           .node_count = settings.founder_count(),
+          // A protected job takes no ids from these ranges.
+          .ranks_per_node = settings.protect ? 0 : shape_of(settings).largest_block(),
           .pause_tolerance = settings.pause_tolerance,
           .stall_timeout = settings.stall_timeout,
           .outage_timeout = settings.outage_timeout,

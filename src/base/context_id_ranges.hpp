@@ -1,4 +1,4 @@
-// Each node that joins a job owns a range of context ids, above those of the founders.
+// Which node owns which context ids. Each that joins a job has a range above those of the founders.
 #pragma once
 
 #include <algorithm>
@@ -8,21 +8,34 @@
 
 namespace tocsin {
 
-// Where the range begins for the node that joins after `earlier` others. Every process maps four
-// bytes for each id, so only the first ranges are as large as a founder's.
-[[nodiscard]] constexpr std::uint32_t first_context_id_of_newcomer(std::size_t founder_count,
-                                                                   std::size_t earlier) {
-  constexpr std::size_t large_count = 256;
-  constexpr std::size_t large_size = 1 << 14;
-  constexpr std::size_t small_size = 1 << 11;
-  const std::size_t large = std::min(earlier, large_count);
-  return static_cast<std::uint32_t>(context_id_limit(founder_count) + large * large_size +
-                                    (earlier - large) * small_size);
-}
+struct ContextIdRanges {
+  // How many communicators each process can be the first member of, whatever the others hold.
+  static constexpr std::size_t ids_per_rank = 2048;
 
-[[nodiscard]] constexpr std::uint32_t context_id_total(std::size_t founder_count) {
-  return first_context_id_of_newcomer(founder_count, admissions_max);
-}
+  std::size_t founder_count = 1;
+  std::size_t ranks_per_node = 0;  // The most that a founder starts with.
+
+  // Up to here, id `first_dynamic_context_id + k` belongs to founder `k % founder_count`.
+  [[nodiscard]] constexpr std::uint32_t founders_end() const {
+    const std::size_t each = (1 << 14) + ranks_per_node * ids_per_rank;
+    return static_cast<std::uint32_t>(
+        std::min<std::size_t>((1 << 20) + founder_count * each, 1U << 31));
+  }
+
+  // Where the range begins for the node that joins after `earlier` others. Every process maps four
+  // bytes for each id, so these ranges are smaller than a founder's, and the late ones the
+  // smallest.
+  [[nodiscard]] constexpr std::uint32_t first_of_newcomer(std::size_t earlier) const {
+    constexpr std::size_t large_count = 256;
+    constexpr std::size_t large_size = 1 << 14;
+    constexpr std::size_t small_size = 1 << 11;
+    const std::size_t large = std::min(earlier, large_count);
+    return static_cast<std::uint32_t>(founders_end() + large * large_size +
+                                      (earlier - large) * small_size);
+  }
+
+  [[nodiscard]] constexpr std::uint32_t end() const { return first_of_newcomer(admissions_max); }
+};
 
 // Nothing is revoked under protection, so an id need never be reclaimed, and may lie above all
 // those ranges. Made from what the image holds, it stays unique across rollbacks, and the agents

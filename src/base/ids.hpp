@@ -52,13 +52,8 @@ struct ContextId {
   static auto fields(auto& self) { return std::tie(self.id, self.epoch); }
 };
 
-// Ids below this are reserved. Up to `context_id_limit`, id `first_dynamic_context_id + k` belongs
-// to founder `k % node_count`.
+// Ids below this are reserved. See context_id_ranges.hpp for the rest.
 inline constexpr std::uint32_t first_dynamic_context_id = 8;
-
-[[nodiscard]] constexpr std::uint32_t context_id_limit(std::size_t node_count) {
-  return static_cast<std::uint32_t>((1U << 20) + node_count * (1U << 14));
-}
 
 // MPI_COMM_WORLD: the ranks that an attempt starts with.
 [[nodiscard]] constexpr ContextId world_group(std::uint16_t attempt) { return {0, attempt + 1U}; }

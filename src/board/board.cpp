@@ -14,13 +14,14 @@ namespace tocsin::board {
 namespace {
 
 // Raise it with any change to the board's layout or the channel's messages.
-constexpr std::uint64_t board_version = 17;
+constexpr std::uint64_t board_version = 18;
 
 }  // namespace
 
-Board Board::create(std::size_t node_count) {
+Board Board::create(std::size_t node_count, std::size_t ranks_per_node) {
   Descriptor memory(checked(memfd_create("tocsin-board", MFD_CLOEXEC), "make the node's board"));
-  const std::size_t size = sizeof(Layout) + context_id_total(node_count) * sizeof(std::uint32_t);
+  const ContextIdRanges ids{node_count, ranks_per_node};
+  const std::size_t size = sizeof(Layout) + ids.end() * sizeof(std::uint32_t);
   checked(ftruncate(memory.get(), static_cast<off_t>(size)), "size the node's board");
   checked(pwrite(memory.get(), &board_version, sizeof board_version, 0), "write the node's board");
   return {std::move(memory), Descriptor(make_eventfd())};

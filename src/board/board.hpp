@@ -42,7 +42,7 @@ class Board {
   static constexpr std::uint32_t slot_of(ProcessId process) { return process.serial % slot_count; }
 
   // The agent makes the board; a process maps it from the descriptors that it is sent.
-  [[nodiscard]] static Board create(std::size_t node_count);
+  [[nodiscard]] static Board create(std::size_t node_count, std::size_t ranks_per_node = 0);
   Board(Descriptor memory, Descriptor broadcast);
 
   // Maps another board of the same size at this one's address, so references into it stay valid.

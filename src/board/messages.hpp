@@ -98,7 +98,8 @@ struct CreationEnded {
 struct AllocateContextId {
   std::uint64_t request_id = 0;
   std::vector<ProcessId> members;
-  static auto fields(auto& self) { return std::tie(self.request_id, self.members); }
+  bool is_loan = false;  // The asker may never hold the id, and can do without it.
+  static auto fields(auto& self) { return std::tie(self.request_id, self.members, self.is_loan); }
 };
 
 struct ReleaseContextId {

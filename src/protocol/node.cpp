@@ -4,7 +4,6 @@
 #include <iterator>
 #include <utility>
 
-#include "base/context_id_ranges.hpp"
 #include "base/overloaded.hpp"
 
 namespace tocsin::protocol {
@@ -16,7 +15,7 @@ Node::Node(const Settings& settings, ByteView secret, Instant now,
       overlay_(settings, history),
       membership_(*this, settings, overlay_, now, history),
       flood_(settings.self, overlay_),
-      allocator_(settings.self, settings.node_count),
+      allocator_(settings.self, {settings.node_count, settings.ranks_per_node}),
       agreements_(*this, settings.self,
                   settings.degree_limit.value_or(agreement::Agreements::default_fan_out)),
       eviction_causes_(settings.node_count),
@@ -134,7 +133,7 @@ bool Node::is_well_formed(const Fact& fact) const {
   return std::visit(
       Overloaded{
           [&](ContextId group) {
-            return group.id < context_id_total(settings_.node_count) && !is_private(group);
+            return group.id < allocator_.ranges().end() && !is_private(group);
           },
           [&](const Death& death) { return index_of(death.process.node) < overlay_.node_count(); },
           [](const Announcement&) { return true; },

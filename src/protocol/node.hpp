@@ -100,6 +100,7 @@ class Node final : private Flood::NoticeSender,
   // Every member must already have begun the creation. Empty if all this node's ids are in use.
   [[nodiscard]] std::optional<ContextId> allocate_context_id(
       std::span<const ProcessId> members) override;
+  [[nodiscard]] bool can_lend_context_id() const { return allocator_.can_lend(); }
   void release_context_id(ProcessId process, ContextId group) { tracker_.release(process, group); }
   // A local process has ended, for any reason. Releases its context ids.
   void on_process_gone(ProcessId process) { tracker_.on_process_gone(process); }

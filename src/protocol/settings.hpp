@@ -12,7 +12,8 @@ namespace tocsin::protocol {
 struct Settings {
   JobId job{};
   NodeId self{};
-  std::size_t node_count = 1;  // The founders. Nodes that join later do not count.
+  std::size_t node_count = 1;      // The founders. Nodes that join later do not count.
+  std::size_t ranks_per_node = 0;  // The most that a founder starts with.
   // A time before which no founder can have started. Empty if they all start at the same moment.
   std::optional<Instant> earliest_start;
 

@@ -93,7 +93,7 @@ class Trial {
         for (const Eviction& eviction : change->evictions) check(eviction.node);
       }
       if (const auto* revoked = std::get_if<Revoked>(&event)) {  // As Board::post_revoke demands.
-        TOCSIN_ASSERT(revoked->group.id < context_id_total(members_.size()));
+        TOCSIN_ASSERT(revoked->group.id < ContextIdRanges{members_.size()}.end());
         TOCSIN_ASSERT(revoked->group != self_group);
       }
       if (std::holds_alternative<DrainWanted>(event)) node_.on_channels_drained();

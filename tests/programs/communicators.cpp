@@ -1,5 +1,6 @@
 // Groups, communicators, attributes, info objects and invalid arguments, with no faults.
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <deque>
 #include <thread>
@@ -248,6 +249,22 @@ void many_creations() {
   }
 }
 
+// Rank 0 uses up its node's ids, and the two ranks there then have no color in any split. A revoke
+// of one color spares the others.
+void splits_without_the_roots_ids() {
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  MPI_Comm part = MPI_COMM_NULL;
+  while (world_rank == 0 && MPI_Comm_dup(MPI_COMM_SELF, &part) == MPI_SUCCESS) continue;
+  for (int round = 0; round < 30; ++round) {
+    const int colors = std::array{1, 2, 8, 9, 20, world_size}[round % 6];
+    const int color = world_rank < 2 ? MPI_UNDEFINED : world_rank % colors;
+    part = split(MPI_COMM_WORLD, color);
+    if (color == 1) CHECK_OK(MPIX_Comm_revoke(part));
+    CHECK_OK(MPI_Barrier(MPI_COMM_WORLD));
+    if (color != 1 && part != MPI_COMM_NULL) check_works(part);
+  }
+}
+
 // Each parent is freed while it has spare ids, and each split releases one unused.
 void short_lived_parents() {
   for (long round = 0; round < numbers.at(0) && world_rank < 2; ++round) {
@@ -278,6 +295,7 @@ int main(int argc, char** argv) {
       argc, argv,
       {SCENARIO(groups), SCENARIO(creations), SCENARIO(many_creations),
        SCENARIO(short_lived_parents), SCENARIO(intercommunicators), SCENARIO(creations_in_threads),
-       SCENARIO(bystanders), SCENARIO(attributes), SCENARIO(hints), SCENARIO(invalid_arguments),
-       SCENARIO(fatal_argument), SCENARIO(call_after_finalize)});
+       SCENARIO(bystanders), SCENARIO(splits_without_the_roots_ids), SCENARIO(attributes),
+       SCENARIO(hints), SCENARIO(invalid_arguments), SCENARIO(fatal_argument),
+       SCENARIO(call_after_finalize)});
 }

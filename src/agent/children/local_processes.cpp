@@ -105,8 +105,9 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       observer_(observer),
       on_start_failure_(std::move(on_start_failure)),
       input_handlers_(std::move(input_handlers)),
-      board_(std::make_shared<board::Board>(
-          board::Board::create(context.settings.node_count_for_ranks()))),
+      board_(std::make_shared<board::Board>(board::Board::create(
+          context.settings.node_count_for_ranks(),
+          protocol_settings(context.settings, context.settings.self).ranks_per_node))),
       channel_broker_(context.loop, std::bind_front(&LocalProcesses::channel_of_descendant, this)),
       starter_(context.loop, [this] { start_next(); }),
       ticker_(context.loop, [this] { tick(); }),

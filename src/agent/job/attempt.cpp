@@ -238,8 +238,10 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
         if (ended.group) attribution_.ledger().on_joined(id);
       },
       [&](const board::AllocateContextId& wanted) {
-        process.send(
-            board::ContextIdAllocated{wanted.request_id, node.allocate_context_id(wanted.members)});
+        board::ContextIdAllocated reply{wanted.request_id};
+        if (!wanted.is_loan || node.can_lend_context_id())
+          reply.group = node.allocate_context_id(wanted.members);
+        process.send(reply);
       },
       [&](const board::ReleaseContextId& release) { node.release_context_id(id, release.group); },
       [&](const board::Agree& agree) { agreement_proxy_.cast(id, agree); },

@@ -32,10 +32,9 @@ struct Size {
 
 Size size_of(const RunOptions& options) {
   const std::size_t ranks = options.job.rank_count;
-  const std::size_t working = options.node_count() - options.job.spare_nodes;
-  const std::vector<std::uint32_t>& sizes = options.job.block_sizes;
-  const std::size_t block =
-      sizes.empty() ? (ranks + working - 1) / working : std::ranges::max(sizes);
+  const std::size_t block = protocol::JobShape{options.node_count(), options.job.spare_nodes,
+                                               options.job.rank_count, options.job.block_sizes}
+                                .largest_block();
   return {block, std::min(ranks, block * options.local_nodes)};
 }
 

@@ -14,8 +14,9 @@ bool lacks_context_id(const Assignment& entry) {
   return entry.choice.color != SplitChoice::no_color && entry.context_id == ContextId{};
 }
 
-// Every member holds every spare id, so they would cost more than they save for more colors.
-constexpr std::size_t spare_colors_max = 8;
+// One node lends the ids for up to this many colors. Every member holds every spare id, so those
+// would cost more than they save for more.
+constexpr std::size_t lent_colors_max = 8;
 
 // Whether `spec` is for a blocking creation that may use spare ids. All members agree, unless one
 // has seen a fault, which fails the creation at all of them whichever way each goes about it.
@@ -37,7 +38,7 @@ std::optional<Status> create_with_spare_ids(Communicator& parent, const Creation
   colors.erase(SplitChoice::no_color);
 
   SpareContextIds& spares = parent.spare_ids();
-  if (colors.size() > spare_colors_max) return std::nullopt;
+  if (colors.size() > lent_colors_max) return std::nullopt;
   if (spares.size() < colors.size()) status = spares.refill(parent);
   if (!status.ok()) return status;
   if (spares.size() < colors.size()) return std::nullopt;
@@ -89,19 +90,22 @@ bool Creation::step() {
 
   switch (stage_) {
     case Stage::gathering:
-      if (tree_exchange_.is_root()) {
-        allocate_context_ids();
-      } else {
-        stage_ = Stage::awaiting_table;
+      allocate_context_ids();
+      return true;
+    case Stage::allocating:
+      record_context_ids();
+      stage_ = Stage::awaiting_table;
+      if (!tree_exchange_.is_root()) {
         tree_exchange_.send_to_parent(table_tag(), choice_bytes());
         tree_exchange_.receive_from_parent(table_tag(), table_bytes());
       }
       return true;
-    case Stage::allocating:
-      record_context_ids();
-      [[fallthrough]];
     case Stage::awaiting_table:
       broadcast_table();
+      return true;
+    case Stage::sending_choices:
+      stage_ = Stage::gathering;
+      tree_exchange_.receive_from_children(table_tag(), choice_bytes());
       return true;
     case Stage::awaiting_children:
       if (tree_exchange_.is_root()) {
@@ -122,36 +126,55 @@ bool Creation::step() {
   return false;
 }
 
+// The root does so for all colors at first. In a repetition, each first member does for its own.
 void Creation::allocate_context_ids() {
   stage_ = Stage::allocating;
+  if (!is_repeating_ && !tree_exchange_.is_root()) return;
+  const auto entry_at = [&](std::size_t position) { return table_[spec_.choice ? position : 0]; };
+  const std::int32_t own_color = entry_at(tree_exchange_.position()).choice.color;
   std::map<std::int32_t, std::vector<ProcessId>> by_color;
   for (std::size_t position = 0; position < tree_exchange_.size(); ++position) {
-    const Assignment& entry = table_[spec_.choice ? position : 0];
+    const Assignment entry = entry_at(position);
+    if (!lacks_context_id(entry) || (is_repeating_ && entry.choice.color != own_color)) continue;
+    if (position < tree_exchange_.position()) return;
     by_color[entry.choice.color].push_back(tree_exchange_.process_at(position));
+    if (by_color.size() > lent_colors_max) return;
   }
-  by_color.erase(SplitChoice::no_color);
 
   std::vector<board::AllocateContextId> calls;
   for (auto& [color, members] : by_color) {
     colors_.push_back(color);
-    calls.push_back({.members = std::move(members)});
+    calls.push_back({.members = std::move(members), .is_loan = color != own_color});
   }
   allocation_.emplace(parent_->engine(), std::move(calls));
 }
 
+// In a repetition, only the entry of a color's first member brings its id to the root.
 void Creation::record_context_ids() {
+  std::map<std::int32_t, ContextId> ids;
+  for (std::size_t index = 0; index < colors_.size(); ++index)
+    ids[colors_[index]] = allocation_->replies()[index].group.value_or(ContextId{});
+  colors_.clear();
+  if (ids.empty() && !tree_exchange_.is_root()) return;
   for (Assignment& entry : table_) {
-    if (entry.choice.color == SplitChoice::no_color) continue;
-    const auto group = std::ranges::lower_bound(colors_, entry.choice.color) - colors_.begin();
-    entry.context_id = allocation_->replies()[group].group.value_or(ContextId{});
+    if (ids.contains(entry.choice.color)) {
+      entry.context_id = ids[entry.choice.color];
+    } else if (tree_exchange_.is_root()) {
+      ids[entry.choice.color] = entry.context_id;
+    }
   }
 }
 
 void Creation::broadcast_table() {
+  const bool is_complete = std::ranges::none_of(table_, lacks_context_id);
+  if (!is_complete && spec_.choice && !std::exchange(is_repeating_, true)) {
+    stage_ = Stage::sending_choices;
+    return tree_exchange_.send_to_children(table_tag(), table_bytes());
+  }
   stage_ = Stage::awaiting_children;
   tree_exchange_.send_to_children(table_tag(), table_bytes());
   tree_exchange_.receive_from_children(outcome_tag(), {});
-  if (std::ranges::none_of(table_, lacks_context_id)) built_ = build(*parent_, spec_, table_);
+  if (is_complete) built_ = build(*parent_, spec_, table_);
   if (built_) built_->mark_known_to_all();
 }
 

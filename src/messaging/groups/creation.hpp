@@ -5,6 +5,9 @@
 //      Down: the table of choices and ids. Each member builds its communicator, but withholds it.
 //   2. Up: every member has built its communicator. Down: the outcome, which releases it.
 //
+// The root's node has only so many ids. If a split has many colors, or that node has none to lend,
+// the first round is taken twice: in between, each color's first member allocates its id.
+//
 // A death or a revoke can fail a creation at some members and not at others. With only the first
 // round, a member that succeeded could wait for ever on a live member that never learned of the new
 // communicator. With the second, no member succeeds before all know the context id, and a member
@@ -38,8 +41,9 @@ class Creation : public Request, private Observer {
  private:
   enum class Stage : std::uint8_t {
     gathering,          // Waiting for the children to enter.
-    allocating,         // At the root: waiting for the context ids.
-    awaiting_table,     // Elsewhere: waiting for the parent's table.
+    allocating,         // Waiting for the agent's context ids.
+    awaiting_table,     // Waiting for the parent's table.
+    sending_choices,    // Sending a table that lacks ids, before the first round is repeated.
     awaiting_children,  // Waiting for the children to build their communicators.
     awaiting_outcome,
     announcing,  // Waiting for the sends of the outcome to complete.
@@ -69,7 +73,8 @@ class Creation : public Request, private Observer {
   std::uint64_t request_id_;
   Stage stage_ = Stage::gathering;
   std::vector<Assignment> table_;
-  std::vector<std::int32_t> colors_;  // At the root: the new groups' colors, sorted.
+  std::vector<std::int32_t> colors_;  // Those whose ids this process allocates, sorted.
+  bool is_repeating_ = false;         // It takes the first round for the second time.
   std::optional<ContextIdAllocation> allocation_;
   CommunicatorRef built_;
   bool success_ = false;

@@ -16,7 +16,8 @@ std::size_t held_count = 0;  // Guarded by the engine's lock.
 
 void allocate(Communicator& comm, std::span<ContextId> ids) {
   const ContextIdAllocation allocation(
-      comm.engine(), std::vector(ids.size(), board::AllocateContextId{.members = comm.members()}));
+      comm.engine(), std::vector(ids.size(), board::AllocateContextId{.members = comm.members(),
+                                                                      .is_loan = true}));
   comm.engine().wait_until([&] { return allocation.done(); });
   std::ranges::transform(allocation.replies(), ids.begin(),
                          [](const auto& reply) { return reply.group.value_or(ContextId{}); });

@@ -5,18 +5,22 @@
 #include <limits>
 #include <utility>
 
-#include "base/context_id_ranges.hpp"
-
 namespace tocsin::protocol {
 
-ContextIdAllocator::ContextIdAllocator(NodeId self, std::size_t node_count)
-    : id_stride_(node_count),
+ContextIdAllocator::ContextIdAllocator(NodeId self, ContextIdRanges ranges)
+    : ranges_(ranges),
+      id_stride_(ranges.founder_count),
       next_fresh_id_(first_dynamic_context_id + index_of(self)),
-      id_limit_(context_id_limit(node_count)) {
-  if (index_of(self) < node_count) return;
+      id_limit_(ranges.founders_end()) {
+  if (index_of(self) < ranges.founder_count) return;
   id_stride_ = 1;
-  next_fresh_id_ = first_context_id_of_newcomer(node_count, index_of(self) - node_count);
-  id_limit_ = first_context_id_of_newcomer(node_count, index_of(self) - node_count + 1);
+  next_fresh_id_ = ranges.first_of_newcomer(index_of(self) - ranges.founder_count);
+  id_limit_ = ranges.first_of_newcomer(index_of(self) - ranges.founder_count + 1);
+}
+
+bool ContextIdAllocator::can_lend() const {
+  const std::size_t fresh = (id_limit_ - std::min(next_fresh_id_, id_limit_)) / id_stride_;
+  return free_.size() + fresh > ranges_.ranks_per_node * ContextIdRanges::ids_per_rank;
 }
 
 std::optional<ContextId> ContextIdAllocator::allocate(std::vector<ProcessId> members) {

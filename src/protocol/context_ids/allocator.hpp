@@ -7,7 +7,7 @@
 #include <tuple>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "base/context_id_ranges.hpp"
 
 namespace tocsin::protocol {
 
@@ -37,16 +37,20 @@ class ContextIdAllocator {
  public:
   static constexpr std::size_t reclaim_batch = 32;
 
-  ContextIdAllocator(NodeId self, std::size_t node_count);
+  ContextIdAllocator(NodeId self, ContextIdRanges ranges);
 
   // No member may be on an evicted node. Empty if every id is in use.
   [[nodiscard]] std::optional<ContextId> allocate(std::vector<ProcessId> members);
+  // Whether an id can go to a group that none of this node's processes may hold. Such loans leave
+  // enough for the groups that they do hold.
+  [[nodiscard]] bool can_lend() const;
   void on_returned(NodeId from, std::span<const ContextId> context_ids);
   void on_evicted(NodeId node);
 
   [[nodiscard]] bool has_reclaim_requests() const { return unrequested_.size() >= reclaim_batch; }
   [[nodiscard]] std::map<NodeId, std::vector<ReclaimRequest>> take_reclaim_requests();
 
+  [[nodiscard]] const ContextIdRanges& ranges() const { return ranges_; }
   [[nodiscard]] std::size_t ids_used() const { return allocations_.size() + free_.size(); }
 
  private:
@@ -57,6 +61,7 @@ class ContextIdAllocator {
   Allocations::iterator remove_holder(Allocations::iterator allocation, NodeId node);
   void free_for_reuse(ContextId context_id);
 
+  ContextIdRanges ranges_;
   std::size_t id_stride_;
   std::size_t next_fresh_id_;
   std::size_t id_limit_;

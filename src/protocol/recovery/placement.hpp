@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -22,6 +23,11 @@ struct JobShape {
   // The shape once nodes have joined, up to that many seats in all. Each is one more spare.
   [[nodiscard]] JobShape with_seats(std::size_t seat_count) const {
     return {seat_count, spare_count + seat_count - host_count, rank_count, block_sizes};
+  }
+  [[nodiscard]] std::size_t largest_block() const {
+    const std::size_t working = host_count - spare_count;
+    return block_sizes.empty() ? (rank_count + working - 1) / working
+                               : std::ranges::max(block_sizes);
   }
 };
 

@@ -57,7 +57,7 @@ def test_info_keys_that_differ_are_made_alike(recover):
 
 def test_a_repair_that_fails_halfway_ends_its_replacements(run):
     ranks = 32  # The more nodes there are, the fewer ids each has to use up.
-    ids = 2**20 // ranks + 2**14  # See context_id_limit.
+    ids = 2**20 // ranks + 2**14 + 2048  # See ContextIdRanges.
     job = run(program("recovery_loop"), "runs_out_of_groups_halfway", ids, ranks=ranks, nodes=ranks)
     assert "too many communicators" in job.stdout
     assert len(job.records("started")) == ranks + 1

@@ -23,13 +23,17 @@ def test_creations_with_spare_ids(run_scenario, ranks, nodes):
     run_scenario("communicators", "many_creations", ranks=ranks, nodes=nodes)
 
 
+def test_a_split_needs_no_ids_from_its_roots_node(run_scenario):
+    run_scenario("communicators", "splits_without_the_roots_ids", ranks=64, nodes=32)
+
+
 def test_spare_ids_go_back_with_their_parent(run_scenario):
-    # Each of 32 nodes owns 49,152, and each parent leaves seven unused.
-    run_scenario("communicators", "short_lived_parents", 7_500, ranks=64, nodes=32)
+    # Each of 32 nodes owns 53,248, and each parent leaves seven unused.
+    run_scenario("communicators", "short_lived_parents", 8_000, ranks=64, nodes=32)
 
 
 def test_a_rank_that_waits_in_a_creation_does_not_use_up_its_neighbours_ids(run_scenario):
-    # Each of 32 nodes owns 49,152.
+    # Each of 32 nodes owns 53,248.
     run_scenario("communicators", "bystanders", 60_000, ranks=64, nodes=32)
 
 

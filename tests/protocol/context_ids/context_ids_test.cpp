@@ -25,7 +25,7 @@ std::vector<ReclaimRequest> reclaim_request_for(ContextId reclaim) {
 }
 
 TEST(ContextIdAllocator, ReusesAnIdOnlyOnceEveryMemberNodeHasReturnedItOrGone) {
-  ContextIdAllocator allocator(owner, 4);
+  ContextIdAllocator allocator(owner, {4});
   const ContextId first = *allocator.allocate({slow, at_home, quick});
   EXPECT_FALSE(allocator.has_reclaim_requests());
   while (!allocator.has_reclaim_requests()) ASSERT_TRUE(allocator.allocate({at_home}));
@@ -39,26 +39,38 @@ TEST(ContextIdAllocator, ReusesAnIdOnlyOnceEveryMemberNodeHasReturnedItOrGone) {
 
 TEST(ContextIdAllocator, UsesOnlyItsOwnIdsAndSaysWhenTheyRunOut) {
   constexpr std::size_t nodes = 1000;
-  ContextIdAllocator allocator(owner, nodes);
+  ContextIdAllocator allocator(owner, {nodes});
   while (const auto allocated = allocator.allocate({quick})) {
-    ASSERT_LT(allocated->id, context_id_limit(nodes));
+    ASSERT_LT(allocated->id, ContextIdRanges{nodes}.founders_end());
     ASSERT_EQ((allocated->id - first_dynamic_context_id) % nodes, index_of(owner));
   }
   EXPECT_GT(allocator.ids_used(), 16'000);
 }
 
+TEST(ContextIdAllocator, LoansLeaveTwoThousandIdsForEachRankAtAnySize) {
+  for (const ContextIdRanges ranges : {ContextIdRanges{512, 8}, ContextIdRanges{300, 128}}) {
+    ContextIdAllocator allocator(owner, ranges);
+    while (allocator.can_lend()) ASSERT_TRUE(allocator.allocate({quick}));
+    const std::size_t lent = allocator.ids_used();
+    while (const auto own = allocator.allocate({at_home}))
+      ASSERT_LT(own->id, ranges.founders_end());
+    EXPECT_GT(lent, 16'000);
+    EXPECT_GE(allocator.ids_used() - lent, 2000 * ranges.ranks_per_node);
+  }
+}
+
 TEST(ContextIdAllocator, NewcomersHaveAsManyIdsAsAFounderAndShareNone) {
   constexpr std::size_t nodes = 1000;
-  std::uint32_t last = context_id_limit(nodes) - 1;
+  std::uint32_t last = ContextIdRanges{nodes}.founders_end() - 1;
   for (const std::size_t earlier : {0, 1, 255, 256, 257, 4095}) {
-    ContextIdAllocator allocator(node_at(nodes + earlier), nodes);
+    ContextIdAllocator allocator(node_at(nodes + earlier), {nodes});
     while (const auto allocated = allocator.allocate({quick})) {
       ASSERT_GT(allocated->id, last);
       last = allocated->id;
     }
     EXPECT_GT(allocator.ids_used(), earlier < 256 ? 16'000 : 2'000);
   }
-  EXPECT_EQ(last + 1, context_id_total(nodes));
+  EXPECT_EQ(last + 1, ContextIdRanges{nodes}.end());
 }
 
 TEST(ContextIdTracker, KeepsAnIdThatIsStillOnItsWayToASlowMember) {
