@@ -26,6 +26,7 @@
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/loan_format.hpp"
+#include "base/processor_time.hpp"
 #include "snapshot/tracer/watcher.hpp"
 
 namespace tocsin::agent {
@@ -285,11 +286,7 @@ Instant start_time_of(pid_t pid) {
 
 // Reading /proc/PID/stat would wait for a process that is stuck in execve.
 Activity activity_from(pid_t pid) {
-  Activity activity;
-  clockid_t clock = 0;
-  timespec time{};
-  if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return {};
-  activity.processor_time = time.tv_sec * 1s + time.tv_nsec * 1ns;
+  Activity activity{.processor_time = processor_time(pid)};
   for (const pid_t thread : threads_of(pid)) {
     activity.is_busy |= is_busy(thread);
     for (const pid_t child : children_of_thread(thread)) {
@@ -422,10 +419,7 @@ Duration time_of_reaped_children(pid_t pid) {
 }  // namespace
 
 Duration processor_time_below(pid_t pid) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return {};
-  Duration total = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  Duration total = processor_time(pid);
   // First, or a child that is reaped meanwhile would count twice.
   total += time_of_reaped_children(pid);
   for (const pid_t thread : threads_of(pid)) {

@@ -23,8 +23,8 @@ void RoomForRanks::on_measured(const protocol::Placement& placement,
                                const std::map<NodeId, HostLoad>& loads) {
   const bool is_first = std::exchange(placement_, placement).blocks().empty();
   const AgentSettings& settings = context_.settings;
-  if (const std::size_t ranks = 2 * placement.largest_block();
-      is_first && context_.first_live_node() == settings.self && settings.nodes.size() > 1 &&
+  const std::size_t ranks = 2 * std::size_t{placement.largest_block()};
+  if (is_first && context_.first_live_node() == settings.self && settings.nodes.size() > 1 &&
       settings.spare_nodes == 0 && ranks > ranks_within_descriptor_limit()) {
     context_.print(
         fmt::format("this host has too few file descriptors to take over a lost node's ranks\n"

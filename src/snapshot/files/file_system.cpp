@@ -427,18 +427,14 @@ std::uint64_t next_data_in(int file, std::uint64_t offset) {
 // goes on take few calls, and overshoot it by no more than its own size.
 Extents data_in(int file, Extent range) {
   constexpr std::uint64_t step_min = 64 << 10;
+  const std::uint64_t size = cached_status_of(file).value_or(Status()).stamp.size;
+  const bool is_small = std::min(range.end - range.begin, size) <= step_min;
   Extents data;
-  const std::optional<Status> status = cached_status_of(file);
-  if (range.end - range.begin <= step_min || !status || status->stamp.size <= step_min) {
-    data.add(range);
-    return data;
-  }
   for (std::uint64_t offset = range.begin; offset < range.end;) {
-    const std::uint64_t begin = next_data_in(file, offset);
+    const std::uint64_t begin = is_small ? offset : next_data_in(file, offset);
     if (begin >= range.end) break;
-    offset = begin >= status->stamp.size
-                 ? range.end
-                 : std::min(begin + std::max(data.run_before(begin), step_min), range.end);
+    const std::uint64_t step = std::max(data.run_before(begin), step_min);
+    offset = is_small || begin >= size ? range.end : std::min(begin + step, range.end);
     data.add({begin, offset});
   }
   return data;

@@ -31,7 +31,6 @@ constexpr std::string_view path_suffix = ".path";
 constexpr std::string_view offer_suffix = ".name";
 constexpr std::string_view times_prefix = ".times.";
 constexpr std::string_view list_name = "README";
-constexpr std::uint64_t copy_size = 1 << 20;
 // Of a larger file that is replaced, only what the job has written since the checkpoint is hashed.
 constexpr std::uint64_t hashed_whole_max = 64 << 20;
 
@@ -40,17 +39,6 @@ std::string stem_of(const std::string& path) {
   constexpr std::size_t size_max = 160;
   std::string stem = path.substr(path.rfind('/') + 1, size_max);
   return stem.starts_with('.') ? "_" + stem : stem;
-}
-
-// In ranges of at most `copy_size`, which begin at whole blocks where they can.
-void for_each_part(const std::vector<Extent>& extents, const std::function<void(Extent)>& visit) {
-  for (auto [begin, end] : extents) {
-    while (begin < end) {
-      const Extent part{begin, std::min(end, begin - begin % copy_size + copy_size)};
-      visit(part);
-      begin = part.end;
-    }
-  }
 }
 
 // Empty unless it is a regular file that can be read.
@@ -72,6 +60,7 @@ bool link_if_possible(int file, const std::string& link, const std::string& name
 
 // Takes out of `left` each block's part that `file` holds just as `kept` does.
 void remove_equal(int kept, int file, Extents& left, const std::function<void()>& on_progress) {
+  constexpr std::uint64_t read_size = 1 << 20;
   const auto size = [](int each) { return status_through(each, path_through(each)).stamp.size; };
   Extents data;
   for (const Extent run : left.within({0, std::min(size(kept), size(file))})) {
@@ -81,7 +70,8 @@ void remove_equal(int kept, int file, Extents& left, const std::function<void()>
     }
   }
   for (const Extent part : data.runs()) left.add(part);
-  for_each_part(data.runs(), [&](Extent part) {
+  for (Extent part = data.first_from(0); part.begin < part.end; part = data.first_from(part.end)) {
+    part.end = std::min(part.end, part.begin - part.begin % read_size + read_size);
     const Bytes old = read_at(kept, part.begin, part.end - part.begin, path_through(kept));
     const Bytes now = read_at(file, part.begin, old.size(), path_through(file));
     for (std::size_t begin = 0, end = 0; begin < old.size(); begin = end) {
@@ -90,7 +80,7 @@ void remove_equal(int kept, int file, Extents& left, const std::function<void()>
         left.remove({part.begin + begin, part.begin + end});
     }
     on_progress();
-  });
+  }
 }
 
 }  // namespace
