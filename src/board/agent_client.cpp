@@ -155,7 +155,7 @@ void AgentClient::reattach(Descriptor channel) {
   doorbell_ = std::move(first.descriptors[1]);
   slot_ = &slot_of(startup_info_.self);
   replies_read_in_background_.reset();
-  slot_->liveness_lock.hold_in_this_thread();
+  slot_->liveness_lock.hold_after_restore();
   send(Attached{real_pid()});
   // The agents of a job that has resumed from disk know nothing of its code yet.
   send(CodeLoaded{LoadedCode::of_this_process().taken(), search_paths_});

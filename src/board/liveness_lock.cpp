@@ -1,5 +1,7 @@
 #include "board/liveness_lock.hpp"
 
+#include <linux/futex.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <future>
@@ -11,6 +13,12 @@
 #include "base/thread_id.hpp"
 
 namespace tocsin::board {
+namespace {
+
+// The robust mutexes of the thread that `hold_in_new_thread` has started. It has only the one.
+robust_list_head* first_holders_list = nullptr;
+
+}  // namespace
 
 void LivenessLock::reset() {
   pthread_mutexattr_t attributes;
@@ -33,10 +41,19 @@ void LivenessLock::hold_in_new_thread() {
   const std::future<void> done = locked->get_future();
   start_detached_thread([this, locked] {
     hold_in_this_thread();
+    std::size_t size = 0;
+    ::syscall(SYS_get_robust_list, 0, &first_holders_list, &size);
     locked->set_value();
     while (true) pause();
   });
   done.wait();
+}
+
+// The new mutex may have the address of the old one. The first holder's list would then lead into
+// this thread's, and never come back to its own head.
+void LivenessLock::hold_after_restore() {
+  if (first_holders_list != nullptr) first_holders_list->list.next = &first_holders_list->list;
+  hold_in_this_thread();
 }
 
 void LivenessLock::hold_in_this_thread() { TOCSIN_ASSERT(pthread_mutex_lock(&mutex_) == 0); }

@@ -17,13 +17,16 @@ class LivenessLock {
   // The same, but never in a thread of the program's. The lock is in its holder's list of robust
   // mutexes, which a restored thread could use before the board is mapped again.
   void hold_in_new_thread();
-  // The same, if the calling thread lives as long as the process.
-  void hold_in_this_thread();
+  // In a process that has been restored: takes the new board's lock, in a thread that lives as long
+  // as the process.
+  void hold_after_restore();
 
   // Blocks until the holder has ended. Call it only once the process has sent Attached.
   void await_end();
 
  private:
+  void hold_in_this_thread();
+
   pthread_mutex_t mutex_;
 };
 

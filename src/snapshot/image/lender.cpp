@@ -5,7 +5,6 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -14,6 +13,7 @@
 #include "base/raw_system_call.hpp"
 #include "base/robust_list.hpp"
 #include "base/unwatched.hpp"
+#include "snapshot/image/memory_map.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -31,11 +31,7 @@ Range pages_between(std::uint64_t start, std::uint64_t end) {
 
 // Returns 0 if the program has unmapped the word.
 std::uint64_t read_word(std::uint64_t address) {
-  std::uint64_t word = 0;
-  const iovec local{&word, sizeof word};
-  const iovec remote{reinterpret_cast<void*>(address), sizeof word};
-  system_call(SYS_process_vm_readv, system_call(SYS_gettid), &local, 1, &remote, 1, 0);
-  return word;
+  return can_read(address) ? *reinterpret_cast<const std::uint64_t*>(address) : 0;
 }
 
 // A copy that cannot be made writable may be a view of memory that a stranger writes, as nscd's
