@@ -13,18 +13,31 @@
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/system_call.hpp"
 
-// Stub N stands in for `mov $number, %eax; syscall` at the Nth site.
+// Stub N stands in for `mov $number, %eax; syscall` at the Nth site. The last site is in fstatat,
+// which some versions of fstat call. A call with a path goes back to that site's own `syscall`,
+// since the tracer has to see the path.
 asm(R"(
     .pushsection .text
     .hidden tocsin_direct_stubs, tocsin_direct_sites, tocsin_translator
     .balign 32
 tocsin_direct_stubs:
-    .irp index, 0, 1, 2, 3, 4, 5
+    .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8
     .balign 32
     mov tocsin_direct_sites + 16 * \index(%rip), %rax
     mov tocsin_direct_sites + 16 * \index + 8(%rip), %rcx
+    .if \index == 8
+    test $0x1000, %r10d                 # AT_EMPTY_PATH
+    jz .Lhas_path
+    test %rsi, %rsi
+    jz .Lhas_path
+    cmpb $0, (%rsi)
+    jne .Lhas_path
+    .endif
     jmp tocsin_translator
     .endr
+.Lhas_path:
+    sub $2, %rcx
+    jmp *%rcx
     .popsection
 )");
 
@@ -37,18 +50,21 @@ struct DirectSite {
 
 extern "C" {
 extern const std::byte tocsin_direct_stubs[][32];
-[[gnu::used]] constinit std::array<DirectSite, 6> tocsin_direct_sites{};
+[[gnu::used]] constinit std::array<DirectSite, 9> tocsin_direct_sites{};
 }
 
 namespace {
 
-constexpr std::array<std::pair<const char*, std::uint8_t>, tocsin_direct_sites.size()> functions{
+constexpr std::array<std::pair<const char*, std::uint16_t>, tocsin_direct_sites.size()> functions{
     {{"getrusage", SYS_getrusage},
      {"times", SYS_times},
      {"getpid", SYS_getpid},
      {"getppid", SYS_getppid},
      {"gettid", SYS_gettid},
-     {"mremap", SYS_mremap}}};
+     {"mremap", SYS_mremap},
+     {"fstat", SYS_fstat},
+     {"__fxstat", SYS_fstat},
+     {"fstatat", SYS_newfstatat}}};
 
 constexpr std::size_t syscall_size = 2;
 
@@ -106,8 +122,9 @@ void locate_frequent_calls() {
   void* const library = ::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
   for (std::size_t index = 0; index < functions.size(); ++index) {
     const auto [name, number] = functions[index];
-    const std::array<std::uint8_t, sizeof(Jump) + syscall_size> call{0xb8, number, 0,   0,
-                                                                     0,    0x0f,   0x05};
+    const std::array<std::uint8_t, sizeof(Jump) + syscall_size> call{
+        0xb8, static_cast<std::uint8_t>(number), static_cast<std::uint8_t>(number >> 8), 0, 0, 0x0f,
+        0x05};
     const auto found = std::ranges::search(symbol_named<std::uint8_t>(library, name), call);
     if (found) tocsin_direct_sites[index] = {number, as_argument(found.data()) + call.size()};
   }

@@ -3,12 +3,14 @@
 import re
 import subprocess
 from contextlib import closing
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
 from gating import run_through_checkpoint_and_rollbacks, start
 from harness import Job, processes, tool
 from protecting import kill_rank, needs_images, pid_of, tocsin
+from storing import tiers
 
 pytestmark = needs_images
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
@@ -21,6 +23,7 @@ PROGRAM = r"""#define _GNU_SOURCE
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/times.h>
 #include <time.h>
 #include <unistd.h>
@@ -33,14 +36,19 @@ int main(int count, char** words) {
   for (int files = atoi(words[1]); files > 0; --files) tmpfile();
   while (clock() < CLOCKS_PER_SEC / 10) continue;
   const pid_t pid = getpid();
+  struct stat first, status;
+  const int log = count > 2 ? 1 : fileno(fopen("log", "w"));
+  fstat(log, &first);
   long* volatile state = count > 2 ? malloc(64 << 20) : 0;
   for (int i = 0; state && i < 8 << 20; ++i) state[i] = mrand48() << 32 ^ mrand48();
   puts("ready"), fflush(stdout);
-  while (state) pause();
-  while (access("stop", F_OK)) usleep(20000);
-  const int is_same = getpid() == pid && clock() >= CLOCKS_PER_SEC / 10;
-  printf("stops same=%d usage=%ld times=%ld pid=%ld clock=%ld\n", is_same, COUNT(getrusage(RUSAGE_SELF, &usage)),
-         COUNT(times(&ticks)), COUNT(getpid()), atoi(gnu_get_libc_version() + 2) >= 31 ? COUNT(clock()) : 0);
+  while (state && !strcmp(words[2], "rests")) pause();
+  for (; state; usleep(20000))
+    for (int i = 0; i < 8 << 20; i += 512) ++state[i];
+  while (access("stop", F_OK)) dprintf(log, "."), usleep(20000);
+  const int is_same = getpid() == pid && !fstat(log, &status) && status.st_ino == first.st_ino && clock() >= CLOCKS_PER_SEC / 10;
+  printf("stops same=%d usage=%ld times=%ld pid=%ld fstat=%ld clock=%ld\n", is_same, COUNT(getrusage(RUSAGE_SELF, &usage)),
+         COUNT(times(&ticks)), COUNT(getpid()), COUNT(fstat(log, &status)), atoi(gnu_get_libc_version() + 2) >= 31 ? COUNT(clock()) : 0);
   return MPI_Finalize();
 }"""
 
@@ -139,6 +147,28 @@ def test_a_rank_seldom_wakes_its_tracer_for_a_checkpoint_or_a_rollback(job, mode
     checkpoint(job)
     counts = wakeups_for(lambda: roll_back(job)), wakeups_for(lambda: checkpoint(job))
     assert counts[0] < 80 and counts[1] < 40  # They are about 45 and 21.
+
+
+@pytest.mark.parametrize("tier, flags", [
+    ("memory", []),
+    ("one_copy", ["--checkpoint-memory", "100M", "--checkpoint-spill", "none"]),
+    ("own_disk", ["--checkpoint-memory", "16M", "--checkpoint-spill", "."]),
+    ("folder", ["--checkpoint-memory", "16M", "--checkpoint-spill", "none", "--checkpoint-dir", "saved"])])
+def test_a_checkpoint_wakes_the_tracer_no_more_often_after_rollbacks(job, model, tier, flags):
+    def least_wakeups():
+        counts = [status_field(tracer, "voluntary_ctxt_switches")]
+        for _ in range(3):
+            checkpoint(job)
+            counts.append(status_field(tracer, "voluntary_ctxt_switches"))
+        return min(after - before for before, after in pairwise(counts))
+
+    job.start(model, 0, "changes", ranks=1, flags=[*ON_DEMAND, *flags]).wait_for_output("^ready")
+    tracer = status_field(job.rank_pid(0), "TracerPid")
+    before = least_wakeups()
+    for _ in range(2):
+        kill_rank(job, 0)
+        assert least_wakeups() < 2 * before + 20
+    assert tiers(job) == [tier]
 
 
 def test_a_rollback_reads_an_image_once(job, model):
