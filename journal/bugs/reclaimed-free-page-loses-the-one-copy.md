@@ -10,6 +10,6 @@
 
 **Test.** `test_the_kernel_can_take_no_page_that_is_lent` and `test_a_version_that_is_lost_in_its_copy_is_taken_again_before_the_ranks_go_on` in `tests/jobs/protected_jobs/test_protect_room.py`.
 
-**Cost.** One pass over each mapping that has such pages, which may split its huge pages. With swap, or before Linux 5.4, a loan makes the freed pages the program's own again.
+**Cost.** One pass over each mapping that has such pages. With swap, or before Linux 5.4, a loan makes the freed pages the program's own again.
 
 **Left.** smaps does not show the last few pages that a core has freed, until the kernel drains its batch. If those are a mapping's only ones, just the second defence covers them.

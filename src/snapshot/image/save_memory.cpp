@@ -3,7 +3,6 @@
 #include <elf.h>
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <cstring>
@@ -20,6 +19,7 @@
 #include "snapshot/image/shared_memory.hpp"
 #include "snapshot/image/system_call.hpp"
 #include "snapshot/image/true_name.hpp"
+#include "snapshot/image/unused_pages.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -31,7 +31,6 @@ constexpr std::uint64_t page_of_file = 1ULL << 61;
 constexpr std::uint64_t page_of_guard = 1ULL << 58;
 constexpr std::uint64_t page_exclusive = 1ULL << 56;
 
-constexpr int page_out = 21;       // MADV_PAGEOUT, which Linux 5.4 added.
 constexpr int populate_read = 22;  // MADV_POPULATE_READ.
 
 enum class Pages : std::uint8_t { none, written, all };
@@ -53,11 +52,6 @@ bool is_guard(std::uint64_t page, std::uint64_t entry) {
   if ((entry & page_swapped) == 0) return false;
   return (entry & page_of_guard) != 0 ||
          system_call(SYS_madvise, page, page_size, populate_read) == -EFAULT;
-}
-
-bool may_have_swap() {
-  struct sysinfo host {};
-  return system_call(SYS_sysinfo, &host) != 0 || host.totalswap != 0;
 }
 
 // Only the first 64 NUMA nodes are kept, but the kernel may want room for more.
@@ -87,6 +81,8 @@ class MemoryLister {
         has_written_pages_ |= take_number(rest) > 0;
       } else if (key == "LazyFree:") {
         if (take_number(rest) > 0) mapping_.region.flags |= Region::lazily_freed;
+      } else if (key == "AnonHugePages:") {
+        has_huge_pages_ = take_number(rest) > 0;
       } else if (key == "ProtectionKey:") {
         mapping_.region.protection_key = take_number(rest);
       } else if (key == "VmFlags:") {  // The last line about a mapping.
@@ -126,10 +122,7 @@ class MemoryLister {
           "has sealed memory that it may not read, which cannot be saved; have the program leave "
           "it readable");
     }
-    // Nothing tells which pages the program has given up, and a restore would make them resident
-    // for good. Without swap, they are the only ones that the kernel can take.
-    if ((region.flags & Region::lazily_freed) != 0 && !may_have_swap())
-      raw::madvise(whole.pointer(), whole.size(), page_out);
+    if ((region.flags & Region::lazily_freed) != 0) drop_freed_pages(region, has_huge_pages_);
     for (Range piece = whole; piece.start < whole.end; piece = {piece.end, whole.end}) {
       if (starts_in(std::array{draft_.area, block_history().area()}, piece)) continue;
       MaybeObstacle obstacle;
@@ -361,10 +354,14 @@ class MemoryLister {
             (nature != Region::guard || (region.flags & Region::shared) != 0) &&
             ((pages == Pages::all && !is_hole) ||
              (pages == Pages::written && is_written && !was_only_read(region, page, entry)));
-        add_page(region, nature, is_saved);
+        add_pages(region, page_size, nature, is_saved);
         if (is_saved && (entry & page_exclusive) != 0) draft_.unshared_size += page_size;
         page += page_size;
       }
+      if (pages == Pages::all || (entries_[size / 8 - 1] & page_present) != 0) continue;
+      const std::uint64_t skipped = untouched_size(pagemap_.get(), {page, whole.end});
+      if (skipped > 0) add_pages(region, skipped, 0, /*is_saved=*/false);
+      page += skipped;
     }
     draft_.regions.add(region);
     return std::nullopt;
@@ -402,24 +399,24 @@ class MemoryLister {
     return std::ranges::all_of(words, [](std::uint64_t word) { return word == 0; });
   }
 
-  // Extends `region` by a page, or adds it to the draft and begins the next with that page.
+  // Extends `region` by `size`, or adds it to the draft and begins the next with those pages.
   // `nature` has those of the flags that may differ within a mapping.
-  void add_page(Region& region, std::uint32_t nature, bool is_saved) {
+  void add_pages(Region& region, std::uint64_t size, std::uint32_t nature, bool is_saved) {
     constexpr std::uint32_t natures = Region::guard | Region::unwritten;
-    const Range page{region.range.end, region.range.end + page_size};
+    const Range pages{region.range.end, region.range.end + size};
     if (nature != (region.flags & natures)) {
       if (region.range.size() > 0) draft_.regions.add(region);
       region.flags = (region.flags & ~natures) | nature;
       region.file_offset += region.range.size();
-      region.range.start = page.start;
+      region.range.start = pages.start;
       region.run_count = 0;
     }
-    region.range.end = page.end;
+    region.range.end = pages.end;
     if (!is_saved) return;
-    if (region.run_count > 0 && draft_.runs.back().end == page.start) {
-      draft_.runs.back().end = page.end;
+    if (region.run_count > 0 && draft_.runs.back().end == pages.start) {
+      draft_.runs.back().end = pages.end;
     } else {
-      draft_.runs.add(page);
+      draft_.runs.add(pages);
       ++region.run_count;
     }
   }
@@ -429,6 +426,7 @@ class MemoryLister {
   raw::File pagemap_{raw::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
   MapsLine mapping_;
   bool has_written_pages_ = false;
+  bool has_huge_pages_ = false;
   bool covers_bytes_ = false;       // A written page so far lies over bytes that are not zero.
   bool is_marked_guarded_ = false;  // Only newer kernels say so of a mapping.
   std::uint64_t last_inode_ = 0;    // Of the newest mapped file in the draft.
