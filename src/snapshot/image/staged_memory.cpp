@@ -12,6 +12,7 @@
 #include "snapshot/image/numa_homes.hpp"
 #include "snapshot/image/page_reader.hpp"
 #include "snapshot/image/restore_memory.hpp"
+#include "snapshot/image/shifted_pages.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
@@ -25,10 +26,25 @@ bool is_address_space_limited() {
   });
 }
 
+Range moved(Range range, std::uint64_t distance) {
+  return {range.start + distance, range.end + distance};
+}
+
 // Has the kernel give fresh pages their NUMA homes, in fewer steps than faults would take.
 class Populator {
  public:
-  explicit Populator(const Description& image) : homes_(image) {}
+  Populator(const Description& image, const LoadedRegions& staged)
+      : homes_(image), shifted_(staged.area().end - ShiftedPages::spare_size) {
+    for_each_region(image.regions, image.runs, [&](Region region, std::span<const Range> runs) {
+      const std::optional<std::uint64_t> place = staged.place_of(region);
+      if (!place || !ShiftedPages::suits(region)) return;
+      const std::uint64_t distance = *place - region.range.start;
+      for (const Range& run : runs) {
+        for (const NumaHome& home : homes_.split(run))
+          shifted_.plan(moved(region.range, distance), moved(home.range, distance));
+      }
+    });
+  }
   Populator(const Populator&) = delete;
   ~Populator() { prefer(0); }
 
@@ -36,7 +52,8 @@ class Populator {
   void populate(Range pages, std::uint64_t distance) {
     for (const auto& [piece, nodes] : homes_.split(pages)) {
       prefer(nodes);
-      ::madvise(reinterpret_cast<void*>(piece.start + distance), piece.size(), populate_write);
+      shifted_.provide(moved(piece, distance));
+      ::madvise(moved(piece, distance).pointer(), piece.size(), populate_write);
     }
   }
 
@@ -48,6 +65,7 @@ class Populator {
   }
 
   NumaHomes homes_;
+  ShiftedPages shifted_;
   std::uint64_t preferred_ = 0;
 };
 
@@ -91,7 +109,7 @@ class CheckedInput {
 
 StagedMemory::StagedMemory(Description image) : image_(std::move(image)) {
   if (image_.blocks.empty() || is_address_space_limited()) return;
-  std::uint64_t size = 0;
+  std::uint64_t size = ShiftedPages::spare_size;
   for (const Region& region : image_.regions)
     size += region.is_packed() ? region.range.size() + huge_page_size : 0;
   const Mapping script_area = Mapping::anonymous(Script::fixed_size + size_of_memory_steps(image_));
@@ -108,32 +126,29 @@ StagedMemory::StagedMemory(Description image) : image_(std::move(image)) {
     end = region.range.end;
     const std::uint64_t distance = region.range.start - address;
     std::vector<Range> moved_runs;
-    for (const Range& run : runs) moved_runs.push_back({run.start + distance, run.end + distance});
+    for (const Range& run : runs) moved_runs.push_back(moved(run, distance));
     add_mapping_steps(script, image_, region, moved_runs);
     has_room = script.try_here();
     if (has_room) places_[address] = region.range.start;
   });
 }
 
-bool StagedMemory::load(Source source, const Digest& of_image, const Digest& of_still) const {
-  return load(source.image, false, of_image) && load(source.still, true, of_still);
-}
-
 // Fresh pages are zeros already.
-bool StagedMemory::load(int file, bool is_still, const Digest& digest) const {
-  CheckedInput input(file, digest);
-  Populator populator(image_);
+bool StagedMemory::load(Source source, const Digest& of_image, const Digest& of_still) const {
+  std::array inputs{CheckedInput(source.image, of_image), CheckedInput(source.still, of_still)};
+  Populator populator(image_, *this);
   for (const Block& block : image_.blocks) {
-    if ((block.is_still != 0) != is_still || block.packed_size == 0) continue;
+    if (block.packed_size == 0) continue;
     const std::optional<std::uint64_t> distance = distance_of(block);
     if (!distance) break;
     populator.populate(block.range, *distance);
     const std::span pages(reinterpret_cast<std::byte*>(block.range.start + *distance),
                           block.range.size());
+    CheckedInput& input = inputs[block.is_still != 0 ? 1 : 0];
     const std::optional<ByteView> packed = input.read(block.offset, block.packed_size);
     if (!packed || !unpack_block(image_, block, *packed, pages)) return false;
   }
-  return input.is_intact();
+  return std::ranges::all_of(inputs, &CheckedInput::is_intact);
 }
 
 std::optional<std::uint64_t> StagedMemory::distance_of(const Block& block) const {

@@ -23,7 +23,6 @@ class StagedMemory : public LoadedRegions {
                           const Digest& of_still = {}) const;
 
  private:
-  [[nodiscard]] bool load(int file, bool is_still, const Digest& digest) const;
   // From its address to its place. Empty if its region is not staged.
   [[nodiscard]] std::optional<std::uint64_t> distance_of(const Block& block) const;
 

@@ -1,6 +1,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <cfenv>
@@ -17,12 +18,25 @@
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/park_stack.hpp"
+#include "snapshot/image/shifted_pages.hpp"
+#include "snapshot/image/unused_pages.hpp"
 
 namespace tocsin::image {
 namespace {
 
 using Memory = ImageTest;
 constexpr int read_write = PROT_READ | PROT_WRITE;
+
+std::string line_of(const char* path, std::string_view start) {
+  std::ifstream file(path);
+  std::string line;
+  while (std::getline(file, line) && !line.starts_with(start)) continue;
+  return line;
+}
+
+std::uint64_t number_in(const char* path, std::string_view key) {
+  return std::stoull(line_of(path, key).substr(key.size()));
+}
 
 char* map(std::size_t size, int flags, int file = -1, int protection = read_write) {
   void* address =
@@ -84,6 +98,46 @@ TEST_F(Memory, UntouchedPagesAndUnchangedPagesOfFilesAreLeftOut) {
   EXPECT_EQ(std::string_view(file + 4999, 3), "fwf");
   EXPECT_EQ(file[30 << 20], 'f');
   ::munmap(file, 40 << 20);
+}
+
+TEST_F(Memory, ASaveReadsNoPageTablesOfWhatIsOnlyReserved) {
+  if (may_have_swap()) GTEST_SKIP() << "with swap, only a newer kernel can skip them";
+  constexpr std::size_t size = 1UL << 40;  // Its entries in pagemap have 2 GiB.
+  char* reserved = map(size, MAP_PRIVATE | MAP_NORESERVE);
+  std::vector<std::size_t> places{0, size - 1};
+  for (std::size_t place = page_size; place < size; place *= 2)
+    places.insert(places.end(), {place - 1, place + page_size, size - place - 1});
+  for (const std::size_t place : places) reserved[place] = 'r';
+
+  const std::uint64_t read_before = number_in("/proc/self/io", "rchar:");
+  ASSERT_EQ(checkpoint(), "");
+  EXPECT_LT(number_in("/proc/self/io", "rchar:") - read_before, 16 << 20);
+  crash_and_restore();
+  for (const std::size_t place : places) EXPECT_EQ(reserved[place], 'r') << place;
+  ::munmap(reserved, size);
+}
+
+TEST_F(Memory, ASaveDropsFreedHugePagesAndLeavesTheOthersWhole) {
+  constexpr std::size_t frame = 2 << 20;
+  constexpr std::size_t size = 12 * frame;
+  const auto huge_size = [] {
+    return number_in("/proc/self/smaps_rollup", "AnonHugePages:") << 10;
+  };
+  char* area = map(size + frame, MAP_PRIVATE);
+  char* heap = area + -reinterpret_cast<std::uintptr_t>(area) % frame;
+  ::madvise(heap, size, MADV_HUGEPAGE);
+  const std::uint64_t others = huge_size();
+  std::fill_n(heap, size, 'h');
+  if (huge_size() < others + size || may_have_swap() || ::madvise(nullptr, 0, 21) != 0)
+    GTEST_SKIP() << "it takes huge pages, MADV_PAGEOUT and no swap";
+  for (const std::size_t index : {3, 6}) ::madvise(heap + index * frame, frame, MADV_FREE);
+  const Region before = region_at(heap);
+
+  ASSERT_EQ(checkpoint(), "");
+  EXPECT_GE(huge_size(), others + size - 2 * frame);
+  EXPECT_EQ(region_at(heap).range, before.range);
+  EXPECT_EQ(std::count(heap, heap + size, 'h'), size - 2 * frame);
+  ::munmap(area, size + frame);
 }
 
 TEST_F(Memory, PagesKeepTheirContentsBehindTheirProtection) {
@@ -283,12 +337,6 @@ TEST_F(Memory, StagedRegionsKeepTheirHolesAndProtectionAndCanGrow) {
 
 // Arrays whose sizes are powers of two would collide in the caches on huge pages.
 TEST_F(Memory, SmallPagesComeBackSmall) {
-  const auto line_of = [](const char* path, std::string_view start) {
-    std::ifstream file(path);
-    std::string line;
-    while (std::getline(file, line) && !line.starts_with(start)) continue;
-    return line;
-  };
   if (line_of("/sys/kernel/mm/transparent_hugepage/enabled", "").starts_with("[always]"))
     GTEST_SKIP() << "this kernel gives huge pages unasked";
   constexpr std::size_t size = 16 << 20;
@@ -298,6 +346,42 @@ TEST_F(Memory, SmallPagesComeBackSmall) {
   crash_and_restore();
   EXPECT_EQ(line_of("/proc/self/smaps_rollup", "AnonHugePages:"), before);
   ::munmap(field, size);
+}
+
+TEST_F(Memory, DenseMemoryComesBackInShiftedHugePagesAsOneMapping) {
+  if (!ShiftedPages::suits({})) GTEST_SKIP() << "this kernel gives huge pages unasked, or never";
+  constexpr std::size_t size = 96 << 20;
+  constexpr std::size_t hole = 20 << 20;
+  char* fenced = map(size + 2 * page_size, MAP_PRIVATE, -1, PROT_NONE);
+  char* field = fenced + page_size;
+  ASSERT_EQ(::mprotect(field, size, read_write), 0);
+  const std::span words(reinterpret_cast<std::uint64_t*>(field), size / 8);
+  const auto expected = [](std::size_t index) {
+    const std::size_t offset = 8 * index;
+    return offset / page_size == hole / page_size || offset / (1 << 20) % 7 == 3 ? 0
+                                                                                 : index * index;
+  };
+  for (std::size_t index = 0; index < words.size(); ++index) words[index] = expected(index);
+  ::madvise(field + hole, page_size, MADV_DONTNEED);
+
+  for (int round = 0; round < 3; ++round) {
+    const std::uint64_t refusals = number_in("/proc/vmstat", "thp_fault_fallback ");
+    round == 1 ? crash_and_restore() : crash_and_restore_by_staging();
+    rusage usage{};
+    system_call(SYS_getrusage, RUSAGE_SELF, &usage);
+    const bool had_enough = number_in("/proc/vmstat", "thp_fault_fallback ") == refusals;
+    EXPECT_TRUE(!had_enough || std::cmp_less(usage.ru_minflt, size / page_size / 2))
+        << usage.ru_minflt;
+    EXPECT_EQ(region_at(field).range, Range::of(field, size));
+    unsigned char is_resident = 1;
+    ASSERT_EQ(::mincore(field + hole, page_size, &is_resident), 0);
+    EXPECT_EQ(is_resident, 0);
+    for (std::size_t index = 0; index < words.size(); ++index) {
+      if (8 * index / page_size == hole / page_size) continue;
+      ASSERT_EQ(words[index], expected(index));
+    }
+  }
+  ::munmap(fenced, size + 2 * page_size);
 }
 
 TEST_F(Memory, ASaveLeavesNothingInAHoleThatTheProgramMayMapAgain) {
