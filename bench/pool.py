@@ -82,11 +82,14 @@ class Run:
         stats = (Path(f"/proc/{event['pid']}/stat").read_text().rpartition(")")[2].split() for event in self.events("agent_start"))
         return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
 
+    def time_step(self) -> float:
+        self.wait_for_steps(QUIET_STEPS + 1)
+        return median(end - start for start, end in pairwise(self.step_ends[-QUIET_STEPS - 1:]))
+
     def checkpoint(self, gap: float) -> dict[str, float]:
         time.sleep(gap)
-        self.wait_for_steps(QUIET_STEPS + 1)
+        step = self.time_step()
         first, busy = len(self.step_ends) - 1, self.agents_processor_time()
-        step = median(end - start for start, end in pairwise(self.step_ends[first - QUIET_STEPS:first + 1]))
         command = [str(BIN / "tocsin"), "checkpoint", "--job", self.events("agent_start")[0]["job"]]
         saved = self.outcome("saved", lambda: subprocess.run(command, check=True, capture_output=True))
         self.wait_for_steps(2)
@@ -124,9 +127,12 @@ def measure(run: Run, options: argparse.Namespace) -> dict[str, list[float]]:
     for number in range(EARLY_CHECKPOINTS + options.checkpoints):
         for name, seconds in run.checkpoint(options.gap).items():
             samples[name if number >= EARLY_CHECKPOINTS else f"early {name}"].append(seconds)
+    samples["first step"].append(run.time_step())
     for number in range(options.kills):
         samples["kill" if number > 0 else "first kill"].append(run.kill((number + 1) * options.ranks // options.nodes % options.ranks))
+        samples["later step"].append(run.time_step())
     if options.kills > 0:
+        samples["later pause"].append(run.checkpoint(options.gap)["pause"])
         samples["node"].append(run.kill(options.ranks - 1, with_node=True))
     if not run.is_right:
         sys.exit("a step gave another sum after a rollback")
@@ -140,6 +146,7 @@ def report(samples: dict[str, list[float]], copy: float, send: float) -> None:
             ("lost", "Lost to the program, over a copy and a send", copy + send),
             ("agents", "The agents' processor time for each core, over a send", send * len(os.sched_getaffinity(0))),
             ("first kill", "A rank's first kill, in copies", copy), ("kill", "A later kill, in copies", copy),
+            ("later step", "A step after a kill, over one before", samples["first step"][0]), ("later pause", "The pause after the kills, in copies", copy),
             ("node", "A node's loss, over a copy and a send", copy + send)]
     print(f"A copy takes {copy:.3f} s, and a send {send:.3f} s")
     for name, title, floor in rows:
