@@ -5,6 +5,7 @@
 
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/system_call.hpp"
+#include "snapshot/image/unused_pages.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -12,6 +13,14 @@ namespace {
 // In pages. A way of a second-level cache has 16 or 32, and two gaps in a row reach all of those.
 constexpr std::uint64_t gap_max = 16;
 constexpr int to_place = MREMAP_MAYMOVE | MREMAP_FIXED;
+
+// If the program frees a part of a huge page, the kernel takes that part back only once memory is
+// short. It does so for a cgroup's shortage since Linux 5.4, which also added MADV_PAGEOUT.
+bool suit_host() {
+  LineReader setting("/sys/kernel/mm/transparent_hugepage/enabled");
+  return setting.next().value_or("").find("[madvise]") != std::string_view::npos &&
+         system_call(SYS_madvise, 0, 0, page_out) == 0;
+}
 
 // Faults the page in, and returns its NUMA node.
 int touch(std::uint64_t page) {
@@ -27,11 +36,8 @@ ShiftedPages::ShiftedPages(std::uint64_t spare)
     : frame_((spare / huge_page_size + 2) * huge_page_size) {}
 
 bool ShiftedPages::suits(const Region& region) {
-  static const bool are_on_request = LineReader("/sys/kernel/mm/transparent_hugepage/enabled")
-                                         .next()
-                                         .value_or("")
-                                         .find("[madvise]") != std::string_view::npos;
-  return are_on_request && region.kind == Region::Kind::anonymous && region.memory_policy == 0 &&
+  static const bool is_host_fit = suit_host();
+  return is_host_fit && region.kind == Region::Kind::anonymous && region.memory_policy == 0 &&
          (region.flags & (Region::huge_pages | Region::grows_down | Region::locked)) == 0;
 }
 

@@ -14,8 +14,6 @@
 namespace tocsin::image {
 namespace {
 
-constexpr int page_out = 21;  // MADV_PAGEOUT, which Linux 5.4 added.
-
 // The argument of PAGEMAP_SCAN, which Linux 6.7 added. This one finds the first page that is
 // present or swapped.
 struct PageScan {

@@ -6,6 +6,8 @@
 
 namespace tocsin::image {
 
+inline constexpr int page_out = 21;  // MADV_PAGEOUT, which Linux 5.4 added.
+
 [[nodiscard]] bool may_have_swap();
 
 // Has the kernel take the pages that the program has given up by MADV_FREE, which a restore would

@@ -46,6 +46,7 @@ touch stop; wait $!"""
 def test_pages_return_to_their_numa_nodes(new_guests, tmp_path):
     subprocess.run([tool("mpicc"), "-x", "c", "-", "-o", tmp_path / "model"], input=PROGRAM, text=True, check=True)
     guests = new_guests(1, numa_nodes=["1G", "1G"])
-    for name, wrapper in {"alone": "", "wrapped": """sh -c '"$@"; exit' sh"""}.items():
+    for name, wrapper, huge in [("alone", "", "always"), ("wrapped", """sh -c '"$@"; exit' sh""", "always"), ("shifted", "", "madvise")]:
+        guests.run(0, f"echo {huge} >/sys/kernel/mm/transparent_hugepage/enabled")
         script = SCRIPT.format(name=name, mpiexec=tool("mpiexec"), wrapper=wrapper, program=tmp_path / "model")
         assert "misplaced=0\n" in guests.run(0, script)
