@@ -8,7 +8,6 @@
 #include <array>
 
 #include "base/mapping.hpp"
-#include "base/non_temporal.hpp"
 #include "base/shard_checksum.hpp"
 #include "snapshot/image/numa_homes.hpp"
 #include "snapshot/image/page_reader.hpp"
@@ -138,8 +137,6 @@ StagedMemory::StagedMemory(Description image) : image_(std::move(image)) {
 bool StagedMemory::load(Source source, const Digest& of_image, const Digest& of_still) const {
   std::array inputs{CheckedInput(source.image, of_image), CheckedInput(source.still, of_still)};
   Populator populator(image_, *this);
-  const bool streams = std::getenv("TOCSIN_STREAMS_PAGES") != nullptr;
-  Bytes buffer(Block::size_max);
   for (const Block& block : image_.blocks) {
     if (block.packed_size == 0) continue;
     const std::optional<std::uint64_t> distance = distance_of(block);
@@ -149,17 +146,8 @@ bool StagedMemory::load(Source source, const Digest& of_image, const Digest& of_
                           block.range.size());
     CheckedInput& input = inputs[block.is_still != 0 ? 1 : 0];
     const std::optional<ByteView> packed = input.read(block.offset, block.packed_size);
-    if (!packed) return false;
-    if (streams) {
-      const bool is_plain = packed->size() == pages.size() && !block.is_still;
-      const std::span cached = std::span(buffer).first(pages.size());
-      if (!is_plain && !unpack_block(image_, block, *packed, cached)) return false;
-      copy_non_temporal(is_plain ? *packed : cached, pages.data());
-    } else if (!unpack_block(image_, block, *packed, pages)) {
-      return false;
-    }
+    if (!packed || !unpack_block(image_, block, *packed, pages)) return false;
   }
-  fence_non_temporal();
   return std::ranges::all_of(inputs, &CheckedInput::is_intact);
 }
 
