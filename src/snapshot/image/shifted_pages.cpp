@@ -22,9 +22,9 @@ bool suit_host() {
          system_call(SYS_madvise, 0, 0, page_out) == 0;
 }
 
-// Faults the page in, and returns its NUMA node.
-int touch(std::uint64_t page) {
-  asm volatile("orb $0, (%0)" : : "r"(page) : "memory", "cc");
+volatile char& byte_at(std::uint64_t address) { return *reinterpret_cast<volatile char*>(address); }
+
+int numa_node_of(std::uint64_t page) {
   int node = 0;
   system_call(SYS_get_mempolicy, &node, 0, 0, page, MPOL_F_NODE | MPOL_F_ADDR);
   return node;
@@ -65,11 +65,13 @@ void ShiftedPages::fault_in(std::uint64_t place) const {
   constexpr std::uint64_t size = page_size + huge_page_size;
   const std::uint64_t home = place - page_size;
   const std::uint64_t away = frame_ - page_size;
-  const int node = touch(home);
+  byte_at(home) = +byte_at(home);
   if (system_call(SYS_mremap, home, page_size, size, to_place, away) < 0) return;
   system_call(SYS_madvise, frame_, huge_page_size, MADV_HUGEPAGE);
+  byte_at(frame_) = 0;
   // The kernel prefers a huge page on another NUMA node to small ones nearby.
-  if (touch(frame_) != node) system_call(SYS_madvise, frame_, huge_page_size, MADV_DONTNEED);
+  if (numa_node_of(frame_) != numa_node_of(away))
+    system_call(SYS_madvise, frame_, huge_page_size, MADV_DONTNEED);
   require_success(system_call(SYS_madvise, frame_, huge_page_size, MADV_NOHUGEPAGE),
                   "map its memory");
   require_success(system_call(SYS_mremap, away, size, size, to_place, home), "map its memory");

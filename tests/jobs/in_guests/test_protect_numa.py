@@ -21,7 +21,7 @@ int main(void) {
   for (long index = 0, mask; index < parts; ++index) {
     mask = 1 << index % 2;
     syscall(SYS_set_mempolicy, MPOL_PREFERRED, &mask, 65L);
-    memset(array + index * part, index, part);
+    memset(array + index * part, index + 1, part);
   }
   syscall(SYS_set_mempolicy, MPOL_DEFAULT, 0L, 0L);
   MPI_Init(0, 0);
@@ -29,7 +29,7 @@ int main(void) {
   int misplaced = 0, node;
   for (long at = 0; at < parts * part; at += 4096) {
     syscall(SYS_get_mempolicy, &node, 0L, 0L, array + at, (long)(MPOL_F_NODE | MPOL_F_ADDR));
-    misplaced += node != at / part % 2 || array[at] != at / part;
+    misplaced += node != at / part % 2 || array[at] != at / part + 1;
   }
   printf("misplaced=%d\n", misplaced);
   return MPI_Finalize();
