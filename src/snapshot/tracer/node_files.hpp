@@ -40,6 +40,7 @@ class NodeFiles {
   [[nodiscard]] Tracer& tracer() { return tracer_; }
   [[nodiscard]] Contents& contents() { return recorder_.contents(); }
   [[nodiscard]] ReadLog& read_log() { return read_log_; }
+  [[nodiscard]] NameLocks& name_locks() { return name_locks_; }
   // False while the request has to wait for a call that is under way. Throws Error.
   [[nodiscard]] bool can_serve(const Request& request);
   // Empty if the home journal can be used.

@@ -72,6 +72,8 @@ class TracerProcess {
         room_timer_.start(room_retry_interval);
       if (files_ && !files_->contents().grants().is_empty() && !grant_timer_.running())
         grant_timer_.start(Grants::collect_interval);
+      if (files_ && files_->name_locks().holds_folders() && !folder_timer_.running())
+        folder_timer_.start(NameLocks::review_interval);
       if (files_ && files_->tracer().holds_swaps() && !swap_timer_.running())
         swap_timer_.start(500us);
       if (files_ && !files_->tracer().turns().holds_threads()) held_time().end();
@@ -205,6 +207,8 @@ class TracerProcess {
     while (!lane.worker.joinable() && !lane.requests.empty() && can_serve(lane.requests.front())) {
       NodeFiles::Work work;
       try {
+        if (std::holds_alternative<Leave>(lane.requests.front()))
+          files_->name_locks().suspend(true);  // No undo will remove the locks that it holds.
         work = files_->serve(lane.requests.front());
       } catch (const Error& error) {
         work.answer.error = error.what();
@@ -272,6 +276,7 @@ class TracerProcess {
   Timer burst_timer_{loop_, [this] { end_idle_bursts(); }};
   Timer removal_timer_{loop_, [this] { let_go_of_removed(); }};
   Timer grant_timer_{loop_, [this] { collect_covered_writes(); }};
+  Timer folder_timer_{loop_, [this] { refuse_on_error([this] { files_->name_locks().review(); }); }};
   Timer contention_timer_{loop_, [this] { files_->tracer().turns().retry_waiting(); }};
   Timer swap_timer_{loop_, [this] { files_->tracer().retry_swaps(); }};
   Timer room_timer_{loop_, [this] { files_->tracer().room_waits().retry(); }};

@@ -40,6 +40,13 @@ std::optional<std::uint64_t> number_after(std::string_view prefix, std::string_v
   return number;
 }
 
+bool only_makes_name(const Record& record) {
+  const auto is_any = [&]<typename... Kinds>(const Kinds&...) {
+    return (std::holds_alternative<Kinds>(record.entry) || ...);
+  };
+  return is_any(CallStart(), OldNames(), Created(), Transit(), Usage());
+}
+
 constexpr const char* awake_prefix = "awake.";
 
 std::string host_suffix() {
@@ -128,7 +135,7 @@ void Journal::write_pending() {
   if (pending_.empty()) return;
   if (is_alone_ && time_ + 1 < clock_lease_end_) {
     ++time_;
-  } else {
+  } else if (!is_exclusive_ || !clock_ || !std::ranges::all_of(pending_, only_makes_name)) {
     with_room(path("clock"), [this] { time_ = tick(); });
   }
   if (time_ >= clock_lease_end_) {

@@ -77,6 +77,9 @@ class Journal {
   [[nodiscard]] bool is_synchronous() const { return is_networked() || durable_; }
   // While it is true that the job has no other host, most ticks leave the clock's file alone.
   void set_alone(bool is_alone) { is_alone_ = is_alone; }
+  // While true, no other node has changed a name in the folders of this node's calls since its last
+  // tick. The record of a new name then depends on no later record, and needs no tick.
+  void set_exclusive(bool is_exclusive) { is_exclusive_ = is_exclusive; }
 
   // Commits and closes the log. Later records come after `version`.
   void start_log(std::uint64_t version);
@@ -208,6 +211,7 @@ class Journal {
   Instant size_noted_at_;
   Descriptor sign_of_life_;
   bool is_alone_ = false;
+  bool is_exclusive_ = false;
   std::uint64_t clock_lease_end_ = 0;  // Until this time, the clock needs no further sync.
   std::map<std::string, std::uint64_t>
       unsynced_;  // Folders, with the version of their last change.

@@ -69,7 +69,7 @@ Claim claim_renamed(const change::Rename& rename, Journals& journals) {
     if (moved.is_folder() && !rename.exchanges)
       throw LookupError(rename.to, rename.to.starts_with(rename.path + '/') ? EINVAL : ENOTDIR);
   }
-  const Journal* journal = journals.journal_for(rename.to);
+  Journal* journal = journals.journal_for(rename.to);
   return {journal != nullptr ? journal : journals.journal_for(rename.path),
           {rename.path, rename.to},
           involves_others(moved) || (replaced && involves_others(*replaced))};

@@ -15,6 +15,8 @@ namespace {
 constexpr std::string_view folder_prefix = "locks.";
 constexpr const char* total_name = "total";
 constexpr const char* nudge_name = "nudge";
+constexpr std::string_view held_prefix = "=";
+constexpr char request_prefix = '!';
 constexpr std::size_t key_size = 6;
 constexpr std::size_t keys_per_link_max = 40;
 
@@ -28,23 +30,45 @@ std::string key_of(const std::string& path) {
   return key;
 }
 
-using Keys = std::set<std::string, std::less<>>;
+// The folders above `path`, without the root.
+std::vector<std::string> folders_above(const std::string& path) {
+  std::vector<std::string> folders;
+  for (std::string folder = parent_of(path); folder.size() > 1; folder = parent_of(folder))
+    folders.push_back(folder);
+  return folders;
+}
 
-// In the keys' order, so that of two nodes with the same paths one gets all.
-std::vector<std::string> pack(const Keys& keys, std::size_t keys_per_link) {
+std::string key_of_use(const std::string& folder) { return key_of(folder + '/'); }
+
+// In the paths' order, so that of two nodes with the same paths one gets all.
+std::vector<std::string> pack(const std::set<std::string>& paths, bool is_alone) {
   std::vector<std::string> names;
-  for (const std::string& key : keys) {
-    if (names.empty() || names.back().size() == keys_per_link * key_size) names.emplace_back();
-    names.back() += key;
+  std::set<std::string> announced;
+  for (const std::string& path : paths) {
+    if (is_alone || names.empty()) names.emplace_back();
+    const auto add = [&](const std::string& key) {
+      if (names.back().size() == keys_per_link_max * key_size) names.emplace_back();
+      names.back() += key;
+    };
+    for (const std::string& folder : folders_above(path)) {
+      if (is_alone || announced.insert(folder).second) add(key_of_use(folder));
+    }
+    add(key_of(path));
   }
   return names;
 }
 
-void erase_covered(Keys& keys, std::string_view link) {
-  if (link == total_name) keys.clear();
-  for (; link.size() >= key_size; link.remove_prefix(key_size)) {
-    if (const auto key = keys.find(link.substr(0, key_size)); key != keys.end()) keys.erase(key);
-  }
+std::optional<int> mount_of(const std::string& folder) {
+  file_handle handle{};
+  int mount = -1;
+  ::name_to_handle_at(AT_FDCWD, ShortPath(folder).c_str(), &handle, &mount, AT_SYMLINK_FOLLOW);
+  return mount >= 0 ? std::optional(mount) : std::nullopt;
+}
+
+// Through another mount than its journal's, a path may lead into any held folder.
+bool may_be_alias(const std::string& path, const Journal& journal) {
+  const std::optional<int> mount = mount_of(parent_of(path));
+  return !mount || mount != mount_of(journal.path());
 }
 
 }  // namespace
@@ -54,26 +78,128 @@ std::vector<bool> NameLocks::try_lock(std::span<const Claim> claims) {
   if (is_suspended_) return are_granted;
   const Claim& first = claims.front();
   if (!first.is_total || first.journal != journal_) withdraw();
+  if (first.is_total || first.journal != journal_) release();
   enter(*first.journal);
+  is_in_turn_ = true;
   if (first.is_total) return {try_total()};
 
-  Keys keys;
-  for (const Claim& claim : claims) {
-    for (const std::string& path : claim.paths) keys.insert(key_of(path));
-  }
-  for (const std::string& name : pack(keys, claims.size() > 1 ? keys_per_link_max : 1)) {
-    if (!create(name)) return are_granted;
-  }
-  const std::optional<std::vector<std::string>> others = list_others();
-  if (!others) return are_granted;
-  for (const std::string& link : *others) erase_covered(keys, link);
-  const auto is_free = [&](const std::string& path) { return keys.contains(key_of(path)); };
+  Paths paths;
+  for (const Claim& claim : claims) paths.insert(claim.paths.begin(), claim.paths.end());
+  try_to_hold(paths);
+  const std::size_t count = paths.size();
+  was_used_ |= std::erase_if(paths, std::bind_front(&NameLocks::is_held, this)) > 0;
+  // A hard link depends on its source, which other nodes can write without a lock.
+  journal_->set_exclusive(paths.empty() && count == claims.size() &&
+                          journal_->time() != held_since_);
+  const Paths locked = lock(paths, "", claims.size() == 1);
+  const auto is_free = [&](const auto& path) {
+    return !paths.contains(path) || locked.contains(path);
+  };
   for (std::size_t index = 0; index < claims.size(); ++index)
     are_granted[index] = std::ranges::all_of(claims[index].paths, is_free);
   return are_granted;
 }
 
-void NameLocks::enter(const Journal& journal) {
+bool NameLocks::is_held(const std::string& path) const {
+  const auto holds = [this](const std::string& folder) { return held_.contains(folder); };
+  return std::ranges::any_of(folders_above(path), holds) && !may_be_alias(path, *journal_);
+}
+
+// A folder is not tried at its first use, since all hosts may be about to come there.
+void NameLocks::try_to_hold(const Paths& paths) {
+  constexpr std::size_t remembered_max = 1 << 12;
+  constexpr Duration retry_interval = 1min;
+  Paths folders;
+  for (const std::string& path : paths) {
+    if (!is_held(path) && !may_be_alias(path, *journal_)) folders.insert(parent_of(path));
+  }
+  if (used_.size() > remembered_max) used_.clear();
+  const Instant now = Clock::now();
+  std::erase_if(folders, [&](const std::string& folder) {
+    const auto [known, is_first] = used_.try_emplace(folder, now);
+    return is_first || now < known->second || is_at_or_under(journal_->folder(), folder);
+  });
+  while (!folders.empty() && now >= resumes_at_) {
+    Paths locked = lock(folders, held_prefix, false);
+    if (locked == folders) {
+      lasting_.merge(created_);
+      held_.merge(folders);
+      held_since_ = journal_->time();
+      return;
+    }
+    withdraw();
+    for (const std::string& folder : folders) {
+      if (!locked.contains(folder)) used_[folder] = now + retry_interval;
+    }
+    folders = std::move(locked);
+  }
+}
+
+NameLocks::Paths NameLocks::lock(const Paths& paths, std::string_view prefix, bool is_alone) {
+  if (paths.empty()) return {};
+  const auto is_alias = [this](const std::string& path) { return may_be_alias(path, *journal_); };
+  const bool has_alias = std::ranges::any_of(paths, is_alias);
+  const std::string alias_key = key_of("");
+  for (const std::string& name : pack(paths, is_alone)) {
+    if (!create(fmt::format("{}{}{}", prefix, name, has_alias ? alias_key : ""))) return {};
+  }
+  const std::optional<std::vector<std::string>> others = list_others();
+  if (!others) return {};
+
+  // By key, the paths that it takes away in any link, and those that it takes in a lasting one.
+  std::multimap<std::string, std::string, std::less<>> by_any, by_lasting;
+  for (const std::string& path : paths) {
+    by_any.emplace(key_of(path), path);
+    if (!prefix.empty()) by_any.insert({{key_of_use(path), path}, {alias_key, path}});
+    for (const std::string& folder : folders_above(path)) by_lasting.emplace(key_of(folder), path);
+  }
+  Paths locked = paths;
+  for (const std::string& link : *others) {
+    const bool is_lasting = link.starts_with(held_prefix);
+    bool is_in_the_way = link == total_name || (is_lasting && has_alias);
+    if (is_in_the_way) locked.clear();
+    const auto take = [&](const auto& by_key, std::string_view key) {
+      for (auto [each, end] = by_key.equal_range(key); each != end; ++each) {
+        is_in_the_way = true;
+        locked.erase(each->second);
+      }
+    };
+    for (std::size_t at = is_lasting ? 1 : 0; at + key_size <= link.size(); at += key_size) {
+      take(by_any, std::string_view(link).substr(at, key_size));
+      if (is_lasting) take(by_lasting, std::string_view(link).substr(at, key_size));
+    }
+    if (is_in_the_way && prefix.empty()) ask_for(link);
+  }
+  return locked;
+}
+
+// The caller asks again at each try, so an error only costs time.
+void NameLocks::ask_for(const std::string& link) const {
+  const auto holder = link.starts_with(held_prefix) ? read_link(path_of(link)) : std::nullopt;
+  if (holder) std::ignore = ::symlink(".", path_of(request_prefix + *holder).c_str());
+}
+
+void NameLocks::review() {
+  constexpr Duration abstention_max = 10min;
+  if (held_.empty()) return;
+  is_asked_ = is_asked_ || status_of(path_of(request_prefix + journal_->writer()));
+  if (is_in_turn_ || (std::exchange(was_used_, false) && !is_asked_)) return;
+  if (is_asked_) resumes_at_ = Clock::now() + abstention_;
+  if (is_asked_) abstention_ = std::min(2 * abstention_, abstention_max);
+  release();
+}
+
+void NameLocks::release() {
+  held_.clear();
+  for (const std::string& name : std::exchange(lasting_, {})) remove(name);
+  if (std::exchange(is_asked_, false)) remove(request_prefix + journal_->writer());
+}
+
+std::string NameLocks::path_of(std::string_view link) const {
+  return join(path_through(::dirfd(folders_.at(journal_).get())), link);
+}
+
+void NameLocks::enter(Journal& journal) {
   journal_ = &journal;
   if (folders_.contains(&journal)) return;
   journal.check_fence();
@@ -96,12 +222,13 @@ bool NameLocks::try_total() {
   if (std::exchange(awaits_total_, true)) remove(nudge_name);
   const std::optional<std::vector<std::string>> others = list_others();
   awaits_total_ = !others || !others->empty();
+  if (others) std::ranges::for_each(*others, std::bind_front(&NameLocks::ask_for, this));
   return !awaits_total_;
 }
 
 bool NameLocks::create(const std::string& name) {
   const int folder = ::dirfd(folders_.at(journal_).get());
-  const std::string lock = join(path_through(folder), name);
+  const std::string lock = path_of(name);
   const std::string& holder = journal_->writer();
   bool is_made = false;
   with_room(lock, [&] {
@@ -123,7 +250,7 @@ void NameLocks::remove(const std::string& name) {
   created_.erase(name);
   if (with_retries([&] { return ::unlinkat(folder, name.c_str(), 0); }) != 0 && errno != ENOENT &&
       errno != ESTALE) {
-    throw_system_error("remove " + shown(join(path_through(folder), name)));
+    throw_system_error("remove " + shown(path_of(name)));
   }
 }
 
@@ -135,13 +262,17 @@ std::optional<std::vector<std::string>> NameLocks::list_others() const {
   if (!std::ranges::includes(listed, created_)) return std::nullopt;
   // NFS keeps a removed link under a hidden name for as long as somebody is looking at it.
   std::erase_if(names, [this](const std::string& name) {
-    return created_.contains(name) || name.starts_with('.');
+    return created_.contains(name) || lasting_.contains(name) || name.starts_with('.') ||
+           name.starts_with(request_prefix);
   });
   return names;
 }
 
 void NameLocks::unlock() {
+  is_in_turn_ = false;
+  if (journal_ != nullptr) journal_->set_exclusive(false);
   if (!awaits_total_) withdraw();
+  if (is_asked_) review();
 }
 
 void NameLocks::withdraw() {
@@ -152,6 +283,7 @@ void NameLocks::withdraw() {
 void NameLocks::suspend(bool is_suspended) {
   if (is_suspended) {
     withdraw();
+    release();
     folders_.clear();
   }
   is_suspended_ = is_suspended;
