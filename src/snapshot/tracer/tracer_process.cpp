@@ -78,6 +78,8 @@ class TracerProcess {
         swap_timer_.start(500us);
       if (files_ && !files_->tracer().turns().holds_threads()) held_time().end();
       if (held_time().has_news() && !held_timer_.running()) held_timer_.start(100ms);
+      if (const auto due = files_ ? files_->tracer().turns().gathers_until() : std::nullopt)
+        turn_timer_.start(*due);
       schedule_contention();
       watch_for_edits();
     }
@@ -277,6 +279,7 @@ class TracerProcess {
   Timer removal_timer_{loop_, [this] { let_go_of_removed(); }};
   Timer grant_timer_{loop_, [this] { collect_covered_writes(); }};
   Timer folder_timer_{loop_, [this] { refuse_on_error([this] { files_->name_locks().review(); }); }};
+  Timer turn_timer_{loop_, [this] { files_->tracer().turns().start(); }};
   Timer contention_timer_{loop_, [this] { files_->tracer().turns().retry_waiting(); }};
   Timer swap_timer_{loop_, [this] { files_->tracer().retry_swaps(); }};
   Timer room_timer_{loop_, [this] { files_->tracer().room_waits().retry(); }};

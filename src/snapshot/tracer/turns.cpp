@@ -160,6 +160,7 @@ void Turns::gather(Gathered call) {
                                           call.claim.journal == gathered_.front().claim.journal &&
                                           std::ranges::none_of(call.claim.paths, is_taken));
   if (!is_next || !fits) return wait(call.thread);
+  if (gathered_.empty()) first_gathered_at_ = Clock::now();
   contenders_.erase(call.thread);
   gathered_paths_.insert(call.claim.paths.begin(), call.claim.paths.end());
   gathered_.push_back(std::move(call));
@@ -225,7 +226,15 @@ void Turns::perform(pid_t thread, const change::Change& change, const std::funct
 }
 
 void Turns::start() {
-  while (!gathered_.empty()) start_turn();
+  while (!gathered_.empty() && gathers_until() <= Clock::now()) start_turn();
+}
+
+// This is a database's group commit. To wait for as long as a sync takes at most doubles its cost.
+std::optional<Instant> Turns::gathers_until() const {
+  if (gathered_.empty() || gathered_.size() >= expected_count_ || gathered_.front().is_alone ||
+      !waiting_.empty() || !gathered_.front().claim.journal->is_synchronous())
+    return std::nullopt;
+  return first_gathered_at_ + std::min<Duration>(gathered_.front().claim.journal->commit_time(), 20ms);
 }
 
 bool Turns::attempt_for_all(std::span<const pid_t> threads,
@@ -241,6 +250,7 @@ bool Turns::attempt_for_all(std::span<const pid_t> threads,
 
 void Turns::start_turn() {
   const std::vector<Gathered> gathered = std::exchange(gathered_, {});
+  expected_count_ = gathered.size();
   std::vector<pid_t> threads(gathered.size());
   std::ranges::transform(gathered, threads.begin(), &Gathered::thread);
   std::vector<NameLocks::Claim> claims(gathered.size());
@@ -396,6 +406,7 @@ bool Turns::end_turn(pid_t thread) {
     for (Journal* journal : std::exchange(journals_of_turn_, {})) journal->sync_outcomes();
   });
   host_.attempt(thread, [this] { locks_.unlock(); });
+  expected_count_ += waiting_.size();
   if (!is_contending_) admit_waiting();
   return is_synced;
 }

@@ -73,6 +73,8 @@ class Turns {
   void on_call(pid_t thread, const Tracee& tracee, WatchedCall::Decoder decode);
   // Starts the turn that has gathered. Call it once the stops that are at hand have been handled.
   void start();
+  // If the turn waits for more calls to share its sync: when to call `start` again.
+  [[nodiscard]] std::optional<Instant> gathers_until() const;
   // For any call that has returned. True if it is an open whose flags were dropped, and needs no
   // more.
   [[nodiscard]] bool on_reopened(pid_t thread);
@@ -82,7 +84,7 @@ class Turns {
 
   // Whether a thread waits for names that another node has locked. Nothing announces their release.
   [[nodiscard]] bool is_contending() const { return is_contending_; }
-  [[nodiscard]] bool holds_threads() const { return is_contending_ || running_count_ > 0; }
+  [[nodiscard]] bool holds_threads() const { return is_contending_ || running_count_ > 0 || !gathered_.empty(); }
   // Looks again at the calls that wait, as when a journal has become usable, and starts them.
   void retry_waiting();
   // For Handlers::stands_in_for, which runs between turns. Records a change on this host's own disk
@@ -144,6 +146,8 @@ class Turns {
   std::vector<pid_t> awaiting_journal_;  // Trapped, until the other hosts know of a journal.
   std::vector<Gathered> gathered_;
   std::set<std::string> gathered_paths_;
+  Instant first_gathered_at_;
+  std::size_t expected_count_ = 0;  // The calls of the last turn, and those that came during it.
   std::set<pid_t> contenders_;  // Threads that have met another node's lock, and try again alone.
   std::map<pid_t, Recorded> under_way_;
   std::size_t running_count_ = 0;  // Those of them that are the turn's.

@@ -172,8 +172,10 @@ void Journal::on_synced(std::uint64_t version) {
 void Journal::commit() {
   if (must_sync_folders_) sync_folders();
   if (!log_) return check_fence();
+  const Instant start = Clock::now();
   write_pending();
   commit(*log_);
+  if (awaits_commit_) commit_time_ = Clock::now() - start;
   awaits_commit_ = has_unsynced_burst_ = false;
   note_log_size();
 }

@@ -98,6 +98,8 @@ class Journal {
   // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
+  // How long the last commit of records has taken.
+  [[nodiscard]] Duration commit_time() const { return commit_time_; }
   // After this a write may go ahead whose hashes are in `writes()`. Most need no sync.
   void commit_write();
   // Lets other hosts read the outcomes. No change waits for those, so the fence does not matter.
@@ -209,6 +211,7 @@ class Journal {
   Descriptor clock_;
   Descriptor size_note_;
   Instant size_noted_at_;
+  Duration commit_time_{};
   Descriptor sign_of_life_;
   bool is_alone_ = false;
   bool is_exclusive_ = false;

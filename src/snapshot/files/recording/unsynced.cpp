@@ -14,13 +14,19 @@ std::optional<Status> status_if_syncable(const std::string& path) {
   return status && (status->is_regular() || status->is_folder()) ? status : std::nullopt;
 }
 
-// Returns what was synced.
-std::optional<FileId> sync_and_identify(const std::string& path) {
+// Returns what was synced. A file on one of the `synced_devices` is only asked for its errors, which
+// `syncfs` does not report before Linux 5.8.
+std::optional<FileId> sync_and_identify(const std::string& path,
+                                        const std::set<std::uint64_t>& synced_devices) {
   if (!status_if_syncable(path)) return std::nullopt;
   const Descriptor file(open_undelegated(path, O_RDONLY | O_NONBLOCK));
   const std::optional<Status> status = file ? cached_status_of(file.get()) : std::nullopt;
   if (!status) return std::nullopt;
-  sync_file(file.get(), path);
+  if (synced_devices.contains(status->id.device)) {
+    checked(::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE), "sync " + path);
+  } else {
+    sync_file(file.get(), path);
+  }
   return status->id;
 }
 
@@ -41,16 +47,26 @@ void Unsynced::merge(Unsynced other) {
   inodes_.merge(other.inodes_);
 }
 
-// Syncs that overlap share the commits of the file system's journal, and the disk's flushes.
+// Syncs that overlap share the commits of the file system's journal, and the disk's flushes. One
+// `syncfs` is faster still, but also waits for other programs' files, so it is kept for many.
 void Unsynced::sync() const {
   constexpr std::size_t threads_max = 32;
   constexpr std::size_t paths_per_thread_min = 16;
+  constexpr std::size_t inodes_for_syncfs = 512;
+  std::set<std::uint64_t> devices;
+  std::map<std::uint64_t, std::size_t> counts;
+  for (const auto& [id, path] : inodes_) {
+    if (++counts[id.device] != inodes_for_syncfs) continue;
+    sync_file_system_of(path);
+    sync_path(path);  // Without a journal, ext4 writes the last inodes after its flush.
+    devices.insert(id.device);
+  }
   const std::vector<std::string> paths(paths_.begin(), paths_.end());
   std::vector<std::optional<FileId>> synced(paths.size());
   std::atomic<std::size_t> taken = 0;
   const auto sync_rest = [&] {
     for (std::size_t next = taken++; next < paths.size(); next = taken++)
-      synced[next] = sync_and_identify(paths[next]);
+      synced[next] = sync_and_identify(paths[next], devices);
   };
   std::vector<std::future<void>> helpers(
       std::min(paths.size() / paths_per_thread_min, threads_max));
@@ -66,7 +82,6 @@ void Unsynced::sync() const {
     const std::optional<Status> status = cached_status_of(path);
     if (status && status->is_folder()) missed.emplace(status->id, path);
   }
-  std::set<std::uint64_t> devices;
   for (const auto& [id, path] : missed) {
     if (devices.insert(id.device).second) sync_file_system_of(path);
   }
