@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cstdio>
+#include <random>
 
 #include "base/overloaded.hpp"
 #include "snapshot/files/journal/names.hpp"
@@ -62,7 +63,7 @@ bool FencedCall::prepare(const change::Open& open, const Recorder::Call& call, p
   kind_ = Kind::creates;
   path_ = open.file;
   other_ = join(parent_of(path_),
-                fmt::format("{}draft.{}.{}", journal_prefix, journal_->writer(), number_));
+                fmt::format("{}draft.{}.{}.{:x}", journal_prefix, journal_->writer(), number_, std::random_device()()));
   mode_ = *mode & ALLPERMS;
   umask_ = std::strtoul(proc_field(thread, "status", "Umask").c_str(), nullptr, 8);
   // Only the call that makes a file may open it against its mode.
@@ -134,11 +135,15 @@ std::string FencedCall::entry() const {
   return join(journal_->passage_of(journal_->writer()), std::to_string(number_));
 }
 
-// Unlike `open`, `mknod` leaves Lustre's layout for the program to choose. The kernel applies the
-// umask only if the folder has no default access control list.
+// Unlike `open`, `mknod` leaves Lustre's layout for the program to choose. But on NFS an exclusive
+// creation costs three more calls, and no other user can foresee the draft's name. The kernel
+// applies the umask only if the folder has no default access control list.
 bool FencedCall::create() {
   const mode_t own_umask = ::umask(umask_);
-  const bool has_draft = ::mknod(other_.c_str(), S_IFREG | mode_, 0) == 0;
+  constexpr int flags = O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC;
+  const bool has_draft = journal_->caching() == Caching::nfs
+                             ? static_cast<bool>(Descriptor(::open(other_.c_str(), flags, mode_)))
+                             : ::mknod(other_.c_str(), S_IFREG | mode_, 0) == 0;
   ::umask(own_umask);
   if (has_draft && has_offer_) KeptFolder(*journal_).take_offer(path_, other_);
   const bool is_made = has_draft && !journal_->is_fenced(journal_->writer()) &&

@@ -73,7 +73,7 @@ class TracerProcess {
       if (files_ && !files_->contents().grants().is_empty() && !grant_timer_.running())
         grant_timer_.start(Grants::collect_interval);
       if (files_ && files_->name_locks().holds_folders() && !folder_timer_.running())
-        folder_timer_.start(NameLocks::review_interval);
+        folder_timer_.start(files_->name_locks().review_interval());
       if (files_ && files_->tracer().holds_swaps() && !swap_timer_.running())
         swap_timer_.start(500us);
       if (files_ && !files_->tracer().turns().holds_threads()) held_time().end();

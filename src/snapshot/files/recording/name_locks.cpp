@@ -180,12 +180,12 @@ void NameLocks::ask_for(const std::string& link) const {
 }
 
 void NameLocks::review() {
-  constexpr Duration abstention_max = 10min;
   if (held_.empty()) return;
   is_asked_ = is_asked_ || status_of(path_of(request_prefix + journal_->writer()));
+  review_interval_ = is_asked_ ? review_interval_min : std::min<Duration>(2 * review_interval_, 1s);
   if (is_in_turn_ || (std::exchange(was_used_, false) && !is_asked_)) return;
-  if (is_asked_) resumes_at_ = Clock::now() + abstention_;
-  if (is_asked_) abstention_ = std::min(2 * abstention_, abstention_max);
+  if (is_asked_)
+    resumes_at_ = Clock::now() + std::exchange(abstention_, std::min<Duration>(2 * abstention_, 10min));
   release();
 }
 

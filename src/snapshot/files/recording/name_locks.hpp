@@ -56,10 +56,10 @@ class NameLocks {
   // From the start of a rollback until its undo, a lock may be a lost node's, and all are granted.
   void suspend(bool is_suspended);
 
-  // While this node holds folders, call `review` at this interval. It gives them up if no turn has
+  // While this node holds folders, call `review` at that interval. It gives them up if no turn has
   // used them meanwhile, or if another node has asked.
-  static constexpr Duration review_interval = 200ms;
   [[nodiscard]] bool holds_folders() const { return !held_.empty(); }
+  [[nodiscard]] Duration review_interval() const { return review_interval_; }
   void review();
 
  private:
@@ -95,6 +95,9 @@ class NameLocks {
   // Once another node has had to wait, no folder is held for a while, which doubles each time.
   Instant resumes_at_;
   Duration abstention_ = 1s;
+  // Each review is a call to the server, so they get rarer for as long as no node asks.
+  static constexpr Duration review_interval_min = 50ms;
+  Duration review_interval_ = review_interval_min;
   bool is_in_turn_ = false;
   bool was_used_ = false;
   bool is_asked_ = false;
