@@ -62,8 +62,8 @@ bool FencedCall::prepare(const change::Open& open, const Recorder::Call& call, p
   if (call.written) return prepare_cut(Kind::empties, open.file, 0);
   kind_ = Kind::creates;
   path_ = open.file;
-  other_ = join(parent_of(path_),
-                fmt::format("{}draft.{}.{}.{:x}", journal_prefix, journal_->writer(), number_, std::random_device()()));
+  other_ = join(parent_of(path_), fmt::format("{}draft.{}.{}.{:x}", journal_prefix,
+                                              journal_->writer(), number_, std::random_device()()));
   mode_ = *mode & ALLPERMS;
   umask_ = std::strtoul(proc_field(thread, "status", "Umask").c_str(), nullptr, 8);
   // Only the call that makes a file may open it against its mode.

@@ -278,7 +278,8 @@ class TracerProcess {
   Timer burst_timer_{loop_, [this] { end_idle_bursts(); }};
   Timer removal_timer_{loop_, [this] { let_go_of_removed(); }};
   Timer grant_timer_{loop_, [this] { collect_covered_writes(); }};
-  Timer folder_timer_{loop_, [this] { refuse_on_error([this] { files_->name_locks().review(); }); }};
+  Timer folder_timer_{loop_,
+                      [this] { refuse_on_error([this] { files_->name_locks().review(); }); }};
   Timer turn_timer_{loop_, [this] { files_->tracer().turns().start(); }};
   Timer contention_timer_{loop_, [this] { files_->tracer().turns().retry_waiting(); }};
   Timer swap_timer_{loop_, [this] { files_->tracer().retry_swaps(); }};

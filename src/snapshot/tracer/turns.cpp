@@ -234,7 +234,8 @@ std::optional<Instant> Turns::gathers_until() const {
   if (gathered_.empty() || gathered_.size() >= expected_count_ || gathered_.front().is_alone ||
       !waiting_.empty() || !gathered_.front().claim.journal->is_synchronous())
     return std::nullopt;
-  return first_gathered_at_ + std::min<Duration>(gathered_.front().claim.journal->commit_time(), 20ms);
+  return first_gathered_at_ +
+         std::min<Duration>(gathered_.front().claim.journal->commit_time(), 20ms);
 }
 
 bool Turns::attempt_for_all(std::span<const pid_t> threads,
@@ -269,7 +270,8 @@ void Turns::start_turn() {
       host_.attempt(call.thread, [&] { fail_or_hold_on_error(call.thread, add); });
     } else {
       waiting_.push_front(call.thread);
-      contenders_.insert(call.thread);
+      // If all have lost, they have probably met one lock on many names, and can stay together.
+      if (std::ranges::count(are_granted, true) > 0) contenders_.insert(call.thread);
       is_contending_ = true;
     }
   }

@@ -84,7 +84,9 @@ class Turns {
 
   // Whether a thread waits for names that another node has locked. Nothing announces their release.
   [[nodiscard]] bool is_contending() const { return is_contending_; }
-  [[nodiscard]] bool holds_threads() const { return is_contending_ || running_count_ > 0 || !gathered_.empty(); }
+  [[nodiscard]] bool holds_threads() const {
+    return is_contending_ || running_count_ > 0 || !gathered_.empty();
+  }
   // Looks again at the calls that wait, as when a journal has become usable, and starts them.
   void retry_waiting();
   // For Handlers::stands_in_for, which runs between turns. Records a change on this host's own disk

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/checksum.hpp"
 #include "snapshot/files/room.hpp"
@@ -91,7 +92,7 @@ std::vector<bool> NameLocks::try_lock(std::span<const Claim> claims) {
   // A hard link depends on its source, which other nodes can write without a lock.
   journal_->set_exclusive(paths.empty() && count == claims.size() &&
                           journal_->time() != held_since_);
-  const Paths locked = lock(paths, "", claims.size() == 1);
+  const Paths locked = lock(paths, claims.size() == 1 ? Kind::alone : Kind::packed);
   const auto is_free = [&](const auto& path) {
     return !paths.contains(path) || locked.contains(path);
   };
@@ -108,7 +109,6 @@ bool NameLocks::is_held(const std::string& path) const {
 // A folder is not tried at its first use, since all hosts may be about to come there.
 void NameLocks::try_to_hold(const Paths& paths) {
   constexpr std::size_t remembered_max = 1 << 12;
-  constexpr Duration retry_interval = 1min;
   Paths folders;
   for (const std::string& path : paths) {
     if (!is_held(path) && !may_be_alias(path, *journal_)) folders.insert(parent_of(path));
@@ -120,7 +120,7 @@ void NameLocks::try_to_hold(const Paths& paths) {
     return is_first || now < known->second || is_at_or_under(journal_->folder(), folder);
   });
   while (!folders.empty() && now >= resumes_at_) {
-    Paths locked = lock(folders, held_prefix, false);
+    Paths locked = lock(folders, Kind::held);
     if (locked == folders) {
       lasting_.merge(created_);
       held_.merge(folders);
@@ -128,47 +128,51 @@ void NameLocks::try_to_hold(const Paths& paths) {
       return;
     }
     withdraw();
-    for (const std::string& folder : folders) {
-      if (!locked.contains(folder)) used_[folder] = now + retry_interval;
-    }
     folders = std::move(locked);
   }
 }
 
-NameLocks::Paths NameLocks::lock(const Paths& paths, std::string_view prefix, bool is_alone) {
+NameLocks::Paths NameLocks::lock(const Paths& paths, Kind kind) {
   if (paths.empty()) return {};
+  const bool holds = kind == Kind::held;
   const auto is_alias = [this](const std::string& path) { return may_be_alias(path, *journal_); };
   const bool has_alias = std::ranges::any_of(paths, is_alias);
   const std::string alias_key = key_of("");
-  for (const std::string& name : pack(paths, is_alone)) {
-    if (!create(fmt::format("{}{}{}", prefix, name, has_alias ? alias_key : ""))) return {};
+  for (const std::string& name : pack(paths, kind == Kind::alone)) {
+    if (!create(fmt::format("{}{}{}", holds ? held_prefix : "", name, has_alias ? alias_key : "")))
+      return {};
   }
   const std::optional<std::vector<std::string>> others = list_others();
   if (!others) return {};
 
-  // By key, the paths that it takes away in any link, and those that it takes in a lasting one.
-  std::multimap<std::string, std::string, std::less<>> by_any, by_lasting;
-  for (const std::string& path : paths) {
-    by_any.emplace(key_of(path), path);
-    if (!prefix.empty()) by_any.insert({{key_of_use(path), path}, {alias_key, path}});
-    for (const std::string& folder : folders_above(path)) by_lasting.emplace(key_of(folder), path);
-  }
-  Paths locked = paths;
+  // The other nodes' keys, each with a link that has it.
+  std::unordered_map<std::string_view, const std::string*> keys, held_keys;
   for (const std::string& link : *others) {
     const bool is_lasting = link.starts_with(held_prefix);
-    bool is_in_the_way = link == total_name || (is_lasting && has_alias);
-    if (is_in_the_way) locked.clear();
-    const auto take = [&](const auto& by_key, std::string_view key) {
-      for (auto [each, end] = by_key.equal_range(key); each != end; ++each) {
-        is_in_the_way = true;
-        locked.erase(each->second);
-      }
-    };
-    for (std::size_t at = is_lasting ? 1 : 0; at + key_size <= link.size(); at += key_size) {
-      take(by_any, std::string_view(link).substr(at, key_size));
-      if (is_lasting) take(by_lasting, std::string_view(link).substr(at, key_size));
+    if (link == total_name) return {};
+    if (is_lasting && has_alias) {
+      ask_for(link);
+      return {};
     }
-    if (is_in_the_way && prefix.empty()) ask_for(link);
+    for (std::size_t at = is_lasting ? 1 : 0; at + key_size <= link.size(); at += key_size)
+      (is_lasting ? held_keys : keys)[std::string_view(link).substr(at, key_size)] = &link;
+  }
+  const auto has = [&](const std::string& key) {
+    return keys.contains(key) || held_keys.contains(key);
+  };
+  Paths locked;
+  std::set<const std::string*> asked;
+  for (const std::string& path : paths) {
+    const std::string folder = holds ? path : parent_of(path);
+    const std::string* holder = nullptr;
+    for (std::string name = path; name.size() > 1; name = parent_of(name)) {
+      if (const auto held = held_keys.find(key_of(name)); held != held_keys.end())
+        holder = held->second;
+    }
+    const bool is_shared = holder != nullptr || has(key_of_use(folder)) || has(alias_key);
+    if (is_shared) used_[folder] = Clock::now() + 1h;
+    if (holder != nullptr && !holds && asked.insert(holder).second) ask_for(*holder);
+    if (holder == nullptr && !has(key_of(path)) && !(holds && is_shared)) locked.insert(path);
   }
   return locked;
 }
@@ -185,7 +189,8 @@ void NameLocks::review() {
   review_interval_ = is_asked_ ? review_interval_min : std::min<Duration>(2 * review_interval_, 1s);
   if (is_in_turn_ || (std::exchange(was_used_, false) && !is_asked_)) return;
   if (is_asked_)
-    resumes_at_ = Clock::now() + std::exchange(abstention_, std::min<Duration>(2 * abstention_, 10min));
+    resumes_at_ =
+        Clock::now() + std::exchange(abstention_, std::min<Duration>(2 * abstention_, 10min));
   release();
 }
 

@@ -65,13 +65,14 @@ class NameLocks {
  private:
   using Folder = std::unique_ptr<DIR, int (*)(DIR*)>;
   using Paths = std::set<std::string>;
+  enum class Kind : std::uint8_t { alone, packed, held };
 
   void enter(Journal& journal);
   [[nodiscard]] bool try_total();
   [[nodiscard]] bool is_held(const std::string& path) const;
   void try_to_hold(const Paths& paths);
-  // Returns those of `paths` that no other node has locked. `prefix` starts the links' names.
-  [[nodiscard]] Paths lock(const Paths& paths, std::string_view prefix, bool is_alone);
+  // Returns those of `paths` that no other node has locked.
+  [[nodiscard]] Paths lock(const Paths& paths, Kind kind);
   void ask_for(const std::string& link) const;
   void release();
   // False if another node has a link of that name.

@@ -14,8 +14,8 @@ std::optional<Status> status_if_syncable(const std::string& path) {
   return status && (status->is_regular() || status->is_folder()) ? status : std::nullopt;
 }
 
-// Returns what was synced. A file on one of the `synced_devices` is only asked for its errors, which
-// `syncfs` does not report before Linux 5.8.
+// Returns what was synced. A file on one of the `synced_devices` is only asked for its errors,
+// which `syncfs` does not report before Linux 5.8.
 std::optional<FileId> sync_and_identify(const std::string& path,
                                         const std::set<std::uint64_t>& synced_devices) {
   if (!status_if_syncable(path)) return std::nullopt;
