@@ -22,6 +22,25 @@ def test_a_full_node_makes_few_calls_to_the_server(new_guests):
         assert 1 <= plain[action] < protected[action] <= plain[action] + added_max, (plain, protected)
 
 
+def test_hosts_in_folders_of_their_own_ask_the_server_for_no_lock_and_no_time(new_job, new_guests):
+    guests = new_guests(3).start_nfs()
+    guests.run(0, "modprobe nfsv4; mkdir /nfs4; mount -t nfs -o vers=4.2 g0:/ /nfs4")
+
+    def count(kind):
+        return int(guests.run(1, f"sed -n '/on .nfs4 /,$s/^\\s*{kind}: //p' /proc/self/mountstats").split()[0])
+
+    for hosts in (2, 3):
+        guests.run(0, f"mkdir -p /disk/export/{hosts}/own{{0..2}}")
+        before = {kind: count(kind) for kind in ("LINK", "SYMLINK", "SETATTR")}
+        job = new_job()
+        job.start_nodes("bash", "-c", 'for name in {1..60}; do : >own$TOCSIN_RANK/$name; done', ranks=hosts, nodes=hosts,
+                        network=guests, flags=["--protect", "--checkpoint-every", "1h", "--pause-tolerance", "60s",
+                                               "--hosts", ",".join(guests.addresses[:hosts]), "--wdir", f"/nfs4/{hosts}"])
+        assert job.wait() == 0
+        drafts, locks, settings = (count(kind) - earlier for kind, earlier in before.items())
+        assert drafts >= 60 and locks < 30 and settings < 30, (drafts, locks, settings)
+
+
 @pytest.mark.parametrize("version, export", [("3", "/disk/export"), ("4.2", "/")])
 def test_two_clients_that_race_for_a_name_are_undone(job, new_guests, full, version, export):
     if not full:

@@ -2,7 +2,7 @@
 
 import pytest
 from harness.power import PoweredDisk
-from nodes import Cluster
+from nodes import Cluster, preloading
 
 
 @pytest.mark.parametrize("before_cut, before_sync", [
@@ -28,3 +28,28 @@ def test_a_file_that_has_been_renamed_is_synced(new_node, tmp_path, before_cut, 
         second.roll_back(1)
         (data,) = disk.view.glob("[no]*/data")
         assert data.read_text().split() == [str(number) for number in range(1, 10001)]
+
+
+FLUSH_COUNTER = """#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+  int counts = syscall(SYS_open, "%s", 02101, 0600);
+  if (write(counts, "s", 1) != 1 || close(counts) != 0) _exit(1);
+  return syscall(SYS_fsync, file);
+}"""
+
+
+@pytest.mark.parametrize("options, count", [("", 600), ("-O ^has_journal", 1200)], ids=["with a journal", "without"])
+def test_many_files_are_synced_at_once(new_node, tmp_path, options, count):
+    syncs = tmp_path / "syncs"
+    with PoweredDisk(tmp_path / "disk", options) as disk:
+        enter = [*disk.enter(disk.folder), *preloading(FLUSH_COUNTER % syncs, tmp_path / "counter.so"), "IS_ONLY_HOST=1"]
+        node = new_node(disk.folder, 0, durable=True, enter=enter)
+        node.shell(f"mkdir new; for name in $(seq {count}); do echo $name > new/$name; done; mv new out")
+        node.request("cut", version=1)
+        before = syncs.stat().st_size
+        node.request("sync")
+        assert syncs.stat().st_size - before < 10
+        disk.cut_power(node.pids())
+        node.kill()
+        assert {path.name: path.read_text() for path in disk.view.glob("out/*")} == {str(n): f"{n}\n" for n in range(1, count + 1)}

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from harness import processes
-from nodes import JOURNAL, Cluster, tree, wait_until
+from nodes import JOURNAL, Cluster, preloading, tree, wait_until
 
 WORKER_COUNT = 24
 
@@ -62,6 +62,18 @@ def test_calls_share_a_tick_of_the_clock_unless_they_share_a_name(new_cluster, f
     assert (folder / JOURNAL / "clock").stat().st_size == turn_count
     cluster.roll_back(0)
     assert tree(folder, times=True) == before
+
+
+SLOW_SYNC = "#include <unistd.h>\nint fsync(int file) { return usleep(20000); }"
+
+
+@pytest.mark.parametrize("worker_count", [4, 12])
+def test_calls_that_come_apart_wait_for_each_other_to_share_a_sync(new_cluster, folder, tmp_path, worker_count):
+    """Those of one turn go on at once, so without the wait they would fall into two turns that alternate."""
+    node = new_cluster(durable=True, enter=preloading(SLOW_SYNC, tmp_path / "slow.so"))[0]
+    workers = [node.worker() for _ in range(worker_count)]
+    run_at_once(node, workers, "for step in range(30): os.mkdir(f'{0}.{{step}}'), __import__('time').sleep(0.0005 * {0})")
+    assert (folder / JOURNAL / "clock").stat().st_size < 50
 
 
 @pytest.mark.parametrize("making", ["os.mkdir('way')", "os.symlink('.', 'way')"])
