@@ -132,6 +132,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [covered-writes](covered-writes.md) | Writes that destroy nothing, and so need not stop for the tracer |
 | [write-behind](write-behind.md) | Sparing a full node's ranks the wait for their parity |
 | [fixed-cost](fixed-cost.md) | Why a checkpoint of 512 nodes took longer for each |
+| [held-folders](held-folders.md) | Hosts that share no lock and no clock, and fewer syncs |
 | [new-files](new-files.md) | Making many small files with few stops and syncs |
 | [shared-turns](shared-turns.md) | Creating, renaming and removing files with few calls to a file server |
 | [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |
