@@ -10,6 +10,12 @@ Every machine leaves its logs there, for phases.py.
 
 A fault is SECONDS:KIND:MACHINES. `rank` kills one rank there and `node` kills all of the job's processes. `pause` stops them for 2.9 s, and
 `freeze` for a minute. With --join, a machine that replaces a lost one joins the job at once.
+
+With --outputs it runs an old job with files, a folder and one copy through checkpoints, faults and a resume, as long_run.py describes.
+That needs one more machine than --nodes, as a spare. Without --hosts, all nodes are on this machine, and it prints phases.py's tables.
+
+  machines.py --outputs 360 --nodes 19 --ranks 152 --mib 16
+  machines.py --outputs 360 --nodes 19 --ranks 152 --mib 16 --hosts 'h[0-19]' --index $I --key-file job.key --start-at 1800000000
 """
 
 import argparse
@@ -27,6 +33,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from long_run import tell_story
+from phases import print_tables
 from usage import sample_until_exit
 
 STOP_SECONDS = {"pause": 2.9, "freeze": 60}
@@ -141,15 +149,25 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--bin", type=path, default=path(__file__).parent.parent / "build/bin", help="the folder of mpiexec")
     parser.add_argument("--program", type=path, default="ocean", help="ocean.c, built with that folder's mpicc")
     parser.add_argument("--folder", type=path, default="runs", help="for the event logs and the sums")
-    parser.add_argument("--hosts", required=True)
-    parser.add_argument("--key-file", type=path, required=True)
-    parser.add_argument("--start-at", type=int, required=True, help="as `date +%%s` prints it")
-    for name in ("--index", "--ranks", "--mib", "--seconds"):
+    parser.add_argument("--hosts")
+    parser.add_argument("--key-file", type=path)
+    parser.add_argument("--start-at", type=int, default=int(time.time()), help="as `date +%%s` prints it")
+    parser.add_argument("--index", type=int, default=0)
+    for name in ("--ranks", "--mib"):
         parser.add_argument(name, type=int, required=True)
+    length = parser.add_mutually_exclusive_group(required=True)
+    length.add_argument("--seconds", type=int)
+    length.add_argument("--outputs", type=int, help="how many each rank has written before the measurements")
+    parser.add_argument("--nodes", type=int, help="with --outputs: how many have ranks")
     parser.add_argument("--fault", type=parse_fault, action="append", default=[])
     parser.add_argument("--join", action="store_true")
     parser.add_argument("flags", nargs="*", help="for mpiexec, after --")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.outputs is not None and not options.nodes:
+        parser.error("--outputs needs --nodes")
+    if (options.hosts or options.seconds) and not (options.hosts and options.key_file):
+        parser.error("separate machines need --hosts and --key-file")
+    return options
 
 
 def main() -> None:
@@ -157,6 +175,11 @@ def main() -> None:
     folder = options.folder / str(options.start_at)
     folder.mkdir(parents=True, exist_ok=True)
     sample_until_exit(folder)
+    if options.outputs is not None:
+        tell_story(options, folder)
+        if not options.hosts:
+            print_tables([folder])
+        return
     status, steps = run(options, folder)
     if len(steps) > 1:
         report(options, folder, steps)
