@@ -2,7 +2,7 @@
 
   1. It starts, and each rank writes COUNT outputs. It takes checkpoints, loses a rank, and is stopped.
   2. It resumes. It takes checkpoints, and twice loses a rank. Then it loses a node, takes a checkpoint, and finishes.
-  3. The same steps run unprotected, and must give the same sums and files. That run and floors.c give the floors.
+  3. The same steps run unprotected, and must give the same sums and files. That run, one of a single step and floors.c give the floors.
 
 Machine 0 asks for the checkpoints and kills the ranks. The others only follow their own logs. A host that shares no folder takes its
 outputs with it, so separate machines lose a node only with `--outputs 0`. Each machine notes what it did, and when, in `marks.jsonl`.
@@ -205,6 +205,8 @@ def tell_story(options: argparse.Namespace, folder: Path) -> None:
         last_step = next((int(words[1]) for words in reversed(lines) if words[:1] == ["step"]), 0)
         machine.end_at(last_step)
         sums, right_sums = sums_in(lines, last_step), sums_in(run_plain(machine, loses_node and options.index == LOST_NODE), last_step)
+        machine.launch("bare", "plain", [folder / "ocean", 1, 1, "--no-files"])
+        machine.finish(0)
         machine.launch("floors", "plain", [folder / "floors", options.mib + options.mib % 2])
         for copy, send in machine.finish(0):
             machine.mark("floors", copy=float(copy), send=float(send), outputs=options.outputs)

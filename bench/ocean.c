@@ -15,8 +15,8 @@
 // memory of a real model does.
 //
 // --outputs stands for a job that has run for a long time. In its first step each rank writes COUNT
-// files out/NUMBER/RANK, and then one more in every 20th step. Rank 0 prints how long the ranks took
-// for each: half of them, 90% and the last.
+// files out/NUMBER/RANK, and then one more in every 20th step. Rank 0 prints how long the ranks
+// took for each: half of them, 90% and the last.
 //
 // With --until, the run ends once FILE holds the number of a step that has been done. Each step
 // then begins with a rest, so that the cores show what the runtime does.

@@ -134,7 +134,7 @@ class Row(NamedTuple):
 
 
 def story_rows(job: Job, port_mb_s: float | None) -> Iterator[Row]:
-    """A restore's floor includes an unprotected start, since it needs new processes and links too."""
+    """A restore's floor includes the start of an unprotected job with next to no memory, since it needs new processes and links too."""
     def row(episode: Episode, floor: float, phase: str) -> Row:
         return Row(episode, floor, spread(job.ends_of(phase, episode) or [End(episode.end, 0)], episode.start), episode.end - episode.start)
 
@@ -144,11 +144,11 @@ def story_rows(job: Job, port_mb_s: float | None) -> Iterator[Row]:
             yield Row(Episode(title, mark["time"] - mark["seconds"][-1], mark["time"]), median(each["seconds"][-1] for each in plain),
                       mark["seconds"], mark["seconds"][-1])
 
-    floors, plain = job.marks("floors")[0], job.launch("plain", "")
-    copy, start = floors["copy"], plain.end - plain.start
+    floors, plain, bare = job.marks("floors")[0], job.launch("plain", ""), job.launch("bare", "")
+    copy, start = floors["copy"], bare.end - bare.start
     saved = next(event for event in reversed(job.events) if event.get("state") == "saved")
     send = saved["node_bytes"] / port_mb_s / 1e6 if port_mb_s else floors["send"] * saved["node_bytes"] / saved["node_memory_bytes"]
-    yield row(job.launch("start", "The start", START), start, "start")
+    yield row(job.launch("start", "The start", START), plain.end - plain.start, "start")
     yield from outputs(f"The first {floors['outputs']} outputs", "start", first=True)
     yield from outputs("An output", "resume", first=False)
     for mark in job.marks("episode"):

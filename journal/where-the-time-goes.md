@@ -1,11 +1,54 @@
 # Where the time goes
 
-## The question
+## An old job with files, on one machine: afec3477
+
+The table further down is of a young job with no files, no folder and no resume. This one has a file for each rank in each of 360 outputs, a `--checkpoint-dir` and room for one copy, and it has been rolled back and resumed.
+`bench/machines.py --outputs 360` ran it, and all its sums and files were the same as without protection.
+
+**All nodes share four cores of a busy machine**, and each size ran once. So a time is the sum of all nodes' work over four, and only the ratios and the memory carry over to real nodes.
+The floor of a start or an output is the unprotected run's. That of a checkpoint is a copy and a send of the state. That of a restore is a copy, and the start of an unprotected job with no memory.
+
+`--nodes 8 --ranks 64 --mib 32`. The nodes' times run until each had done its own last phase, and for outputs they are the ranks'. Shares are percent of the cores.
+
+| | Took, s | Floor | Ratio | Half done | 90% | The last | Busy | Of that, agents | Tracers | Disk wait | Largest agent, MiB | Tracer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The start | 1.34 | 0.72 | 1.9 | 0.51 | 0.51 | 0.51 | 95 | 5 | 21 | 2 | 3 | 2 |
+| The first 360 outputs | 15.7 | 0.71 | **22** | 15.6 | 15.7 | 15.7 | 83 | 1 | 58 | 12 | 3 | 11 |
+| An output | 0.082 | 0.0025 | **33** | 0.074 | 0.080 | 0.082 | 64 | 2 | 30 | 30 | 49 | 52 |
+| The first checkpoint | 2.81 | 0.23 | 12 | 2.07 | 2.11 | 2.11 | 94 | 52 | 25 | 3 | 21 | 14 |
+| A checkpoint before any restore | 1.74 | 0.23 | 7.5 | 1.34 | 1.35 | 1.35 | 95 | 69 | 9 | 0 | 22 | 14 |
+| A checkpoint after one | 2.85 | 0.23 | **12** | 2.55 | 2.56 | 2.56 | 96 | 30 | 37 | 1 | 51 | 52 |
+| A rank's kill | 1.28 | 0.34 | 3.7 | 1.27 | 1.27 | 1.28 | 99 | 7 | 16 | 0 | 51 | 52 |
+| A node's loss | 1.31 | 0.36 | 3.6 | 1.26 | 1.28 | 1.30 | 96 | 24 | 15 | 0 | 50 | 52 |
+| The resume | 5.67 | 0.34 | **17** | 5.45 | 5.46 | 5.46 | 94 | 22 | 57 | 1 | 49 | 57 |
+
+With one copy the ranks pause until the checkpoint is confirmed, so each checkpoint has one row. The same ranks and files on more nodes, `--nodes 64 --ranks 64 --mib 8`, where the images went to the folder:
+
+| | Took, s | Floor | Ratio | Half done | 90% | The last | Busy | Of that, agents | Tracers | Disk wait | Largest agent, MiB | Tracer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The start | 2.17 | 0.65 | 3.3 | 1.42 | 1.55 | 1.57 | 95 | 15 | 43 | 2 | 4 | 2 |
+| An output | 0.105 | 0.0027 | **38** | 0.044 | 0.073 | 0.105 | 93 | 10 | 25 | 0 | 60 | 54 |
+| A checkpoint's pause | 0.82 | 0.007 | 119 | 0.77 | 0.81 | 0.82 | 96 | 16 | 29 | 4 | 60 | 54 |
+| Until it is confirmed | 1.08 | 0.050 | 22 | 1.04 | 1.05 | 1.05 | 92 | 23 | 21 | 5 | 60 | 54 |
+| A rank's kill | 1.46 | 0.40 | 3.6 | 1.45 | 1.46 | 1.46 | 95 | 25 | 25 | 0 | 60 | 54 |
+| A node's loss | 1.12 | 0.40 | 2.8 | 1.09 | 1.11 | 1.12 | 93 | 23 | 24 | 0 | 60 | 54 |
+| The resume | 32.7 | 0.40 | **81** | 30.4 | 32.5 | 32.6 | 99 | 14 | 48 | 0 | 59 | 55 |
+
+### What that says
+
+- **The cores are busy throughout, and there is no tail**, since the nodes share them. Each gap is work to be removed, and mostly the tracers'.
+- **The resume grows with the job.** Every node takes in the outputs of all, so a node with 360 files of its own needs as much memory as one with 2,880. It keeps that memory afterwards.
+- **An output of small files costs 20 to 40 times its floor.** The tracers compute for 1.6 ms for each new file, and the ranks also wait for the disk.
+- **A restore makes each later checkpoint dearer.** Saving took 0.4 s before, and 1.8 s after, with the tracers on over half of the cores.
+- With no restore, half of a checkpoint is the parity (0.87 s), and a fifth the copy that follows the confirmation.
+- A rollback is the nearest to its floor. Half of a kill is the loading of the images.
+
+## A young job on 300 machines
 
 At the target's 300 nodes of 128 ranks, 60% full: how far are a checkpoint, a rank's kill and a node's loss from what the hardware allows, and is the gap in work, in waiting, or in a few slow machines?
 One machine cannot say, since it has no tail and no ports.
 
-## With packed images: dab735da
+### With packed images: dab735da
 
 38,400 ranks of `ocean --numbers` on 300 virtual machines and two spares, by `bench/machines.py`, and the table by `bench/phases.py`. One run.
 
