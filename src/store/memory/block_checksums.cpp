@@ -38,6 +38,17 @@ void BlockChecksums::adopt_table(std::uint64_t size, const ReadAt& read_at) {
     std::ranges::fill(sums, 0);
 }
 
+bool BlockChecksums::read_rest(std::uint64_t size, const ReadAt& read_at) {
+  Bytes piece;
+  for (std::uint64_t offset = 0; offset < size; offset += unit) {
+    if (at(offset) != 0) continue;
+    piece.resize(std::min(unit, size - offset));
+    if (!read_at(offset, piece)) return false;
+    record(offset, piece);
+  }
+  return true;
+}
+
 std::uint64_t BlockChecksums::record_rest(ByteView bytes) {
   for (std::uint64_t& sum : sums_) {
     const ByteView piece = take_front(bytes, unit);

@@ -28,6 +28,8 @@ class BlockChecksums {
   // Takes the checksums that the writer of an image has left at its end, if they are intact.
   using ReadAt = std::function<bool(std::uint64_t offset, std::span<std::byte> bytes)>;
   void adopt_table(std::uint64_t size, const ReadAt& read_at);
+  // Reads and records the units that are not recorded yet. False if one cannot be read.
+  bool read_rest(std::uint64_t size, const ReadAt& read_at);
   // Records the units of `bytes` that are not recorded yet, and returns `whole()`.
   [[nodiscard]] std::uint64_t record_rest(ByteView bytes);
   [[nodiscard]] std::uint64_t record_all(ByteView bytes) {

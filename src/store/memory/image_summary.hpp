@@ -16,6 +16,8 @@ struct ImageSummary {
   std::uint64_t still_id = 0;  // Of a still segment.
   std::uint64_t tag = current_tag;
 
+  // Whether the shard may end in a UnitTable. Any other may end in a user's bytes.
+  [[nodiscard]] bool has_unit_table() const { return memory != 0 || still_id != 0; }
   // Empty for any other shard's.
   [[nodiscard]] static ImageSummary from(ByteView summary) {
     const std::optional<ImageSummary> decoded = wire::decode<ImageSummary>(summary);

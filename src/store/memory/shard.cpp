@@ -11,15 +11,8 @@ void Shard::hash() {
     return true;
   };
   block_checksums = BlockChecksums(info.size);
-  if (const ImageSummary image = info.image(); image.memory != 0 || image.still_id != 0)
-    block_checksums.adopt_table(info.size, read_at);
-  Bytes unit;
-  for (std::uint64_t offset = 0; loan && offset < info.size; offset += checksum_unit) {
-    if (block_checksums.at(offset) != 0) continue;
-    unit.resize(std::min(checksum_unit, info.size - offset));
-    if (!loan->read(offset, unit)) loan = nullptr;
-    block_checksums.record(offset, unit);
-  }
+  if (info.image().has_unit_table()) block_checksums.adopt_table(info.size, read_at);
+  if (loan && !block_checksums.read_rest(info.size, read_at)) loan = nullptr;
   info.checksum = buffer ? block_checksums.record_rest(bytes()) : block_checksums.whole();
 }
 

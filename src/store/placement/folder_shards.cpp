@@ -92,6 +92,7 @@ void FolderShards::publish(const Publish& request, const Responder& respond) {
     access.bytes_left = static_cast<std::int64_t>(kept ? 0 : request.size);
     const Digest file = kept ? *kept->original
                              : files.seal(drafts, request.ticket, request.size,
+                                          ImageSummary::from(request.summary).has_unit_table(),
                                           [&] { return access.thread.stop_requested(); });
     files.name_draft(drafts, request.ticket, request.key);
     return Reply{{.size = file.size, .checksum = file.checksum}};

@@ -16,6 +16,7 @@
 #include "base/shard_checksum.hpp"
 #include "store/disk/lock_files.hpp"
 #include "store/files.hpp"
+#include "store/memory/block_checksums.hpp"
 
 namespace tocsin::store {
 namespace {
@@ -154,7 +155,7 @@ std::uint64_t ImageFiles::read_through(int file, std::uint64_t size, const fs::p
 }
 
 Digest ImageFiles::seal(const std::string& drafts, std::uint64_t ticket, std::uint64_t size,
-                        const StopRequest& stop_requested) const {
+                        bool is_image, const StopRequest& stop_requested) const {
   Digest digest{size};
   files_.run([&] {
     const fs::path draft = path_of(drafts) / std::to_string(ticket);
@@ -162,7 +163,17 @@ Digest ImageFiles::seal(const std::string& drafts, std::uint64_t ticket, std::ui
     const Descriptor file = open_file(open_subfolder(folder_.open(FolderUse::write), drafts).get(),
                                       draft, O_RDWR | O_NOFOLLOW);
     checked(::ftruncate(file.get(), static_cast<off_t>(size)), action);
-    digest.checksum = read_through(file.get(), size, draft, -1, stop_requested);
+    const auto read = [&](std::uint64_t offset, std::span<std::byte> piece) {
+      if (stop_requested()) throw Error("the job is over");
+      if (!read_at(file.get(), offset, piece, "read " + draft.string()))
+        throw Error(draft.string() + " is truncated");
+      folder_.note_progress(piece.size());
+      return true;
+    };
+    BlockChecksums sums(size);
+    if (is_image) sums.adopt_table(size, read);
+    sums.read_rest(size, read);
+    digest.checksum = sums.whole();
     checked(::fsync(file.get()), action);
   });
   return digest;

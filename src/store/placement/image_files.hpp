@@ -40,9 +40,10 @@ class ImageFiles {
   // Makes a draft that is the file of an older version's shard.
   void link_draft(const std::string& drafts, std::uint64_t ticket, const ShardInfo& kept) const;
 
-  // Syncs the `size` bytes that a rank has written to a draft, and reads them for their checksum.
+  // Syncs the `size` bytes that a rank has written to a draft, and returns their checksum. Of an
+  // image it reads only the units that the rank has not hashed, since ranks may be waiting.
   [[nodiscard]] Digest seal(const std::string& drafts, std::uint64_t ticket, std::uint64_t size,
-                            const StopRequest& stop_requested) const;
+                            bool is_image, const StopRequest& stop_requested) const;
   // Makes a draft the file of `key`. It survives a loss of power once `sync_names` has returned.
   void name_draft(const std::string& drafts, std::uint64_t ticket, const ShardKey& key) const;
   void sync_names(const Version& version) const;

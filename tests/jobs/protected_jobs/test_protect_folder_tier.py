@@ -32,6 +32,10 @@ def images(job):
     return sorted(job.folder.glob("saved/.tocsin-images/version-*/*"))
 
 
+def overflows(job):
+    return [event for event in job.events("checkpoint") if event["state"] == "overflowed"]
+
+
 def newest_on_disk(job):
     return max((event["version"] for event in job.events("checkpoint") if event["state"] == "on_disk"), default=0)
 
@@ -113,6 +117,21 @@ def test_each_image_is_written_once_and_a_new_job_resumes_from_it(job):
     assert kill_rank(job, 1)["version"] == 2
     assert {path: path.stat().st_mtime_ns for path in images(job)} == saved
     finish(job, 4)
+
+
+def test_the_agent_does_not_read_an_image_back_for_its_checksum(job):
+    def bytes_read():
+        return int(Path(f"/proc/{job.agent_pid(0)}/io").read_text().split()[1])
+
+    job.start(FILLS, job.folder, 32, ranks=2, nodes=1, flags=[*ON_DEMAND, *cramped()])
+    go_to_stage(job, 0)
+    checkpoint(job)  # This one also copies the program and its libraries.
+    before = bytes_read()
+    checkpoint(job)
+    written = [event["written_bytes"] for event in job.wait_until(lambda: overflows(job)[1:], "the second checkpoint's event")]
+    assert sum(written) > 64 * MEBIBYTE and bytes_read() - before < 8 * MEBIBYTE
+    kill_rank(job, 1)
+    finish(job, 2)
 
 
 def test_images_that_were_compressed_are_expanded_into_the_folder_if_memory_has_no_room(job):
