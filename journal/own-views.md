@@ -33,7 +33,7 @@ Three attempts to close one had each broken an ordinary job, because they told t
 | HDF5's open for update, just before it replaces a file | The file is made with a hole. The thread's next change must replace it, and [nobody may have read or mapped it](bugs/moved-rank-maps-a-hole.md) | `ENOENT`: a program that then starts afresh makes the same calls. The time of access: scratch disks are mounted with `noatime` |
 | A crowded folder | 16,384 entries, then a 42-bit hash of each name | 16 samples. One hash of all names: it proves no name absent, so each `cp` into a crowded `/tmp` would end the job |
 | What the guest has removed | The entry stays in the list, marked as removed | A second list that followed the calls. It lost a file that was rewritten first, and all folders |
-| Hosts that share no hidden folder | Each floods a summary of a few KiB. A host that has told nothing has other disks | To flood the survey: a node's memory would grow with the job. To take unknown disks for one's own: a rank read another's part |
+| Hosts that share no hidden folder | Each has a summary of a few KiB, [which is flooded if its ranks move](growth-with-the-job.md). A host that has told nothing has other disks | To flood the survey: a node's memory would grow with the job. To take unknown disks for one's own: a rank read another's part |
 
 **What cannot be had.** If a large file has gone with its host, a rank that reads it only if it is there must end the job. Either answer to its test is wrong for some program with the same calls.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_hosts_with_working_folders_of_their_own_compare_them_for_a_rollback_to_the_start`, in `tests/jobs/protected_runs/test_protect_moved_answers.py`.
 
-**Cost.** Each node of such a job keeps a few KiB for each host.
+**Cost.** Each node of such a job keeps a few KiB for each neighbor, and for each host that is lost.

@@ -144,6 +144,6 @@ struct Welcome {
 using AgentMessage =
     std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, HangReport, JournalOffer,
                  JournalReceipt, Welcome, ArrivalQuery, MoveQuery, MoveVerdict, MoveChecked,
-                 UndoLetter, UndoReceipt, BusyReport, status::TimeLost>;
+                 UndoLetter, UndoReceipt, BusyReport, status::TimeLost, snapshot::files::Reread>;
 
 }  // namespace tocsin::agent

@@ -73,9 +73,7 @@ NodeAgent::NodeAgent(AgentSettings settings, Resources resources)
                          },
                      .on_kept = [this](const auto& kept) { report_kept(context_, kept); },
                      .on_reread =
-                         [this](const auto& reread) {
-                           protection_->files().rereads().announce(reread);
-                         },
+                         [this](const auto& each) { protection_->files().rereads().spread(each); },
                      .on_watched =
                          [this](const auto& held) { protection_->accounts().on_watched(held); }})
               : nullptr),
@@ -489,6 +487,9 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
                  [&](const JournalReceipt& receipt) {
                    if (protection_) protection_->files().journals().on_receipt(from, receipt);
                  },
+                 [&](const snapshot::files::Reread& survey) {
+                   if (protection_) protection_->files().rereads().keep_survey(survey);
+                 },
                  [&](const ArrivalQuery& query) {
                    Program& program = job_.attempt().local_processes().program();
                    if (protection_) protection_->on_query(from, query, program);
@@ -552,13 +553,15 @@ void NodeAgent::apply_view(const protocol::ViewChanged& change) {
     hand_over_.on_admission();
     if (protection_) protection_->exits().on_admission();
     checkpoint_server_.on_admission(admission.node);
-    if (protection_) protection_->files().journals().advance();
   }
+  if (protection_) protection_->files().journals().advance();
+  if (protection_) protection_->files().rereads().on_neighbors_changed();
   for (const protocol::Eviction& eviction : change.evictions) {
     if (eviction.node == context_.settings.self) continue;  // MustExit follows.
     if (!is_over()) evicted_.push_back(eviction.node);
     has_evicted_silent_ |= protocol::is_silence(eviction.cause);
     if (protection_) protection_->files().on_eviction(eviction);
+    if (protection_) protection_->files().rereads().flood_survey_of(eviction.node);
     if (protection_) protection_->arrivals().on_checked(eviction.node);
     if (protection_) protection_->departure().on_eviction(eviction.node);
     job_.on_eviction(eviction);

@@ -83,6 +83,7 @@ void log_counters(const AgentContext& context) {
                        {"datagrams_fenced", number(counters.datagrams_fenced)},
                        {"revoke_notices_sent", number(counters.revoke_notices_sent)},
                        {"death_notices_sent", number(counters.death_notices_sent)},
+                       {"announcements", number(counters.announcements)},
                        {"notice_datagrams", number(counters.notice_datagrams)},
                        {"resends", number(counters.resends)},
                        {"acknowledgements", number(counters.acknowledgements)}}});

@@ -15,6 +15,7 @@ struct Counters {
 
   std::uint64_t revoke_notices_sent = 0;  // One for each context id and link, without resends.
   std::uint64_t death_notices_sent = 0;   // Likewise.
+  std::uint64_t announcements = 0;        // Those of all nodes, each once.
   std::uint64_t notice_datagrams = 0;     // Datagrams that carried a notice for the first time.
   std::uint64_t resends = 0;              // Segments sent again.
   std::uint64_t acknowledgements = 0;     // Datagrams that carried nothing else.

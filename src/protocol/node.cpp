@@ -149,6 +149,7 @@ void Node::learn(NodeId from, const Notice& notice) {
   if (death != nullptr && is_evicted(death->process.node)) return;
   if (!flood_.learn(from, fact, notice.origin)) return;
   has_new_failures_ |= death != nullptr;
+  if (std::holds_alternative<Announcement>(fact)) ++counters_.announcements;
 
   std::visit(Overloaded{
                  [&](ContextId group) { report(Revoked{group}); },

@@ -21,6 +21,8 @@ struct RankProgram {
   static auto fields(auto& self) { return std::tie(self.rank, self.key); }
 };
 
+std::string file_name_of(const std::string& path) { return std::filesystem::path(path).filename(); }
+
 }  // namespace
 
 RankPrograms::Key RankPrograms::key_of(const board::CodeFile& executable) {
@@ -32,14 +34,24 @@ RankPrograms::RankPrograms(const AgentContext& context)
     : context_(context), timer_(context.loop, [this] { announce_if_unusual(); }) {}
 
 void RankPrograms::on_first_executable(const board::CodeFile& executable) {
-  using std::filesystem::path;
+  const std::string name = file_name_of(executable.path);
   const auto is_run_by = [&](const std::vector<std::string>& command) {
-    return path(executable.path).filename() == path(command.front()).filename();
+    return name == file_name_of(command.front());
   };
   is_command_run_itself_ |=
       is_run_by(context_.settings.command) ||
       std::ranges::any_of(context_.settings.app_contexts, is_run_by, &AppContext::command);
-  if (executables_.insert(key_of(executable)).second) announce_soon();
+  executables_.insert(key_of(executable));
+  if (executables_by_name_[name].insert(key_of(executable)).second) announce_soon();
+}
+
+std::optional<RankPrograms::Key> RankPrograms::named_in_command_of(std::uint32_t rank) const {
+  const std::vector<AppContext>& contexts = context_.settings.app_contexts;
+  if (contexts.empty()) return std::nullopt;
+  const auto named =
+      executables_by_name_.find(file_name_of(contexts[appnum_of(rank, contexts)].command.front()));
+  if (named == executables_by_name_.end() || named->second.size() > 1) return std::nullopt;
+  return *named->second.begin();
 }
 
 void RankPrograms::on_started(std::uint32_t rank, const board::CodeFile& executable) {
@@ -64,7 +76,9 @@ void RankPrograms::announce_if_unusual() {
     const auto known = announced_.find(rank);
     const bool is_announced = known != announced_.end();
     if (is_announced && (known->second != not_started || key == not_started)) continue;
-    const bool is_guessed = key == not_started ? is_command_run_itself_ : executables_.size() == 1;
+    const bool is_guessed = key == not_started
+                                ? is_command_run_itself_
+                                : executables_.size() == 1 || named_in_command_of(rank) == key;
     is_unusual |= is_announced || !is_guessed;
     news.push_back({rank, key});
   }
@@ -85,7 +99,7 @@ void RankPrograms::on_announced(const protocol::Announcement& announcement) {
 
 std::optional<RankPrograms::Key> RankPrograms::of(std::uint32_t rank) const {
   if (const std::optional<Key> key = recorded_for(rank)) return key;
-  if (executables_.empty() || is_command_run_itself_) return std::nullopt;
+  if (executables_.empty() || is_command_run_itself_) return named_in_command_of(rank);
   return executables_.size() == 1 ? *executables_.begin() : unknown;
 }
 

@@ -13,8 +13,9 @@ namespace tocsin::agent {
 // Which executable each first rank has run, so that this is still known once its host is lost.
 //
 // A list from every host would cost a flood each. So a host says nothing while the rest would guess
-// right: that each of its ranks has started the job's one program. Once a wrapper is known to have
-// chosen among several, a rank of which nothing was heard is `unknown`, and cannot be replaced.
+// right: that each of its ranks has started the job's one program, or the only one with the name in
+// that rank's command. Once a wrapper is known to have chosen among several, a rank of which
+// nothing was heard is `unknown`, and cannot be replaced.
 class RankPrograms {
  public:
   using Key = std::size_t;  // Names an executable's build.
@@ -36,11 +37,13 @@ class RankPrograms {
 
  private:
   [[nodiscard]] std::optional<Key> recorded_for(std::uint32_t rank) const;
+  [[nodiscard]] std::optional<Key> named_in_command_of(std::uint32_t rank) const;
   void announce_soon();
   void announce_if_unusual();
 
   const AgentContext& context_;
   std::set<Key> executables_;
+  std::map<std::string, std::set<Key>> executables_by_name_;
   bool is_command_run_itself_ = false;  // And so it is no wrapper, which may choose a program.
   std::map<std::uint32_t, Key> own_;
   std::map<std::uint32_t, Key> announced_;

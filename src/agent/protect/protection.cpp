@@ -199,10 +199,12 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
     return on_unavailable("the nodes disagree on the newest checkpoint");
   if (plan.generation > 0 || stamp != 0)
     attempt.local_processes().program().renew_inherited_files(plan.generation);
-  files_.quiesce(plan, begins_again, current_->lifetime, unless_failed(done, [=, this] {
-                   if (plan.fallback) return load_fallback(plan, done);
-                   stamp == 0 ? done({}) : restore_from(settled_, plan, done);
-                 }));
+  const auto load = unless_failed(done, [=, this] {
+    if (plan.fallback) return load_fallback(plan, done);
+    stamp == 0 ? done({}) : restore_from(settled_, plan, done);
+  });
+  const auto quiesce = [=, this] { files_.quiesce(plan, begins_again, current_->lifetime, load); };
+  files_.rereads().await_surveys(plan, current_->lifetime.guard(quiesce));
 }
 
 // A search that takes the files back drops the newest version from memory, so that is flushed

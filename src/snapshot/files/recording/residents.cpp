@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <ranges>
+
 #include "snapshot/files/journal/names.hpp"
 
 namespace tocsin::snapshot::files {
@@ -63,11 +65,15 @@ std::size_t Residents::read_lists() const {
   return lists_.size();
 }
 
+// On separate machines, the first list of another host settles it.
 bool Residents::is_disk_per_host(const std::string& path) const {
-  const auto differs = [&](const auto& list) { return list.second.differ_at(path, disks_); };
-  if (std::ranges::any_of(lists_, differs)) return true;
-  const std::size_t known_count = lists_.size();
-  return read_lists() > known_count && std::ranges::any_of(lists_, differs);
+  const auto differs = [&](const std::string& list) {
+    const Disks* disks = listed_in(list);
+    return disks != nullptr && disks->differ_at(path, disks_);
+  };
+  return disks_.is_local(path) &&
+         (std::ranges::any_of(lists_ | std::views::keys, differs) ||
+          std::ranges::any_of(Journal::files_in(home_.path(), "disks."), differs));
 }
 
 void Residents::reset(std::span<const NodeRecord> records) {
