@@ -91,16 +91,17 @@ Each node has a tracer, `tocsin-tracer`, that follows the ranks with ptrace, und
 
 ### Writes that do not stop
 
-After a rank has written to a file 32 times, or 512 KiB, its further `write`, `pwrite` and `writev` calls there run without the tracer, until the next checkpoint or a second's pause. That includes those of stdio, C++ streams, Fortran and HDF5. [Measurements](covered-writes.md).
+After a rank has written to a file 32 times, or 512 KiB, its further `write`, `pwrite` and `writev` calls through that descriptor's number run without the tracer. It asks for that again, by one stop, after a checkpoint, a second's pause or a new `open`. That includes the calls of stdio, C++ streams, Fortran and HDF5. [Measurements](covered-writes.md), and [later ones](rewrites-and-shared-files.md).
 From then on, so do all its writes to a file that it has just made, while nobody else changes that. So do its writes to `/dev/null`, and from Linux 6.4 on those of up to 4 KiB to a pipe that has room, such as standard output.
 For that, Tocsin patches those three functions in the rank's copy of the C library. A wrapper in `LD_PRELOAD`, as an I/O profiler has, still sees each call. These writes still stop:
 
 | A write | Why |
 |---|---|
-| Over bytes that the file had at the checkpoint, unless it has been truncated since | They have to be saved |
-| That starts or ends in the middle of a 4 KiB block, before the file's end | The bytes that it displaces are recorded |
+| Over bytes that the file had at the checkpoint, for the first time | They have to be saved |
+| Over earlier bytes, on a file server or in a file that several ranks write | The tracer looks for an edit |
+| That starts or ends in the middle of an earlier write's 4 KiB block, through a descriptor that cannot read | The bytes that it displaces are recorded |
 | Under 64 KiB, on a file server or with `--checkpoint-dir`, while syncing each record takes under a twentieth of the time. On a local disk, a busy rank's new file is exempt | A log's lines then stay provable through a loss of power |
-| By a raw system call, of over 56 MiB or 8 pieces, by a forked child or a command, or while another thread of the rank is writing | It does not reach the fast path |
+| By a raw system call, of over 48 MiB or 8 pieces, by a forked child or a command, or while another thread of the rank is writing | It does not reach the fast path |
 | To a file with hard links, or through a descriptor that `mpiexec` was started with | The tracer has to see each |
 
 A node that falls silent within a second of such a write counts as lost in the midst of writing. What somebody else writes to the file while the rank is busy with it may be *unknown* to a rollback, and is then kept.

@@ -13,7 +13,6 @@
 #include <cstring>
 #include <new>
 #include <span>
-#include <tuple>
 #include <utility>
 
 #include "base/checksum.hpp"
@@ -31,9 +30,9 @@ using Note = WriteLane::Note;
 
 constexpr std::uint64_t block_size = WriteLane::block_size;
 // A lane has room for two notes of such a write: a second is needed if it falls short.
-constexpr std::size_t write_size_max = 56 << 20;
-// Asking for a grant costs a stop, so a descriptor first has to earn it: by 32 writes that have
-// stopped, or by fewer that add up to 512 KiB.
+constexpr std::size_t write_size_max = 48 << 20;
+// A quiet log is better proved by writes that stop. So a descriptor's number has to earn its
+// grants, at first and after a refusal: by 32 writes, or by fewer that add up to 512 KiB.
 constexpr std::uint32_t credit_for_query = 32;
 constexpr std::size_t bytes_per_credit = 16 << 10;
 
@@ -42,9 +41,17 @@ constexpr std::uint64_t lanes_address = Mailbox::address + (1UL << 33);
 constexpr std::uint64_t lane_stride = 1 << 20;
 static_assert(sizeof(WriteLane) <= lane_stride);
 
+constexpr std::uint64_t table_address = lanes_address + 8 * lane_stride;
+
 struct MappedLane {
   WriteLane* lane = nullptr;
   std::uint64_t number = 0;
+};
+
+struct Displaced {
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;  // Zeros at the end are left out.
+  std::array<std::byte, block_size> bytes{};
 };
 
 // The kernel zeroes this in a forked child.
@@ -52,9 +59,11 @@ struct State {
   bool is_enabled = true;
   std::atomic<bool> is_locked = false;  // One thread at a time. Meanwhile the others' writes stop.
   std::array<MappedLane, 5> lanes{};    // One for each file system, and one for pipes.
+  WrittenTable* table = nullptr;        // It is mapped before any lane.
   std::atomic<bool> has_lane = false;
   std::array<std::atomic<std::uint32_t>, 512> credit{};  // By descriptor, modulo their number.
   std::array<std::byte, block_size> block{};  // For one that several pieces of a write share.
+  std::array<Displaced, 2> displaced{};       // By the present write, at its two ends.
 };
 
 State* state = nullptr;
@@ -93,6 +102,12 @@ struct Write {
     for (std::size_t index = 0; index < piece_count; ++index)
       end = std::ranges::copy(piece(index), end).out;
     return {out, size};
+  }
+  // Those of one block. They are copied only if several pieces have them.
+  [[nodiscard]] ByteView bytes_at(std::size_t skipped, std::size_t count) const {
+    if (piece_count == 1) return piece(0).subspan(skipped, count);
+    const Write block = part(skipped, count);
+    return block.piece_count == 1 ? block.piece(0) : block.copy_to(state->block.data());
   }
   [[nodiscard]] long run(std::uint32_t mark) const {
     if (piece_count > 1)
@@ -139,49 +154,79 @@ void unmap(MappedLane& mapped) {
   mapped = {};
 }
 
-// In a container with its own pids, the path leads nowhere, or to another process's file.
+// Null if it fails. In a container with its own pids, the path leads nowhere, or to another
+// process's file.
+template <typename Shared>
+Shared* map_shared(const GrantQuery::SharedFile& shared, std::uint64_t place) {
+  const char* path = shared.path.data();
+  const auto file =
+      static_cast<int>(system_call(SYS_open, path, O_RDWR | O_CLOEXEC, 0, 0, path, unwatched_mark));
+  if (file < 0) return nullptr;
+  struct statx status {};
+  const long address = get_cached_status(file, status) && status.stx_ino == shared.inode
+                           ? system_call(SYS_mmap, place, sizeof(Shared), PROT_READ | PROT_WRITE,
+                                         MAP_SHARED | unwatched_mapping_flags, file, 0)
+                           : -1;
+  system_call(SYS_close, file);
+  if (address < 0) return nullptr;
+  system_call(SYS_madvise, address, sizeof(Shared), MADV_DONTFORK);
+  return reinterpret_cast<Shared*>(address);
+}
+
 void map_lane(const GrantQuery& answer) {
   if (std::ranges::count(state->lanes, answer.lane_number, &MappedLane::number) > 0) return;
   // Another thread may have closed the descriptor, and count on getting its number again.
   if (system_call(SYS_fcntl, answer.descriptor, F_GETFD) < 0) return;
-  const char* path = answer.lane_path.data();
-  const auto file =
-      static_cast<int>(system_call(SYS_open, path, O_RDWR | O_CLOEXEC, 0, 0, path, unwatched_mark));
-  if (file < 0) return;
-  struct statx status {};
+  if (state->table == nullptr) state->table = map_shared<WrittenTable>(answer.table, table_address);
+  if (state->table == nullptr) return;
   MappedLane& oldest = *std::ranges::min_element(state->lanes, {}, &MappedLane::number);
-  const bool is_that_lane = get_cached_status(file, status) && status.stx_ino == answer.lane_inode;
-  if (is_that_lane) unmap(oldest);
+  unmap(oldest);
   const std::uint64_t place = lanes_address + (&oldest - state->lanes.data()) * lane_stride;
-  const long address = is_that_lane ? system_call(SYS_mmap, place, sizeof(WriteLane),
-                                                  PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)
-                                    : -1;
-  system_call(SYS_close, file);
-  if (address < 0) return;
-  system_call(SYS_madvise, address, sizeof(WriteLane), MADV_DONTFORK);
-  oldest = {reinterpret_cast<WriteLane*>(address), answer.lane_number};
+  if (auto* lane = map_shared<WriteLane>(answer.lane, place)) oldest = {lane, answer.lane_number};
   state->has_lane = true;
 }
 
 void ask_tracer(GrantQuery query) {
   system_call(SYS_write, GrantQuery::address, &query, sizeof query);
-  if (query.lane_path.front() != '\0') map_lane(query);
+  if (query.lane.path.front() != '\0') map_lane(query);
+}
+
+// Reads what `write` is about to replace in the blocks that it covers only in part. False if that
+// fails, as when the descriptor is only for writing.
+bool read_displaced(int descriptor, Range write) {
+  const std::uint64_t last = std::max(write.start, write.end - write.end % block_size);
+  const std::uint64_t head_end = std::min(round_up_to_page(write.start), last);
+  Displaced* next = state->displaced.data();
+  for (const Range part : {Range{write.start, head_end}, Range{last, write.end}}) {
+    if (part.size() == 0) continue;
+    long size = system_call(SYS_pread64, descriptor, next->bytes.data(), part.size(), part.start);
+    if (size < 0) return false;
+    while (size > 0 && next->bytes[size - 1] == std::byte{}) --size;
+    next->offset = part.start;
+    next++->size = static_cast<std::uint32_t>(size);
+  }
+  return true;
 }
 
 Note& add_note(WriteLane& lane, const Note& note, const Write& write) {
-  std::byte* const start = lane.notes.data() + lane.noted;
+  std::byte* start = lane.notes.data() + lane.noted;
+  for (const auto& [offset, size, bytes] : state->displaced) {
+    if (size == 0 || offset >= note.offset + note.size) continue;
+    const Note& added =
+        *new (start) Note{.offset = offset, .size = size, .grant = note.grant, .is_displaced = 1};
+    std::memcpy(start + sizeof added, bytes.data(), size);
+    start += sizeof added + added.payload_size();
+  }
   std::byte* payload = start + sizeof note;
   if (note.has_bytes()) write.part(0, note.size).copy_to(payload);
   for (std::uint64_t done = 0; !note.has_bytes() && done < note.size;) {
     const auto count = std::min(block_size - (note.offset + done) % block_size, note.size - done);
-    const Write part = write.part(done, count);
-    const std::uint64_t hash =
-        checksum(part.piece_count == 1 ? part.piece(0) : part.copy_to(state->block.data()));
+    const std::uint64_t hash = checksum(write.bytes_at(done, count));
     std::memcpy(std::exchange(payload, payload + sizeof hash), &hash, sizeof hash);
     done += count;
   }
   Note& added = *new (start) Note(note);
-  lane.noted += sizeof note + note.payload_size();
+  lane.noted = start - lane.notes.data() + sizeof note + note.payload_size();
   return added;
 }
 
@@ -193,18 +238,36 @@ Attempt write_to_pipe(const Write& write) {
   return {result >= 0 || result == -EPIPE ? std::optional(result) : std::nullopt, true};
 }
 
-bool is_as_left(const struct statx& file, const struct statx& left) {
-  const auto stamp_of = [](const struct statx& each) {
-    return std::tuple(each.stx_size, each.stx_ctime.tv_sec, each.stx_ctime.tv_nsec);
-  };
-  return left.stx_mask == 0 ? file.stx_size == 0 : stamp_of(file) == stamp_of(left);
+WriteLane::Stamp stamp_of(const struct statx& file) {
+  return {file.stx_size, file.stx_ctime.tv_sec * 1'000'000'000 + file.stx_ctime.tv_nsec};
 }
 
-Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write,
+// Returns whether it was a hole, as far as this node knows.
+bool add_written(const WriteLane::Grant& grant, Range write) {
+  return grant.written_index < state->table->size() &&
+         (*state->table)[grant.written_index].add(write);
+}
+
+// Whether the tracer would have nothing to save or to look at before `write`, in a file of `size`
+// bytes. If so, `state->displaced` has what the write displaces (files/journal/pieces.hpp).
+bool needs_no_stop(WriteLane::Grant& grant, Range write, std::uint64_t size) {
+  const bool is_rewrite = write.start - write.start % block_size < grant.written_end;
+  grant.written_end = std::max(grant.written_end, write.end);
+  const bool is_hole = add_written(grant, write) || write.start >= size;
+  const auto splits_block = [&](std::uint64_t at) { return at % block_size != 0 && at < size; };
+  const bool splits = splits_block(write.start) || splits_block(write.end);
+  for (Displaced& each : state->displaced) each.size = 0;
+  if (!grant.covers(write) || (!grant.is_for_sole_writer && !is_hole && (is_rewrite || splits)))
+    return false;
+  return !splits || (is_hole && grant.trusts_holes) ||
+         (grant.is_local && read_displaced(grant.descriptor, write));
+}
+
+Attempt write_under(WriteLane& lane, std::uint8_t index, const Write& write,
                     const struct statx& file, bool appends) {
   if (S_ISFIFO(file.stx_mode)) return write_to_pipe(write);
   WriteLane::Grant& grant = lane.grants[index];
-  if (grant.is_for_sole_writer && !is_as_left(file, grant.left)) return {};
+  if (grant.is_for_sole_writer && stamp_of(file) != grant.known) return {};
   const std::uint64_t size = file.stx_size;
   const long offset = appends        ? static_cast<long>(size)
                       : write.offset ? *write.offset
@@ -217,22 +280,14 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write,
                .grant = index,
                .may_move = appends || !write.offset};
   const std::uint64_t end = planned.offset + write.size;
-  // Then the tracer has to log the bytes that the write displaces (files/journal/pieces.hpp).
-  const auto splits_block = [&](std::uint64_t at) { return at % block_size != 0 && at < size; };
-  grant.may_hide_edit |= grant.left.stx_mask != 0 && !is_as_left(file, grant.left);
-  const bool may_destroy_edit = grant.may_hide_edit && planned.offset < size &&
-                                planned.offset / block_size < grant.written_blocks;
-  if (offset >= 0) grant.note_written(end);
-  if (offset < 0 || may_destroy_edit || planned.offset < grant.covered_from ||
-      splits_block(planned.offset) || splits_block(end) ||
-      !std::all_of(write.pieces.begin(), write.pieces.begin() + write.piece_count, is_readable)) {
-    grant.may_hide_edit = true;  // That write will move the time.
-    return {.has_grant = true};
-  }
+  const std::size_t note_size_max = 3 * sizeof planned + planned.payload_size() + 2 * block_size;
   if (planned.time_ns > lane.lease_end_ns ||
-      lane.noted + 2 * (sizeof planned + planned.payload_size()) + block_size > lane.notes.size()) {
+      lane.noted + 2 * note_size_max + block_size > lane.notes.size())
     return {};
-  }
+  if (offset < 0 ||
+      !std::all_of(write.pieces.begin(), write.pieces.begin() + write.piece_count, is_readable) ||
+      !needs_no_stop(grant, {planned.offset, end}, size))
+    return {.has_grant = true};
 
   // Another thread could move the offset to bytes that are not saved. See
   // tracer/reserved_writes.hpp.
@@ -253,6 +308,8 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write,
   const bool has_moved = planned.may_move != 0 && note.has_grown == 0 &&
                          (appends || std::cmp_not_equal(offset_of(write.descriptor), end));
   grant.is_inexact |= !is_whole || has_moved;
+  grant.known = stamp_of(grant.left);
+  if (has_moved) add_written(grant, {0, grant.left.stx_size});
   if (result > 0 && !is_whole) {
     planned.size = static_cast<std::uint32_t>(result);
     add_note(lane, planned, write);
@@ -263,7 +320,7 @@ Attempt write_under(WriteLane& lane, std::uint16_t index, const Write& write,
 
 Attempt write_under_any_grant(const Write& write, const struct statx& file, bool appends) {
   for (const auto& [lane, number] : state->lanes) {
-    for (std::uint16_t index = 0; lane != nullptr && index < lane->grants.size(); ++index) {
+    for (std::uint8_t index = 0; lane != nullptr && index < lane->grants.size(); ++index) {
       const WriteLane::Grant& grant = lane->grants[index];
       const auto applies = [&] {
         return grant.is_valid && grant.descriptor == write.descriptor &&
@@ -340,7 +397,6 @@ Attempt write_while_locked(const Write& write, bool may_ask) {
   if (!is_pipe && attempt.result && std::cmp_not_equal(*attempt.result, write.size))
     attempt.result = complete(write, *attempt.result);
   if (attempt.has_grant || !may_ask) return attempt;
-  credit_of(write.descriptor) = 0;
   ask_tracer({.descriptor = write.descriptor,
               .size = static_cast<std::uint32_t>(write.size),
               .offset = static_cast<std::uint64_t>(appends        ? -1
@@ -417,7 +473,11 @@ std::optional<long> write_pieces_if_covered(int descriptor, const iovec* pieces,
 }
 
 void drop_write_lanes() {
-  if (has_state && state->has_lane.exchange(false)) std::ranges::for_each(state->lanes, unmap);
+  if (!has_state) return;
+  state->has_lane = false;
+  std::ranges::for_each(state->lanes, unmap);
+  if (state->table != nullptr)
+    system_call(SYS_munmap, std::exchange(state->table, nullptr), sizeof(WrittenTable));
 }
 
 }  // namespace tocsin::image

@@ -17,38 +17,54 @@
 #include <cstdint>
 
 #include "snapshot/image/query_addresses.hpp"
+#include "snapshot/image/written_ranges.hpp"
 
 namespace tocsin::image {
 
 struct WriteLane {
-  static constexpr std::uint32_t current_format = 1;  // An undo reads the lanes of a lost node.
+  // An undo reads the lanes of a lost node. Format 1 has smaller grants, and no displaced bytes.
+  static constexpr std::uint32_t current_format = 2;
   static constexpr std::uint64_t block_size = 4096;
   // A covered write to a pipe is a `pwritev2` with RWF_NOWAIT, and with the mark
   // (base/unwatched.hpp) in its fifth argument, which the kernel ignores.
   static constexpr std::uint32_t pipe_flags = 0x8;
 
+  using SavedRanges = std::array<Range, 64>;
+
+  // What any change of a file moves.
+  struct Stamp {
+    std::uint64_t size;
+    std::int64_t changed_ns;
+
+    friend bool operator==(const Stamp&, const Stamp&) = default;
+  };
+
   struct Grant {
     std::atomic<bool> is_valid;
-    // The file is new, and the grant holds only while nobody else changes it. So the tracer sees
-    // each such change before the next write, as it would if all writes stopped.
+    // The grant holds only while the file has the `known` stamp, which takes a local disk. So the
+    // tracer sees each change by somebody else before the next write, as it would if all writes
+    // stopped. Under any other grant, a write that could destroy an edit has to stop, for the
+    // tracer to look (files/recording/possible_edits.hpp).
     bool is_for_sole_writer;
+    bool is_local;      // To read the file costs no call to a server.
+    bool trusts_holes;  // What this node has not written needs no reading.
     int descriptor;
     std::uint64_t device;
     std::uint64_t inode;
     std::int64_t born_ns;
+    std::size_t written_index;  // Into the WrittenTable. It is beyond the end if that was full.
     std::uint64_t covered_from;
+    SavedRanges saved;  // What a sole writer may write below that, such as headers.
 
-    // The rank sets these.
-    bool is_inexact;  // A write has failed, or has not landed where its note says.
-    // The file's time cannot show that nobody else has changed it. Then a write into its first
-    // `written_blocks` has to stop, for the tracer to look (files/recording/possible_edits.hpp).
-    bool may_hide_edit;
-    std::uint32_t written_blocks;
-    struct statx left;  // The file after the last write. Its mask is zero until then.
+    // The rank sets these too.
+    Stamp known;
+    bool is_inexact;            // A write has failed, or has not landed where its note says.
+    std::uint64_t written_end;  // Beyond this, the rank has written nothing that it could rewrite.
+    struct statx left;          // The file after its last write. The mask is zero until then.
 
-    void note_written(std::uint64_t end) {
-      written_blocks = static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
-          (end + block_size - 1) / block_size, written_blocks, UINT32_MAX));
+    [[nodiscard]] bool covers(Range write) const {
+      return write.start >= covered_from ||
+             std::ranges::any_of(saved, [&](Range each) { return each.contains(write); });
     }
   };
 
@@ -60,7 +76,9 @@ struct WriteLane {
     std::int64_t time_ns;
     std::uint64_t offset;
     std::uint32_t size;
-    std::uint16_t grant;     // Its index.
+    std::uint8_t grant;  // Its index.
+    // This is no write. It has the bytes that the next write displaces in its first or last block.
+    std::uint8_t is_displaced;
     std::uint8_t may_move;   // As in files::Written.
     std::uint8_t has_grown;  // The write has returned, and has landed whole at the file's end.
 
@@ -98,9 +116,13 @@ struct GrantQuery {
   std::uint64_t offset = UINT64_MAX;  // Of that write, unless it appends.
   Trouble trouble = Trouble::none;
 
-  // The answer: the lane that has the grant, or would have it. The path is empty if there is none.
-  std::array<char, 48> lane_path{};
-  std::uint64_t lane_inode = 0;
+  // The answer: the lane that has the grant, or would have it. Its path is empty if there is none.
+  struct SharedFile {
+    std::array<char, 48> path{};
+    std::uint64_t inode = 0;
+  };
+  SharedFile lane;
+  SharedFile table;               // The node's WrittenTable.
   std::uint64_t lane_number = 0;  // No two lanes of one tracer have the same.
 };
 

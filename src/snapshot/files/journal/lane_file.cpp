@@ -52,19 +52,35 @@ std::unique_ptr<LaneFile> LaneFile::make(std::string path) {
   } else {
     made->file_.reset(::memfd_create("tocsin-lane", MFD_CLOEXEC));
   }
-  const int file = made->file_.get();
-  const std::optional<Status> status = file < 0 ? std::nullopt : cached_status_of(file);
-  if (!status || ::fallocate(file, 0, 0, sizeof(WriteLane)) != 0) return nullptr;
-  void* memory = ::mmap(nullptr, sizeof(WriteLane), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-  if (memory == MAP_FAILED) return nullptr;
-  made->id_ = status->id;
-  made->lane_ = static_cast<WriteLane*>(memory);
-  made->lane_->format = WriteLane::current_format;
+  if (::fallocate(made->file_.get(), 0, 0, sizeof(WriteLane)) != 0 || !made->map(sizeof(WriteLane)))
+    return nullptr;
+  made->lane().format = WriteLane::current_format;
   return made;
 }
 
+std::unique_ptr<LaneFile> LaneFile::make_table() {
+  constexpr std::size_t size = sizeof(image::WrittenTable);
+  std::unique_ptr<LaneFile> made(new LaneFile());
+  made->file_.reset(::memfd_create("tocsin-written", MFD_CLOEXEC));
+  return ::ftruncate(made->file_.get(), size) == 0 && made->map(size) ? std::move(made) : nullptr;
+}
+
+bool LaneFile::map(std::size_t size) {
+  id_ = cached_status_of(file_.get()).value_or(Status()).id;
+  memory_ = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
+  size_ = memory_ != MAP_FAILED ? size : 0;
+  return size_ > 0;
+}
+
+image::GrantQuery::SharedFile LaneFile::address() const {
+  image::GrantQuery::SharedFile shared{.inode = id_.inode};
+  fmt::format_to_n(shared.path.data(), shared.path.size() - 1, "/proc/{}/fd/{}", ::getpid(),
+                   file_.get());
+  return shared;
+}
+
 LaneFile::~LaneFile() {
-  if (lane_ != nullptr) ::munmap(lane_, sizeof(WriteLane));
+  if (size_ > 0) ::munmap(memory_, size_);
   if (!path_.empty()) ::unlink(path_.c_str());
 }
 
@@ -76,6 +92,7 @@ void for_each_noted_write(ByteView notes,
                           const std::function<void(const Written&, std::size_t)>& visit) {
   struct Run {
     Note note{};
+    Written write;
     Bytes bytes;
   };
   std::map<std::size_t, Run> runs;  // By grant.
@@ -84,10 +101,11 @@ void for_each_noted_write(ByteView notes,
       std::memcpy(out.data(), run.bytes.data() + from, out.size());
       return out.size();
     };
-    for (const Written& write : hash_pieces(record_of(run.note), read))
-      visit(write, run.note.grant);
+    run.write.size = run.bytes.size();
+    for (const Written& write : hash_pieces(run.write, read)) visit(write, run.note.grant);
     run = {};
   };
+  std::map<std::uint64_t, Bytes> displaced;  // By the next write, and by offset.
   for (Note note{}; notes.size() >= sizeof note;) {
     std::memcpy(&note, notes.data(), sizeof note);
     if (note.size == 0 || note.offset > INT64_MAX ||
@@ -96,14 +114,21 @@ void for_each_noted_write(ByteView notes,
     }
     const ByteView payload = notes.subspan(sizeof note, note.payload_size());
     notes = notes.subspan(sizeof note + payload.size());
+    if (note.is_displaced != 0) {
+      displaced[note.offset] = {payload.begin(),
+                                payload.begin() + std::min<std::size_t>(note.size, payload.size())};
+      continue;
+    }
+    Written write = record_of(note);
+    for (auto& [offset, bytes] : std::exchange(displaced, {}))
+      (offset == note.offset ? write.displaced_head : write.displaced_tail) = std::move(bytes);
     Run& run = runs[note.grant];
     if (!note.has_bytes() || !continues(run.note, note)) end_run(run);
     if (note.has_bytes()) {
-      if (run.bytes.empty()) run.note = note;
+      if (run.bytes.empty()) run = {note, std::move(write)};
       run.bytes.insert(run.bytes.end(), payload.begin(), payload.begin() + note.size);
       run.note.size = static_cast<std::uint32_t>(run.bytes.size());
     } else {
-      Written write = record_of(note);
       write.hashes.resize(payload.size() / sizeof(std::uint64_t));
       std::memcpy(write.hashes.data(), payload.data(), payload.size());
       visit(write, note.grant);
@@ -118,9 +143,13 @@ std::vector<Written> read_left_lanes(const std::string& undo_log) {
     const std::string path = lane_path(undo_log, number);
     const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) return writes;
+    // Every format begins with the same counts, and ends with its notes.
     const auto lane = std::make_unique<WriteLane>();
-    if (::read(file.get(), lane.get(), sizeof *lane) != sizeof *lane ||
-        lane->format != WriteLane::current_format || lane->noted > lane->notes.size() ||
+    const ssize_t size = ::read(file.get(), lane.get(), sizeof *lane);
+    if (size < std::ssize(lane->notes) ||
+        ::pread(file.get(), lane->notes.data(), lane->notes.size(), size - lane->notes.size()) <
+            0 ||
+        lane->format > WriteLane::current_format || lane->noted > lane->notes.size() ||
         lane->logged > lane->noted) {
       continue;
     }

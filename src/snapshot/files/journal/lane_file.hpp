@@ -14,20 +14,28 @@ class LaneFile {
  public:
   // Null if there is no room for it. The lane is at `path` if that file system will do.
   [[nodiscard]] static std::unique_ptr<LaneFile> make(std::string path);
+  // The same for the node's table, which is only ever in memory.
+  [[nodiscard]] static std::unique_ptr<LaneFile> make_table();
   LaneFile(const LaneFile&) = delete;
   ~LaneFile();  // Removes the file.
 
-  [[nodiscard]] image::WriteLane& lane() const { return *lane_; }
-  [[nodiscard]] int descriptor() const { return file_.get(); }
+  [[nodiscard]] image::WriteLane& lane() const { return *static_cast<image::WriteLane*>(memory_); }
+  [[nodiscard]] image::WrittenTable& table() const {
+    return *static_cast<image::WrittenTable*>(memory_);
+  }
+  // How a rank can open it.
+  [[nodiscard]] image::GrantQuery::SharedFile address() const;
   [[nodiscard]] FileId id() const { return id_; }
 
  private:
   LaneFile() = default;
+  [[nodiscard]] bool map(std::size_t size);
 
   std::string path_;
   Descriptor file_;
   FileId id_;
-  image::WriteLane* lane_ = nullptr;
+  void* memory_ = nullptr;
+  std::size_t size_ = 0;
 };
 
 // Of the lanes that belong with an undo log, numbered from zero.

@@ -22,7 +22,36 @@ constexpr Duration debt_max = 1s;
 constexpr std::uint64_t bytes_read_per_log_byte = 32;
 constexpr std::uint64_t fold_size_min = 256 << 10;
 constexpr std::uint64_t closing_fold_size_min = 16 << 10;
+constexpr std::size_t lone_pieces_min = 4;
 constexpr std::uint64_t rewrite_size_min = 1 << 20;
+
+// Takes out the long writes that no other overlaps. No fold could shorten those, and they are most
+// of a file whose headers alone are rewritten, so a fold need not read it all.
+std::vector<Written> take_lone_writes(std::vector<Written>& writes) {
+  std::ranges::stable_sort(writes, {}, &Written::time_ns);
+  Extents written;
+  Extents
+      rewritten;  // Whole blocks, since a hole's piece matches only once all others are taken back.
+  const auto add_blocks = [&](Extent part) {
+    rewritten.add({part.begin - part.begin % piece_size_max,
+                   saturated_sum(part.end | (piece_size_max - 1), 1)});
+  };
+  for (const Written& write : writes) {
+    for (const Extent part : written.within({write.offset, write.end()})) add_blocks(part);
+    if (write.hashes.empty()) {
+      for (const std::uint64_t edge : {write.offset, write.end()}) add_blocks({edge, edge});
+    } else {
+      written.add({write.offset, write.end()});
+    }
+  }
+  const auto lone = std::ranges::stable_partition(writes, [&](const Written& write) {
+    return write.hashes.size() < lone_pieces_min ||
+           rewritten.first_from(write.offset).begin < write.end();
+  });
+  std::vector<Written> taken(std::move_iterator(lone.begin()), std::move_iterator(lone.end()));
+  writes.erase(lone.begin(), lone.end());
+  return taken;
+}
 
 }  // namespace
 
@@ -98,12 +127,17 @@ bool WriteLog::fold(FileKey file, int opened, bool keeps_moved, bool keeps_old) 
   try {
     const LogReader reader(path_);
     std::vector<Written> writes;
-    std::vector<const Written*> pointers;
     writes.reserve(state.offsets.size());
-    pointers.reserve(state.offsets.size());
     for (const std::uint64_t offset : state.offsets)
-      pointers.push_back(&writes.emplace_back(std::get<Written>(reader.record_at(offset).entry)));
+      writes.push_back(std::get<Written>(reader.record_at(offset).entry));
+    std::vector<Written> lone = take_lone_writes(writes);
+    std::vector<const Written*> pointers(writes.size());
+    std::ranges::transform(writes, pointers.begin(), [](const Written& each) { return &each; });
     folded = PieceMatcher(opened, pointers).fold(keeps_moved);
+    // The old records may stay in the log. If one were taken back first, no new one would match.
+    for (Written& write : folded.writes)
+      write.time_ns += write.hashes.empty() || write.may_move ? 0 : 1;
+    std::ranges::move(lone, std::back_inserter(folded.writes));
   } catch (const Error&) {
     return true;  // Another node may have removed the file.
   }

@@ -95,7 +95,11 @@ std::optional<Contents::Writing> Contents::before_truncation(const change::Trunc
   if (file == nullptr) return std::nullopt;
   save(id, {truncate.size, UINT64_MAX});
   log_old_checksum(id, *file);
-  if (file->hashes.has_grants()) grants_.revoke(id);  // A new grant can cover more of the file.
+  // HDF5 lengthens its file in this way. After a cut, a new grant knows that all of the rest is a
+  // hole.
+  if (file->hashes.has_grants() &&
+      truncate.size <= cached_status_of(file->handle.get()).value_or(Status()).stamp.size)
+    grants_.revoke(id);
   file->has_written = true;
   return Writing{id, 0, file->hashes.before(file->held(), truncate)};
 }
@@ -110,15 +114,25 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
   if (status) file.left = inode_state_of(*status);
   file.hashes.after(file.held(), writing.hashed, result, file.left);
   if (!file.hashes.has_calls()) file.bytes_under_way = 0;
+  const std::uint64_t begin = writing.hashed.planned.offset;
+  update_grants(
+      writing.id,
+      file.hashes.is_exact()
+          ? Extent{begin, begin + (writing.size > 0 ? std::max(result.value_or(0), 0L) : 0)}
+          : Extent{0, file.left.stamp.size});
 }
 
 void Contents::grant(const std::string& file, pid_t process, image::GrantQuery& query) {
-  if (const auto pipe = cached_status_of(file); pipe && pipe->is_pipe()) {
+  const Status status = cached_status_of(file).value_or(Status());
+  if (status.is_pipe()) {
     if (!last_name_of(file).starts_with("pipe:")) return;
     grants_.open_lane(process, nullptr, query);
-    return grants_.grant(process, nullptr, query.descriptor, {pipe->id}, [] {});
+    return grants_.grant(process, nullptr, query.descriptor, {status.id}, [] {});
   }
-  FileId id;
+  FileId id = status.id;
+  // Two sole writers would end each other's grants at each write.
+  const std::pair writer(process, query.descriptor);
+  if (files_.contains(id) && files_.at(id).grantee != writer) grants_.revoke_sole_writers(id);
   File* state = continue_burst(file, id);
   if (state == nullptr) return;
   log_old_checksum(id, *state);
@@ -148,17 +162,45 @@ void Contents::grant_new(const std::string& file, pid_t process, int descriptor)
 
 void Contents::grant(FileId id, pid_t process, int descriptor, bool is_new) {
   File& state = files_.at(id);
-  const Grants::Terms terms{
-      .file = id,
-      .born_ns = state.hashes.file().born_ns,
-      .covered_from = std::max(state.first_size - state.saved.run_before(state.first_size),
-                               state.hashes.edits().end()),
-      .is_for_sole_writer = is_new};
+  const std::pair writer(process, descriptor);
+  state.is_shared =
+      state.is_shared || state.hashes.has_calls() || state.grantee.value_or(writer) != writer;
+  state.grantee = writer;
+  const Grants::Terms terms = terms_of(id);
   grants_.grant(process, state.journal, descriptor, terms, [&] {
     state.has_written = true;
     state.last_write = Clock::now();
-    state.hashes.before_grant(state.held(), is_new);
+    state.hashes.before_grant(state.held(), is_new, terms.is_for_sole_writer);
   });
+}
+
+Grants::Terms Contents::terms_of(FileId id) {
+  File& file = files_.at(id);
+  const Extents& suspect = file.hashes.edits().suspect();
+  const bool is_for_sole_writer = file.is_exact() && !file.is_shared;
+  image::WriteLane::SavedRanges saved{};
+  Extent run;
+  for (image::Range& range : std::span(saved).first(is_for_sole_writer ? saved.size() : 0)) {
+    run = file.saved.first_from(run.end);
+    range = {run.begin, std::min(run.end, suspect.first_from(run.begin).begin)};
+  }
+  return {.file = id,
+          .born_ns = file.hashes.file().born_ns,
+          .covered_from =
+              std::max(file.first_size - file.saved.run_before(file.first_size), suspect.end()),
+          .saved = saved,
+          .state = file.left,
+          .written_end = file.hashes.written_end(file.left.stamp.size),
+          .is_for_sole_writer = is_for_sole_writer,
+          // Only another node's bytes could be there, and on a file server those are never read.
+          .trusts_holes = file.journal->is_networked() || journals_.is_only_host()};
+}
+
+// Old bytes count as saved only once their record has been committed.
+void Contents::update_grants(FileId id, Extent written) {
+  const File& file = files_.at(id);
+  if (!file.hashes.has_grants()) return;
+  file.journal->awaits_commit() ? grants_.revoke(id) : grants_.update(terms_of(id), written);
 }
 
 void Contents::before_sync(const std::string& file) {
@@ -192,9 +234,9 @@ void Contents::collect_covered_writes() {
   grants_.collect();
   for (const FileId id : bursting_) {
     const File& file = files_.at(id);
-    const std::optional<Status> status =
-        file.hashes.has_grants() ? cached_status_of(file.handle.get()) : std::nullopt;
-    if (status && file.journal->writes().should_fold(file.hashes.file(), status->stamp.size, false))
+    if (file.hashes.has_grants() &&
+        file.journal->writes().should_fold(file.hashes.file(),
+                                           file.hashes.written_end(file.left.stamp.size), false))
       grants_.revoke(id);
   }
 }
@@ -213,7 +255,7 @@ void Contents::before_mapping(const change::Map& map) {
   FileId id;
   File* state = continue_burst(map.file, id, Cause::mapping);
   if (state == nullptr) return note_unwatched_mapping(map);
-  if (state->hashes.has_grants()) grants_.revoke(id);
+  grants_.revoke(id);
   edit_watch_.add(id, path_through(state->handle.get()), IN_MODIFY);
   save(id, {0, state->first_size});
   state->is_mapped = true;
@@ -387,8 +429,9 @@ void Contents::await_hidden_files(const std::string& path) {
 
 void Contents::before_revisit(const Status& status) {
   const auto found = files_.find(status.id);
-  if (found != files_.end() && !found->second.is_exact())
-    found->second.hashes.edits().on_doubt(status.stamp.size, found->second.saved);
+  if (found == files_.end() || found->second.is_exact()) return;
+  found->second.hashes.edits().on_doubt(status.stamp.size, found->second.saved);
+  update_grants(status.id, {});
 }
 
 void Contents::on_created(const std::string& file) {
@@ -428,8 +471,9 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
     File& state = files_.at(id);
     if (cause != Cause::naming) needed_.before_write(id, file);
     if (state.is_mapped) save_edits_of_mapped();
-    if (state.hashes.has_grants()) grants_.revoke_sole_writers(id);
-    if (state.hashes.has_grants()) grants_.collect(id);
+    grants_.revoke_sole_writers(
+        id, cause == Cause::write ? std::optional(inode_state_of(*status)) : std::nullopt);
+    grants_.collect(id);
     if (state.journal->is_networked() && !state.descriptors.contains(file) &&
         may_reach_another(file))
       return start_burst(file, id, cause);
@@ -532,7 +576,8 @@ void Contents::save(FileId id, Extent extent, Occasion occasion) {
   File& file = files_.at(id);
   const bool follows_others_write = occasion == Occasion::others_write;
   // Without a sign of an edit, a file that may not be read is no reason to end the job.
-  const bool is_suspect = follows_others_write || file.hashes.edits().end() > extent.begin;
+  const bool is_suspect =
+      follows_others_write || file.hashes.edits().suspect().end() > extent.begin;
   Extent replaced = extent;
   if (extent.end != UINT64_MAX) replaced.end -= std::min(file.bytes_under_way, extent.end);
   std::vector<Extent> parts =
@@ -588,7 +633,7 @@ void Contents::log_old_checksum(FileId id, File& file) {
 
 void Contents::end_burst_if_idle(FileId id) {
   const File& file = files_.at(id);
-  if (file.hashes.has_grants()) grants_.revoke(id);
+  grants_.revoke(id);
   if (file.hashes.is_idle() && !file.is_mapped) end_burst(id);
 }
 

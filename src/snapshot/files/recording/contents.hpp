@@ -133,6 +133,8 @@ class Contents {
     bool is_new = false;
     bool is_preserved = false;  // Then `first_size` and `saved` tell only of the changes since.
     bool is_checksummed = false;
+    std::optional<std::pair<pid_t, int>> grantee;  // The process and descriptor of the last grant.
+    bool is_shared = false;  // It has had several writers at once, or grants to several.
     Extents saved;
     WriteHashes hashes;
 
@@ -184,6 +186,8 @@ class Contents {
   void flush(File& file);
   void probe_servers();
   void grant(FileId id, pid_t process, int descriptor, bool is_new);
+  [[nodiscard]] Grants::Terms terms_of(FileId id);
+  void update_grants(FileId id, Extent written);
   void after_grant(FileId id, bool is_exact, const std::optional<InodeState>& left);
   void on_covered_write(FileId id, const Written& write);
   void end_burst_if_idle(FileId id);

@@ -1,8 +1,5 @@
 #include "snapshot/files/recording/grants.hpp"
 
-#include <fmt/format.h>
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "snapshot/files/tracee.hpp"
@@ -14,6 +11,11 @@ using image::WriteLane;
 
 // Far less than it takes to evict a node, so a rank that wakes after that asks its tracer first.
 constexpr std::int64_t lease_ns = 500'000'000;
+
+// Whether a lease with that time left has to be renewed. The clock may have been set back.
+bool is_due(std::int64_t left_ns) { return left_ns <= lease_ns / 2 || left_ns > lease_ns; }
+
+WriteLane::Stamp stamp_of(const InodeState& state) { return {state.stamp.size, state.changed_ns}; }
 
 }  // namespace
 
@@ -29,6 +31,8 @@ bool Grants::has_lane(pid_t process) const {
 
 void Grants::open_lane(pid_t process, Journal* journal, image::GrantQuery& query) {
   Lane* lane = find_lane(process, journal);
+  if (!table_) table_ = LaneFile::make_table();
+  if (!table_) return;
   if (lane == nullptr) {
     const std::size_t number = std::ranges::count(lanes_, journal, &Lane::journal);
     auto file = LaneFile::make(journal != nullptr ? lane_path(journal->log_path(), number) : "");
@@ -42,9 +46,8 @@ void Grants::open_lane(pid_t process, Journal* journal, image::GrantQuery& query
   shared.returned = 0;
   shared.logged = 0;
   end_revoked(*lane);
-  fmt::format_to_n(query.lane_path.data(), query.lane_path.size() - 1, "/proc/{}/fd/{}", ::getpid(),
-                   lane->file->descriptor());
-  query.lane_inode = lane->file->id().inode;
+  query.lane = lane->file->address();
+  query.table = table_->address();
   query.lane_number = lane->number;
 }
 
@@ -61,24 +64,65 @@ void Grants::grant(pid_t process, Journal* journal, int descriptor, const Terms&
     while (lane->granted.contains(index)) ++index;
     if (index == shared.grants.size()) return;
     before_new();
-    new (&shared.grants[index]) WriteLane::Grant{.descriptor = descriptor,
-                                                 .device = terms.file.device,
-                                                 .inode = terms.file.inode,
-                                                 .born_ns = terms.born_ns};
+    const auto [file, is_first] = files_.try_emplace(terms.file);
+    if (is_first)
+      file->second.written_index =
+          journal != nullptr ? take_written_index(terms.written_end) : SIZE_MAX;
+    file->second.grants.emplace(lane, index);
     lane->granted[index] = terms.file;
-    ++count_;
+    new (&shared.grants[index])
+        WriteLane::Grant{.is_for_sole_writer = terms.is_for_sole_writer,
+                         .is_local = journal != nullptr && !journal->is_networked(),
+                         .trusts_holes = terms.trusts_holes,
+                         .descriptor = descriptor,
+                         .device = terms.file.device,
+                         .inode = terms.file.inode,
+                         .born_ns = terms.born_ns,
+                         .written_index = file->second.written_index,
+                         .known = stamp_of(terms.state)};
   }
+  // On a file server each look at the fence is a call.
   const std::int64_t now_ns = wall_clock_ns();
-  if (journal != nullptr) journal->check_fence();
-  shared.lease_end_ns = now_ns + lease_ns;
-  if (journal != nullptr) {
-    shared.grants[index].may_hide_edit |= journal->is_networked();
-    shared.grants[index].note_written(
-        handlers_.end_if_rewritten(terms.file, std::exchange(lane->asked, {})));
+  if (journal == nullptr || is_due(shared.lease_end_ns - now_ns)) {
+    if (journal != nullptr) journal->check_fence();
+    shared.lease_end_ns = now_ns + lease_ns;
   }
-  shared.grants[index].covered_from = terms.covered_from;
-  shared.grants[index].is_for_sole_writer = terms.is_for_sole_writer;
-  shared.grants[index].is_valid = true;
+  WriteLane::Grant& grant = shared.grants[index];
+  if (journal != nullptr) {
+    grant.written_end = std::max(
+        grant.written_end, handlers_.end_if_rewritten(terms.file, std::exchange(lane->asked, {})));
+  }
+  grant.covered_from = terms.covered_from;
+  grant.saved = terms.saved;
+  grant.is_valid = true;
+}
+
+std::size_t Grants::take_written_index(std::uint64_t written_end) {
+  for (std::size_t index = 0; index < is_index_taken_.size(); ++index) {
+    if (is_index_taken_[index]) continue;
+    is_index_taken_.set(index);
+    new (&table_->table()[index]) image::WrittenRanges(written_end);
+    return index;
+  }
+  return SIZE_MAX;
+}
+
+// A grant that is in use keeps its terms. A sole writer then finds another stamp, and asks again.
+void Grants::update(const Terms& terms, Extent written) {
+  const Granted& file = files_.at(terms.file);
+  if (written.begin < written.end && file.written_index < is_index_taken_.size())
+    table_->table()[file.written_index].add({written.begin, written.end});
+  for (const auto& [lane, index] : file.grants) {
+    WriteLane& shared = lane->file->lane();
+    WriteLane::Grant& grant = shared.grants[index];
+    if (!grant.is_valid.exchange(false)) continue;
+    if (shared.busy_with != index + 1) {
+      grant.covered_from = terms.covered_from;
+      grant.saved = terms.saved;
+      grant.known = stamp_of(terms.state);
+    }
+    grant.is_valid = true;
+  }
 }
 
 // A stray store of the program's may have changed any number in the lane.
@@ -104,7 +148,11 @@ void Grants::end_revoked(Lane& lane) {
     if (!is_gone && (grant.is_valid || is_busy)) continue;
     log_notes(lane, is_gone ? shared.noted : shared.returned);
     lane.granted.erase(index);
-    --count_;
+    Granted& all = files_.at(file);
+    all.grants.erase({&lane, index});
+    if (all.grants.empty() && all.written_index < is_index_taken_.size())
+      is_index_taken_.reset(all.written_index);
+    if (all.grants.empty()) files_.erase(file);
     if (lane.journal == nullptr) continue;
     const bool knows_left = !is_busy && grant.left.stx_mask != 0;
     handlers_.on_ended(
@@ -126,8 +174,7 @@ void Grants::collect() {
     }
     end_revoked(lane);
     if (lane.journal == nullptr) continue;
-    // The clock may have been set back.
-    if (lane.granted.empty() || (left_ns > lease_ns / 2 && left_ns <= lease_ns)) continue;
+    if (lane.granted.empty() || !is_due(left_ns)) continue;
     if (may_go_on.contains(lane.journal)) continue;
     lane.journal->writes().commit();
     may_go_on[lane.journal] = !lane.journal->is_fenced(lane.journal->writer());
@@ -139,31 +186,35 @@ void Grants::collect() {
 }
 
 void Grants::collect(FileId file) {
-  for (const Lane& lane : lanes_) {
-    if (std::ranges::any_of(lane.granted, [&](const auto& each) { return each.second == file; }))
-      log_notes(lane, lane.file->lane().returned);
+  if (!files_.contains(file)) return;
+  for (const auto& [lane, index] : files_.at(file).grants)
+    log_notes(*lane, lane->file->lane().returned);
+}
+
+void Grants::revoke(FileId file) {
+  revoke_if(file, [](const WriteLane::Grant&) { return true; });
+}
+
+void Grants::revoke() {
+  for (Lane& lane : lanes_) {
+    for (WriteLane::Grant& grant : lane.file->lane().grants) grant.is_valid = false;
+    end_revoked(lane);
   }
 }
 
-void Grants::revoke(std::optional<FileId> file) {
-  revoke_if([&](const WriteLane::Grant&, FileId granted) { return !file || granted == file; });
-}
-
-void Grants::revoke_sole_writers(FileId file) {
-  revoke_if([&](const WriteLane::Grant& grant, FileId granted) {
-    return granted == file && grant.is_for_sole_writer;
+void Grants::revoke_sole_writers(FileId file, const std::optional<InodeState>& state) {
+  revoke_if(file, [&](const WriteLane::Grant& grant) {
+    return grant.is_for_sole_writer && (!state || stamp_of(*state) != grant.known);
   });
 }
 
-void Grants::revoke_if(const std::function<bool(const WriteLane::Grant&, FileId)>& is_due) {
-  for (Lane& lane : lanes_) {
-    bool has_any = false;
-    for (const auto& [index, granted] : lane.granted) {
-      if (!is_due(lane.file->lane().grants[index], granted)) continue;
-      lane.file->lane().grants[index].is_valid = false;
-      has_any = true;
-    }
-    if (has_any) end_revoked(lane);
+void Grants::revoke_if(FileId file, const std::function<bool(const WriteLane::Grant&)>& ends) {
+  if (!files_.contains(file)) return;
+  for (const auto& [lane, index] : std::set(files_.at(file).grants)) {
+    WriteLane::Grant& grant = lane->file->lane().grants[index];
+    if (!ends(grant)) continue;
+    grant.is_valid = false;
+    end_revoked(*lane);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+#include <list>
 #include <map>
 #include <set>
 
@@ -26,7 +28,11 @@ class Grants {
     FileId file;
     std::int64_t born_ns = 0;
     std::uint64_t covered_from = 0;
+    image::WriteLane::SavedRanges saved{};
+    InodeState state;
+    std::uint64_t written_end = 0;  // This node has written nothing beyond it.
     bool is_for_sole_writer = false;
+    bool trusts_holes = false;
   };
 
   explicit Grants(Handlers handlers) : handlers_(std::move(handlers)) {}
@@ -38,13 +44,18 @@ class Grants {
   // `before_new` is called unless the process has that grant already, or can get none.
   void grant(pid_t process, Journal* journal, int descriptor, const Terms& terms,
              const std::function<void()>& before_new);
+  // For the grants of a file that a call which has stopped has looked at or changed. That call
+  // leaves a sole writer's grant in force. `written` is where it may have written.
+  void update(const Terms& terms, Extent written = {});
   // Passes on the writes that have returned, and renews the leases.
   void collect();
   // Only passes on those of the lanes that have a grant of `file`.
   void collect(FileId file);
   // Of one file, or of all. A grant whose write is under way ends at a later `collect`.
-  void revoke(std::optional<FileId> file = std::nullopt);
-  void revoke_sole_writers(FileId file);
+  void revoke(FileId file);
+  void revoke();
+  // With the file's `state`, only if that is not as they have left it.
+  void revoke_sole_writers(FileId file, const std::optional<InodeState>& state = std::nullopt);
   // Those of one descriptor. False while a write under one of them is under way.
   [[nodiscard]] bool revoke_descriptor(pid_t process, int descriptor);
   void on_process_gone(pid_t process);
@@ -53,7 +64,7 @@ class Grants {
   // Those for which the process of `thread` has a grant.
   [[nodiscard]] std::set<int> descriptors_of(pid_t thread) const;
 
-  [[nodiscard]] bool is_empty() const { return count_ == 0; }
+  [[nodiscard]] bool is_empty() const { return files_.empty(); }
   [[nodiscard]] bool is_lane(FileId file) const;
 
  private:
@@ -66,16 +77,24 @@ class Grants {
     Extent asked;                           // Of the write for which the process has last asked.
   };
 
+  struct Granted {
+    std::size_t written_index = 0;
+    std::set<std::pair<Lane*, std::size_t>> grants;  // Each as its lane and its index there.
+  };
+
   [[nodiscard]] Lane* find_lane(pid_t process, const Journal* journal);
-  void revoke_if(const std::function<bool(const image::WriteLane::Grant&, FileId)>& is_due);
+  [[nodiscard]] std::size_t take_written_index(std::uint64_t written_end);
+  void revoke_if(FileId file, const std::function<bool(const image::WriteLane::Grant&)>& ends);
   // Passes on the notes before offset `end`.
   void log_notes(const Lane& lane, std::uint32_t end) const;
   void end_revoked(Lane& lane);
 
   Handlers handlers_;
-  std::vector<Lane> lanes_;
+  std::list<Lane> lanes_;
+  std::map<FileId, Granted> files_;  // Those that have grants which have not ended.
+  std::unique_ptr<LaneFile> table_;  // It is made with the first lane.
+  std::bitset<std::tuple_size_v<image::WrittenTable>> is_index_taken_;
   std::uint64_t lane_count_ = 0;  // Of all versions.
-  std::size_t count_ = 0;         // Of the grants that have not ended.
 };
 
 }  // namespace tocsin::snapshot::files

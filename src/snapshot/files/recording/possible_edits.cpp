@@ -24,7 +24,7 @@ void PossibleEdits::on_changed(std::uint64_t size, const Extents& saved) {
 
 void PossibleEdits::on_doubt(std::uint64_t size, const Extents& saved) {
   if (size <= small_file_size_max) return on_changed(size, saved);
-  if (!has_had_grant_) suspect_.add({size_left_, size});
+  if (!has_hidden_time_) suspect_.add({size_left_, size});
 }
 
 void PossibleEdits::on_burst(std::uint64_t size) {
@@ -34,9 +34,9 @@ void PossibleEdits::on_burst(std::uint64_t size) {
   own_ = OwnBytes(size);
 }
 
-void PossibleEdits::before_change(bool is_cached, bool is_grant) {
+void PossibleEdits::before_change(bool is_cached, bool hides_time) {
   is_cached_ = is_cached;
-  has_had_grant_ |= is_grant;
+  has_hidden_time_ |= hides_time;
 }
 
 std::uint64_t PossibleEdits::end_if_rewritten(Extent range) const {
@@ -49,13 +49,13 @@ std::vector<Extent> PossibleEdits::take(Extent range, const Extents& saved, bool
   read_ = {};
   if (is_untracked_ || range.begin >= range.end) return {};
   // One host that removes what many have written must not copy all of that.
-  const bool spares_others = is_removal && is_cached_ && end() > small_file_size_max;
+  const bool spares_others = is_removal && is_cached_ && suspect_.end() > small_file_size_max;
   for (const Extent run : suspect_.within(range)) {
     for (const Extent part : spares_others ? own_.written().within(run) : std::vector{run})
       due_.add(part);
   }
   suspect_.remove(range);
-  if (!is_removal && (is_cached_ || has_other_writers_ || (has_had_grant_ && is_write))) {
+  if (!is_removal && (is_cached_ || has_other_writers_ || (has_hidden_time_ && is_write))) {
     for (const Extent run : own_.written().within(range)) due_.add(run);
   }
   // Old bytes of a large file are saved in smaller units than another node's hashes can judge. A

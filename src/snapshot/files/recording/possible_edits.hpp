@@ -27,15 +27,16 @@ class PossibleEdits {
   void on_doubt(std::uint64_t size, const Extents& saved);
 
   void on_burst(std::uint64_t size);
-  // Before a call or a grant.
-  void before_change(bool is_cached, bool is_grant);
+  // Before a call or a grant. Writes under any grant but a sole writer's hide the time of an edit.
+  void before_change(bool is_cached, bool hides_time);
   void on_written(const Written& write) { own_.add(write); }
   void on_left(std::uint64_t size) { size_left_ = size; }
   // Nothing can be proven of such a file, as of one that is mapped.
   void on_unseen_changes() { is_untracked_ = true; }
 
-  // No write before this offset may go unseen.
-  [[nodiscard]] std::uint64_t end() const { return suspect_.end(); }
+  // No write to these bytes may go unseen.
+  [[nodiscard]] const Extents& suspect() const { return suspect_; }
+  [[nodiscard]] std::uint64_t written_end() const { return own_.written().end(); }
   // If a write to `range` replaces some of this node's bytes, the end of all of those. Else zero.
   [[nodiscard]] std::uint64_t end_if_rewritten(Extent range) const;
   // Returns the runs of blocks that a write to `range` has to save, unless they are this node's.
@@ -61,7 +62,7 @@ class PossibleEdits {
   Bytes read_;
   bool is_cached_ = false;
   bool has_other_writers_ = false;
-  bool has_had_grant_ = false;
+  bool has_hidden_time_ = false;
   bool is_untracked_ = false;
   bool has_saved_own_ = false;
 };

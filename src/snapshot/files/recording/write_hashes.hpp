@@ -50,12 +50,17 @@ class WriteHashes {
   }
 
   // For writes that do not stop (grants.hpp). To an undo, a grant looks like a call under way.
-  void before_grant(Handle handle, bool is_new);
+  void before_grant(Handle handle, bool is_new, bool is_for_sole_writer);
   void on_covered_write(Handle handle, const Written& write);
   void after_grant(Handle handle, bool is_exact, const InodeState& left);
 
   [[nodiscard]] FileKey file() const { return file_; }
   [[nodiscard]] PossibleEdits& edits() { return edits_; }
+  [[nodiscard]] bool is_exact() const { return is_exact_; }
+  // In a file of `size` bytes, no write from here on displaces any of this node's pieces.
+  [[nodiscard]] std::uint64_t written_end(std::uint64_t size) const {
+    return is_exact_ ? std::max(std::min(size_at_burst_, size), edits_.written_end()) : size;
+  }
   [[nodiscard]] bool has_calls() const { return under_way_ > 0; }
   [[nodiscard]] bool has_grants() const { return grant_count_ > 0; }
   [[nodiscard]] bool is_idle() const { return !has_calls() && !has_grants(); }
