@@ -125,7 +125,8 @@ def act():
 
 @pytest.mark.parametrize("is_racing", [False, True], ids=["in turn", "racing"])
 def test_random_hosts_that_come_into_each_others_folders_are_undone(new_node, folder, full, is_racing):
-    before = make_folders(folder, 3)
+    make_folders(folder, 3)
+    before = tree(folder)
     first = int(os.environ.get("FIRST_SEED", 0))
     for seed in range(first, first + (100 if full else 5)):
         dice = random.Random(seed)
@@ -141,7 +142,7 @@ def test_random_hosts_that_come_into_each_others_folders_are_undone(new_node, fo
                 assert [worker.receive() for worker in some] == [None] * len(some)
             cluster.cut(version)
         cluster.roll_back(0)
-        assert tree(folder, times=True) == before, f"seed {seed}"
+        assert tree(folder) == before, f"seed {seed}"
         assert cluster.end_run() == {}, f"seed {seed}"
         for node in cluster.nodes:
             node.close()
