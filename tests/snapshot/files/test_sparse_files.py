@@ -96,3 +96,12 @@ def test_a_hole_that_somebody_else_has_punched_over_the_jobs_bytes_is_noticed(ne
     assert os.system(f"fallocate --punch-hole --offset 256KiB --length 512KiB {folder}/restart") == 0
     with pytest.raises(Refused, match="bytes that the job has not given it"):
         cluster.roll_back(0)
+
+
+# Known issue (stalls): Where a file system reports no holes, as NFS 3 does, a rollback reads all the zeros of a sparse output.
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nor_should_holes_be_read_that_the_file_system_hides(new_node, folder):
+    cluster = counting_cluster(new_node, folder, COUNTS_BYTES + HIDES_HOLES)
+    write_parts(cluster[0], 64 << 20, "by ftruncate")
+    cluster.roll_back(0)
+    assert (folder.parent / "read").stat().st_size < 8 << 20

@@ -245,8 +245,10 @@ void PieceMatcher::match_block(MatchedBlock& block, bool is_exhaustive) {
 
 void PieceMatcher::for_each_block(Extent range,
                                   const std::function<void(MatchedBlock&)>& visit) const {
-  for (std::uint64_t offset = block_of(range.begin); offset < range.end;) {
-    const std::uint64_t left = std::min(read_size, range.end - offset);
+  // The first reads are short, since most files are, and a buffer is filled with zeros first.
+  for (std::uint64_t offset = block_of(range.begin), size = 2 * piece_size_max; offset < range.end;
+       size = std::min(8 * size, read_size)) {
+    const std::uint64_t left = std::min(size, range.end - offset);
     const std::uint64_t wanted = block_of(left + piece_size_max - 1);
     const Bytes bytes = read_at(file_, offset, wanted, path_through(file_));
     for (ByteView rest = bytes; !rest.empty(); offset += piece_size_max) {

@@ -7,6 +7,7 @@
 
 #include "base/trusted_links.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
+#include "snapshot/image/lookup_calls.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -22,6 +23,16 @@ auto patiently(const Attempt& attempt) {
   }
 }
 
+// Nearly every way has no link, and an undo takes it a dozen times for each file. Since Linux 5.6
+// one call shows that, in place of two for each folder on it.
+Descriptor open_folder(const std::string& path) {
+  constexpr std::uint64_t no_symbolic_links = 4;
+  const std::array<std::uint64_t, 3> how{O_PATH | O_DIRECTORY | O_CLOEXEC, 0, no_symbolic_links};
+  Descriptor folder(static_cast<int>(
+      ::syscall(image::openat2_number, AT_FDCWD, ("/" + path).c_str(), how.data(), sizeof how)));
+  return folder ? std::move(folder) : open_folder_by_trusted_links(path);
+}
+
 }  // namespace
 
 Place::Place(std::string name) : name_(std::move(name)) {
@@ -29,7 +40,7 @@ Place::Place(std::string name) : name_(std::move(name)) {
     path_ = name_;
     return;
   }
-  folder_ = patiently([this] { return open_folder_by_trusted_links(parent_of(name_)); });
+  folder_ = patiently([this] { return open_folder(parent_of(name_)); });
   if (folder_) {
     path_ = join(path_through(folder_.get()), name_.substr(name_.rfind('/') + 1));
   } else if (errno == ELOOP) {
