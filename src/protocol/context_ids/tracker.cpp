@@ -50,18 +50,12 @@ bool ContextIdTracker::on_channels_drained() {
 
 void ContextIdTracker::note_delivery(ProcessId process, ContextId context_id) {
   references_.emplace(context_id, process);
-  std::vector<PendingReclaim> unblocked;
-  for (auto& [key, creation] : creations_of(process)) {
-    creation.ruled_out.insert(context_id);
-    std::vector<PendingReclaim>& blocked = creation.blocked_reclaims;
-    const auto found = std::ranges::find(blocked, context_id, [](const PendingReclaim& pending) {
-      return pending.request.context_id;
-    });
-    if (found == blocked.end()) continue;
-    unblocked.push_back(std::move(*found));
-    blocked.erase(found);
+  if (creations_of(process).empty()) return;
+  ruled_out_[process].insert(context_id);
+  if (auto parked = parked_.extract({process, context_id})) {
+    open_creations_.at({process, parked.mapped().blocking_request}).blocked_ids.erase(context_id);
+    review(std::move(parked.mapped()));
   }
-  for (PendingReclaim& pending : unblocked) review(std::move(pending));
 }
 
 std::ranges::subrange<ContextIdTracker::Creations::iterator> ContextIdTracker::creations_of(
@@ -72,23 +66,29 @@ std::ranges::subrange<ContextIdTracker::Creations::iterator> ContextIdTracker::c
 
 void ContextIdTracker::end(Creations::iterator creation) {
   const auto ended = open_creations_.extract(creation);
-  for (PendingReclaim& pending : ended.mapped().blocked_reclaims) review(std::move(pending));
+  const ProcessId process = ended.key().first;
+  if (creations_of(process).empty()) ruled_out_.erase(process);
+  for (const ContextId context_id : ended.mapped().blocked_ids) {
+    if (auto parked = parked_.extract({process, context_id})) review(std::move(parked.mapped()));
+  }
 }
 
 void ContextIdTracker::review(PendingReclaim pending) {
   const ContextId context_id = pending.request.context_id;
   std::vector<ProcessId>& members = pending.request.members;
   for (auto member = members.begin(); member != members.end(); ++member) {
-    for (auto& [key, creation] : creations_of(*member)) {
-      if (creation.number >= pending.creations_begun || creation.ruled_out.contains(context_id))
-        continue;
+    if (ruled_out_.contains(*member) && ruled_out_[*member].contains(context_id)) continue;
+    for (auto& [key, creation] : creations_of(*member) | std::views::reverse) {
+      if (creation.number >= pending.creations_begun) continue;
       // The next review goes on from this member, so that all of them together take linear time.
       std::ranges::rotate(members, member);
-      return creation.blocked_reclaims.push_back(std::move(pending));
+      creation.blocked_ids.insert(context_id);
+      pending.blocking_request = key.second;
+      return void(parked_.emplace(std::pair(key.first, context_id), std::move(pending)));
     }
   }
   for (const ProcessId member : members) {
-    for (auto& [key, creation] : creations_of(member)) creation.ruled_out.erase(context_id);
+    if (ruled_out_.contains(member)) ruled_out_[member].erase(context_id);
   }
   awaiting_release_.emplace(context_id, pending.allocator);
   return_if_unheld(context_id);
@@ -107,9 +107,8 @@ void ContextIdTracker::return_if_unheld(ContextId context_id) {
 
 std::size_t ContextIdTracker::size() const {
   std::size_t count = references_.size() + awaiting_next_drain_.size() + awaiting_drain_.size() +
-                      awaiting_release_.size();
-  for (const auto& [key, open] : open_creations_)
-    count += 1 + open.blocked_reclaims.size() + open.ruled_out.size();
+                      parked_.size() + awaiting_release_.size() + open_creations_.size();
+  for (const auto& [process, context_ids] : ruled_out_) count += context_ids.size();
   return count;
 }
 

@@ -54,12 +54,12 @@ class ContextIdTracker {
   struct PendingReclaim {
     NodeId allocator{};
     ReclaimRequest request;
-    std::uint64_t creations_begun = 0;  // Its value when the channels were drained.
+    std::uint64_t creations_begun = 0;   // Its value when the channels were drained.
+    std::uint64_t blocking_request = 0;  // While it is parked, the id of that creation.
   };
   struct Creation {
-    std::uint64_t number = 0;  // Creations are numbered as they begin.
-    std::vector<PendingReclaim> blocked_reclaims;
-    std::set<ContextId> ruled_out;  // Other creations of the process have delivered these since.
+    std::uint64_t number = 0;         // Creations are numbered as they begin.
+    std::set<ContextId> blocked_ids;  // Their requests are parked on it.
   };
   using Creations = std::map<std::pair<ProcessId, std::uint64_t>, Creation>;
 
@@ -67,19 +67,22 @@ class ContextIdTracker {
   [[nodiscard]] std::ranges::subrange<Creations::iterator> creations_of(ProcessId process);
   void note_delivery(ProcessId process, ContextId context_id);
   void end(Creations::iterator creation);
-  // Parks the request on an open creation that could still deliver its id. If there is none, the
-  // request goes on to wait until every local holder has released the id.
+  // Parks the request on the newest open creation that could still deliver its id, which is likely
+  // to end last. If there is none, the request goes on to wait until every local holder has
+  // released the id.
   void review(PendingReclaim pending);
   void return_if_unheld(ContextId context_id);
 
   std::uint64_t creations_begun_ = 0;
   Creations open_creations_;
   std::set<std::pair<ContextId, ProcessId>> references_;
+  // For each process with open creations, the ids that its others have delivered meanwhile.
+  std::map<ProcessId, std::set<ContextId>> ruled_out_;
 
-  // The stages of a reclaim request, in order. Between the drain and the release, it may also wait
-  // in `Creation::blocked_reclaims`.
+  // The stages of a reclaim request, in order.
   std::vector<PendingReclaim> awaiting_next_drain_;
   std::vector<PendingReclaim> awaiting_drain_;
+  std::map<std::pair<ProcessId, ContextId>, PendingReclaim> parked_;
   std::map<ContextId, NodeId> awaiting_release_;
   ContextIdsByNode returns_;
 };

@@ -73,6 +73,18 @@ TEST(ContextIdAllocator, NewcomersHaveAsManyIdsAsAFounderAndShareNone) {
   EXPECT_EQ(last + 1, ContextIdRanges{nodes}.end());
 }
 
+TEST(ContextIdTracker, ManyCreationsAtOnceTakeLinearMemory) {
+  for (const std::uint32_t count : {100U, 2000U}) {
+    ContextIdTracker tracker;
+    for (std::uint32_t index = 0; index < count; ++index) tracker.on_creation_began(slow, index);
+    for (std::uint32_t index = 0; index < count; ++index) {
+      tracker.on_creation_ended(slow, index, ContextId{first_dynamic_context_id + index, 1});
+      ASSERT_LE(tracker.size(), 2 * count);
+    }
+    EXPECT_EQ(tracker.size(), count);
+  }
+}
+
 TEST(ContextIdTracker, KeepsAnIdThatIsStillOnItsWayToASlowMember) {
   ContextIdTracker tracker;
   tracker.on_creation_began(quick, 1);
