@@ -6,7 +6,9 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <climits>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 
 #include "base/error.hpp"
@@ -45,6 +47,9 @@ std::string check_protection() {
     throw Error(fmt::format("--protect cannot work here: {}", problem));
   };
   if (const auto lack = image::check_kernel()) refuse(*lack);
+  if (std::error_code ignored; std::filesystem::current_path(ignored).native().size() >= PATH_MAX)
+    refuse(
+        "the working folder's path has over 4,095 bytes\n  Give the job one with a shorter path.");
   if (!has_seccomp_tracing()) {
     refuse("seccomp filters are not available\n  Allow the seccomp call in the container.");
   }

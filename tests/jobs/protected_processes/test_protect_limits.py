@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from gating import checkpoint_at, open_gate, roll_back_at, start
+from gating import checkpoint_at, model, open_gate, roll_back_at, start
 from harness import BUILD, program, users
 from protecting import ORDINARY, check_files, finish, kill_rank, needs_images, tocsin
 
@@ -118,3 +118,23 @@ def test_a_lost_nodes_ranks_go_only_to_a_host_with_the_descriptors_for_them(job,
         job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the rollback")
         finish(job, 3 * 26)
     assert ("too few file descriptors to take over" in job.stderr) == (limit == 448)
+
+
+def test_a_working_folder_with_too_long_a_path_is_refused_at_once(job):
+    descend = 'for level in $(seq 21); do mkdir "$0" && cd -P "$0"; done; exec "$@"'
+    job.start("true", ranks=1, flags=["--protect"], under=["bash", "-c", descend, "x" * 200])
+    assert job.wait() != 0 and "the working folder's path has over 4,095 bytes" in job.stderr
+
+
+# Known issue (ends): A rank keeps a descriptor for each peer, so one that hears from more ranks than `ulimit -Hn` allows ends the job.
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.usefixtures("as_lone_user")
+def test_a_rank_should_hear_from_more_peers_than_it_has_descriptors(job):
+    scenario = """
+rank, value = ctypes.c_int(), ctypes.c_int()
+mpi.MPI_Comm_rank(WORLD, ctypes.byref(rank))
+if rank.value > 0: mpi.MPI_Send(ctypes.byref(value), 1, INT, 0, 0, WORLD)
+for peer in range(1, 40 * (rank.value == 0)): mpi.MPI_Recv(ctypes.byref(value), 1, INT, peer, 0, WORLD, ctypes.c_void_p(1))
+"""
+    job.start("prlimit", "--nofile=32", *model(job.folder, scenario), ranks=40, nodes=10)
+    assert job.wait() == 0
