@@ -43,6 +43,10 @@ With one copy the ranks pause until the checkpoint is confirmed, so each checkpo
 - With no restore, half of a checkpoint is the parity (0.87 s), and a fifth the copy that follows the confirmation.
 - A rollback is the nearest to its floor. Half of a kill is the loading of the images.
 
+## An old job on separate machines
+
+**The question.** Do that job's start, checkpoint, rollback and resume stay flat from 30 x 128 to 300 x 128 ranks? On one machine the nodes share their cores, so everything grows with them, and 38,400 ranks do not fit.
+
 ## A young job on 300 machines
 
 At the target's 300 nodes of 128 ranks, 60% full: how far are a checkpoint, a rank's kill and a node's loss from what the hardware allows, and is the gap in work, in waiting, or in a few slow machines?
