@@ -17,6 +17,7 @@ lists the binary interfaces.
 | Callbacks | With threads, they run without the library's lock, but for those of `MPI_Register_datarep` |
 | Published names | Are known within one job. Its rank 0 keeps them, and answers while it is in an MPI call. Once that rank is dead, these calls report its death |
 | Sessions | Have the process sets `mpi://WORLD` and `mpi://SELF`. None can begin after an `MPI_Finalize` at which none was open. A process with sessions leaves the job in `exit` or `exec`, so `_exit` counts as a death |
+| Communicators | Each process may keep 2,000 or more, at any size of job. Without `--protect`, the processes of a host that has joined can be the first members of 16,384 in all |
 | Persistent collectives | Each takes one communicator's id, and its `_init` call waits for the other ranks |
 | Counts or roots that differ between the ranks of a collective | MPI forbids them. Room to spare is accepted where a block arrives whole. Otherwise a rank whose data would be wrong gets `MPI_ERR_TRUNCATE` or `MPI_ERR_COUNT`, or hangs. Later collectives on that communicator may fail or hang too |
 | A collective call whose arguments are refused at only some ranks | Those ranks have not taken part, so later collectives between them and the others fail or hang. `MPI_Comm_shrink` gives a sound communicator |
@@ -51,7 +52,7 @@ attached. The memory model is unified, and hints change nothing.
 ## Files
 
 Every rank needs the file at the same path. Where each node caches it, as on NFS or FUSE, writes are synchronous, and
-reads of a writable file go to the server. Atomic mode and the shared pointer use `fcntl` locks. Where those may not
+reads go to the server, up to 128 KiB ahead for a file that is only read. Atomic mode and the shared pointer use `fcntl` locks. Where those may not
 reach other nodes, as on FUSE or with NFS's `nolock`, rank 0 serves a lock from a thread. So it does for a file that was open when a protected job was restored. Without `--protect`, an access in atomic mode takes that lock on any file system. Any member's death fails that lock. The pointer makes a hidden file beside the data (beside rank 0's symbolic link, if only that folder can be written to), which stays if the
 job is killed before `MPI_File_close`. If the ranks share the file but not that folder, rank 0 serves the pointer, like that lock. In a folder that cannot be written to, only the ordered calls and seeks can move it. Under `--protect`, `MPI_File_open` makes it for every file that several ranks open. `MPI_File_close` syncs the file. If it fails for a fault, the last survivor to call it removes the hidden file. A nonblocking call does its work before it returns. The hints are
 `collective_buffering`, `cb_buffer_size` and `cb_nodes`. NFS has run only in emulated machines; Lustre and GPFS are untried.
