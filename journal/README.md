@@ -141,6 +141,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [harmless-calls](harmless-calls.md) | Calls that may land after their node is lost |
 | [same-files](same-files.md) | Proving that an input is the one that the job has read, and who owns a file on a host's own disk |
 | [output-checksums](output-checksums.md) | Comparing outputs between runs |
+| [closed-outputs](closed-outputs.md) | Packing the states of closed outputs once, and hosts that share only their doubts at a resume |
 | [carried-files](carried-files.md) | Carrying what a node has written on its host's own disk |
 | [asking-slurm](asking-slurm.md) | Questions to the controller, the signals of the default plug-in, and what follows a requeue |
 | [await](await.md) | When a file can no longer go back, and how `tocsin await` learns it without asking the job |

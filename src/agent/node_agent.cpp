@@ -7,6 +7,7 @@
 
 #include "agent/job/preemption_note.hpp"
 #include "agent/job/wording.hpp"
+#include "agent/protect/host_vote.hpp"
 #include "agent/protect/kept_bytes.hpp"
 #include "agent/protocol_events.hpp"
 #include "agent/signals.hpp"
@@ -382,8 +383,9 @@ void NodeAgent::act_on(const protocol::Event& event) {
           },
           [&](const protocol::Decided& decided) {
             const bool is_on_protection =
-                protection_ && (is_checkpoint_group(decided.key.group) ||
-                                decided.key.group.id == departures_group(0).id);
+                protection_ &&
+                (is_checkpoint_group(decided.key.group) || is_conference_group(decided.key.group) ||
+                 decided.key.group.id == departures_group(0).id);
             is_on_protection ? protection_->on_decided(decided) : job_.on_decided(decided);
           },
           [&](const protocol::Announced& update) { on_announced(update.announcement); },

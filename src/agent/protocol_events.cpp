@@ -1,6 +1,7 @@
 #include "agent/protocol_events.hpp"
 
 #include "agent/job/wording.hpp"
+#include "agent/protect/host_vote.hpp"
 #include "base/overloaded.hpp"
 
 namespace tocsin::agent {
@@ -61,7 +62,9 @@ void log_event(const AgentContext& context, const protocol::Placement& placement
                         : "the port was only full"});
       },
       [&](const protocol::Decided& decided) {
-        if (decided.key.group == agents_group || is_checkpoint_group(decided.key.group)) return;
+        if (decided.key.group == agents_group || is_checkpoint_group(decided.key.group) ||
+            is_conference_group(decided.key.group))
+          return;
         LogEvent line = agreement_event(decided);
         describe(decided.process, placement.rank_of(decided.process), line);
         record(std::move(line));

@@ -45,10 +45,17 @@ void read_outputs(fuzz::Input& input, const std::string& folder) {
     if (state.writer.empty()) state.writer = writer;
     manifest.push_back({state.writer, state.journal, input.draw<std::string>()});
   }
-  files::Refresh refresh{.resumes = input.draw<bool>()};
-  (input.draw<bool>() ? refresh.outputs : refresh.other_outputs).push_back(wire::encode(states));
+  files::OutputPages packed;
+  packed.add(states);
+  std::vector<files::OutputPages::Page> shared;
+  packed.append_to(shared);
+  std::vector<Bytes> pages;
+  for (const files::OutputPages::Page& page : shared) pages.push_back(*page);
+  if (input.draw<bool>()) pages.push_back(input.draw<Bytes>());
   files::OutputStates outputs(journals, settings);
-  static_cast<void>(outputs.restore(refresh));
+  outputs.expect(pages, {NodeId{}}, input.draw<bool>());
+  for (const files::OutputState& state : outputs.find_touched()) outputs.learn(state);
+  static_cast<void>(outputs.restore({}));
   static_cast<void>(outputs.save({}, {}, 1));
   files::take_over(wire::encode(manifest), journals);
 }

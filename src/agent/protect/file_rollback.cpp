@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <set>
 
+#include "agent/protect/host_vote.hpp"
 #include "agent/protect/kept_bytes.hpp"
 #include "base/error.hpp"
 #include "snapshot/files/journal/journals.hpp"
@@ -161,6 +162,10 @@ void FileRollback::forget(const files::Forget& forget, const Lifetime& caller,
 void FileRollback::quiesce(const protocol::Plan& plan, bool begins_again, const Lifetime& caller,
                            Handler done) {
   hosts_ = plan.hosts;
+  hosts_with_ranks_ = hosts_;
+  std::erase_if(hosts_with_ranks_, [&](NodeId host) { return !plan.placement.has_ranks(host); });
+  next_round_ = {conference_group(plan.generation), AgreementSeries::library};
+  refresh_ = {};
   was_signalled_ = false;
   shared_.reset();
   if (plan.generation > 0 && plan.hosts.size() > 1) shared_.emplace(context_, plan);
@@ -183,45 +188,38 @@ void FileRollback::on_ranks_running() {
   }
 }
 
-void FileRollback::expect(const std::vector<NodeNotes>& notes, const protocol::Placement& placement,
-                          const Lifetime& caller, std::function<void(const files::Answer&)> done) {
-  refresh_ = {};
-  for (const protocol::Placement::Block& block : placement.blocks()) {
-    if (block.host == context_.settings.self) refresh_.nodes.push_back(block.node);
-  }
-  files::Expect expect;
-  std::set<NodeId> hosts_taken_over;
-  std::set<std::string> listed;
-  for (const NodeNotes& each : notes) {
-    std::ranges::copy(each.record.made_names, std::back_inserter(expect.made_names));
-    if (!refresh_.runs_any_of({each.record.node})) {
-      expect.of_other_nodes.push_back(each.record.local);
-      for (const files::InputListing& listing : each.record.listings) {
-        if (!listing.is_polled && !listing.is_repeated && listed.insert(listing.folder).second)
-          expect.listed_elsewhere.push_back({.node = each.record.node,
-                                             .first_disks = each.record.first_disks,
-                                             .listings = {listing}});
-      }
-      continue;
-    }
-    hosts_taken_over.insert(each.host);
-    expect.records.push_back(each.record);
-  }
+void FileRollback::expect(const std::vector<NodeNotes>& notes, const Lifetime& caller,
+                          std::function<void(const files::Answer&)> done) {
+  refresh_.resumes = notes.front().job != context_.settings.job;
+  files::Expect expect{.resumes = refresh_.resumes, .host_count = hosts_with_ranks_.size()};
   std::set<NodeId> hosts_seen;
-  for (const NodeNotes& host : notes) {
-    if (!hosts_seen.insert(host.host).second) continue;
-    const bool runs_here = hosts_taken_over.contains(host.host);
-    if (runs_here && host.job == context_.settings.job && !host.manifest.empty())
-      refresh_.manifests.push_back(host.manifest);
-    if (host.states.empty()) continue;
-    (runs_here ? refresh_.outputs : refresh_.other_outputs).push_back(host.states);
-    refresh_.resumes = host.job != context_.settings.job;
+  for (const NodeNotes& each : notes) {
+    expect.records.push_back(each.record);
+    if (!hosts_seen.insert(each.host).second) continue;
+    if (!refresh_.resumes && !each.manifest.empty()) refresh_.manifests.push_back(each.manifest);
+    std::ranges::copy(each.states, std::back_inserter(expect.outputs));
   }
-  if (refresh_.resumes) expect.resumed = refresh_;
-  ask(expect, [done = caller.guard(std::move(done))](files::Answer answer) {
-    answer.error = error_of(answer);
-    done(answer);
-  });
+  ask(expect, caller.guard([this, &caller, done = std::move(done)](const files::Answer& answer) {
+    const Handler finish = [done, answer](const std::string& error) {
+      files::Answer last = answer;
+      last.error = error;
+      done(last);
+    };
+    refresh_.resumes&& answer.error.empty() ? confer({}, caller, finish) : finish(error_of(answer));
+  }));
+}
+
+void FileRollback::confer(const files::Confer& round, const Lifetime& caller, Handler done) {
+  const auto on_spoken = [this, &caller, is_after_undo = round.is_after_undo,
+                          done = std::move(done)](const files::Answer& answer) {
+    if (!answer.speech) return done(error_of(answer));
+    on_heard_ = caller.guard([=, this, &caller](const std::vector<Bytes>& speeches) {
+      confer({is_after_undo, speeches}, caller, done);
+    });
+    vote_as_host(context_, hosts_with_ranks_, next_round_,
+                 {.notes = std::vector<Bytes>(answer.speech->empty() ? 0 : 1, *answer.speech)});
+  };
+  ask(round, caller.guard(on_spoken));
 }
 
 void FileRollback::check_inputs(files::CheckInputs check, const Lifetime& caller,
@@ -252,7 +250,7 @@ void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime&
 
 void FileRollback::foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
                                 Handler done) {
-  ask(files::Foresee{describe_undo(plan, saver), refresh_}, caller, std::move(done));
+  ask(files::Foresee{describe_undo(plan, saver)}, caller, std::move(done));
 }
 
 void FileRollback::check_fallback(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
@@ -279,18 +277,21 @@ files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver)
   return undo;
 }
 
-void FileRollback::refresh(const Lifetime& caller, std::function<void(PhaseResult)> done) {
+void FileRollback::refresh(const Lifetime& caller, const std::function<void(PhaseResult)>& done) {
   refresh_.spans_machines = context_.settings.founder_count() > context_.settings.nodes_per_mpiexec;
-  ask(std::exchange(refresh_, {}),
-      [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
-        using enum PhaseResult::Kind;
-        shares_home_ |= answer.shares_home;
-        made_inodes_ = answer.made_inodes;
-        done(PhaseResult{answer.error.empty()   ? ok
-                         : answer.is_host_unfit ? unfit_for_files
-                                                : fatal,
-                         error_of(answer)});
-      });
+  const auto on_refreshed = caller.guard([this, done](const files::Answer& answer) {
+    using enum PhaseResult::Kind;
+    shares_home_ |= answer.shares_home;
+    made_inodes_ = answer.made_inodes;
+    done(PhaseResult{answer.error.empty()   ? ok
+                     : answer.is_host_unfit ? unfit_for_files
+                                            : fatal,
+                     error_of(answer)});
+  });
+  const Handler go_on = [=, this](const std::string& error) {
+    error.empty() ? ask(refresh_, on_refreshed) : done({PhaseResult::Kind::fatal, error});
+  };
+  refresh_.resumes ? confer({.is_after_undo = true}, caller, go_on) : go_on("");
 }
 
 Undone FileRollback::undone() const {
@@ -319,6 +320,10 @@ void FileRollback::on_eviction(const protocol::Eviction& eviction) {
 
 void FileRollback::on_decided(const protocol::Decided& decided) {
   if (shared_ && shared_->owns(decided.key)) shared_->on_decided(decided);
+  // The loss of a host with ranks ends the generation.
+  if (decided.key != next_round_ || !decided.decision.dead.empty()) return;
+  ++next_round_.sequence;
+  on_heard_(decided.decision.notes);
 }
 
 void FileRollback::on_letter(NodeId from, const UndoLetter& letter) {

@@ -65,9 +65,9 @@ class FileRollback {
   void drop_old_records() { drops_records_ = true; }
   // From now on the journals hold this job's own changes.
   void on_ranks_running();
-  // Of the version that is being restored. `refresh` and `check_inputs` check them.
-  void expect(const std::vector<NodeNotes>& notes, const protocol::Placement& placement,
-              const Lifetime& caller, std::function<void(const snapshot::files::Answer&)> done);
+  // The notes of the nodes that now run here. `refresh` and `check_inputs` check them.
+  void expect(const std::vector<NodeNotes>& notes, const Lifetime& caller,
+              std::function<void(const snapshot::files::Answer&)> done);
   void check_inputs(snapshot::files::CheckInputs check, const Lifetime& caller,
                     std::function<void(const snapshot::files::Answer&)> done);
   void foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
@@ -76,7 +76,7 @@ class FileRollback {
                       Handler done);
   void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
-  void refresh(const Lifetime& caller, std::function<void(PhaseResult)> done);
+  void refresh(const Lifetime& caller, const std::function<void(PhaseResult)>& done);
   // As of the last `refresh`.
   [[nodiscard]] Undone undone() const;
 
@@ -91,12 +91,14 @@ class FileRollback {
   // This host is leaving, so the errors that are still to come must not end the job.
   void ignore_answers() { ignores_answers_ = true; }
   void on_eviction(const protocol::Eviction& eviction);
-  // These three are SharedUndo's.
   void on_decided(const protocol::Decided& decided);
+  // These two are SharedUndo's.
   void on_letter(NodeId from, const UndoLetter& letter);
   void on_receipt(NodeId from, const UndoReceipt& receipt);
 
  private:
+  // Takes all rounds from this one on. `done` is not called if a host is lost meanwhile.
+  void confer(const snapshot::files::Confer& round, const Lifetime& caller, Handler done);
   [[nodiscard]] snapshot::files::Undo describe_undo(const protocol::Plan& plan, JobId saver);
   void ask(const snapshot::files::Request& request, const Lifetime& caller, Handler done);
   void ask(const snapshot::files::Request& request,
@@ -107,6 +109,9 @@ class FileRollback {
   std::vector<NodeId> hosts_;         // Of the plan that is being carried out.
   std::set<NodeId> lost_and_undone_;  // Those of `lost_` that have no logs left.
   std::optional<SharedUndo> shared_;  // For a rollback of a job with several hosts.
+  std::vector<NodeId> hosts_with_ranks_;
+  AgreementKey next_round_;  // Of those hosts' conference.
+  std::function<void(const std::vector<Bytes>& speeches)> on_heard_;
   JournalExchange journals_;
   Rereads rereads_{context_};
   snapshot::files::Refresh refresh_;

@@ -55,16 +55,9 @@ void HostRestore::start(const Roster& roster) {
   fetch_notes_of(roster);
 }
 
-// A rollback needs only the notes of the nodes that run here. Between two runs anybody may have
-// changed any output, and any host may be the next to open it, so a resume needs them all.
 void HostRestore::fetch_notes_of(const Roster& roster) {
-  const AgentSettings& settings = services_.context.settings;
-  std::vector<std::uint32_t> shards;
-  if (!is_resuming()) {
-    shards = Roster::notes_shards_on(settings.self, placement(), roster.shard_count());
-  } else {
-    for (const NodeId node : roster.nodes) shards.push_back(roster.notes_shard_of(node));
-  }
+  std::vector<std::uint32_t> shards =
+      Roster::notes_shards_on(services_.context.settings.self, placement(), roster.shard_count());
   const auto on_expected = [this, roster](const snapshot::files::Answer& answer) {
     if (!answer.error.empty()) return give_up_version(answer.error);
     may_lack_files_ = answer.has_other_disks && !is_resuming();
@@ -75,7 +68,7 @@ void HostRestore::fetch_notes_of(const Roster& roster) {
   fetch_notes(services_.store, version_, std::move(shards), lifetime_,
               [=, this](const std::vector<NodeNotes>& notes, const std::string& error) {
                 if (!error.empty()) return give_up_version(error);
-                services_.files.expect(notes, placement(), lifetime_, on_expected);
+                services_.files.expect(notes, lifetime_, on_expected);
               });
 }
 

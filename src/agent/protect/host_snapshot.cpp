@@ -279,7 +279,6 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
                [this, finish](const snapshot::files::Answer& answer) {
                  notes_ = {.job = services_.context.settings.job,
                            .host = services_.context.settings.self,
-                           .states = answer.outputs,
                            .manifest = answer.manifest,
                            .held_paths = answer.held_paths};
                  shared_nameless_file_ = answer.shared_nameless_file;
@@ -372,7 +371,7 @@ void HostSnapshot::publish(const store::Version& version, const Roster& roster, 
   }
   services_.files.complete_cut(lifetime_, [=, this](const snapshot::files::Answer& answer) {
     if (!answer.error.empty()) return count_down_or_fail(answer.error);
-    publish_notes(version, roster, answer.records);
+    publish_notes(version, roster, answer);
     after_flush_ = [=, this] { publish_images(version, roster); };
     if (!output_wait_) after_flush_();
   });
@@ -411,12 +410,15 @@ void HostSnapshot::publish_images(const store::Version& version, const Roster& r
 }
 
 void HostSnapshot::publish_notes(const store::Version& version, const Roster& roster,
-                                 std::span<const snapshot::files::NodeRecord> records) {
+                                 const snapshot::files::Answer& answer) {
+  const std::vector<snapshot::files::NodeRecord>& records = answer.records;
+  NodeNotes notes = notes_;
+  notes.states = answer.outputs;
   for (const protocol::Placement::Block& block : placement().blocks_on(notes_.host)) {
     const auto record = std::ranges::find(records, block.node, &snapshot::files::NodeRecord::node);
     TOCSIN_ASSERT(record != records.end());
-    notes_.record = *record;
-    publish_bytes({version, roster.notes_shard_of(block.node)}, wire::encode(notes_));
+    notes.record = *record;
+    publish_bytes({version, roster.notes_shard_of(block.node)}, wire::encode(notes));
     const store::ShardKey carried{version, roster.carried_shard_of(block.node)};
     if (carried_.has(block.node)) {
       ++unfinished_;

@@ -91,7 +91,7 @@ class HostSnapshot {
   void withhold_unfinished_lines(bool withholds);
   void publish_images(const store::Version& version, const Roster& roster);
   void publish_notes(const store::Version& version, const Roster& roster,
-                     std::span<const snapshot::files::NodeRecord> records);
+                     const snapshot::files::Answer& answer);
   void publish_bytes(const store::ShardKey& key, Bytes bytes);
   void begin_step(std::size_t unfinished, Handler done);
   void count_down(const std::optional<Obstacle>& obstacle = {});

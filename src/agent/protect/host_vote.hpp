@@ -12,8 +12,17 @@ namespace tocsin::agent {
   return seats;
 }
 
-// Casts this host's vote in a `checkpoint_group` or a `departures_group`. Each of `hosts` must pass
-// the same list for the same key, whatever it knows of later admissions.
+// The hosts that have ranks, which compare their notes on the files at a resume. The first epoch of
+// this id is the ranks' `mailbox_group`, which has no agreements.
+[[nodiscard]] constexpr ContextId conference_group(Generation generation) {
+  return {5, generation + 2U};
+}
+[[nodiscard]] constexpr bool is_conference_group(ContextId group) {
+  return group.id == conference_group(0).id;
+}
+
+// Casts this host's vote in that, a `checkpoint_group` or a `departures_group`. Each of `hosts`
+// must pass the same list for the same key, whatever it knows of later admissions.
 inline void vote_as_host(const AgentContext& context, std::span<const NodeId> hosts,
                          const AgreementKey& key, const Vote& vote) {
   constexpr std::uint32_t serial = 0xfffffffe;  // No real process has it.

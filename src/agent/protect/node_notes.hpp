@@ -14,14 +14,14 @@
 namespace tocsin::agent {
 
 struct NodeNotes {
-  static constexpr std::uint32_t current_format = 6;
+  static constexpr std::uint32_t current_format = 7;
 
   std::uint32_t format = current_format;
   JobId job{};
   snapshot::files::NodeRecord record;
   // The fields below describe the host that ran the node, so its nodes all have the same values.
   NodeId host{};
-  Bytes states;                         // See snapshot/files/recording/output_states.hpp.
+  std::vector<Bytes> states;            // See snapshot/files/recording/output_pages.hpp.
   Bytes manifest;                       // See snapshot/files/recording/outputs.hpp.
   std::vector<std::string> held_paths;  // Only of a host that is about to leave.
 

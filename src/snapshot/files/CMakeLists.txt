@@ -1,1 +1,1 @@
-tocsin_layer(files tocsin_board tocsin_image ${SODIUM_LIBRARY})
+tocsin_layer(files tocsin_board tocsin_image ${SODIUM_LIBRARY} ${LZ4_LIBRARY})

@@ -99,7 +99,7 @@ struct FamilyNode {
 };
 
 // Changes from now on come after `version`. No rank may run until every node has answered. The
-// answer has a manifest, and outputs if the journal is durable.
+// answer has a manifest.
 struct Cut {
   std::uint64_t version = 0;
   bool precedes_departure = false;  // This node signs each journal that it can reach.
@@ -172,7 +172,7 @@ struct Sync {
 // the inputs, which may take a while.
 struct ReadInputs {};
 
-// Follows that. The answer has a record for each logical node.
+// Follows that. The answer has a record for each logical node, and the outputs as of the cut.
 struct TakeRecords {};
 
 // Completes this node's part of the journal, for a rollback to `version`. Later changes come after
@@ -256,33 +256,21 @@ struct ShareUndo {
 // Drops what this node has cached of the files that another has undone. It follows the undo.
 // The answer has warnings.
 struct Refresh {
-  // From the answers to the version's cut: of the hosts whose ranks now run here, and at a resume
-  // of the rest.
-  std::vector<Bytes> outputs;
-  std::vector<Bytes> other_outputs;
-  std::vector<Bytes> manifests;  // Of the first, if the version is this job's.
-  bool resumes = false;          // The version is an earlier job's, so its files are checked.
-  std::vector<NodeId> nodes;     // The logical ones that now run here.
+  std::vector<Bytes> manifests;  // As in Undo.
+  bool resumes = false;          // Likewise.
   bool spans_machines = false;   // The job began on several.
 
-  [[nodiscard]] bool has_outputs() const { return !outputs.empty() || !other_outputs.empty(); }
-  [[nodiscard]] bool runs_any_of(const std::vector<NodeId>& some) const {
-    return std::ranges::find_first_of(nodes, some) != nodes.end();
-  }
-
   static auto fields(auto& self) {
-    return std::tie(self.outputs, self.other_outputs, self.manifests, self.resumes, self.nodes,
-                    self.spans_machines);
+    return std::tie(self.manifests, self.resumes, self.spans_machines);
   }
 };
 
-// May follow Quiesce, for a version of an earlier job. It fails if either of these is sure to.
-// Until the undo, the processes may then ask which paths it will change (image/inspection.hpp).
+// May follow Expect, for a version of an earlier job. It fails if the undo or the Refresh is sure
+// to. Until the undo, the processes may then ask which paths it will change (image/inspection.hpp).
 struct Foresee {
   Undo undo;
-  Refresh refresh;
 
-  static auto fields(auto& self) { return std::tie(self.undo, self.refresh); }
+  static auto fields(auto& self) { return std::tie(self.undo); }
 };
 
 // Follows Quiesce, if the processes are to be restored from `version` because a newer one keeps
@@ -299,16 +287,22 @@ struct CheckFallback {
 // logical nodes that now run here.
 struct Expect {
   std::vector<NodeRecord> records;
-  // At a resume: the Refresh to come, and the `made_names` of all nodes' records.
-  std::optional<Refresh> resumed;
-  std::vector<MadeName> made_names;
-  std::vector<LocalEntries> of_other_nodes;  // Only at a resume.
-  std::vector<NodeRecord> listed_elsewhere;  // Of other hosts' nodes: the disks and listings alone.
+  std::vector<Bytes> outputs;  // Of the hosts that had those nodes.
+  bool resumes = false;        // The version is an earlier job's, so its files are checked.
+  std::size_t host_count = 1;  // Of those that have ranks.
 
   static auto fields(auto& self) {
-    return std::tie(self.records, self.resumed, self.made_names, self.of_other_nodes,
-                    self.listed_elsewhere);
+    return std::tie(self.records, self.outputs, self.resumes, self.host_count);
   }
+};
+
+// One round of those in which the hosts that have ranks confer at a resume (recording/inquiry.hpp).
+// They do so after Expect, and again before Refresh, each time until an answer has no `speech`.
+struct Confer {
+  bool is_after_undo = false;
+  std::optional<std::vector<Bytes>> heard;  // All speeches of the last round, if there was one.
+
+  static auto fields(auto& self) { return std::tie(self.is_after_undo, self.heard); }
 };
 
 // Fails, naming an input, if the processes must not go on with the files that are there now
@@ -381,7 +375,7 @@ struct SampleStacks {
 using Request =
     std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave, Finish,
                  CheckParting, Running, CheckArrival, Foresee, ListKept, ReadInputs, TakeRecords,
-                 Expect, CheckInputs, SampleStacks, ShareUndo, Carry, Join, CheckFallback>;
+                 Expect, CheckInputs, SampleStacks, ShareUndo, Carry, Join, CheckFallback, Confer>;
 
 // An unlinked file that one host writes and another has open. No checkpoint can hold that.
 struct SharedNamelessFile {
@@ -403,8 +397,9 @@ struct ExtraTraps {
 struct Answer {
   std::string error;  // Empty on success. Otherwise the job cannot go on, and this says why.
   std::vector<std::string> warnings;
-  Bytes manifest;  // Where this node has written.
-  Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
+  Bytes manifest;               // Where this node has written.
+  std::vector<Bytes> outputs;   // For the checkpoint to keep (recording/output_pages.hpp).
+  std::optional<Bytes> speech;  // To a Confer.
   std::vector<ListEntry> entries;
   std::optional<SharedNamelessFile> shared_nameless_file;  // To a Cut.
   std::vector<std::string> held_paths;
@@ -430,7 +425,8 @@ struct Answer {
                     self.shared_nameless_file, self.held_paths, self.records, self.is_host_unfit,
                     self.is_to_forget, self.affordable_from, self.extra_traps, self.shares_home,
                     self.has_other_disks, self.stacks, self.log_bytes, self.sharing, self.carried,
-                    self.was_signalled, self.wanted_floor, self.released, self.made_inodes);
+                    self.was_signalled, self.wanted_floor, self.released, self.made_inodes,
+                    self.speech);
   }
 };
 

@@ -1,6 +1,7 @@
 // NodeFiles' answers to the requests of a checkpoint, and to those of a host that leaves at one.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <filesystem>
 #include <fstream>
@@ -88,6 +89,12 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   read_log_.close();
   adopt_empty_folders(held);
   owned_.prune();
+  // All hosts of this job have the home journal's disk. See `reclaim_outputs` for a later job.
+  if (!notes_software_) {
+    owned_.forget_files([this](const std::string& path) {
+      return !exemptions_.may_be_cleaned(path) && journals_.find_for(path) == &journals_.home();
+    });
+  }
   // A job of one host learns only from a newcomer which of its disks are its own.
   if (const std::size_t count = staged_.has_no_survey() ? residents_.read_lists() : 0;
       count > surveyed_host_count_) {
@@ -111,10 +118,10 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   is_leaving_ = cut.is_leaving;
   held_list_.inodes = cut.printed_to;
   releases_.note_written(journals_.home().writer());
+  pages_ = save_outputs(cut);
   return {
       .answer = {.warnings = std::move(warnings),
                  .manifest = note_manifest(cut.version),
-                 .outputs = save_outputs(cut),
                  .shared_nameless_file =
                      journals_.has_other_hosts()
                          ? nameless_.find_shared(cut.version, tracer_.processes(), journals_)
@@ -206,7 +213,7 @@ NodeFiles::Work NodeFiles::on(const CheckArrival& check) {
   return {};
 }
 
-Bytes NodeFiles::save_outputs(const Cut& cut) {
+std::vector<OutputPages::Page> NodeFiles::save_outputs(const Cut& cut) {
   if (!outputs_.is_durable()) return {};
   std::map<std::string, int> open_files;
   for (const pid_t process : tracer_.processes()) {
@@ -315,7 +322,10 @@ NodeFiles::Work NodeFiles::on(const TakeRecords&) {
   inputs_.on_read(std::exchange(readings_, {}));
   staged_.on_read(std::exchange(staged_readings_, {}), records_);
   for (NodeRecord& record : records_) inputs_.save(record);
-  return {.answer = {.records = std::exchange(records_, {})}};
+  Work work{.answer = {.records = std::exchange(records_, {})}};
+  for (const OutputPages::Page& page : std::exchange(pages_, {}))
+    work.answer.outputs.push_back(*page);
+  return work;
 }
 
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
@@ -333,6 +343,7 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
                 for (const Quiesce::Block& block : blocks)
                   read_log_.remove_before(block.node, forget.version);
                 if (outputs_.is_durable()) marks_.forget_before(forget.version);
+                ::malloc_trim(0);  // A version with many new files has left much of the heap free.
                 for (const auto& [journal, time] : journals) {
                   journal->forget_before(forget.version, time);
                   journal->keep_young();

@@ -324,31 +324,65 @@ NodeFiles::Work NodeFiles::on(const SampleStacks& wanted) {
 }
 
 NodeFiles::Work NodeFiles::on(const Expect& expect) {
-  JobsEntries own;
   std::vector<NodeRecord> records = expect.records;
-  std::vector<NodeRecord> listed_elsewhere = expect.listed_elsewhere;
-  if (expect.resumed) {
-    NodeRecord of_all{.made_names = expect.made_names};
-    follow_moves(of_all);
-    own = {OutputStates::all_in(*expect.resumed), of_all.made_names};
+  outputs_.states().expect(expect.outputs, nodes(), expect.resumes);
+  if (expect.resumes) {
     std::ranges::for_each(records, follow_moves);
-    std::ranges::for_each(listed_elsewhere, follow_moves);
     make_way_for_carried_files(journals_.checkpoint_folder(), records);
     for (NodeRecord& record : records) staged_.mark_cleaned(record);
+    for (NodeRecord& record : records) reclaim_outputs(record);
   }
   if (outputs_.is_durable()) waived_.adopt(records);
-  Work work{.answer = {.carried = reconciler_.expect(records, expect.of_other_nodes)}};
+  Work work{.answer = {.carried = reconciler_.expect(records)}};
   work.answer.has_other_disks = std::ranges::any_of(records, [this](const NodeRecord& record) {
     return record.present_disks.differ_anywhere(residents_.disks());
   });
   carried_.restore(records);
-  checks_.emplace(journals_, exemptions_, residents_.disks(), std::move(records),
-                  expect.resumed.has_value(), std::move(own), std::move(listed_elsewhere));
-  if (expect.resumed) return work;
+  if (expect.resumes) {
+    inquiry_.emplace(outputs_.states(), ledger_, Conference(host_, expect.host_count),
+                     std::move(records), read_since_rewound().value_or(std::set<std::string>()));
+    return work;
+  }
+  checks_.emplace(journals_, exemptions_, residents_.disks(), std::move(records), false,
+                  JobsEntries());
   // This only learns which of them the job has changed, while the journals still tell.
   Forecast forecast(journals_, job_, quiesced_version_, {});
   std::ignore = checks_->check_ahead(forecast);
   return work;
+}
+
+// A cut forgets who owns the files on a disk that all hosts have. That matters again if the run has
+// been copied to another disk, or has hosts that do not share this one.
+void NodeFiles::reclaim_outputs(NodeRecord& record) {
+  const std::string& home = journals_.home().folder();
+  if (journals_.is_home_shared() && !record.present_disks.differ_at(home, residents_.disks()))
+    return;
+  std::vector<OwnedPath>& owned = record.local.owned;
+  outputs_.states().for_each([&](const OutputState& state) {
+    if (state.use != OutputState::Use::removed && record.present_disks.is_local(state.path) &&
+        state.journal.ends_with(home.substr(home.rfind('/'))) &&
+        !exemptions_.may_be_cleaned(state.path) &&
+        (state.nodes.empty() || std::ranges::count(state.nodes, record.node) > 0))
+      owned.push_back({state.path});
+  });
+  std::ranges::stable_sort(owned, {}, &OwnedPath::path);
+  owned.erase(std::ranges::unique(owned, {}, &OwnedPath::path).begin(), owned.end());
+}
+
+NodeFiles::Work NodeFiles::on(const Confer& round) {
+  if (round.is_after_undo && !round.heard) drop_cached_paths();
+  Inquiry& inquiry = inquiry_.value();
+  if (std::optional<Bytes> speech = inquiry.take_part(round))
+    return {.answer = {.speech = std::move(speech)}};
+  reconciler_.learn(inquiry.of_other_nodes());
+  if (round.is_after_undo) {
+    checks_.value().learn(inquiry.jobs_entries(), inquiry.listed_elsewhere());
+    inquiry_.reset();
+  } else {
+    checks_.emplace(journals_, exemptions_, residents_.disks(), inquiry.records(), true,
+                    inquiry.jobs_entries());
+  }
+  return {};
 }
 
 NodeFiles::Work NodeFiles::on(const CheckInputs& check) {
@@ -443,6 +477,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   held_list_ = {blocks.size(), quiesce.blocks.size()};
   runs_rank_zero_ = !blocks.empty() && blocks.front().first_rank == 0;
   checks_.reset();
+  inquiry_.reset();
   read_log_.close();
   for (const Reread& reread : quiesce.rereads) {
     if (const auto* summary = std::get_if<SurveySummary>(&reread.subject))
@@ -461,33 +496,41 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
     work.answer.entries = journals_.gather_entries();
   unmarked_version_.reset();
   // If a further fault makes the agent drop this answer, the next has to fail too.
-  if (work.answer.error.empty()) start_afresh(std::move(blocks));
+  if (work.answer.error.empty()) start_afresh(blocks);
+  if (quiesce.version == 0 || blocks.empty()) outputs_.states().expect({}, nodes(), false);
   name_locks_.suspend(true);
   return work;
 }
 
 NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
-  const auto& [request, refresh] = foresee;
-  if (refresh.has_outputs()) for_each_to_undo(request, rehearse_undo);
-  Forecast::Hints hints{.of_outputs = OutputStates::journals_of(refresh)};
+  const Undo& request = foresee.undo;
+  if (checks_ && outputs_.is_durable()) for_each_to_undo(request, rehearse_undo);
+  Forecast::Hints hints{.of_outputs = outputs_.states().journals_used()};
   hints.arriving = reconciler_.arriving();
   hints.drops_records = request.drops_records;
   forecast_.emplace(journals_, request.saver, request.version, std::move(hints));
-  outputs_.states().check_ahead(refresh, *forecast_);
-  if (!request.drops_records) check_rewind(refresh);
+  outputs_.states().check_ahead(*forecast_);
+  if (const auto read = request.drops_records ? std::nullopt : read_since_rewound())
+    outputs_.states().check_used_since(*read, *forecast_);
   return {};
 }
 
-void NodeFiles::check_rewind(const Refresh& refresh) {
-  const std::set<std::uint64_t> saved = inspect_journal(journals_.home().folder()).versions;
-  if (saved.upper_bound(quiesced_version_) == saved.end()) return;
+std::optional<std::set<std::string>> NodeFiles::read_since_rewound() {
+  if (!marks_.has_version_after(quiesced_version_)) return std::nullopt;
   std::set<std::string> read;
-  for (const NodeId node : refresh.nodes) {
+  for (const NodeId node : nodes()) {
     for (const ReadLog::Note& note : read_log_.read_earlier(node, quiesced_version_)) {
       if (const auto* input = std::get_if<Input>(&note.subject)) read.insert(input->path);
     }
   }
-  outputs_.states().check_used_since(refresh, read, *forecast_);
+  return read;
+}
+
+std::vector<NodeId> NodeFiles::nodes() const {
+  std::vector<NodeId> nodes;
+  std::ranges::transform(blocks_, std::back_inserter(nodes), &Quiesce::Block::node);
+  std::ranges::sort(nodes);
+  return nodes;
 }
 
 NodeFiles::Work NodeFiles::on(const CheckFallback& check) {
@@ -567,12 +610,18 @@ void NodeFiles::survey_disks() {
   may_have_run_ = true;
 }
 
-NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
-  std::vector<image::Renewal> renewals;
-  FolderOrders orders;
+void NodeFiles::drop_cached_paths() {
   for (const auto& [folder, journal] : journals_.opened()) {
     if (journal.is_networked())
       refresh_paths(journal, lists_seen_[folder], tracer_.missing_names());
+  }
+}
+
+NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
+  drop_cached_paths();
+  std::vector<image::Renewal> renewals;
+  FolderOrders orders;
+  for (const auto& [folder, journal] : journals_.opened()) {
     std::ranges::copy(read_renewals(journal, quiesced_version_), std::back_inserter(renewals));
     orders.add_those_of(journal);
     left_folders().read_notes_of(journal);
@@ -599,7 +648,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   // Nodes are parted only by a move.
   if (journals_.has_other_hosts() && (undo_round_ != 0 || checks_))
     parted_.restore(records, undo_round_);
-  std::ranges::move(outputs_.restore(refresh, quiesced_version_, journals_),
+  std::ranges::move(outputs_.restore(refresh, quiesced_version_, tracer_.renewals(), journals_),
                     std::back_inserter(warnings));
   for (const Ledger::Note& note :
        refresh.resumes ? ledger_.read_all() : std::vector<Ledger::Note>()) {

@@ -6,6 +6,7 @@
 #include "snapshot/files/recording/held_inodes.hpp"
 #include "snapshot/files/recording/input_checks.hpp"
 #include "snapshot/files/recording/inputs.hpp"
+#include "snapshot/files/recording/inquiry.hpp"
 #include "snapshot/files/recording/local_links.hpp"
 #include "snapshot/files/recording/lost_work.hpp"
 #include "snapshot/files/recording/output_links.hpp"
@@ -70,6 +71,7 @@ class NodeFiles {
   Work on(const ReadInputs& request);
   Work on(const TakeRecords& request);
   Work on(const Expect& expect);
+  Work on(const Confer& round);
   Work on(const CheckInputs& check);
   Work on(const Quiesce& quiesce);
   Work on(const Foresee& foresee);
@@ -96,7 +98,11 @@ class NodeFiles {
   [[nodiscard]] Tracer::Views views_for(std::span<const NodeRecord> records);
   void take_reads(const Quiesce& quiesce, std::span<const Quiesce::Block> blocks);
   void take_earlier_reads();
-  void check_rewind(const Refresh& refresh);
+  void reclaim_outputs(NodeRecord& record);
+  // Empty unless the restore goes back past a checkpoint that the journal still has.
+  [[nodiscard]] std::optional<std::set<std::string>> read_since_rewound();
+  [[nodiscard]] std::vector<NodeId> nodes() const;
+  void drop_cached_paths();
   // Says whether a path that another host has noted is on another disk than here.
   [[nodiscard]] LostWork::IsExcused is_elsewhere() const;
   void on_lookup(const Lookup& lookup, pid_t thread);
@@ -115,7 +121,7 @@ class NodeFiles {
   Bytes note_manifest(std::uint64_t version);
   // Returns the floor that the awaited files need, or 0.
   [[nodiscard]] std::uint64_t note_held_if_awaited(std::uint64_t version);
-  [[nodiscard]] Bytes save_outputs(const Cut& cut);
+  [[nodiscard]] std::vector<OutputPages::Page> save_outputs(const Cut& cut);
   void carry_over(pid_t process, const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                   const std::set<FileId>& locked);
 
@@ -157,8 +163,10 @@ class NodeFiles {
   std::optional<Forecast> forecast_;
   HeldInodes held_inodes_{journals_, exemptions_, job_};
   Sharing sharing_{job_, journals_};
-  std::optional<InputChecks> checks_;   // During a restore.
-  std::vector<NodeRecord> records_;     // Of the last cut, as yet without their inputs.
+  std::optional<InputChecks> checks_;     // During a restore.
+  std::optional<Inquiry> inquiry_;        // During a resume.
+  std::vector<OutputPages::Page> pages_;  // Of the last cut.
+  std::vector<NodeRecord> records_;       // Of the last cut, as yet without their inputs.
   std::vector<InputReading> readings_;  // Only the worker's thread touches them during ReadInputs.
   std::vector<InputReading> staged_readings_;  // Likewise.
   bool is_leaving_ = false;                    // At the last cut.

@@ -228,6 +228,11 @@ void RunMarks::forget_all() const {
   forget_if([](std::uint64_t) { return true; });
 }
 
+bool RunMarks::has_version_after(std::uint64_t version) const {
+  return std::ranges::any_of(Journal::files_in(home_.path(), saved_prefix),
+                             [&](const std::string& mark) { return version_in(mark) > version; });
+}
+
 void RunMarks::forget_if(const std::function<bool(std::uint64_t)>& is_gone) const {
   home_.check_fence();
   for (const std::string& mark : Journal::files_in(home_.path(), saved_prefix)) {

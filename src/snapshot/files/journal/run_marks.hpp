@@ -61,6 +61,7 @@ class RunMarks {
   void forget_after(std::uint64_t version) const;
   // For when the records are dropped.
   void forget_all() const;
+  [[nodiscard]] bool has_version_after(std::uint64_t version) const;
 
   void before_first_process();
   void on_change(const std::string& path);

@@ -111,15 +111,13 @@ bool leads_to_copy(const Alias& alias, const std::string& found, std::span<const
 }  // namespace
 
 InputChecks::InputChecks(Journals& journals, const Exemptions& exemptions, const Disks& disks,
-                         std::vector<NodeRecord> records, bool resumes, JobsEntries own,
-                         std::vector<NodeRecord> listed_elsewhere)
+                         std::vector<NodeRecord> records, bool resumes, JobsEntries own)
     : journals_(journals),
       exemptions_(exemptions),
       disks_(disks),
       records_(std::move(records)),
       resumes_(resumes),
-      own_(std::move(own)),
-      listed_elsewhere_(std::move(listed_elsewhere)) {
+      own_(std::move(own)) {
   // A later job may have other flags, so the notes that still hold are kept for it.
   const auto is_exempt = [&](const std::string& path) {
     return exemptions.covers_any(walk_path(path));

@@ -36,9 +36,13 @@ class InputChecks {
   using MayBeUndone = std::function<bool(const std::string& path)>;
 
   InputChecks(Journals& journals, const Exemptions& exemptions, const Disks& disks,
-              std::vector<NodeRecord> records, bool resumes, JobsEntries own,
-              std::vector<NodeRecord> listed_elsewhere = {});
+              std::vector<NodeRecord> records, bool resumes, JobsEntries own);
 
+  // At a resume, once the hosts have conferred after the undo (inquiry.hpp).
+  void learn(JobsEntries own, std::vector<NodeRecord> listed_elsewhere) {
+    own_ = std::move(own);
+    listed_elsewhere_ = std::move(listed_elsewhere);
+  }
   // Before the undo. A file that the undo may change is left for afterwards.
   [[nodiscard]] std::optional<Objection> check_ahead(Forecast& forecast);
   // After it. `renewals` lists the files that it has touched, up to a limit.

@@ -9,8 +9,8 @@
 
 namespace tocsin::snapshot::files {
 
-// At a resume: what the ranks of all hosts had made or changed by the checkpoint. That explains
-// some of the differences between what one node has seen and what is there.
+// At a resume: what the ranks of any host had made or changed by the checkpoint, at the paths where
+// there is a difference between what this host's nodes have seen and what is there (inquiry.hpp).
 class JobsEntries {
  public:
   JobsEntries() = default;

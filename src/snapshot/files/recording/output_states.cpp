@@ -13,6 +13,7 @@
 namespace tocsin::snapshot::files {
 namespace {
 
+using States = OutputStates::States;
 using Use = OutputState::Use;
 
 // Hosts that share a file on a server each read their own part of it. But if no more than this has
@@ -101,20 +102,6 @@ bool may_go_on(const OutputState& state, Difference difference) {
                   has_gone && state.is_open() ? "" : ", or name it with --protect-ignore"));
 }
 
-std::vector<OutputState> decode(const std::vector<Bytes>& parts, bool is_earlier) {
-  std::vector<OutputState> states;
-  for (const Bytes& part : parts) {
-    auto decoded = wire::decode<std::vector<OutputState>>(part);
-    if (!decoded) throw Error("a checkpoint's list of files is damaged");
-    std::ranges::move(*decoded, std::back_inserter(states));
-  }
-  for (OutputState& state : is_earlier ? states : std::span<OutputState>()) {
-    moved_folders().follow_file(state.path);
-    moved_folders().follow_file(state.journal);
-  }
-  return states;
-}
-
 // For all hosts' states of one file. An outdated state may have the only checksums of some blocks,
 // so the others inherit those.
 void share_checksums(const std::vector<OutputState*>& states, const auto& is_outdated) {
@@ -187,17 +174,17 @@ void drop_outdated(std::vector<OutputState>& own, std::vector<OutputState>& othe
   std::erase_if(others, is_outdated);
 }
 
-// All that still hold. The first so many are those of the ranks that now run here.
-std::pair<std::vector<OutputState>, std::size_t> states_in(const Refresh& refresh) {
-  std::vector<OutputState> states = decode(refresh.outputs, refresh.resumes);
-  std::vector<OutputState> of_other_hosts = decode(refresh.other_outputs, refresh.resumes);
-  drop_outdated(states, of_other_hosts);
-  const auto others = std::ranges::stable_partition(states, [&](const OutputState& state) {
-    return state.nodes.empty() || refresh.runs_any_of(state.nodes);
-  });
-  const std::size_t own_count = states.size() - others.size();
-  std::ranges::move(of_other_hosts, std::back_inserter(states));
-  return {std::move(states), own_count};
+bool is_touched(const OutputState& state) {
+  if (state.use == Use::removed) return false;
+  const Preview file(state.path);
+  return file.stamp() != state.stamp || !file.is_untouched_since(state.inode, state.changed_ns);
+}
+
+// It has all hosts' checksums, so that any host can judge the file by it alone.
+OutputState as_doubt(OutputState state) {
+  state.checksums = *state.all_checksums;
+  state.use = Use::changed;
+  return state;
 }
 
 // A family that has ended may have been of any node.
@@ -220,7 +207,26 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
       writer_(writer_name(settings.job, settings.host)),
       started_ns_(std::chrono::system_clock::now().time_since_epoch() / 1ns) {}
 
+void OutputStates::unpack(OutputKey key) {
+  if (expected_.is_due) return;  // The call is a restorer's.
+  for (const OutputState& state : missed_.take(key)) doubts_[state.path] = {state};
+  for (const OutputState& state : settled_.take(key)) {
+    if (state.use == Use::removed) {
+      removed_[state.path] = state;
+    } else {
+      known_[state.path] = {
+          .state = state, .is_stale = false, .predates_job = state.checksums.is_empty()};
+    }
+  }
+}
+
+bool OutputStates::knows(const std::string& path) {
+  unpack(key_of_path(path));
+  return known_.contains(path);
+}
+
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
+  unpack(key_of_path(path));
   const auto [entry, is_new] = known_.try_emplace(path);
   Known& known = entry->second;
   if (is_new) {
@@ -238,17 +244,17 @@ void OutputStates::on_change(const Journal& journal, const std::string& path) {
 }
 
 void OutputStates::on_stores(const std::string& path) {
-  if (const auto known = known_.find(path); known != known_.end())
-    known->second.was_there |= !std::exchange(known->second.is_stale, true);
+  if (knows(path)) known_[path].was_there |= !std::exchange(known_[path].is_stale, true);
 }
 
 void OutputStates::on_used(const std::string& path, pid_t family) {
-  if (const auto known = known_.find(path); known != known_.end())
-    known->second.families.insert(family);
+  if (knows(path)) known_[path].families.insert(family);
 }
 
 // The call may yet fail, so the old names stay until `save` finds them gone.
 void OutputStates::on_rename(const std::string& from, const std::string& to) {
+  for (const OutputKey key : {key_of_path(from), key_below(from), key_of_path(to), key_below(to)})
+    unpack(key);
   std::vector<Known> moved;
   for (auto found = known_.lower_bound(from);
        found != known_.end() && found->first.starts_with(from); ++found) {
@@ -270,8 +276,7 @@ void OutputStates::on_rename(const std::string& from, const std::string& to) {
 }
 
 void OutputStates::on_new_name(const std::string& path) {
-  if (const auto known = known_.find(path); known != known_.end())
-    known->second.has_new_name = true;
+  if (knows(path)) known_[path].has_new_name = true;
 }
 
 bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
@@ -279,6 +284,7 @@ bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
 }
 
 void OutputStates::before_open(const change::Open& open) {
+  if (!missed_.is_empty()) unpack(key_of_path(open.file));
   if (!has_doubted_inode_ && !doubts_.contains(open.file)) return;
   if ((open.flags & (O_TRUNC | O_EXCL)) != 0 || journals_.is_ignored(open.file)) return;
   const std::optional<Status> file = status_of(open.file);
@@ -294,14 +300,19 @@ void OutputStates::before_open(const change::Open& open) {
   }
 }
 
-std::vector<OutputState> OutputStates::cleaned() const {
-  std::vector<OutputState> states;
+States OutputStates::cleaned() const {
+  States states;
   for (const auto& [path, doubt] : doubts_) {
     if (doubt.is_own && !doubt.found && exemptions_.may_be_cleaned(path) &&
         !exemptions_.covers(path))
       states.push_back(doubt.state);
   }
   return states;
+}
+
+void OutputStates::on_cleaned_removed(const std::string& path) {
+  unpack(key_of_path(path));
+  doubts_.erase(path);
 }
 
 // Otherwise every checkpoint would pass the doubt on, whatever that node does to the file.
@@ -334,7 +345,6 @@ bool OutputStates::bring_up_to_date(Known& known, std::uint64_t version) {
   if (known.is_stale && status->links > 1) linked_inodes_.insert(status->id.inode);
   if (std::exchange(known.is_stale, false) || status->stamp != state.stamp)
     update_checksums(known, *status, version);
-  known.inode = status->id.inode;
   state.version = version;
   state.stamp = status->stamp;
   state.attributes = status->attributes;
@@ -351,7 +361,7 @@ void OutputStates::update_checksums(Known& known, const Status& status, std::uin
   const std::uint64_t size = status.stamp.size;
   // Other hosts' checksums of a renamed file are filed under its old name.
   const bool is_unknown = std::exchange(known.has_new_name, false) &&
-                          (journals_.has_other_hosts() || known.inode != status.id.inode);
+                          (journals_.has_other_hosts() || state.inode != status.id.inode);
   const bool reads_all =
       std::exchange(known.predates_job, false) || is_unknown || size <= BlockChecksums::block_size;
   const Descriptor file(open_undelegated(state.path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
@@ -385,9 +395,9 @@ void OutputStates::update_checksums(Known& known, const Status& status, std::uin
   state.checksums.update(file.get(), size, to_read, cached, version);
 }
 
-Bytes OutputStates::save(const std::map<std::string, int>& open_files,
-                         const std::vector<FamilyNode>& families, std::uint64_t version) {
-  std::vector<OutputState> states;
+std::vector<OutputPages::Page> OutputStates::save(const std::map<std::string, int>& open_files,
+                                                  const std::vector<FamilyNode>& families,
+                                                  std::uint64_t version) {
   const auto look_at = [&](const auto& is_due) {
     for (auto entry = known_.begin(); entry != known_.end();) {
       const bool stays = !is_due(entry->second) || bring_up_to_date(entry->second, version);
@@ -402,50 +412,157 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files,
   for (const FileId& id : changed_ | std::views::keys) {
     if (!sole_names_.contains(id.inode)) linked_inodes_.insert(id.inode);
   }
+  for (const std::uint64_t inode : linked_inodes_) unpack(key_of_inode(inode));
   look_at([&](Known& known) {
-    known.is_stale = known.state.version != version && linked_inodes_.contains(known.inode);
-    return known.is_stale || (known.inode == 0 && !linked_inodes_.empty());
+    known.is_stale = known.state.version != version && linked_inodes_.contains(known.state.inode);
+    return known.is_stale;
   });
   linked_inodes_.clear();
   sole_names_.clear();
   changed_.clear();
-  for (Known& known : known_ | std::views::values) {
-    add_nodes(known.state, std::exchange(known.families, {}), families);
-    const auto open = open_files.find(known.state.path);
-    known.state.use = open == open_files.end()         ? Use::closed
-                      : (open->second & O_APPEND) != 0 ? Use::appending
-                                                       : Use::writing;
-    states.push_back(known.state);
-  }
-  for (OutputState& removal : removed_ | std::views::values) {
-    if (removal.version == 0) removal.version = version;
-    states.push_back(removal);
+
+  constexpr std::size_t packed_at_once_max = 4096;
+  States closed;
+  States unsettled;
+  States missed;
+  for (const auto& [path, doubt] : doubts_) {
+    if (doubt.found) unpack(key_of_path(path));
   }
   // Every host passes on all of its doubts, since a rollback reads no other host's states.
-  for (const auto& [path, doubt] : doubts_) {
+  std::erase_if(doubts_, [&](const auto& entry) {
+    const auto& [path, doubt] = entry;
     if (!known_.contains(path) && (!doubt.found || doubt.is_about(status_of(path))))
-      states.push_back(doubt.state);
+      (doubt.found ? unsettled : missed).push_back(doubt.state);
+    return !doubt.found;
+  });
+  for (auto entry = known_.begin(); entry != known_.end();) {
+    OutputState& state = entry->second.state;
+    add_nodes(state, std::exchange(entry->second.families, {}), families);
+    const auto open = open_files.find(state.path);
+    state.use = open == open_files.end()         ? Use::closed
+                : (open->second & O_APPEND) != 0 ? Use::appending
+                                                 : Use::writing;
+    (state.is_open() ? unsettled : closed).push_back(state);
+    entry = state.is_open() ? std::next(entry) : known_.erase(entry);
+    if (closed.size() == packed_at_once_max) settled_.add(std::exchange(closed, {}));
   }
-  return wire::encode(states);
-}
-
-std::vector<OutputState> OutputStates::all_in(const Refresh& refresh) {
-  return states_in(refresh).first;
-}
-
-std::set<std::string> OutputStates::journals_of(const Refresh& refresh) {
-  std::set<std::string> journals;
-  for (const auto* parts : {&refresh.outputs, &refresh.other_outputs}) {
-    for (OutputState& state : decode(*parts, refresh.resumes))
-      journals.insert(std::move(state.journal));
+  for (auto& [path, removal] : std::exchange(removed_, {})) {
+    if (removal.version == 0) removal.version = version;
+    closed.push_back(std::move(removal));
   }
-  return journals;
+  OutputPages of_this_cut;
+  of_this_cut.add(std::move(unsettled));
+  settled_.add(std::move(closed));
+  missed_.add(std::move(missed));
+  std::vector<OutputPages::Page> pages;
+  for (const OutputPages* some : {&of_this_cut, &settled_, &missed_}) some->append_to(pages);
+  return pages;
 }
 
-void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) {
-  const auto [states, own_count] = states_in(refresh);
+bool OutputStates::is_own(const OutputState& state) const {
+  return state.nodes.empty() || std::ranges::find_first_of(nodes_, state.nodes) != nodes_.end();
+}
+
+void OutputStates::expect(const std::vector<Bytes>& pages, const std::vector<NodeId>& nodes,
+                          bool resumes) {
+  if (resumes || !std::ranges::includes(nodes, nodes_)) settled_ = {};
+  nodes_ = nodes;
+  expected_ = {.is_due = true, .resumes = resumes};
+  for (const ByteView page : settled_.keep_only(pages)) {
+    States states = OutputPages::unpack(page);
+    // At a resume, a doubt comes anew from the host of the ranks that wrote the file.
+    std::erase_if(states, [&](const OutputState& state) {
+      return !is_own(state) && (resumes || state.use != Use::changed);
+    });
+    std::set<OutputKey> keys;
+    bool is_plain = true;
+    for (OutputState& state : states) {
+      if (resumes) moved_folders().follow_file(state.path);
+      if (resumes) moved_folders().follow_file(state.journal);
+      expected_.journals.insert(state.journal);
+      keys.insert(key_of_path(state.path));
+      is_plain &=
+          !state.is_open() && state.use != Use::changed && !journals_.is_ignored(state.path);
+    }
+    // The ranks of two hosts that wrote one file may now run here.
+    is_plain &= find(keys).empty();
+    for (const OutputKey key : is_plain ? std::set<OutputKey>() : keys) unsettle(key);
+    (is_plain ? settled_ : expected_.unsettled).add(std::move(states));
+  }
+}
+
+void OutputStates::for_each(const std::function<void(const OutputState&)>& visit) const {
+  for (const Known& known : known_ | std::views::values) visit(known.state);
+  settled_.for_each(visit);
+  expected_.unsettled.for_each(visit);
+}
+
+States OutputStates::find(const std::set<OutputKey>& keys) const {
+  States states = settled_.find(keys);
+  std::ranges::move(expected_.unsettled.find(keys), std::back_inserter(states));
+  return states;
+}
+
+States OutputStates::find_touched() {
+  expected_.unsettled.add(settled_.take_if_any(is_touched));
+  States touched;
+  expected_.unsettled.for_each([&](const OutputState& state) {
+    if (is_touched(state)) touched.push_back(state);
+  });
+  return touched;
+}
+
+void OutputStates::learn(const OutputState& state) {
+  unsettle(key_of_path(state.path));
+  expected_.learned.insert(wire::encode(state));
+}
+
+std::pair<States, std::size_t> OutputStates::resolve() const {
+  States states;
+  States learned;
+  expected_.unsettled.for_each([&](const OutputState& state) { states.push_back(state); });
+  for (const Bytes& state : expected_.learned)
+    learned.push_back(wire::decode<OutputState>(state).value());
+  drop_outdated(states, learned);
+  const auto others =
+      std::ranges::stable_partition(states, std::bind_front(&OutputStates::is_own, this));
+  const std::size_t own_count = states.size() - others.size();
+  std::ranges::move(learned, std::back_inserter(states));
+  return {std::move(states), own_count};
+}
+
+States OutputStates::select(const std::set<OutputKey>& keys) const {
+  States states = resolve().first;
+  std::ranges::copy_if(settled_.find(keys), std::back_inserter(states),
+                       [](const OutputState& state) { return state.use != Use::removed; });
+  return states;
+}
+
+bool OutputStates::has_changed(const StatesByPath& by_path, const OutputState& state) {
+  const Status before = status_of(state.path).value_or(Status{});
+  const std::pair edition(before.id.inode, before.changed_ns);
+  const auto proved = expected_.proved.find({state.path, state.writer});
+  if (proved != expected_.proved.end() && proved->second == edition) return false;
+  if (!is_as_left(by_path, state, Preview(state.path), exemptions_)) return true;
+  expected_.proved[{state.path, state.writer}] = edition;
+  return false;
+}
+
+States OutputStates::find_doubts() {
+  const auto [states, own_count] = resolve();
   const StatesByPath by_path = index_by_path(states);
-  unproved_.clear();
+  States doubts;
+  for (const OutputState& state : states | std::views::take(own_count)) {
+    if (!state.is_open() && state.stamp.size > 0 && !journals_.is_ignored(state.path) &&
+        has_changed(by_path, state))
+      doubts.push_back(as_doubt(state));
+  }
+  return doubts;
+}
+
+void OutputStates::check_ahead(Forecast& forecast) {
+  const auto [states, own_count] = resolve();
+  const StatesByPath by_path = index_by_path(states);
   for (const OutputState& state : states | std::views::take(own_count)) {
     if (journals_.is_ignored(state.path) || exemptions_.is_vouched_for(state.path) ||
         !may_hide_edit(by_path, state, forecast))
@@ -456,7 +573,7 @@ void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) {
                       "  If it has not, name it with --same-files.",
                       state.path));
     }
-    unproved_.insert(state.path);
+    expected_.unproved.insert(state.path);
   }
   for (const OutputState& state : states | std::views::take(own_count)) {
     if (state.use == Use::changed || journals_.is_ignored(state.path) ||
@@ -473,15 +590,15 @@ void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) {
   }
 }
 
-void OutputStates::check_used_since(const Refresh& refresh, const std::set<std::string>& read,
-                                    Forecast& forecast) const {
-  const std::vector<OutputState> states = all_in(refresh);
+void OutputStates::check_used_since(const std::set<std::string>& read, Forecast& forecast) const {
+  const auto [states, own_count] = resolve();
   const StatesByPath by_path = index_by_path(states);
   for (const OutputState& state : states) {
+    const bool is_read = read.contains(state.path);
     if (state.is_open() || state.stamp.size == 0 || journals_.is_ignored(state.path) ||
+        (!is_read && &state >= states.data() + own_count) ||
         is_as_left(by_path, state, Preview(state.path), exemptions_))
       continue;
-    const bool is_read = read.contains(state.path);
     if ((!is_read && !forecast.may_change(state.path)) ||
         !Journal::is_signed_by(state.journal, state.writer))
       continue;
@@ -494,58 +611,72 @@ void OutputStates::check_used_since(const Refresh& refresh, const std::set<std::
   }
 }
 
-std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
-  const auto [states, own_count] = states_in(refresh);
+std::vector<std::string> OutputStates::restore(std::span<const image::Renewal> renewals) {
+  for (const image::Renewal& renewal : renewals) {
+    if (renewal.has_new_inode()) unsettle(key_of_inode(renewal.before.number));
+  }
+  const auto [states, own_count] = resolve();
   const StatesByPath by_path = index_by_path(states);
+  const bool resumes = expected_.resumes;
 
   known_.clear();
   removed_.clear();
-  for (const OutputState& state : decode(refresh.outputs, refresh.resumes)) {
+  expected_.unsettled.for_each([this](const OutputState& state) {
     if (state.use == Use::removed) removed_[state.path] = state;
-  }
+  });
   doubts_.clear();
+  missed_ = {};
   has_doubted_inode_ = false;
   std::vector<std::string> warnings;
   for (std::size_t index = states.size(); index-- > 0;) {
     const OutputState& state = states[index];
     const bool is_own = index < own_count;
-    const bool is_open = state.is_open();
-    const bool needs_look = refresh.resumes || state.use == Use::changed;
+    const bool is_doubted = state.use == Use::changed;
     if (journals_.is_ignored(state.path)) continue;
     // Another host has made it anew.
-    if (state.was_gone && !refresh.resumes && status_of(state.path)) continue;
+    if (state.was_gone && !resumes && status_of(state.path)) continue;
     // Another host's file matters only if this one shares its disk.
-    if (!is_own && (is_open || !needs_look || !Journal::is_signed_by(state.journal, state.writer)))
-      continue;
-    const bool is_unproved = refresh.resumes && unproved_.contains(state.path);
-    const bool differs =
-        is_unproved ||
-        (needs_look && !is_as_left(by_path, state, Preview(state.path), exemptions_));
-    if (differs && is_own && state.use != Use::changed) check(state, warnings);
+    if (!is_own && (!is_doubted || !Journal::is_signed_by(state.journal, state.writer))) continue;
+    const bool is_unproved = resumes && expected_.unproved.contains(state.path);
+    const bool differs = is_unproved || ((resumes || is_doubted) && has_changed(by_path, state));
+    if (differs && is_own && !is_doubted) check(state, warnings);
     // An empty file may be only a mark, which the user may well remove.
-    if (differs && !is_open && state.stamp.size > 0) {
-      Doubt& doubt = doubts_[state.path] = {state, status_of(state.path), is_own};
-      doubt.state.checksums = *state.all_checksums;
-      doubt.state.use = Use::changed;
+    if (differs && !state.is_open() && state.stamp.size > 0) {
+      Doubt& doubt = doubts_[state.path] = {as_doubt(state), status_of(state.path), is_own};
       if (is_unproved) doubt.state.stamp.modified_ns = 0;  // Its time must not vouch for it.
       doubt.state.was_gone = !doubt.found;
       has_doubted_inode_ |= doubt.found.has_value();
     } else if (is_own) {
-      Known& known = known_[state.path];  // The ranks of two hosts that wrote it may now run here.
-      BlockChecksums checksums = BlockChecksums::merge({&known.state.checksums, &state.checksums});
-      known = {.state = state, .is_stale = differs};
-      known.state.checksums = std::move(checksums);
-      known.state.was_gone = false;
+      take_over(state, differs);
     }
   }
-  if (refresh.resumes) name_doubts(refresh, warnings);
+  if (resumes) name_doubts(warnings);
+  expected_ = {};
   return warnings;
 }
 
+// A copy or an undo may have given the file another inode and ctime. If its checksums have just
+// been compared, the new ones spare later resumes the reading.
+void OutputStates::take_over(OutputState state, bool differs) {
+  const Status found = cached_status_of(state.path).value_or(Status{});
+  const auto proved = expected_.proved.find({state.path, state.writer});
+  if (!differs && found.stamp == state.stamp) {
+    state.inode = found.id.inode;
+    if (proved != expected_.proved.end() && !state.all_checksums->is_empty() &&
+        !exemptions_.is_vouched_for(state.path) && ::access(state.path.c_str(), R_OK) == 0)
+      std::tie(state.inode, state.changed_ns) = proved->second;
+  }
+  Known& known = known_[state.path];  // The ranks of two hosts that wrote it may now run here.
+  state.checksums = BlockChecksums::merge({&known.state.checksums, &state.checksums});
+  state.all_checksums.reset();
+  state.was_gone = false;
+  known = {.state = std::move(state), .is_stale = differs};
+}
+
 // Where all hosts see the same files, one speaks for them.
-void OutputStates::name_doubts(const Refresh& refresh, std::vector<std::string>& warnings) const {
+void OutputStates::name_doubts(std::vector<std::string>& warnings) const {
   const bool is_home_shared = !doubts_.empty() && journals_.is_home_shared();
-  const bool leads = refresh.runs_any_of({node_at(0)});
+  const bool leads = std::ranges::count(nodes_, node_at(0)) > 0;
   std::set<std::string> gone;
   std::set<std::string> changed;
   for (const auto& [path, doubt] : doubts_) {

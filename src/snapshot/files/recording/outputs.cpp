@@ -91,7 +91,9 @@ void Outputs::on_rename(const std::string& from, const std::string& to) {
   on_moved(from, to);
   for (Samples& samples : samples_ | std::views::values) {
     std::set<std::string>& others = samples.others;
+    for (const OutputState& state : samples.packed.take(key_below(from))) others.insert(state.path);
     std::vector<std::string> moved;
+    if (!samples.packed.find({key_of_path(from)}).empty()) moved.push_back(from);
     if (is_at_or_under(samples.named, from)) moved.push_back(samples.named);
     for (auto path = others.lower_bound(from); path != others.end() && path->starts_with(from);
          ++path) {
@@ -109,47 +111,74 @@ void Outputs::on_change(const Journal& journal, const std::string& path) {
 }
 
 std::vector<std::string> Outputs::restore(const Refresh& refresh, std::uint64_t version,
+                                          std::span<const image::Renewal> renewals,
                                           Journals& journals) {
-  std::vector<std::string> warnings = states_.restore(refresh);
+  std::vector<std::string> warnings = states_.restore(renewals);
   for (const std::string& path : carried_.held()) {
     if (const Journal* journal = journals.find_for(path)) add_sample(journal->folder(), path);
   }
   for (const auto& [journal, samples] : samples_) {
-    for (const auto& [path, last] : samples.in_versions) {
+    for (const auto& [path, last] : std::map(samples.gone)) {
       if (last >= version) add_sample(journal, path);
     }
   }
-  for (const OutputState& state : states_.all()) {
-    if (journals.opened().contains(state.journal)) add_sample(state.journal, state.path);
-  }
+  bool has_others_files = refresh.resumes;
   for (const Bytes& manifest : refresh.manifests) {
     for (const auto& [writer, journal, file] : entries_of(manifest)) {
+      has_others_files |= writer != journals.home().writer();
       if (file.empty()) continue;
       add_sample(journal, file);  // The undo may have brought it back.
       if (writer != journals.home().writer()) samples_[journal].inherited = file;
     }
   }
+  if (!has_others_files) return warnings;
+  states_.for_each([&](const OutputState& state) {
+    if (state.use != OutputState::Use::removed && journals.opened().contains(state.journal))
+      add_sample(state.journal, state.path);
+  });
   return warnings;
 }
 
 void Outputs::add_sample(const std::string& journal, const std::string& path) {
+  constexpr std::size_t unpacked_max = 1024;
   Samples& samples = samples_[journal];
   std::set<std::string>& others = samples.others;
   if (others.size() >= samples.room) {
-    std::erase_if(others, has_gone);
+    for (auto each = others.begin(); each != others.end();)
+      has_gone(*each) ? samples.drop(each++) : void(++each);
+    if (others.size() >= unpacked_max) {
+      OutputPages::States states;
+      for (const std::string& each : std::exchange(others, {})) states.push_back({each});
+      samples.packed.add(std::move(states));
+    }
     samples.room = std::max(samples.room, 2 * others.size());
   }
-  others.insert(path);
+  if (samples.packed.find({key_of_path(path)}).empty()) others.insert(path);
+}
+
+void Outputs::Samples::drop(std::set<std::string>::iterator path) {
+  if (version != 0) gone[*path] = version;
+  others.erase(path);
 }
 
 std::string Outputs::Samples::find_file(const CarriedFiles& carried) {
   if (carried.leaves_behind(named)) return named;
   if (!named.empty()) others.insert(std::exchange(named, {}));
-  for (auto path = others.begin(); path != others.end();) {
-    if (carried.leaves_behind(*path)) return named = others.extract(path).value();
-    path = carried.held().contains(*path) ? std::next(path) : others.erase(path);
+  const auto examine = [&](std::set<std::string>::iterator path) {
+    if (carried.leaves_behind(*path)) {
+      named = others.extract(path).value();
+    } else if (!carried.held().contains(*path)) {
+      drop(path);
+    }
+  };
+  for (auto path = others.begin(); path != others.end() && named.empty();) examine(path++);
+  while (named.empty() && !packed.is_empty()) {
+    for (const OutputState& state : packed.take_one()) {
+      const auto path = others.insert(state.path).first;
+      if (named.empty()) examine(path);
+    }
   }
-  return inherited;
+  return named.empty() ? inherited : named;
 }
 
 Bytes Outputs::manifest(const std::string& writer) {
@@ -161,15 +190,12 @@ Bytes Outputs::manifest(const std::string& writer) {
 }
 
 void Outputs::note_version(std::uint64_t version) {
-  for (Samples& samples : samples_ | std::views::values) {
-    if (!samples.named.empty()) samples.in_versions[samples.named] = version;
-    for (const std::string& path : samples.others) samples.in_versions[path] = version;
-  }
+  for (Samples& samples : samples_ | std::views::values) samples.version = version;
 }
 
 void Outputs::forget_before(std::uint64_t version) {
   for (Samples& samples : samples_ | std::views::values)
-    std::erase_if(samples.in_versions, [&](const auto& entry) { return entry.second < version; });
+    std::erase_if(samples.gone, [&](const auto& entry) { return entry.second < version; });
 }
 
 std::optional<std::string> open_journals_of(ByteView manifest, Journals& journals) {

@@ -38,6 +38,7 @@ class Outputs {
   [[nodiscard]] OutputStates& states() { return states_; }
   // As OutputStates::restore. Those files would be lost with this node's disk too.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh, std::uint64_t version,
+                                                 std::span<const image::Renewal> renewals,
                                                  Journals& journals);
 
   // Names each journal that this node has used, and a file that it has written there and that the
@@ -52,11 +53,14 @@ class Outputs {
     std::string named;  // In the last manifest, which so changes seldom.
     std::set<std::string> others;
     std::size_t room = 64;  // For those, before the ones that have gone are taken out.
-    // Those that any recent version had, each with the last such version.
-    std::map<std::string, std::uint64_t> in_versions;
+    OutputPages packed;     // The older ones, when there are many. These states have only a path.
+    std::uint64_t version = 0;  // The last that has been noted.
+    // Those that have been taken out, each with the last version that may have had it.
+    std::map<std::string, std::uint64_t> gone;
     // Stands for all that other hosts wrote there, before their ranks came here.
     std::string inherited;
 
+    void drop(std::set<std::string>::iterator path);
     // Empty if nothing is left.
     [[nodiscard]] std::string find_file(const CarriedFiles& carried);
   };

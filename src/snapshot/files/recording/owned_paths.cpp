@@ -142,6 +142,15 @@ void OwnedPaths::prune() {
   });
 }
 
+void OwnedPaths::forget_files(const std::function<bool(const std::string&)>& is_common) {
+  std::set<NodeId> with_file;
+  std::erase_if(owners_, [&](const auto& entry) {
+    const auto& [path, owner] = entry;
+    return cached_status_of(path).value_or(Status{}).is_regular() && is_common(path) &&
+           !with_file.insert(owner.node).second;
+  });
+}
+
 void OwnedPaths::save(NodeRecord& record) const {
   for (const auto& [path, owner] : owners_) {
     if (owner.node == record.node) record.local.owned.push_back({path, owner.was_there});

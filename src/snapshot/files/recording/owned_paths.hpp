@@ -49,6 +49,9 @@ class OwnedPaths {
 
   // At a cut: forgets the files that their owners have made and removed.
   void prune();
+  // Forgets the regular files that `is_common` picks, which no node can be parted from. Each node
+  // keeps one, which shows that it has files on that disk (carried_files.hpp).
+  void forget_files(const std::function<bool(const std::string&)>& is_common);
   void save(NodeRecord& record) const;
   // Replaces all that is known. Paths that were on another host's disk are left out. Throws Error
   // if a node has a file open that another owns.

@@ -96,9 +96,7 @@ std::vector<const CarriedEntry*> Reconciler::select(
   return chosen;
 }
 
-std::vector<CarriedSize> Reconciler::expect(std::span<NodeRecord> records,
-                                            std::vector<LocalEntries> of_other_nodes) {
-  restore_.of_other_nodes = std::move(of_other_nodes);
+std::vector<CarriedSize> Reconciler::expect(std::span<NodeRecord> records) {
   std::set<std::string> replaced;
   journals_.open_listed();
   for (const Note& note : ledger_.read_all()) {

@@ -26,8 +26,9 @@ class Reconciler {
   // rollback to the job's start.
   void on_new_plan(const Quiesce& plan);
   // Takes the inputs that will be made out of `records`. Returns the shards that `take` must get.
-  std::vector<CarriedSize> expect(std::span<NodeRecord> records,
-                                  std::vector<LocalEntries> of_other_nodes);
+  std::vector<CarriedSize> expect(std::span<NodeRecord> records);
+  // At a resume: what the nodes of other hosts have at the paths in this disk's ledger.
+  void learn(std::vector<LocalEntries> entries) { restore_.of_other_nodes = std::move(entries); }
   void take(NodeId node, int shard);
   // The paths that `reconcile` may make.
   [[nodiscard]] const std::set<std::string>& arriving() const { return restore_.arriving; }

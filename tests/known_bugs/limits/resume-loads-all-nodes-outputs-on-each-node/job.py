@@ -1,1 +1,0 @@
-../../support/limits/job.py
