@@ -685,6 +685,8 @@ NodeFiles::Work NodeFiles::on(const Running&) {
   Work work;
   if (quiesced_version_ != 0) hold_needed_files();
   reconciler_.catch_up(work.answer.warnings);
+  if (outputs_.is_durable() && (runs_rank_zero_ || !journals_.is_home_shared()))
+    work.rest = [this] { marks_.forget_earlier_jobs(); };
   return work;
 }
 

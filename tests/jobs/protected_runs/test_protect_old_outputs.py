@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -106,6 +107,26 @@ def test_a_run_that_has_been_copied_to_another_disk_still_sees_its_closed_output
     copying = 'mount -t tmpfs -o mode=755 disk "$PWD" && cp -a . "$PWD" && cd "$PWD" && exec "$@"'
     job = next_run().start(STEPS, *steps, ranks=2, nodes=2, flags=ON_DISK, under=["unshare", "--mount", "sh", "-c", copying, "host"])
     assert job.wait() == 0 and job.stdout.split().count("5") == 2
+
+
+def count_hidden_files(next_run, resumes):
+    """Returns by how many the entries of each kind grow with a resume of three nodes."""
+    counts = []
+    for gate in "abcd"[:resumes + 1]:
+        stop_at(job := next_run().start(STEPS, *(f"@{each}" for each in "abcd"), ranks=3, nodes=3, flags=ON_DISK), gate)
+        counts.append(Counter(entry.name.split(".")[0] for entry in job.folder.glob(".tocsin-undo-*/*")))
+    return counts[-1] - counts[-2]
+
+
+def test_a_resume_removes_the_lists_of_earlier_jobs(next_run):
+    added = count_hidden_files(next_run, resumes=3)
+    assert [added[kind] for kind in ("staged", "parted", "place", "home", "disks")] == [0, 0, 0, 1, 1]
+
+
+# Known issue (other): Each resume leaves about five more hidden files for each node, and so makes later resumes a little slower.
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="signatures and the marks that tell a backup stay")
+def test_a_resume_leaves_no_file_for_each_node(next_run):
+    assert max(count_hidden_files(next_run, resumes=2).values()) < 3
 
 
 def draw_steps(dice, folders, unnoted, count):

@@ -228,6 +228,25 @@ void RunMarks::forget_all() const {
   forget_if([](std::uint64_t) { return true; });
 }
 
+// One `home` mark and one list of disks still speak for each job. A `place` is read with the logs.
+void RunMarks::forget_earlier_jobs() const {
+  home_.check_fence();
+  const std::string own_job = job_of(home_.path("writer." + home_.writer()));
+  std::set<std::string> with_logs;
+  for (const std::string& mark : Journal::files_in(home_.path(), "logged."))
+    with_logs.insert(Journal::writer_of(mark.substr(mark.find('.', mark.rfind('/')) + 1)));
+  std::set<std::string> kept;
+  for (const std::string& name : list_folder(home_.path())) {
+    const std::string kind = name.substr(0, name.find('.') + 1);
+    const std::string path = home_.path(name);
+    if (name.find(own_job) != name.npos) continue;
+    if (kind == "parted.") remove_folder(path);
+    if (kind == "staged." || (kind == "place." && !with_logs.contains(name.substr(kind.size()))) ||
+        ((kind == "home." || kind == "disks.") && !kept.insert(kind + job_of(path)).second))
+      ::unlink(path.c_str());
+  }
+}
+
 bool RunMarks::has_version_after(std::uint64_t version) const {
   return std::ranges::any_of(Journal::files_in(home_.path(), saved_prefix),
                              [&](const std::string& mark) { return version_in(mark) > version; });

@@ -61,6 +61,9 @@ class RunMarks {
   void forget_after(std::uint64_t version) const;
   // For when the records are dropped.
   void forget_all() const;
+  // Once the job runs, removes the entries that only earlier jobs had a use for. It may run on
+  // another thread.
+  void forget_earlier_jobs() const;
   [[nodiscard]] bool has_version_after(std::uint64_t version) const;
 
   void before_first_process();
