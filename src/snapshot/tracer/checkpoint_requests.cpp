@@ -1,7 +1,6 @@
 // NodeFiles' answers to the requests of a checkpoint, and to those of a host that leaves at one.
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <filesystem>
 #include <fstream>
@@ -343,7 +342,6 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
                 for (const Quiesce::Block& block : blocks)
                   read_log_.remove_before(block.node, forget.version);
                 if (outputs_.is_durable()) marks_.forget_before(forget.version);
-                ::malloc_trim(0);  // A version with many new files has left much of the heap free.
                 for (const auto& [journal, time] : journals) {
                   journal->forget_before(forget.version, time);
                   journal->keep_young();
