@@ -32,18 +32,27 @@ Once a file's checksums have been compared, its new inode and ctime are noted. S
 
 ## Numbers
 
-On three cores of a busy machine, on a tmpfs, one run each. The first column's memory and pause are those of the bug's report.
+On three cores of a busy machine, on a tmpfs, one or two runs each. The first table's old figures are those of the bug's report.
 
 | One rank with 100,000 closed outputs | Before | Now |
 |---|--:|--:|
-| A checkpoint's pause, with nothing new | 2.0 s | 9 to 12 ms |
-| A rollback | | 56 ms |
-| The peak of agent and tracer, with all made in one interval | 889 MiB | 420 MiB |
-| The same at a resume. With no outputs it is 28 MiB | | 59 MiB |
+| A checkpoint's pause, with nothing new | 2.0 s | 9 to 23 ms, and once 61 |
+| A rollback | | 52 to 56 ms |
+| The peak of agent and tracer, with all made in one interval. With no outputs it is 30 MiB | 889 MiB | 420 MiB |
+| The same, with a checkpoint each second | | 105 MiB, and 75 at the end |
+| The same at a resume | | 60 MiB |
+
+| 64 nodes with two outputs each | Before | Now |
+|---|--:|--:|
+| A rollback | 0.8 s | 0.9 s |
+| A resume, from the agent's start | 5.4 s | 2.7 s |
+| Its phase `prepare` | 3.6 s | 0.6 s |
+
+To give the freed heap back gained little, since small nodes that live on pin nearly every page ("tracer: do not trim the heap after a checkpoint").
 
 ## What is left
 
-- The peak is set by the files that are made within one interval, at about 4 KiB each until its checkpoint. Most of that is the record of their writes.
+- The peak is set by the files that are made within one interval, at about 4 KiB each until its checkpoint. The agent also holds several copies of the pages while it stores them.
 - Folders, and files on a disk of a host's own, are still listed whole at each checkpoint. So are the outputs on a local disk once a run has been copied there from another.
 - Every host keeps every doubt. Those about files that have gone are packed too, but each cut looks at those that have changed.
 - A host that has listed a folder learns of all other hosts' outputs in it. Every host hears, though it does not keep, all questions and answers: many if one rank has removed the files of all.
