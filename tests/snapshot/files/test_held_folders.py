@@ -126,10 +126,9 @@ def act():
 @pytest.mark.parametrize("is_racing", [False, True], ids=["in turn", "racing"])
 def test_random_hosts_that_come_into_each_others_folders_are_undone(new_node, folder, full, is_racing):
     make_folders(folder, 3)
-    before = tree(folder)
     first = int(os.environ.get("FIRST_SEED", 0))
     for seed in range(first, first + (100 if full else 5)):
-        dice = random.Random(seed)
+        dice, before = random.Random(seed), tree(folder, times=True)
         cluster = Cluster((new_node(folder, host, job=seed + 1) for host in range(3)), shares=seed % 2 == 1)
         workers = [node.worker() for node in cluster.nodes]
         for host, worker in enumerate(workers):
@@ -142,7 +141,7 @@ def test_random_hosts_that_come_into_each_others_folders_are_undone(new_node, fo
                 assert [worker.receive() for worker in some] == [None] * len(some)
             cluster.cut(version)
         cluster.roll_back(0)
-        assert tree(folder) == before, f"seed {seed}"
+        assert tree(folder, times=True) == before, f"seed {seed}"
         assert cluster.end_run() == {}, f"seed {seed}"
         for node in cluster.nodes:
             node.close()
