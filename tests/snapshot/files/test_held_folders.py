@@ -99,6 +99,36 @@ def test_a_frozen_holder_stops_only_the_calls_below_its_folder(new_node, folder,
         assert tree(folder, times=True) == before
 
 
+OUTAGE = """#include <errno.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int refuses(void) {
+  int refusals = syscall(SYS_open, "%s", 02001);
+  if (refusals < 0 || write(refusals, "r", 1) != 1 || close(refusals) != 0) return 0;
+  return errno = %s, 1;
+}
+int unlinkat(int folder, const char* name, int flags) {
+  return *name == '=' && refuses() ? -1 : syscall(SYS_unlinkat, folder, name, flags);
+}
+int statx(int folder, const char* path, int flags, unsigned mask, void* status) {
+  return strstr(path, "/!") && refuses() ? -1 : syscall(SYS_statx, folder, path, flags, mask, status);
+}"""
+
+
+@pytest.mark.parametrize("error", ["ESTALE", "EACCES"])
+def test_an_idle_holder_lets_go_once_its_server_answers_again(new_cluster, folder, tmp_path, error):
+    make_folders(folder, 1)
+    refusals = tmp_path / "refusals"
+    refusals.touch()
+    node = new_cluster(enter=preloading(OUTAGE % (refusals, error), tmp_path / "outage.so"))[0]
+    node.shell("mkdir own0/x own0/y own0/z")
+    wait_until(lambda: refusals.stat().st_size > (25 if error == "ESTALE" else 3) or node.refusals)
+    refusals.unlink()
+    assert node.refusals == []
+    wait_until(lambda: not held_links(folder))
+
+
 def test_a_host_that_leaves_holds_nothing(new_cluster, folder):
     make_folders(folder, 2)
     cluster = new_cluster(2)

@@ -45,7 +45,7 @@ def test_many_files_are_synced_at_once(new_node, tmp_path, options, count):
     with PoweredDisk(tmp_path / "disk", options) as disk:
         enter = [*disk.enter(disk.folder), *preloading(FLUSH_COUNTER % syncs, tmp_path / "counter.so"), "IS_ONLY_HOST=1"]
         node = new_node(disk.folder, 0, durable=True, enter=enter)
-        node.shell(f"mkdir new; for name in $(seq {count}); do echo $name > new/$name; done; mv new out")
+        node.shell(f"mkdir new; for name in $(seq {count}); do echo $name > new/$name; done; mv new out; touch last")
         node.request("cut", version=1)
         before = syncs.stat().st_size
         node.request("sync")

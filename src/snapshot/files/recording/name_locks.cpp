@@ -8,6 +8,7 @@
 
 #include "base/checksum.hpp"
 #include "snapshot/files/room.hpp"
+#include "snapshot/files/stale_handles.hpp"
 #include "snapshot/files/undo/removal_bin.hpp"
 
 namespace tocsin::snapshot::files {
@@ -186,6 +187,7 @@ void NameLocks::ask_for(const std::string& link) const {
 void NameLocks::review() {
   if (held_.empty()) return;
   is_asked_ = is_asked_ || status_of(path_of(request_prefix + journal_->writer()));
+  if (!is_asked_ && !is_absence(errno)) return;  // The server would refuse the removal too.
   review_interval_ = is_asked_ ? review_interval_min : std::min<Duration>(2 * review_interval_, 1s);
   if (is_in_turn_ || (std::exchange(was_used_, false) && !is_asked_)) return;
   if (is_asked_)
@@ -253,10 +255,11 @@ bool NameLocks::create(const std::string& name) {
 void NameLocks::remove(const std::string& name) {
   const int folder = ::dirfd(folders_.at(journal_).get());
   created_.erase(name);
-  if (with_retries([&] { return ::unlinkat(folder, name.c_str(), 0); }) != 0 && errno != ENOENT &&
-      errno != ESTALE) {
-    throw_system_error("remove " + shown(path_of(name)));
-  }
+  const auto unlink = [&] { return ::unlinkat(folder, name.c_str(), 0); };
+  if (with_retries(unlink) == 0 || errno == ENOENT) return;
+  if (errno != ESTALE) throw_system_error("remove " + shown(path_of(name)));
+  await_export(path_of(name));  // Unless an undo has removed the folder, the link is still there.
+  std::ignore = unlink();
 }
 
 std::optional<std::vector<std::string>> NameLocks::list_others() const {

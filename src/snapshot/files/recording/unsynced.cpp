@@ -14,20 +14,46 @@ std::optional<Status> status_if_syncable(const std::string& path) {
   return status && (status->is_regular() || status->is_folder()) ? status : std::nullopt;
 }
 
+// Empty unless `path` has something that can be synced.
+std::optional<std::pair<Descriptor, FileId>> open_and_identify(const std::string& path) {
+  if (!status_if_syncable(path)) return std::nullopt;
+  Descriptor file(open_undelegated(path, O_RDONLY | O_NONBLOCK));
+  const std::optional<Status> status = file ? cached_status_of(file.get()) : std::nullopt;
+  return status ? std::optional(std::pair(std::move(file), status->id)) : std::nullopt;
+}
+
+// Syncs each file system that has many of `inodes`, and returns their devices. That is faster than
+// to sync each inode, but also waits for other programs' files.
+std::set<std::uint64_t> sync_crowded(const std::map<FileId, std::string>& inodes) {
+  constexpr std::size_t inodes_min = 512;
+  std::map<std::uint64_t, std::size_t> counts;
+  for (const auto& [id, path] : inodes) ++counts[id.device];
+  std::set<std::uint64_t> devices;
+  for (const auto& [id, path] : inodes) {
+    if (counts[id.device] < inodes_min || devices.contains(id.device)) continue;
+    const auto opened = open_and_identify(path);
+    if (!opened || opened->second.device != id.device) continue;
+    checked(::syncfs(opened->first.get()), "sync the file system of " + path);
+    // Without a journal, ext4 writes the last inodes after its flush.
+    sync_file(opened->first.get(), path);
+    devices.insert(id.device);
+  }
+  return devices;
+}
+
 // Returns what was synced. A file on one of the `synced_devices` is only asked for its errors,
 // which `syncfs` does not report before Linux 5.8.
 std::optional<FileId> sync_and_identify(const std::string& path,
                                         const std::set<std::uint64_t>& synced_devices) {
-  if (!status_if_syncable(path)) return std::nullopt;
-  const Descriptor file(open_undelegated(path, O_RDONLY | O_NONBLOCK));
-  const std::optional<Status> status = file ? cached_status_of(file.get()) : std::nullopt;
-  if (!status) return std::nullopt;
-  if (synced_devices.contains(status->id.device)) {
+  const auto opened = open_and_identify(path);
+  if (!opened) return std::nullopt;
+  const auto& [file, id] = *opened;
+  if (synced_devices.contains(id.device)) {
     checked(::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE), "sync " + path);
   } else {
     sync_file(file.get(), path);
   }
-  return status->id;
+  return id;
 }
 
 }  // namespace
@@ -47,20 +73,11 @@ void Unsynced::merge(Unsynced other) {
   inodes_.merge(other.inodes_);
 }
 
-// Syncs that overlap share the commits of the file system's journal, and the disk's flushes. One
-// `syncfs` is faster still, but also waits for other programs' files, so it is kept for many.
+// Syncs that overlap share the commits of the file system's journal, and the disk's flushes.
 void Unsynced::sync() const {
   constexpr std::size_t threads_max = 32;
   constexpr std::size_t paths_per_thread_min = 16;
-  constexpr std::size_t inodes_for_syncfs = 512;
-  std::set<std::uint64_t> devices;
-  std::map<std::uint64_t, std::size_t> counts;
-  for (const auto& [id, path] : inodes_) {
-    if (++counts[id.device] != inodes_for_syncfs) continue;
-    sync_file_system_of(path);
-    sync_path(path);  // Without a journal, ext4 writes the last inodes after its flush.
-    devices.insert(id.device);
-  }
+  std::set<std::uint64_t> devices = sync_crowded(inodes_);
   const std::vector<std::string> paths(paths_.begin(), paths_.end());
   std::vector<std::optional<FileId>> synced(paths.size());
   std::atomic<std::size_t> taken = 0;
