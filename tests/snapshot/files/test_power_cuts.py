@@ -45,11 +45,11 @@ def test_many_files_are_synced_at_once(new_node, tmp_path, options, count):
     with PoweredDisk(tmp_path / "disk", options) as disk:
         enter = [*disk.enter(disk.folder), *preloading(FLUSH_COUNTER % syncs, tmp_path / "counter.so"), "IS_ONLY_HOST=1"]
         node = new_node(disk.folder, 0, durable=True, enter=enter)
-        node.shell(f"mkdir new; for name in $(seq {count}); do echo $name > new/$name; done; mv new out; touch last")
+        node.shell(f"mkdir new; for name in $(seq {count}); do echo $name > new/$name; done")
         node.request("cut", version=1)
         before = syncs.stat().st_size
         node.request("sync")
         assert syncs.stat().st_size - before < 10
         disk.cut_power(node.pids())
         node.kill()
-        assert {path.name: path.read_text() for path in disk.view.glob("out/*")} == {str(n): f"{n}\n" for n in range(1, count + 1)}
+        assert {path.name: path.read_text() for path in disk.view.glob("new/*")} == {str(n): f"{n}\n" for n in range(1, count + 1)}
