@@ -37,6 +37,30 @@ A path through another mount than the journal's may lead anywhere, so its lock e
 The first draft held a shared folder whenever one host came first to an output. The other 299 would have waited for it, and then tried each of their 128 calls alone.
 So hosts learn from each listing which folders are shared, and a turn that has lost all its names stays together.
 
+Two hosts that make 400 names each took 800 locks, and six took 2,400. `test_held_folders.py` now allows each host 20, and as many ticks.
+
+## Calls to an NFS server
+
+On two emulated clients of NFS 4.2, each with one rank that makes 100 empty files. So no turn is shared. Each figure is one run.
+
+| Calls for each file. Unprotected, 3.6 | Before | Now | Gained by |
+|---|--:|--:|---|
+| In one folder | 30.0 | 25.9 | The draft, which `open` now makes. `mknod` is exclusive, and brought a `SETATTR`, a delegation to return and an `ACCESS` |
+| In a folder for each host | 25.5 | 16.3 | 3 by the draft, and 6 by the held folder |
+
+`nfs_calls.py openfoam --length 0.05` went from 11,343 calls to 8,957, which is from 5.1 to 4.0 times the unprotected run. With a folder it went from 13,076 to 11,496, or 5.2 times. Those runs include other changes to writes and look-ups.
+
+To find the causes, `strace` wrote the tracer's calls to the guest's `trace_marker`, between the kernel's `rpc_request` events. One of OpenFOAM's new files then cost about this, beyond the program's own calls:
+
+| For | Calls | Now |
+|---|--:|--:|
+| The draft: making it, the fence, the link, its removal | 8 | 5 |
+| The lock and the tick, for each turn | 6 | 0 in a held folder |
+| The record, the fence and the outcome, for each turn | 3 | 3 |
+| Fresh looks at the name and its folders, with those of each `mkdir` that fails | 4 | 4 |
+| The descriptor through which the tracer syncs the file | 3 | 3 |
+| The grant and the hashes | 5 | 4 |
+
 ## Syncs
 
 A sync cost the same, within the noise of this shared disk, whether its log was appended to, allocated ahead or written with `O_DIRECT`. So only their number can be cut.
@@ -51,3 +75,28 @@ A sync cost the same, within the noise of this shared disk, whether its log was 
 It also waits for other programs' dirty pages, so a few files are still synced one by one.
 
 **A turn waits for company**, as a database's group commit does: for as many calls as the last turn had or held up, and for no longer than the last sync took. A rank that is alone never waits.
+Ranks that each make 30 folders, a little out of step, took 59 syncs, and `test_turns.py` now allows under 50. OpenFOAM gains little, since its first rank makes many files alone.
+
+| Other ways to spare a turn's sync | Verdict |
+|---|---|
+| Put the record in a symbolic link, which the file system's own log orders before the new name | Not built. The ext4 of our machines has no such log, so we could not have measured it |
+| Sync behind the call | The name can reach the disk first. After a power cut nothing then says whose it is |
+| Sync the records of names that the job is likely to make | A guess: another task may make that name |
+| Make inodes ahead, sync their numbers and births once, and give one to each new name | That is a proof, and the only one that we found. Each inode would have to be given what its folder passes on, and a resume would have to search for them. Not built |
+
+## What stands in the way
+
+- **Twice the unprotected calls** allows OpenFOAM 9 more for each file. The draft, the record and one fresh look take all 9 while a turn has one call, and the draft's 5 are not shared by a larger turn. They are what lets a job outlive a host that falls silent in a creation.
+- **In a shared folder hosts still take locks and tick.** The server makes that folder's names one at a time anyway, and a full turn adds 10 calls to its 128 files.
+- **To remove or rename a folder still stops all hosts**, and ends their holds. A lock on that folder alone would do, but for another host's call that passes through it by `..`, which no claim shows.
+- **With a folder, each turn still waits for one sync.** For OpenFOAM that is 14 in each output at the least, and its first rank's on top.
+
+## Costs
+
+- A host that comes to a held folder waits for up to a second, and so does one that removes or renames a folder. If the holder is frozen they wait until the rollback.
+- No file server was timed, and no run had more than six hosts.
+
+## Wrong guesses
+
+- **That the random test had found records out of order.** One seed in fifty left a folder with another time, with held folders and without. The time had moved at the end of the previous seed's job, which removes the folders that a rollback has hidden.
+- **That letting go cannot fail.** A holder lets go when it is idle, and so outside any call's wait for a missing export. It would have ended the job, or have forgotten a link that was still there.
