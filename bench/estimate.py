@@ -2,8 +2,10 @@
 """Estimates goodput at the target, from costs that pool.py has measured on one machine. Prints a table in Markdown.
 
 docs/performance-machines.md has the formula and the assumptions. Sizes are shares of what a node's ranks use.
+The flags give the cost of a program's files, as performance.md's ratios and `machines.py --outputs` measure it.
 """
 
+import argparse
 from math import exp
 from typing import NamedTuple
 
@@ -24,16 +26,22 @@ class Costs(NamedTuple):
     work_min: float = 0
 
 
-def goodput(costs: Costs, stop: float, between_losses: float) -> float:
+class Files(NamedTuple):
+    slowdown: float  # A protected run's time over an unprotected one's, without checkpoints or faults.
+    pause: float  # Seconds that they add to each checkpoint's pause.
+    undo: float  # The seconds of a rollback for each second of work that it takes back.
+
+
+def goodput(costs: Costs, files: Files, stop: float, between_losses: float) -> float:
     def after(work: float) -> float:
-        period = work + costs.lost
-        setback = costs.lag - costs.lost + stop + costs.read_in_lag * costs.lag / period
-        return work / (between_losses * exp(setback / between_losses) * (exp(period / between_losses) - 1))
+        period = work + costs.lost + files.pause
+        setback = costs.lag - costs.lost + stop + costs.read_in_lag * costs.lag / period + files.undo * work / 2
+        return work / files.slowdown / (between_losses * exp(setback / between_losses) * (exp(period / between_losses) - 1))
 
     return max(after(max(work, costs.work_min)) for work in range(10, 2000, 5))
 
 
-def estimate(packed: float, changing_share: float, server_gb_s: float, between_losses: float, writes_behind: bool) -> float:
+def estimate(packed: float, changing_share: float, files: Files, server_gb_s: float, between_losses: float, writes_behind: bool) -> float:
     server = STATE_GB * NODES / server_gb_s
     changing = packed * changing_share
     column = min(packed, ROOM / (1 + 2 * PARITY))  # The rest is still, and overflows.
@@ -41,19 +49,26 @@ def estimate(packed: float, changing_share: float, server_gb_s: float, between_l
     pause, wire = FIXED + PAUSE, changing * (1 + PARITY / 2) * SEND
     excess = column * (1 + 2 * PARITY) + changing - ROOM
     if excess <= 0:
-        return goodput(Costs(pause + changing * CODING, pause + wire), stop, between_losses)
+        return goodput(Costs(pause + changing * CODING, pause + wire), files, stop, between_losses)
     held = pause + wire + changing_share * PAUSE
     ways = [Costs(held, held)]
     if writes_behind:
         lag = pause + column * (1 + PARITY / 2) * SEND
         ways.append(Costs(pause + column * CODING + excess * WRITING, lag, excess * server, lag + excess * server))
-    return max(goodput(way, stop, between_losses) for way in ways)
+    return max(goodput(way, files, stop, between_losses) for way in ways)
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--slowdown", type=float, nargs=len(PROGRAMS), default=[1] * len(PROGRAMS), metavar=tuple(map(str.upper, PROGRAMS)),
+                        help="each program's protected time over its unprotected, with a folder, and without checkpoints or faults (1)")
+    parser.add_argument("--file-pause", type=float, default=0, help="seconds that a node's files add to a checkpoint's pause (0)")
+    parser.add_argument("--undo", type=float, default=0, help="seconds that the undo takes for each second of work that is lost (0)")
+    options = parser.parse_args()
+    programs = [(*sizes, Files(slowdown, options.file_pause, options.undo)) for sizes, slowdown in zip(PROGRAMS.values(), options.slowdown, strict=True)]
     print("| A loss each hour; every 10 minutes | " + " | ".join(PROGRAMS) + " |\n|---|" + "--:|" * len(PROGRAMS))
     for title, speed, behind in ("A server of 1 TB/s", 1000, True), ("The same, without writing behind", 1000, False), ("0.1 TB/s", 100, True):
-        cells = ("; ".join(f"{100 * estimate(*program, speed, gap, behind):.1f}" for gap in (3600, 600)) for program in PROGRAMS.values())
+        cells = ("; ".join(f"{100 * estimate(*program, speed, gap, behind):.1f}" for gap in (3600, 600)) for program in programs)
         print(f"| {title} | " + " | ".join(cells) + " |")
 
 
