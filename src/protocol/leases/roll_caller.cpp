@@ -23,17 +23,14 @@ constexpr std::size_t caller_count = 8;
 constexpr std::size_t first_caller = paxos::preferred_proposer_count - 1;
 // The first caller may be the very node that is missed. Later tries allow for a slow network.
 constexpr Duration first_patience = 150ms;
-constexpr Duration patience_min = 1s;
+constexpr Duration patience = 1s;
 
 }  // namespace
 
 void RollCaller::on_answer(NodeId from, const RollAnswer& answer) {
   if (round_ && answer.round == round_count_ && answer.has_granted) round_->granted_by.insert(from);
-  std::uint32_t& answered = last_answered_[from];
-  const bool is_new_round = answer.round > answered;
-  answered = std::max(answered, answer.round);
   if (!answer.stamp) return;
-  if (answer.round == 0 || (answer.round + 1 < round_count_ && !is_new_round)) {
+  if (answer.round == 0 || answer.round + 1 < round_count_) {
     is_asked_ = true;
   } else {
     applications_[from] = std::max(applications_[from], *answer.stamp);
@@ -99,27 +96,20 @@ void RollApplicant::on_call(Instant now, Call call) {
     callers_.push_back(call.caller);
 }
 
-// An application takes two round trips: one to have the roll called, and one for the result.
-std::optional<RollApplicant::Call> RollApplicant::advance(Instant now, bool is_needed,
-                                                          Duration round_trip) {
-  patience_ = std::max(patience_min, round_trip * 5 / 2);
+std::optional<RollApplicant::Call> RollApplicant::advance(Instant now, bool is_needed) {
   if (!is_needed) {
     callers_.clear();
     tries_ = 0;
     has_result_ = false;
   }
-  const bool is_slow = patience_ > patience_min;
-  if (is_slow) std::erase(callers_, self_);  // Its own rounds would each take a round trip.
+  if (!is_needed || (!callers_.empty() && now < next_try_)) return std::nullopt;
   const bool is_first = callers_.empty();
-  if (!is_needed || (!is_first && now < next_deadline())) return std::nullopt;
-  next_reminder_ = is_slow ? now + round_interval : Instant::max();
-  if (!is_first && now < next_try_) return Call{callers_.back()};
   Call call = last_call_;
-  if (!is_first || now > last_call_at_ + patience_min || (is_slow && call.caller == self_)) {
+  if (!is_first || now > last_call_at_ + patience) {
     const std::vector<NodeId> candidates = log_.preferred_proposers(caller_count);
     call = {candidates[(first_caller + tries_++) % candidates.size()]};
   }
-  next_try_ = now + (is_first ? first_patience : patience_);
+  next_try_ = now + (is_first ? first_patience : patience);
   if (callers_.size() == 2) callers_.erase(callers_.begin());
   callers_.push_back(call.caller);
   return call;
@@ -128,7 +118,7 @@ std::optional<RollApplicant::Call> RollApplicant::advance(Instant now, bool is_n
 bool RollApplicant::on_result(Instant now, NodeId from) {
   if (!applies_to(from)) return false;
   callers_ = {from};
-  next_try_ = now + patience_;
+  next_try_ = now + patience;
   return !std::exchange(has_result_, true);
 }
 
@@ -137,7 +127,7 @@ bool RollApplicant::applies_to(NodeId caller) const {
 }
 
 std::optional<Instant> RollApplicant::next_deadline() const {
-  return callers_.empty() ? std::nullopt : std::optional(std::min(next_try_, next_reminder_));
+  return callers_.empty() ? std::nullopt : std::optional(next_try_);
 }
 
 }  // namespace tocsin::protocol

@@ -26,9 +26,8 @@ using RollOutbox = std::vector<std::pair<NodeId, RollMessage>>;
 //   RollAnswer with stamp  ──►  RollCall 2, which names it        ──►  grants, and answers
 //                          ◄──  RollResult, once a majority has granted
 //
-// An application counts only in answer to a recent round, or to one that the applicant has not
-// answered before. Otherwise a node that can send but not receive would keep getting grants, and
-// they would delay its eviction.
+// An application counts only in answer to a recent round. Otherwise a node that can send but not
+// receive would keep getting grants, and they would delay its eviction.
 class RollCaller {
  public:
   RollCaller(const ViewLog& log, Duration lease_length) : log_(log), lease_length_(lease_length) {}
@@ -56,7 +55,6 @@ class RollCaller {
   Duration lease_length_;
   bool is_asked_ = false;
   std::map<NodeId, std::uint64_t> applications_;  // The stamps for the next round.
-  std::map<NodeId, std::uint32_t> last_answered_;
   std::uint32_t round_count_ = 0;
   std::optional<Round> round_;
   Instant next_step_;  // The next burst of this round, or else the next round.
@@ -64,12 +62,9 @@ class RollCaller {
 
 // Chooses the callers to which this node applies. It prefers one that is calling already, and all
 // nodes try the others in the same order. So there is usually one, and never more than a few.
-//
-// Over a slow path, a lease would end before the next result came if each round awaited this node's
-// answer to the last. So the node keeps asking, and several rounds are on their way at once.
 class RollApplicant {
  public:
-  RollApplicant(const ViewLog& log, NodeId self) : log_(log), self_(self) {}
+  explicit RollApplicant(const ViewLog& log) : log_(log) {}
 
   struct Call {
     NodeId caller{};
@@ -77,8 +72,8 @@ class RollApplicant {
   };
 
   void on_call(Instant now, Call call);
-  // Returns where this node must apply now, if anywhere. `round_trip` is to its nearest neighbor.
-  [[nodiscard]] std::optional<Call> advance(Instant now, bool is_needed, Duration round_trip);
+  // Returns where this node must apply now, if anywhere.
+  [[nodiscard]] std::optional<Call> advance(Instant now, bool is_needed);
   // True for the first result since the need began.
   [[nodiscard]] bool on_result(Instant now, NodeId from);
   [[nodiscard]] bool applies_to(NodeId caller) const;
@@ -87,12 +82,9 @@ class RollApplicant {
 
  private:
   const ViewLog& log_;
-  NodeId self_;
   std::size_t tries_ = 0;
   std::vector<NodeId> callers_;  // The last one or two that were tried.
-  Duration patience_{};
-  Instant next_try_;       // Of another caller.
-  Instant next_reminder_;  // Of the same.
+  Instant next_try_;
   bool has_result_ = false;
   Call last_call_;
   Instant last_call_at_;

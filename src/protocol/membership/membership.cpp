@@ -29,7 +29,7 @@ Membership::Membership(Host& host, const Settings& settings, const Overlay& over
           grants_, history),
       lease_(settings, overlay, now, grants_.view()),
       roll_caller_(consensus_.log(), timing::lease_length(settings)),
-      roll_applicant_(consensus_.log(), settings.self),
+      roll_applicant_(consensus_.log()),
       view_(consensus_.log().view()) {
   // Each neighbor's grant must have come before a short first lease ends.
   for (const NodeId node : overlay.neighbors()) detector_.request_heartbeat(node);
@@ -220,11 +220,7 @@ void Membership::send_roll_message(Instant now, NodeId to, const RollMessage& me
 
 void Membership::run_roll_calls(Instant now) {
   const bool is_needed = now >= lease_.needs_roll_call_at() && !consensus_.is_leaving();
-  Duration round_trip = is_needed && overlay_.size() > 1 ? Duration::max() : Duration{};
-  for (const NodeId neighbor : overlay_.neighbors()) {
-    if (is_needed) round_trip = std::min(round_trip, host_.round_trip(neighbor));
-  }
-  if (const auto call = roll_applicant_.advance(now, is_needed, round_trip))
+  if (const auto call = roll_applicant_.advance(now, is_needed))
     send_roll_message(now, call->caller,
                       RollAnswer{.round = call->round, .stamp = lease_.stamp(now)});
   RollOutbox outbox;

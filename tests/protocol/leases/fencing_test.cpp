@@ -153,30 +153,6 @@ TEST(Fencing, AnEvictionEndsThoughNoNeighborIsLeftToAcceptIt) {
   EXPECT_THAT(cluster.checker().views().at(0).evictions, ElementsAre(Eviction{victim}));
 }
 
-// Such a path looks congested, so its datagrams are paced, and a result now and then comes late.
-TEST(Leases, ANodeBehindASlowPathHasItsOwnMostOfTheTime) {
-  for (const std::size_t size : {5, 12, 16, 40}) {
-    for (const Duration delay : {Duration(700ms), Duration(1000ms), Duration(1200ms)}) {
-      Cluster cluster({.nodes = size, .ranks_per_node = 1, .seed = sim::test_seed()});
-      cluster.run_for(3s + cluster.random().up_to(1s));
-      // The last of the preferred proposers is the first to be asked for a roll call.
-      const NodeId slow =
-          size == 16 ? ViewLog(size).preferred_proposers(paxos::preferred_proposer_count).back()
-                     : cluster.random().pick(cluster.all_nodes());
-      cluster.network().slow_down({slow}, delay);
-      cluster.run_for(20s);
-      std::size_t lapses = 0;
-      for (int step = 0; step < 300; ++step) {
-        cluster.run_for(100ms);
-        for (const NodeId node : sim::all_but(cluster, {slow}))
-          ASSERT_GT(cluster.machine(node).lease_until(), cluster.now());
-        lapses += cluster.machine(slow).lease_until() <= cluster.now() ? 1 : 0;
-      }
-      EXPECT_LT(lapses, 100U) << size << " nodes, " << delay / 1ms << " ms";
-    }
-  }
-}
-
 TEST(Leases, TheOthersKeepTheirsWhileANodeIsFrozenAndOnlyOneSendsMuch) {
   for (const std::size_t size : {3, 12, 40, 256}) {
     for (const Duration tolerance : {Duration(1s), Duration(3s)}) {
