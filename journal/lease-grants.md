@@ -78,3 +78,14 @@ An idle node of 128 sends 12 datagrams a second as before, and 739 bytes where i
 | A `--pause-tolerance` under 1.6 s | Up to 0.85 s, and still within 2 s of the tolerance. Under it, the neighbors of a late node may also stop for a moment, if that is the first to be asked for a roll call |
 | A node falls silent with all its neighbors, within about 5 s of another view | About 5 s |
 | Its last neighbor is lost between the proposal and the commit | 4.9 s for each hop across the overlay, and two more: about 30 s at 512 nodes. All ranks are stopped meanwhile |
+
+## A slow path, which is still open
+
+In a job of over 11 nodes, a node with over a second of delay each way gets no lease from a roll call. Its answers are to rounds that no longer count, and it goes on to another caller before a result can come.
+
+We tried to count an answer to any round that the node has not answered before, to give it a patience that follows its round trip, and to have it keep the caller calling ("leases: try to let a node behind a slow path keep its lease").
+In the simulator, a node of 16 with 1.2 s of delay then had no lease for 7% of the time, where it had been 99%. But if the slow node was the first that all ask for a roll call, it still had none for over a third of the time with 15 of 60 seeds.
+With one seed another node lost its lease too, and we did not find out whether it did so before. So the change was taken back.
+
+A first guess was that the node applies too late, and that changed no count. The next is that such a path looks congested, so that its datagrams are paced by up to half a second each way. We have not tested it.
+No roll call can help once the round trip is longer than the lease. Such a node should be evicted instead.
