@@ -141,8 +141,10 @@ def story_rows(job: Job, port_mb_s: float | None) -> Iterator[Row]:
     def outputs(title: str, name: str, first: bool) -> Iterator[Row]:
         own, plain = ([mark for mark in job.marks("output", job=each) if (mark["number"] == 0) == first] for each in (name, "plain"))
         for mark in own:
-            yield Row(Episode(title, mark["time"] - mark["seconds"][-1], mark["time"]), median(each["seconds"][-1] for each in plain),
-                      mark["seconds"], mark["seconds"][-1])
+            episode = Episode(title, mark["time"] - mark["seconds"][-1], mark["time"])
+            # An output that a checkpoint or a fault has held up says nothing of its own cost.
+            if first or not any(other["began"] < episode.end and episode.start < other["time"] for other in job.marks("episode")):
+                yield Row(episode, median(each["seconds"][-1] for each in plain), mark["seconds"], mark["seconds"][-1])
 
     floors, plain, bare = job.marks("floors")[0], job.launch("plain", ""), job.launch("bare", "")
     copy, start = floors["copy"], bare.end - bare.start

@@ -211,6 +211,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [earlier-checks](earlier-checks.md) | The history checker's runs before release 0.2.0, and the search for planted bugs |
 | [renaming](renaming.md) | Why the names changed after version 0.1, with a table of old and new |
 | [goals-0.4](goals-0.4.md) | Each goal of version 0.4 beside its figure |
+| [growth-with-the-job](growth-with-the-job.md) | Which of a node's costs grew with the job, and which still do |
 | [scale-0.4](scale-0.4.md) | Full nodes, and 300 machines, for version 0.4 |
 | [measuring-0.3](measuring-0.3.md) | The figures of version 0.3 on one machine |
 | [machines-0.3](machines-0.3.md) | Those on separate machines |

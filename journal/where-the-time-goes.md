@@ -47,6 +47,23 @@ With one copy the ranks pause until the checkpoint is confirmed, so each checkpo
 
 **The question.** Do that job's start, checkpoint, rollback and resume stay flat from 30 x 128 to 300 x 128 ranks? On one machine the nodes share their cores, so everything grows with them, and 38,400 ranks do not fit.
 
+### After the first changes: 71d9c420
+
+The run of 8 nodes again, once, on the same busy machine. This time `/tmp` held 28,000 files of another program's, which each node surveyed at the start and at each checkpoint. So those rows and the tracers' memory are worse than they would have been.
+
+| Over the floor | afec3477 | 71d9c420 | Took, s | Busy, % | Of that, agents | Tracers | Largest agent, MiB | Tracer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The start | 1.9 | 1.6 | 1.27 | 89 | 2 | 39 | 3 | 27 |
+| The first 360 outputs | 22 | 13 | 9.84 | 76 | 1 | 52 | 3 | 30 |
+| An output | 33 | 17 | 0.057 | 91 | 0 | 21 | 39 | 47 |
+| A checkpoint before any restore | 7.5 | 9.0 | 2.28 | 87 | 53 | 23 | 39 | 51 |
+| A checkpoint after one | 12 | 6.4 | 1.61 | 96 | 42 | 39 | 41 | 56 |
+| A rank's kill | 3.7 | 3.3 | 0.97 | 96 | 10 | 32 | 35 | 56 |
+| A node's loss | 3.6 | 4.4 | 1.35 | 96 | 28 | 20 | 36 | 56 |
+| The resume | 17 | 10 | 2.91 | 92 | 31 | 31 | 19 | 35 |
+
+The row of one output now leaves out those that a checkpoint has held up, which the first column did not.
+
 ## A young job on 300 machines
 
 At the target's 300 nodes of 128 ranks, 60% full: how far are a checkpoint, a rank's kill and a node's loss from what the hardware allows, and is the gap in work, in waiting, or in a few slow machines?
