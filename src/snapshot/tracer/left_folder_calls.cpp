@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "snapshot/family/stopped_call.hpp"
 #include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/image/hidden_links.hpp"
@@ -148,10 +149,7 @@ void show_visible_links(pid_t thread, const user_regs_struct& call) {
 }
 
 void answer_hidden_links_query(pid_t thread, std::uint64_t address) {
-  auto query = family::read_remote<image::HiddenLinksQuery>(thread, address);
-  if (!query) return;
-  count_hidden_links(*query);
-  family::write_remote(thread, address, &*query, sizeof *query);
+  family::edit_result<image::HiddenLinksQuery>(thread, address, count_hidden_links);
 }
 
 }  // namespace tocsin::snapshot::files

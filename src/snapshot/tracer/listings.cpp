@@ -2,12 +2,12 @@
 
 #include <dirent.h>
 #include <sys/ptrace.h>
-#include <sys/uio.h>
 
 #include <cstring>
 
 #include "snapshot/files/journal/left_folders.hpp"
 #include "snapshot/files/tracee.hpp"
+#include "snapshot/image/remote.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -66,9 +66,7 @@ void edit_listing(pid_t thread, user_regs_struct registers,
   std::optional<std::string> shown = as_shown(is_hidden, entries, pids);
   if (!shown || shown == entries) return;
 
-  const iovec local{shown->data(), shown->size()};
-  const iovec remote{reinterpret_cast<void*>(registers.rsi), shown->size()};
-  if (::process_vm_writev(thread, &local, 1, &remote, 1, 0) < 0) return;
+  if (!image::write_remote(thread, registers.rsi, shown->data(), shown->size())) return;
   registers.rax = shown->size();
   if (shown->empty()) {  // That would mean the end of the folder, so the call is made again.
     registers.rax = registers.orig_rax;

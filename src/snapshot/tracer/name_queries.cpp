@@ -1,15 +1,12 @@
 #include "snapshot/tracer/name_queries.hpp"
 
 #include <fmt/format.h>
-#include <sys/sysmacros.h>
 
-#include <fstream>
-#include <sstream>
-
-#include "snapshot/family/remote.hpp"
+#include "snapshot/family/stopped_call.hpp"
 #include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracee.hpp"
+#include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/true_name.hpp"
 
@@ -51,29 +48,21 @@ void answer_for_descriptor(pid_t thread, image::NameQuery& query, Journals& jour
 void answer_for_mapping(pid_t thread, image::NameQuery& query) {
   query.path.back() = '\0';
   const std::string path = query.path.data();
-  std::ifstream maps(fmt::format("/proc/{}/maps", thread));
-  for (std::string line; std::getline(maps, line);) {
-    std::string skipped;
-    unsigned major = 0;
-    unsigned minor = 0;
-    char colon = 0;
-    std::uint64_t inode = 0;
-    std::istringstream(line) >> skipped >> skipped >> skipped >> std::hex >> major >> colon >>
-        minor >> std::dec >> inode;
-    if (inode == query.inode && line.ends_with(path))
-      return answer_with(
-          find_other_name({makedev(major, minor), inode}, path, Search::unless_tried), query);
+  image::LineReader lines(fmt::format("/proc/{}/maps", thread).c_str());
+  while (const auto line = lines.next()) {
+    const auto [device, inode] = image::parse_maps_line(*line).inode;
+    if (inode == query.inode && line->ends_with(path))
+      return answer_with(find_other_name({device, inode}, path, Search::unless_tried), query);
   }
 }
 
 }  // namespace
 
 void answer_name_query(pid_t thread, std::uint64_t address, Journals& journals) {
-  auto query = family::read_remote<image::NameQuery>(thread, address);
-  if (!query) return;
-  query->descriptor < 0 ? answer_for_mapping(thread, *query)
-                        : answer_for_descriptor(thread, *query, journals);
-  family::write_remote(thread, address, &*query, sizeof *query);
+  family::edit_result<image::NameQuery>(thread, address, [&](image::NameQuery& query) {
+    query.descriptor < 0 ? answer_for_mapping(thread, query)
+                         : answer_for_descriptor(thread, query, journals);
+  });
 }
 
 }  // namespace tocsin::snapshot::files

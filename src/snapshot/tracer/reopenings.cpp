@@ -1,13 +1,12 @@
 #include "snapshot/tracer/reopenings.hpp"
 
 #include <fcntl.h>
-#include <sys/ptrace.h>
 #include <sys/syscall.h>
-#include <sys/user.h>
 #include <unistd.h>
 
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/tracer/detours.hpp"
+#include "snapshot/tracer/stops.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -15,11 +14,7 @@ namespace {
 bool allows_local = true;
 
 // All zeros if the thread has been killed.
-user_regs_struct call_of(pid_t thread) {
-  user_regs_struct call{};
-  ::ptrace(PTRACE_GETREGS, thread, nullptr, &call);
-  return call;
-}
+user_regs_struct call_of(pid_t thread) { return registers_of(thread).value_or(user_regs_struct()); }
 
 }  // namespace
 
