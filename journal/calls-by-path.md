@@ -30,7 +30,16 @@ Counts of the tracer's, by `perf stat`, one run each, with the start included. E
 
 With 64 ranks that write such files (`bench/watching.py --workload fields`), the first step took the tracer's calls for each file from 126 to 88, and with a folder from 181 to 140. The second took the last to 115.
 
-TIMES
+The second step by itself, on an idle machine with 32 cores and ext4, three runs of each build in turn. Both builds have the first step, which was not timed so.
+
+| | Before | With calls that fail in the rank | Goal |
+|---|--:|--:|--:|
+| A file for each of 32 ranks (`--workload fields`), ms. Unprotected it is 0.7 to 1.7 | 7.2, 7.8, 7.2 | 5.7, 5.6, 6.0 | |
+| OpenFOAM on 8 ranks, `--protect` over unprotected | 1.60, 1.50, 1.52 | 1.38, 1.50, 1.72 | 1.1 |
+| With a folder | 2.79, 2.80, 2.73 | 2.36, 2.77, 2.74 | 1.15 |
+| The model on 64 ranks of one node (`--workload model`) | 1.27, 1.16, 1.21 | 1.21, 1.17, 1.18 | 1.05 |
+
+**No goal is met.** Where many ranks keep the tracer busy, a file takes 22% less, which is still 180 µs of the tracer's. For OpenFOAM on 8 ranks, the gain is lost in the noise.
 
 **Less work for each stop.** These were not counted one by one.
 A call that is sure to wait for a turn is not decoded before it. A job's only host decodes once, since no other node can change a path's meaning before the turn.
@@ -50,19 +59,20 @@ A path is read from the rank once. A batch of stops asks once for each folder's 
 | Hidden folders, views and stale names after a rollback | The rank would need the tracer's tables | The rank asks for leave after each checkpoint, and the tracer refuses it then |
 | The tracer's listings, which fill an NFS client's cache | | The first failure in each folder stops, so the tracer renews the way there |
 
-It costs a look-up that succeeds three more system calls in the rank, and each checkpoint one more stop.
+It costs a look-up that succeeds up to three more system calls in the rank, and each checkpoint one more stop.
 
 **Plugins.** A rank that loaded plugins slowed down because it read all of `/proc/self/maps` for each. See [that bug](bugs/plugins-slow-a-protected-job.md).
 
 ## What stands in the way
 
 - **A new file still stops twice.** The tracer needs its inode and its descriptor, for the record and the grant. It could make the file itself and save a stop, but the creation would then be serial too: on a busy ext4 that took longer than all of the tracer's work.
-- **The tracer still makes about 50 system calls for each file**, a third of them after the call has returned. In a profile with 128 ranks, the new file's burst took 13% of its time, `ptrace` 14%, `waitid` 11%, the lists of outputs and owners 8%, and decoding 9%.
+- **The tracer still makes over 50 system calls for each file.** In a profile with 128 ranks, the new file's burst took 13% of its time, `ptrace` 14%, `waitid` 11%, the lists of outputs and owners 8%, and decoding 9%.
 - **It is still one thread.** ptrace binds a tracee to one thread, and the lists and the journal have no locks. Several tracers for a node would have to lock names against each other, as hosts do. That was not built.
 - **A look-up that finds its file stops** with a folder or on NFS, and in a restored process up to twice. After a rollback that has hidden a folder or taken names from a file server, the failing calls stop again too. So a long run on NFS loses that gain at its first such rollback.
 - **Each library's `open` stops**, for about 25 system calls of the tracer's, and so do all look-ups before `MPI_Init`. Programs that call `__xstat`, as all do before glibc 2.33, get only `access` and `mkdir` patched.
 
 ## Wrong guesses
 
-- **That the tracer's time explained the slowdown.** It had 1.4 s of 4.6. Much of the rest was in the ranks, whose own arithmetic was slowed by the hash of a covered write.
+- **That a third fewer stops would show in OpenFOAM's time with a folder.** It did not. Each turn still waits for a sync there, which is the likely reason, but that run was not profiled.
+- **That the tracer's processor time explained the slowdown.** On the busy machine it had 1.4 s of 4.6. The rest was not accounted for.
 - **That plugins were slow in the tracer, and only with a folder.** It was the rank, with or without one.
