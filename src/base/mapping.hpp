@@ -12,8 +12,8 @@ namespace tocsin {
 class Mapping {
  public:
   Mapping() = default;
-  [[nodiscard]] static Mapping shared(int file, std::size_t size) {
-    return {file, size, PROT_READ | PROT_WRITE, MAP_SHARED};
+  [[nodiscard]] static Mapping shared(int file, std::size_t size, int flags = 0) {
+    return {file, size, PROT_READ | PROT_WRITE, MAP_SHARED | flags};
   }
   [[nodiscard]] static Mapping shared_with_children(std::size_t size) {
     return {-1, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS};

@@ -35,6 +35,11 @@ inline void signal_eventfd(int eventfd) {
   ::syscall(SYS_write, eventfd, &increment, sizeof increment, 0, eventfd, unwatched_mark);
 }
 
+// For the library's own shared memory, which ADIOS2 asks for anew in each step.
+[[nodiscard]] inline int unwatched_truncate(int memory, std::size_t size) {
+  return static_cast<int>(::syscall(SYS_ftruncate, memory, size, 0, 0, memory, unwatched_mark));
+}
+
 // What a restore does to an inherited descriptor is no use of it by the job.
 [[nodiscard]] inline int unwatched_dup(int descriptor) {
   return static_cast<int>(::syscall(SYS_dup, descriptor, 0, 0, 0, descriptor, unwatched_mark));

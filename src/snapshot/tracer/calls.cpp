@@ -334,7 +334,7 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_fcntl, lock_part, lock_is_set},
     {SYS_fsync, DECODE(make<SyncFile>(descriptor(t)))},
     {SYS_fdatasync, DECODE(make<SyncFile>(descriptor(t)))},
-    {SYS_ftruncate, DECODE(make<Truncate>(descriptor(t), t.argument(1)))},
+    {SYS_ftruncate, DECODE(make<Truncate>(descriptor(t), t.argument(1))), unless_marked},
     {SYS_truncate, DECODE(make<Truncate>(path(t, 0, follow), t.argument(1)))},
 
     {SYS_openat, DECODE(open(t, t.integer(0), 1, t.integer(2)))},

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/unwatched.hpp"
 #include "board/wakeups.hpp"
 
 namespace tocsin::transport {
@@ -50,7 +51,7 @@ void SharedMemoryLink::dial() {
 
 void SharedMemoryLink::map(int descriptor) {
   const std::size_t size = sizeof(Shared) + 2 * area_size_;
-  checked(ftruncate(descriptor, static_cast<off_t>(size)), "size the memory shared with a peer");
+  checked(unwatched_truncate(descriptor, size), "size the memory shared with a peer");
   if (memory_.emplace(descriptor, size).bytes().empty())
     throw_system_error("map the memory shared with a peer");
 

@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/unwatched.hpp"
+
 namespace tocsin::transport {
 namespace {
 
@@ -22,7 +24,7 @@ IntrusiveList<SharedRegion>& SharedRegion::all() {
 
 SharedRegion::SharedRegion(int file, std::size_t size)
     : id_{.inode = inode_of(file), .size = size} {
-  mapping_ = Mapping::shared(file, size);
+  mapping_ = Mapping::shared(file, size, unwatched_mapping_flags);
   if (mapping_) all().push_back(*this);
 }
 

@@ -8,6 +8,7 @@
 
 #include <utility>
 
+#include "base/unwatched.hpp"
 #include "board/real_pid.hpp"
 
 namespace tocsin::transport {
@@ -17,7 +18,7 @@ std::unique_ptr<SharedSegment> SharedSegment::make(std::size_t size) {
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && size > limit.rlim_cur)
     return nullptr;
   Descriptor file(::memfd_create("tocsin-segment", MFD_CLOEXEC));
-  if (!file || ::ftruncate(file.get(), static_cast<off_t>(size)) != 0) return nullptr;
+  if (!file || unwatched_truncate(file.get(), size) != 0) return nullptr;
   std::unique_ptr<SharedSegment> segment = map(file.get(), size);
   if (segment) segment->region_.keep_open(std::move(file));
   return segment;
