@@ -26,6 +26,7 @@
 namespace tocsin::image {
 namespace {
 
+using Found = WrittenRanges::Found;
 using Note = WriteLane::Note;
 
 constexpr std::uint64_t block_size = WriteLane::block_size;
@@ -242,10 +243,10 @@ WriteLane::Stamp stamp_of(const struct statx& file) {
   return {file.stx_size, file.stx_ctime.tv_sec * 1'000'000'000 + file.stx_ctime.tv_nsec};
 }
 
-// Returns whether it was a hole, as far as this node knows.
-bool add_written(const WriteLane::Grant& grant, Range write) {
-  return grant.written_index < state->table->size() &&
-         (*state->table)[grant.written_index].add(write);
+Found add_written(const WriteLane::Grant& grant, Range write) {
+  return grant.written_index < state->table->size()
+             ? (*state->table)[grant.written_index].add(write)
+             : Found::written;
 }
 
 // Whether the tracer would have nothing to save or to look at before `write`, in a file of `size`
@@ -253,12 +254,13 @@ bool add_written(const WriteLane::Grant& grant, Range write) {
 bool needs_no_stop(WriteLane::Grant& grant, Range write, std::uint64_t size) {
   const bool is_rewrite = write.start - write.start % block_size < grant.written_end;
   grant.written_end = std::max(grant.written_end, write.end);
-  const bool is_hole = add_written(grant, write) || write.start >= size;
+  const Found found = add_written(grant, write);
+  const bool is_hole = found == Found::hole || write.start >= size;
   const auto splits_block = [&](std::uint64_t at) { return at % block_size != 0 && at < size; };
   const bool splits = splits_block(write.start) || splits_block(write.end);
   for (Displaced& each : state->displaced) each.size = 0;
-  if (!grant.covers(write) || (!grant.is_for_sole_writer && !is_hole && (is_rewrite || splits)))
-    return false;
+  const bool may_hit_edit = !is_hole && (found == Found::written || is_rewrite || splits);
+  if (!grant.covers(write) || (may_hit_edit && !grant.is_for_sole_writer)) return false;
   return !splits || (is_hole && grant.trusts_holes) ||
          (grant.is_local && read_displaced(grant.descriptor, write));
 }
@@ -397,11 +399,7 @@ Attempt write_while_locked(const Write& write, bool may_ask) {
   if (!is_pipe && attempt.result && std::cmp_not_equal(*attempt.result, write.size))
     attempt.result = complete(write, *attempt.result);
   if (attempt.has_grant || !may_ask) return attempt;
-  ask_tracer({.descriptor = write.descriptor,
-              .size = static_cast<std::uint32_t>(write.size),
-              .offset = static_cast<std::uint64_t>(appends        ? -1
-                                                   : write.offset ? *write.offset
-                                                                  : offset_of(write.descriptor))});
+  ask_tracer({.descriptor = write.descriptor, .size = static_cast<std::uint32_t>(write.size)});
   return write_while_locked(write, false);
 }
 

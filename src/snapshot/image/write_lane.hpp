@@ -59,7 +59,7 @@ struct WriteLane {
     // The rank sets these too.
     Stamp known;
     bool is_inexact;            // A write has failed, or has not landed where its note says.
-    std::uint64_t written_end;  // Beyond this, the rank has written nothing that it could rewrite.
+    std::uint64_t written_end;  // Of the writes under this grant.
     struct statx left;          // The file after its last write. The mask is zero until then.
 
     [[nodiscard]] bool covers(Range write) const {
@@ -112,8 +112,7 @@ struct GrantQuery {
   };
 
   int descriptor = -1;
-  std::uint32_t size = 0;             // Of the write that the rank is about to make.
-  std::uint64_t offset = UINT64_MAX;  // Of that write, unless it appends.
+  std::uint32_t size = 0;  // Of the write that the rank is about to make.
   Trouble trouble = Trouble::none;
 
   // The answer: the lane that has the grant, or would have it. Its path is empty if there is none.

@@ -1,7 +1,7 @@
 // Where the processes of one node have written one file. Ranks that fill a file together write into
 // holes between each other's parts, and such a write displaces nothing (files/journal/pieces.hpp).
 // A rank cannot always read the file to see that, so it asks this list, which is in memory that all
-// ranks share with their tracer. The list may take a hole for written, but never the reverse.
+// ranks share with their tracer. The list forgets its lowest ranges when it is full.
 #pragma once
 
 #include <algorithm>
@@ -15,22 +15,27 @@ namespace tocsin::image {
 
 class WrittenRanges {
  public:
-  // All before `end` counts as written.
+  enum class Found { hole, written, unknown };
+
+  // Nothing is known of the bytes before `end`.
   explicit WrittenRanges(std::uint64_t end) : floor_(end) {}
 
-  // Returns whether no byte of `added` had been written.
-  bool add(Range added) {
+  // Returns what `added` has been until now.
+  Found add(Range added) {
     // The lock's holder may have been stopped or killed, so nobody waits long for it.
     for (int tries = 1; is_locked_.exchange(true); ++tries) {
-      if (tries == 1000) return raise_floor(added.end), false;
+      if (tries == 1000) {
+        raise_floor(added.end);
+        return Found::unknown;
+      }
       __builtin_ia32_pause();
     }
-    bool is_hole = added.start >= floor_;
+    Found found = added.start >= floor_ ? Found::hole : Found::unknown;
     Range merged = added;
     Range* end = ranges_.data() + std::min(count_, ranges_.size() - 1);
     end = std::remove_if(ranges_.data(), end, [&](const Range& each) {
       if (each.end < added.start || added.end < each.start) return false;
-      is_hole = is_hole && (each.end == added.start || added.end == each.start);
+      if (each.overlaps(added)) found = Found::written;
       merged = {std::min(merged.start, each.start), std::max(merged.end, each.end)};
       return true;
     });
@@ -42,7 +47,7 @@ class WrittenRanges {
     }
     count_ = end - ranges_.data();
     is_locked_ = false;
-    return is_hole;
+    return found;
   }
 
  private:

@@ -43,7 +43,7 @@ bool continues(const Note& run, const Note& next) {
 
 }  // namespace
 
-std::unique_ptr<LaneFile> LaneFile::make(std::string path) {
+std::unique_ptr<LaneFile> LaneFile::make(std::string path, std::size_t size) {
   std::unique_ptr<LaneFile> made(new LaneFile());
   if (overwrites_in_place(parent_of(path))) {
     made->path_ = std::move(path);
@@ -52,24 +52,12 @@ std::unique_ptr<LaneFile> LaneFile::make(std::string path) {
   } else {
     made->file_.reset(::memfd_create("tocsin-lane", MFD_CLOEXEC));
   }
-  if (::fallocate(made->file_.get(), 0, 0, sizeof(WriteLane)) != 0 || !made->map(sizeof(WriteLane)))
-    return nullptr;
-  made->lane().format = WriteLane::current_format;
-  return made;
-}
-
-std::unique_ptr<LaneFile> LaneFile::make_table() {
-  constexpr std::size_t size = sizeof(image::WrittenTable);
-  std::unique_ptr<LaneFile> made(new LaneFile());
-  made->file_.reset(::memfd_create("tocsin-written", MFD_CLOEXEC));
-  return ::ftruncate(made->file_.get(), size) == 0 && made->map(size) ? std::move(made) : nullptr;
-}
-
-bool LaneFile::map(std::size_t size) {
-  id_ = cached_status_of(file_.get()).value_or(Status()).id;
-  memory_ = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
-  size_ = memory_ != MAP_FAILED ? size : 0;
-  return size_ > 0;
+  const int file = made->file_.get();
+  const std::optional<Status> status = file < 0 ? std::nullopt : cached_status_of(file);
+  if (!status || ::fallocate(file, 0, 0, static_cast<off_t>(size)) != 0) return nullptr;
+  made->id_ = status->id;
+  made->memory_ = Mapping::shared(file, size);
+  return made->memory_ ? std::move(made) : nullptr;
 }
 
 image::GrantQuery::SharedFile LaneFile::address() const {
@@ -80,7 +68,6 @@ image::GrantQuery::SharedFile LaneFile::address() const {
 }
 
 LaneFile::~LaneFile() {
-  if (size_ > 0) ::munmap(memory_, size_);
   if (!path_.empty()) ::unlink(path_.c_str());
 }
 

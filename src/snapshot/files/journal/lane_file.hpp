@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/mapping.hpp"
 #include "snapshot/files/journal/records.hpp"
 #include "snapshot/image/write_lane.hpp"
 
@@ -12,16 +13,17 @@ namespace tocsin::snapshot::files {
 
 class LaneFile {
  public:
-  // Null if there is no room for it. The lane is at `path` if that file system will do.
-  [[nodiscard]] static std::unique_ptr<LaneFile> make(std::string path);
-  // The same for the node's table, which is only ever in memory.
-  [[nodiscard]] static std::unique_ptr<LaneFile> make_table();
+  // For a lane, or for the node's table. Null if there is no room for it. It is at `path` if that
+  // file system will do.
+  [[nodiscard]] static std::unique_ptr<LaneFile> make(std::string path, std::size_t size);
   LaneFile(const LaneFile&) = delete;
   ~LaneFile();  // Removes the file.
 
-  [[nodiscard]] image::WriteLane& lane() const { return *static_cast<image::WriteLane*>(memory_); }
+  [[nodiscard]] image::WriteLane& lane() const {
+    return *reinterpret_cast<image::WriteLane*>(memory_.bytes().data());
+  }
   [[nodiscard]] image::WrittenTable& table() const {
-    return *static_cast<image::WrittenTable*>(memory_);
+    return *reinterpret_cast<image::WrittenTable*>(memory_.bytes().data());
   }
   // How a rank can open it.
   [[nodiscard]] image::GrantQuery::SharedFile address() const;
@@ -29,13 +31,11 @@ class LaneFile {
 
  private:
   LaneFile() = default;
-  [[nodiscard]] bool map(std::size_t size);
 
   std::string path_;
   Descriptor file_;
   FileId id_;
-  void* memory_ = nullptr;
-  std::size_t size_ = 0;
+  Mapping memory_;
 };
 
 // Of the lanes that belong with an undo log, numbered from zero.

@@ -178,6 +178,9 @@ Grants::Terms Contents::terms_of(FileId id) {
   File& file = files_.at(id);
   const Extents& suspect = file.hashes.edits().suspect();
   const bool is_for_sole_writer = file.is_exact() && !file.is_shared;
+  const std::uint64_t size = file.left.stamp.size;
+  const std::uint64_t found_size =
+      file.journal->is_networked() ? file.hashes.size_at_burst() : file.first_size;
   image::WriteLane::SavedRanges saved{};
   Extent run;
   for (image::Range& range : std::span(saved).first(is_for_sole_writer ? saved.size() : 0)) {
@@ -190,7 +193,8 @@ Grants::Terms Contents::terms_of(FileId id) {
               std::max(file.first_size - file.saved.run_before(file.first_size), suspect.end()),
           .saved = saved,
           .state = file.left,
-          .written_end = file.hashes.written_end(file.left.stamp.size),
+          .written = &file.hashes.edits().written(),
+          .holes_from = file.hashes.is_exact() ? std::min(found_size, size) : size,
           .is_for_sole_writer = is_for_sole_writer,
           // Only another node's bytes could be there, and on a file server those are never read.
           .trusts_holes = file.journal->is_networked() || journals_.is_only_host()};
@@ -233,10 +237,10 @@ void Contents::after_grant(FileId id, bool is_exact, const std::optional<InodeSt
 void Contents::collect_covered_writes() {
   grants_.collect();
   for (const FileId id : bursting_) {
-    const File& file = files_.at(id);
+    File& file = files_.at(id);
+    const std::uint64_t size = std::max(file.left.stamp.size, file.hashes.edits().written().end());
     if (file.hashes.has_grants() &&
-        file.journal->writes().should_fold(file.hashes.file(),
-                                           file.hashes.written_end(file.left.stamp.size), false))
+        file.journal->writes().should_fold(file.hashes.file(), size, false))
       grants_.revoke(id);
   }
 }

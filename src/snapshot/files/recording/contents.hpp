@@ -207,10 +207,7 @@ class Contents {
   EditWatch edit_watch_;
   NeededFiles needed_{journals_, edit_watch_};
   Grants grants_{{.on_written = std::bind_front(&Contents::on_covered_write, this),
-                  .on_ended = std::bind_front(&Contents::after_grant, this),
-                  .end_if_rewritten = [this](FileId id, Extent range) {
-                    return files_.at(id).hashes.edits().end_if_rewritten(range);
-                  }}};
+                  .on_ended = std::bind_front(&Contents::after_grant, this)}};
   std::map<FileId, Descriptor> mapped_read_only_;
   // Files that were ignored or had no name when they were mapped, and those that seem to have been
   // unmapped. True if for writing.

@@ -31,16 +31,17 @@ bool Grants::has_lane(pid_t process) const {
 
 void Grants::open_lane(pid_t process, Journal* journal, image::GrantQuery& query) {
   Lane* lane = find_lane(process, journal);
-  if (!table_) table_ = LaneFile::make_table();
+  if (!table_) table_ = LaneFile::make("", sizeof(image::WrittenTable));
   if (!table_) return;
   if (lane == nullptr) {
     const std::size_t number = std::ranges::count(lanes_, journal, &Lane::journal);
-    auto file = LaneFile::make(journal != nullptr ? lane_path(journal->log_path(), number) : "");
+    auto file = LaneFile::make(journal != nullptr ? lane_path(journal->log_path(), number) : "",
+                               sizeof(WriteLane));
     if (!file) return;
+    file->lane().format = WriteLane::current_format;
     lane = &lanes_.emplace_back(Lane{process, journal, ++lane_count_, std::move(file)});
   }
   WriteLane& shared = lane->file->lane();
-  lane->asked = {query.offset, saturated_sum(query.offset, query.size)};
   log_notes(*lane, shared.noted);
   shared.noted = 0;
   shared.returned = 0;
@@ -65,9 +66,7 @@ void Grants::grant(pid_t process, Journal* journal, int descriptor, const Terms&
     if (index == shared.grants.size()) return;
     before_new();
     const auto [file, is_first] = files_.try_emplace(terms.file);
-    if (is_first)
-      file->second.written_index =
-          journal != nullptr ? take_written_index(terms.written_end) : SIZE_MAX;
+    if (is_first) file->second.written_index = journal != nullptr ? list_written(terms) : SIZE_MAX;
     file->second.grants.emplace(lane, index);
     lane->granted[index] = terms.file;
     new (&shared.grants[index])
@@ -88,23 +87,27 @@ void Grants::grant(pid_t process, Journal* journal, int descriptor, const Terms&
     shared.lease_end_ns = now_ns + lease_ns;
   }
   WriteLane::Grant& grant = shared.grants[index];
-  if (journal != nullptr) {
-    grant.written_end = std::max(
-        grant.written_end, handlers_.end_if_rewritten(terms.file, std::exchange(lane->asked, {})));
-  }
   grant.covered_from = terms.covered_from;
   grant.saved = terms.saved;
   grant.is_valid = true;
 }
 
-std::size_t Grants::take_written_index(std::uint64_t written_end) {
-  for (std::size_t index = 0; index < is_index_taken_.size(); ++index) {
-    if (is_index_taken_[index]) continue;
-    is_index_taken_.set(index);
-    new (&table_->table()[index]) image::WrittenRanges(written_end);
-    return index;
+// Returns the list's index.
+std::size_t Grants::list_written(const Terms& terms) {
+  constexpr int runs_max = 256;  // The rest count as one.
+  std::size_t index = 0;
+  while (index < is_index_taken_.size() && is_index_taken_[index]) ++index;
+  if (index == is_index_taken_.size()) return index;
+  is_index_taken_.set(index);
+  auto& list = *new (&table_->table()[index]) image::WrittenRanges(terms.holes_from);
+  const std::uint64_t end = terms.written->end();
+  Extent run;
+  for (int count = 1; run.end < end; ++count) {
+    run = terms.written->first_from(run.end);
+    if (count == runs_max) run.end = end;
+    list.add({run.begin, run.end});
   }
-  return SIZE_MAX;
+  return index;
 }
 
 // A grant that is in use keeps its terms. A sole writer then finds another stamp, and asks again.

@@ -22,7 +22,6 @@ class Grants {
     std::function<void(FileId, const Written&)> on_written;
     // No more writes can follow under one grant. `left` is the file after the last, if any.
     std::function<void(FileId, bool is_exact, const std::optional<InodeState>& left)> on_ended;
-    std::function<std::uint64_t(FileId, Extent)> end_if_rewritten;  // As in PossibleEdits.
   };
   struct Terms {
     FileId file;
@@ -30,7 +29,8 @@ class Grants {
     std::uint64_t covered_from = 0;
     image::WriteLane::SavedRanges saved{};
     InodeState state;
-    std::uint64_t written_end = 0;  // This node has written nothing beyond it.
+    const Extents* written = nullptr;  // By this node.
+    std::uint64_t holes_from = 0;      // From here on, it has written nothing else.
     bool is_for_sole_writer = false;
     bool trusts_holes = false;
   };
@@ -74,7 +74,6 @@ class Grants {
     std::uint64_t number = 0;
     std::unique_ptr<LaneFile> file;
     std::map<std::size_t, FileId> granted;  // By the grant's index.
-    Extent asked;                           // Of the write for which the process has last asked.
   };
 
   struct Granted {
@@ -83,7 +82,7 @@ class Grants {
   };
 
   [[nodiscard]] Lane* find_lane(pid_t process, const Journal* journal);
-  [[nodiscard]] std::size_t take_written_index(std::uint64_t written_end);
+  [[nodiscard]] std::size_t list_written(const Terms& terms);
   void revoke_if(FileId file, const std::function<bool(const image::WriteLane::Grant&)>& ends);
   // Passes on the notes before offset `end`.
   void log_notes(const Lane& lane, std::uint32_t end) const;

@@ -39,10 +39,6 @@ void PossibleEdits::before_change(bool is_cached, bool hides_time) {
   has_hidden_time_ |= hides_time;
 }
 
-std::uint64_t PossibleEdits::end_if_rewritten(Extent range) const {
-  return own_.written().within(range).empty() ? 0 : own_.written().end();
-}
-
 std::vector<Extent> PossibleEdits::take(Extent range, const Extents& saved, bool is_removal) {
   const bool is_write = range.end != UINT64_MAX;
   due_ = {};

@@ -36,9 +36,7 @@ class PossibleEdits {
 
   // No write to these bytes may go unseen.
   [[nodiscard]] const Extents& suspect() const { return suspect_; }
-  [[nodiscard]] std::uint64_t written_end() const { return own_.written().end(); }
-  // If a write to `range` replaces some of this node's bytes, the end of all of those. Else zero.
-  [[nodiscard]] std::uint64_t end_if_rewritten(Extent range) const;
+  [[nodiscard]] const Extents& written() const { return own_.written(); }
   // Returns the runs of blocks that a write to `range` has to save, unless they are this node's.
   // To read a large file that is only being removed would slow every job with temporary files.
   [[nodiscard]] std::vector<Extent> take(Extent range, const Extents& saved, bool is_removal);

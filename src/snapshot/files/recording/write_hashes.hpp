@@ -57,10 +57,7 @@ class WriteHashes {
   [[nodiscard]] FileKey file() const { return file_; }
   [[nodiscard]] PossibleEdits& edits() { return edits_; }
   [[nodiscard]] bool is_exact() const { return is_exact_; }
-  // In a file of `size` bytes, no write from here on displaces any of this node's pieces.
-  [[nodiscard]] std::uint64_t written_end(std::uint64_t size) const {
-    return is_exact_ ? std::max(std::min(size_at_burst_, size), edits_.written_end()) : size;
-  }
+  [[nodiscard]] std::uint64_t size_at_burst() const { return size_at_burst_; }
   [[nodiscard]] bool has_calls() const { return under_way_ > 0; }
   [[nodiscard]] bool has_grants() const { return grant_count_ > 0; }
   [[nodiscard]] bool is_idle() const { return !has_calls() && !has_grants(); }
