@@ -135,6 +135,15 @@ static void write_shared(void) {
   MPI_Barrier(MPI_COMM_WORLD);
 }
 
+// Each rank fills a region of its own, in pieces that ignore the blocks.
+static void write_regions(void) {
+  const long start = shared.size, piece_size = 1000, region_size = 40 * piece_size;
+  fill(&shared, start, rank_count * region_size, ++noise);
+  for (long done = 0; done < region_size; done += piece_size)
+    put(&shared, start + rank * region_size + done, piece_size, &of_new_parts);
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
 static void await_round(const char* gates, int round) {
   char name[4096] = ".";
   if (gates != NULL) snprintf(name, sizeof name, "%s/%d", gates, round);
@@ -161,6 +170,7 @@ int main(int argc, char** argv) {
     await_round(argv[4], round);
     check(&shared);
     MPI_Barrier(MPI_COMM_WORLD);
+    if (round % 3 == 0) write_regions();
     for (int step = 0; step < 20; ++step) write_shared();
     for (long offset = 0, size; round % 3 == 2 && offset < own.size; offset += size)
       change_own(offset, size = 1 + draw_place(&own_dice, piece_max));
