@@ -30,7 +30,7 @@ typedef struct {
 } Tally;
 
 static File own, shared;
-static Tally of_own, of_new_parts, of_old_parts;
+static Tally of_own, of_new_parts, of_others;
 static int rank, rank_count, access_mode;
 static unsigned own_dice, common_dice, noise;
 
@@ -92,9 +92,9 @@ static void put(const File* file, long offset, long size, Tally* tally) {
   require(result == size, "result");
 }
 
-static void change_own(long offset, long size) {
+static void change_own(long offset, long size, Tally* tally) {
   fill(&own, offset, size, ++noise);
-  put(&own, offset, size, &of_own);
+  put(&own, offset, size, tally);
 }
 
 // As HDF5 does, it appends, leaves gaps, and goes back to a few headers.
@@ -108,11 +108,12 @@ static void write_own(void) {
   } else if (kind == 1) {
     draw(&own_dice, 2) ? reopen(&own) : (void)fsync(own.descriptor);
   } else if (kind < 80) {
-    change_own(own.size + (kind < 20 ? draw(&own_dice, 5000) : 0), size);
+    change_own(own.size + (kind < 20 ? draw(&own_dice, 5000) : 0), size, &of_own);
   } else if (kind < 180) {
-    change_own(draw(&own_dice, header_count) * 7000 + draw(&own_dice, 3) * 48, size % 3000 + 1);
+    const long header = draw(&own_dice, header_count);
+    change_own(header * 7000, 48 + header * 1100, &of_own);
   } else {
-    change_own(draw_place(&own_dice, own.size + 1), size);
+    change_own(draw_place(&own_dice, own.size + 1), size, &of_others);
   }
 }
 
@@ -130,7 +131,7 @@ static void write_shared(void) {
   }
   for (int part = 7; part >= 0; --part) {
     if (parts[part][2] == rank)
-      put(&shared, parts[part][0], parts[part][1], is_new ? &of_new_parts : &of_old_parts);
+      put(&shared, parts[part][0], parts[part][1], is_new ? &of_new_parts : &of_others);
   }
   MPI_Barrier(MPI_COMM_WORLD);
 }
@@ -173,7 +174,7 @@ int main(int argc, char** argv) {
     if (round % 3 == 0) write_regions();
     for (int step = 0; step < 20; ++step) write_shared();
     for (long offset = 0, size; round % 3 == 2 && offset < own.size; offset += size)
-      change_own(offset, size = 1 + draw_place(&own_dice, piece_max));
+      change_own(offset, size = 1 + draw_place(&own_dice, piece_max), &of_others);
     check(&own);
     for (int step = 0; step < 150; ++step) write_own();
   }

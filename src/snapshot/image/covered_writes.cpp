@@ -64,7 +64,10 @@ struct State {
   std::atomic<bool> has_lane = false;
   std::array<std::atomic<std::uint32_t>, 512> credit{};  // By descriptor, modulo their number.
   std::array<std::byte, block_size> block{};  // For one that several pieces of a write share.
-  std::array<Displaced, 2> displaced{};       // By the present write, at its two ends.
+  // Of the last write to a range, such as a header, by the hash of that range.
+  std::array<std::uint64_t, 4096> last_hashes{};
+  std::array<std::byte, 4 * block_size> rewritten{};  // Any longer rewrite stops.
+  std::array<Displaced, 2> displaced{};               // By the present write, at its two ends.
 };
 
 State* state = nullptr;
@@ -243,10 +246,26 @@ WriteLane::Stamp stamp_of(const struct statx& file) {
   return {file.stx_size, file.stx_ctime.tv_sec * 1'000'000'000 + file.stx_ctime.tv_nsec};
 }
 
+std::uint64_t& last_hash_of(const WriteLane::Grant& grant, Range range) {
+  const std::array key{grant.inode, range.start, range.end};
+  return state->last_hashes[checksum(std::as_bytes(std::span(key))) % state->last_hashes.size()];
+}
+
 Found add_written(const WriteLane::Grant& grant, Range write) {
   return grant.written_index < state->table->size()
              ? (*state->table)[grant.written_index].add(write)
              : Found::written;
+}
+
+// Whether `range` has just what this rank last wrote to it. The file's time cannot show that, since
+// an edit may have come during one of the rank's writes.
+bool is_as_written(const WriteLane::Grant& grant, Range range) {
+  std::byte* const bytes = state->rewritten.data();
+  return grant.is_local && range.size() <= state->rewritten.size() &&
+         std::cmp_equal(
+             system_call(SYS_pread64, grant.descriptor, bytes, range.size(), range.start),
+             range.size()) &&
+         last_hash_of(grant, range) == checksum({bytes, range.size()});
 }
 
 // Whether the tracer would have nothing to save or to look at before `write`, in a file of `size`
@@ -260,7 +279,7 @@ bool needs_no_stop(WriteLane::Grant& grant, Range write, std::uint64_t size) {
   const bool splits = splits_block(write.start) || splits_block(write.end);
   for (Displaced& each : state->displaced) each.size = 0;
   const bool may_hit_edit = !is_hole && (found == Found::written || is_rewrite || splits);
-  if (!grant.covers(write) || (may_hit_edit && !grant.is_for_sole_writer)) return false;
+  if (!grant.covers(write) || (may_hit_edit && !is_as_written(grant, write))) return false;
   return !splits || (is_hole && grant.trusts_holes) ||
          (grant.is_local && read_displaced(grant.descriptor, write));
 }
@@ -287,9 +306,12 @@ Attempt write_under(WriteLane& lane, std::uint8_t index, const Write& write,
       lane.noted + 2 * note_size_max + block_size > lane.notes.size())
     return {};
   if (offset < 0 ||
-      !std::all_of(write.pieces.begin(), write.pieces.begin() + write.piece_count, is_readable) ||
-      !needs_no_stop(grant, {planned.offset, end}, size))
+      !std::all_of(write.pieces.begin(), write.pieces.begin() + write.piece_count, is_readable))
     return {.has_grant = true};
+  const bool is_covered = needs_no_stop(grant, {planned.offset, end}, size);
+  if (grant.is_local && !appends && write.size <= state->rewritten.size())
+    last_hash_of(grant, {planned.offset, end}) = checksum(write.copy_to(state->rewritten.data()));
+  if (!is_covered) return {.has_grant = true};
 
   // Another thread could move the offset to bytes that are not saved. See
   // tracer/reserved_writes.hpp.

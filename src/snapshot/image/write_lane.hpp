@@ -42,9 +42,7 @@ struct WriteLane {
   struct Grant {
     std::atomic<bool> is_valid;
     // The grant holds only while the file has the `known` stamp, which takes a local disk. So the
-    // tracer sees each change by somebody else before the next write, as it would if all writes
-    // stopped. Under any other grant, a write that could destroy an edit has to stop, for the
-    // tracer to look (files/recording/possible_edits.hpp).
+    // tracer sees each change by somebody else between two writes, as it would if all stopped.
     bool is_for_sole_writer;
     bool is_local;      // To read the file costs no call to a server.
     bool trusts_holes;  // What this node has not written needs no reading.

@@ -166,11 +166,10 @@ void Contents::grant(FileId id, pid_t process, int descriptor, bool is_new) {
   state.is_shared =
       state.is_shared || state.hashes.has_calls() || state.grantee.value_or(writer) != writer;
   state.grantee = writer;
-  const Grants::Terms terms = terms_of(id);
-  grants_.grant(process, state.journal, descriptor, terms, [&] {
+  grants_.grant(process, state.journal, descriptor, terms_of(id), [&] {
     state.has_written = true;
     state.last_write = Clock::now();
-    state.hashes.before_grant(state.held(), is_new, terms.is_for_sole_writer);
+    state.hashes.before_grant(state.held(), is_new);
   });
 }
 

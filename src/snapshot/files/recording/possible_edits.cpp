@@ -24,7 +24,7 @@ void PossibleEdits::on_changed(std::uint64_t size, const Extents& saved) {
 
 void PossibleEdits::on_doubt(std::uint64_t size, const Extents& saved) {
   if (size <= small_file_size_max) return on_changed(size, saved);
-  if (!has_hidden_time_) suspect_.add({size_left_, size});
+  if (!has_had_grant_) suspect_.add({size_left_, size});
 }
 
 void PossibleEdits::on_burst(std::uint64_t size) {
@@ -34,9 +34,9 @@ void PossibleEdits::on_burst(std::uint64_t size) {
   own_ = OwnBytes(size);
 }
 
-void PossibleEdits::before_change(bool is_cached, bool hides_time) {
+void PossibleEdits::before_change(bool is_cached, bool is_grant) {
   is_cached_ = is_cached;
-  has_hidden_time_ |= hides_time;
+  has_had_grant_ |= is_grant;
 }
 
 std::vector<Extent> PossibleEdits::take(Extent range, const Extents& saved, bool is_removal) {
@@ -51,7 +51,7 @@ std::vector<Extent> PossibleEdits::take(Extent range, const Extents& saved, bool
       due_.add(part);
   }
   suspect_.remove(range);
-  if (!is_removal && (is_cached_ || has_other_writers_ || (has_hidden_time_ && is_write))) {
+  if (!is_removal && (is_cached_ || has_other_writers_ || (has_had_grant_ && is_write))) {
     for (const Extent run : own_.written().within(range)) due_.add(run);
   }
   // Old bytes of a large file are saved in smaller units than another node's hashes can judge. A

@@ -27,8 +27,8 @@ class PossibleEdits {
   void on_doubt(std::uint64_t size, const Extents& saved);
 
   void on_burst(std::uint64_t size);
-  // Before a call or a grant. Writes under any grant but a sole writer's hide the time of an edit.
-  void before_change(bool is_cached, bool hides_time);
+  // Before a call or a grant.
+  void before_change(bool is_cached, bool is_grant);
   void on_written(const Written& write) { own_.add(write); }
   void on_left(std::uint64_t size) { size_left_ = size; }
   // Nothing can be proven of such a file, as of one that is mapped.
@@ -60,7 +60,7 @@ class PossibleEdits {
   Bytes read_;
   bool is_cached_ = false;
   bool has_other_writers_ = false;
-  bool has_hidden_time_ = false;
+  bool has_had_grant_ = false;
   bool is_untracked_ = false;
   bool has_saved_own_ = false;
 };

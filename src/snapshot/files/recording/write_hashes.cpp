@@ -169,13 +169,13 @@ void WriteHashes::on_brought_in(Handle handle, const InodeState& state) {
   handle.journal.writes().add(WritesDone{file_, is_exact_ && is_idle(), false, state});
 }
 
-void WriteHashes::before_grant(Handle handle, bool is_new, bool is_for_sole_writer) {
+void WriteHashes::before_grant(Handle handle, bool is_new) {
   if (!has_grants()) {
     handle.journal.writes().add(WritesDone{file_});
     // A loss of power cannot leave an older record that passes for the file's last, if none exists.
     if (!is_new || call_count_ > 0 || handle.journal.is_networked()) handle.journal.commit_write();
   }
-  edits_.before_change(handle.journal.is_networked(), !is_for_sole_writer);
+  edits_.before_change(handle.journal.is_networked(), true);
   ++grant_count_;
   ++call_count_;  // A call that is under way is no longer alone.
 }

@@ -50,7 +50,7 @@ class WriteHashes {
   }
 
   // For writes that do not stop (grants.hpp). To an undo, a grant looks like a call under way.
-  void before_grant(Handle handle, bool is_new, bool is_for_sole_writer);
+  void before_grant(Handle handle, bool is_new);
   void on_covered_write(Handle handle, const Written& write);
   void after_grant(Handle handle, bool is_exact, const InodeState& left);
 
