@@ -1,4 +1,4 @@
-// rewritten_header SIZE: in each of three rounds it appends 100 records to `table`, and rewrites
+// rewritten_header SIZE: in each of two rounds it appends 100 records to `table`, and rewrites
 // the first SIZE bytes after each. Round N is followed by the line "round N" and a wait for `go.N`.
 #include <fcntl.h>
 #include <mpi.h>
@@ -18,7 +18,7 @@ int main(int argc, char** argv) {
   const int file = open("table", O_RDWR | O_CREAT, 0644);
   memset(bytes, '.', sizeof bytes);
   long end = sizeof bytes;
-  for (int round = 0; round < 3; ++round) {
+  for (int round = 0; round < 2; ++round) {
     for (int index = 0; index < 100; ++index, end += 100) {
       put(file, 100, end);
       put(file, atol(argv[1]), 0);

@@ -120,17 +120,16 @@ def test_a_rewrite_does_not_pass_an_edit_unseen(job, tmp_path, is_served, size, 
 @pytest.mark.parametrize("size", [64, 4096, 1 << 16])
 def test_nor_does_it_pass_one_that_the_files_time_does_not_show(job, size):
     """As after an edit during one of the rank's writes. Only the first store into a mapped page moves the time."""
-    job.start(program("rewritten_header"), size, flags=["--protect", "--checkpoint-every", "1h"])
-    job.wait_for_output("^round 0")
+    (job.folder / "table").write_bytes(bytes(1 << 16))
     with open(job.folder / "table", "r+b") as file, mmap.mmap(file.fileno(), 64) as header:
         header[:1] = b"."
-        (job.folder / "go.0").touch()
-        job.wait_for_output("^round 1")
+        job.start(program("rewritten_header"), size, flags=["--protect", "--checkpoint-every", "1h"])
+        job.wait_for_output("^round 0")
         header[32:37] = b"dt=25"
-    (job.folder / "go.1").touch()
-    job.wait_for_output("^round 2")
+    (job.folder / "go.0").touch()
+    job.wait_for_output("^round 1")
     kill_rank(job, 0)
-    (job.folder / "go.2").touch()
+    (job.folder / "go.1").touch()
     assert job.wait() == 0
     assert [b"dt=25" in path.read_bytes() for path in job.folder.glob("tocsin-kept-*/table*")] == [True]
 

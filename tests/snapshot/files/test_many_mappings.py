@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 from nodes import Cluster, preloading
 
 # Python's own `mmap` would keep a descriptor.
@@ -38,6 +39,27 @@ def test_only_files_that_are_still_mapped_keep_their_descriptors(new_cluster, fo
     assert [(folder / name).read_text() for name in ("lasting", "old", "tile0")] == ["1111", "1111", "tile"]
     cluster.roll_back(0)
     assert [path.read_text() for path in folder.glob("[!.]*")] == ["zero"]
+
+
+@pytest.mark.parametrize("is_edited", [True, False], ids=["edited", "undisturbed"])
+def test_an_edit_between_two_mappings_is_kept(new_cluster, folder, is_edited):
+    cluster = new_cluster()
+    worker = cluster[0].worker()
+    worker(f"{MAP}\nfor index in range(600): libc.munmap(map_file(f'tile{{index}}'), 4)")
+    if is_edited:
+        with open(folder / "tile3", "r+") as file:
+            file.write("edit")
+    worker("ctypes.memset(map_file('tile3'), 0, 4)")
+    cluster.roll_back(0)
+    assert cluster.end_run() == ({folder / "tile3": b"edit"} if is_edited else {})
+
+
+def test_lasting_mappings_leave_descriptors_for_other_files(new_node, folder):
+    node = new_node(folder, 0, enter=["prlimit", "--nofile=1024"])
+    worker = node.worker()
+    worker(f"{MAP}\nfor index in range(700): map_file(f'tile{{index}}')")
+    worker("for index in range(1000): os.close(os.open(f'result{index}', os.O_WRONLY | os.O_CREAT))")
+    assert not node.refusals and len(list(folder.glob("result*"))) == 1000
 
 
 def test_a_cut_looks_at_each_mapped_file_a_few_times(new_node, folder, tmp_path):

@@ -280,6 +280,7 @@ void Contents::forget_ended_mappings() {
     if (!may_end(id) || in_use.contains(id.inode)) continue;
     File& file = files_.at(id);
     file.is_mapped = false;
+    file.was_unmapped = true;
     if (const auto status = cached_status_of(file.handle.get()))
       file.left = inode_state_of(*status);  // The stores have moved its time.
     unwatched_mappings_[id] = true;
@@ -497,10 +498,10 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
 }
 
 Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause cause) {
-  // A sweep that frees little is not repeated until there are many more bursts.
-  if (bursting_.size() >= std::max(bursts_max, lasting_count_ * 3 / 2)) {
+  // A sweep that frees little is not repeated until there are an eighth more bursts.
+  if (bursting_.size() >= std::max(bursts_max, lasting_count_ + lasting_count_ / 8)) {
     forget_ended_mappings();
-    end_idle_bursts(Instant::max());
+    for (const FileId each : std::set(bursting_)) end_burst_if_idle(each);
     lasting_count_ = bursting_.size();
   }
   std::optional<Target> target = find_written(file, journals_);
@@ -553,6 +554,12 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
     state.is_new = false;
     state.hashes.edits().on_changed(status.stamp.size, state.saved);
   }
+  // No hash can show an edit of a file that has been mapped, and nothing has watched it since.
+  const bool may_be_edited =
+      state.was_unmapped &&
+      (target->journal->is_networked()
+           ? status.stamp != state.flushed
+           : status.stamp != state.left.stamp || (cause != Cause::naming && found != state.left));
   if (cause != Cause::creation && cause != Cause::naming && !state.is_new && !target->is_removed) {
     needed_.hold(target->path, 0);
     needed_.before_write(id, file);
@@ -567,6 +574,7 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
   state.last_write = Clock::now();
   state.hashes.on_burst(status);
   bursting_.insert(id);
+  if (may_be_edited) save(id, {0, found.stamp.size}, Occasion::others_write);
   return &state;
 }
 
