@@ -39,8 +39,7 @@ Of 1,000 lines to a new file, the first 31 stop. What is left of the cost is six
 
 ## Left
 
-- A write into the middle of a block still stops, as for an HDF5 header or strided writes to a shared file. The rank could read the displaced bytes itself.
-- So do all writes of children. `writev`, new files and standard output [have since been covered](new-files.md).
+- All writes of children still stop. `writev`, new files and standard output [have since been covered](new-files.md), and so have [headers and parts of a shared file](rewrites-and-shared-files.md).
 - A lost node's granted files are replaced by copies, even on a local disk. Its lane shows whether a write was under way, so the undo could do without.
 
 ## On an idle machine

@@ -82,7 +82,7 @@ Runs this short also count the start, at which each library's `open` stops, the 
 
 - **Calls by path still queue behind one thread.** An `open` that creates stops twice, a `mkdir` that fails once, and with a folder each `stat`. To make files in the rank, under a grant of a new folder, would end that.
   But the tracer's lists of inputs, outputs and local files all expect to hear of a change before it.
-- **HDF5 rewrites its metadata in the middle of blocks**, and each such write stops twice, so that the tracer can read what it displaces. The rank could read that itself if it has opened the file for both.
+- **HDF5 rewrites its metadata in the middle of blocks**, and on a file server each such write [still stops twice](rewrites-and-shared-files.md).
 - **Hosts that work in one folder still share the `clock` file and the folder of locks**, and each turn syncs. [Others no longer share either](held-folders.md).
 
 ## Wrong guesses

@@ -98,8 +98,7 @@ For that, Tocsin patches those three functions in the rank's copy of the C libra
 | A write | Why |
 |---|---|
 | Over bytes that the file had at the checkpoint, for the first time | They have to be saved |
-| Over earlier bytes, on a file server or in a file that several ranks write | The tracer looks for an edit |
-| That starts or ends in the middle of an earlier write's 4 KiB block, through a descriptor that cannot read | The bytes that it displaces are recorded |
+| Over earlier bytes, unless the disk is local, the descriptor can read, and they are just the rank's last write there, of at most 16 KiB | The tracer looks for an edit |
 | Under 64 KiB, on a file server or with `--checkpoint-dir`, while syncing each record takes under a twentieth of the time. On a local disk, a busy rank's new file is exempt | A log's lines then stay provable through a loss of power |
 | By a raw system call, of over 48 MiB or 8 pieces, by a forked child or a command, or while another thread of the rank is writing | It does not reach the fast path |
 | To a file with hard links, or through a descriptor that `mpiexec` was started with | The tracer has to see each |
