@@ -193,6 +193,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--mib", type=int, default=128, help="each rank's memory")
     parser.add_argument("--seconds", type=float, default=200, help="about how long the unprotected run is to take")
+    parser.add_argument("--runs", type=int, default=1, help="protected runs, which are all compared with one unprotected run")
     parser.add_argument("--period", type=float, help="the seconds between faults")
     parser.add_argument("--port", type=int, default=7470, help="for `returns`")
     parser.add_argument("--flags", type=shlex.split, default=[], help="for the protected run, as in --flags='--checkpoint-dir saved'")
@@ -214,11 +215,12 @@ def main() -> None:
             plain.finish()
         # Every other kill takes a node, and the run may take twice as long.
         spares = {"quiet": 0, "kills": max(round(options.seconds / (options.period or 30)), 1), "returns": 1}[options.scenario]
-        with closing(Run(options, folder / "protected", options.steps, ["--protect", *options.flags], spares)) as run:
-            SCENARIOS[options.scenario](run)
-            run.finish()
-        check_same_files(run, plain)
-        report(run, plain)
+        for number in range(options.runs):
+            with closing(Run(options, folder / f"protected{number}", options.steps, ["--protect", *options.flags], spares)) as run:
+                SCENARIOS[options.scenario](run)
+                run.finish()
+            check_same_files(run, plain)
+            report(run, plain)
 
 
 if __name__ == "__main__":

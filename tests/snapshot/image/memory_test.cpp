@@ -38,6 +38,21 @@ std::uint64_t number_in(const char* path, std::string_view key) {
   return std::stoull(line_of(path, key).substr(key.size()));
 }
 
+// Of `count` pages that are `stride` apart, the most that share their sets in a cache of 16
+// colours. Only root is told physical addresses, and others get 0.
+int most_of_one_colour(const char* first, std::size_t count, std::size_t stride) {
+  const Descriptor pagemap(::open("/proc/self/pagemap", O_RDONLY));
+  std::array<int, 16> counts{};
+  for (std::size_t index = 0; index < count; ++index) {
+    std::uint64_t entry = 0;
+    const auto offset = static_cast<off_t>(as_argument(first + index * stride) / page_size * 8);
+    EXPECT_EQ(::pread(pagemap.get(), &entry, 8, offset), 8);
+    const std::uint64_t frame = entry & ((1UL << 55) - 1);
+    if (frame != 0) ++counts[frame % counts.size()];
+  }
+  return std::ranges::max(counts);
+}
+
 char* map(std::size_t size, int flags, int file = -1, int protection = read_write) {
   void* address =
       ::mmap(nullptr, size, protection, flags | (file < 0 ? MAP_ANONYMOUS : 0), file, 0);
@@ -373,6 +388,7 @@ TEST_F(Memory, DenseMemoryComesBackInShiftedHugePagesAsOneMapping) {
     EXPECT_TRUE(!had_enough || std::cmp_less(usage.ru_minflt, size / page_size / 2))
         << usage.ru_minflt;
     EXPECT_EQ(region_at(field).range, Range::of(field, size));
+    EXPECT_LT(most_of_one_colour(field + (1 << 20), 23, 4 << 20), 12);
     unsigned char is_resident = 1;
     ASSERT_EQ(::mincore(field + hole, page_size, &is_resident), 0);
     EXPECT_EQ(is_resident, 0);
