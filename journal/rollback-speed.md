@@ -85,15 +85,58 @@ None of them woke the tracer. Three things do differ.
   We have no real NUMA machine, so the placement is tested and its gain is not timed.
 
 ## Page sizes
-Loading into huge pages took 1.4 copies and into small ones 2.4, so a restore used to borrow huge pages for every dense region. They stayed.
+Loading into huge pages took 1.4 copies and into small ones 2.4, so a restore at first borrowed huge pages for every dense region. They stayed.
 A sweep over 20 fields of 4 MiB then took 45 to 50 ms in place of 21, for the rest of the run: on huge pages the fields are as aligned in the physically indexed caches as they are in their addresses.
-Nothing showed that in the goodput. A restored process now gets huge pages only where it had asked for them, or where the kernel gives them unasked.
+Version 0.4.0 therefore gave a restored process small pages again. On a kernel that gives huge ones only on request, that made a rollback of 32 x 512 MiB take over 4 copies.
 
-On a kernel that gives them on request, each rollback now costs about two copies more: one to load small pages, and one to free them at the next kill.
-By the floors above, that is 130 to 170 ns for each page of the whole machine, which points at the kernel's locks and not at the cores. So overlapping the two would gain little.
+### The floors
+`bench/page_floors.c` with 32 processes of 512 MiB, on an idle machine with Linux 6.18, where a copy took 280 to 340 ms. Milliseconds, in three rounds.
 
-| Not built | Why |
-|---|---|
-| Splitting the borrowed pages | Their memory stays contiguous, and so aligned |
-| Rotating each by `mremap` | Two mappings for each 2 MiB, which the program could no longer `mremap` itself |
-| Rotating each by `UFFDIO_MOVE` | It needs Linux 6.8, and would not save the freeing |
+| Pages | Load | Free at the next kill | Together |
+|---|--:|--:|--:|
+| Small | 812, 749, 722 | 500, 517, 501 | 1,270 |
+| Small, faulted in 2 MiB at once | 670, 672, 670 | 473, 517, 461 | 1,140 |
+| Small, each piece freed just before its successor is loaded | 1,283, 1,297, 1,317 | In the load | 1,300 |
+| Kept by a survivor | 453, 449, 445 | None | 450 |
+| Kept, and only the 70% that differ are written | 402, 406, 413 | None | 410 |
+| Huge | 570, 598, 602 | 6, 6, 6 | 600 |
+| **Huge, and each shifted by a few small pages** | **582, 580, 613** | **21, 21, 23** | **600** |
+
+Freeing and faulting wait for the same locks, so overlapping them gains nothing.
+
+Kept pages would save half a copy more, and the freeing at a job's first kill. That was not built. Private pages pass only to a process that has not executed anything, so the successor would be a clone of a program
+that may have damaged its own code and heap, and it would inherit the seccomp filters of every earlier restore. The dead rank and a spare's ranks would still take 330 ms each on their own cores.
+Multi-size pages need a setting that only root can make.
+
+### Shifted huge pages
+We had thought that a huge page could be moved off its alignment only as a mapping of its own, or by `UFFDIO_MOVE`, which needs Linux 6.8 and splits it. But `mremap` keeps a piece's offset in its first mapping, so a piece
+that comes back merges with that mapping again. `image/shifted_pages.hpp` takes a piece away, faults a huge page in at an aligned address, and brings it back to one that is not.
+The kernel then maps it by 512 small entries, and still frees it in one step. A random gap of 1 to 16 small pages lies before each, so two arrays have the same colour no more often than on small pages.
+
+- The first try gained nothing. It moved the empty place itself, and `mremap` brought a page table along, which rules out a huge page. Now only the small page before the place moves, and grows there.
+- Under emulation it did nothing either. The touch was a read-modify-write, of which QEMU makes the read first, and so got the page of zeros.
+- **The slow sweep did not show on today's machines**, not even on plain huge pages: 195 to 201 ms, against 191 to 199 on small ones and 186 to 197 on shifted ones. Their hosts may give them small pages.
+  So the cure is shown only by the physical addresses, in `Memory.DenseMemoryComesBackInShiftedHugePagesAsOneMapping`.
+
+`bench/pool.py --checkpoints 0 --kills 3`, in turn on the idle machine. Each figure is one run's median, in copies, or for a node over a copy and a send.
+
+| 32 x 512 MiB | A later kill | The first kill | A node's loss | A step afterwards, over one before |
+|---|--:|--:|--:|--:|
+| Small pages | 4.36, 4.22, 3.95 | 4.41, 4.03, 3.97 | 1.68, 1.57, 1.71 | 0.96, 0.99, 1.00 |
+| **Shifted huge pages** | **2.03, 2.17, 1.92** | 5.90, 3.57, 3.40 | **1.16, 1.25, 1.19** | 1.02, 0.99, 0.98 |
+| … with streaming stores | 1.94, 1.74, 2.02 | 4.54, 3.14, 3.45 | 1.23, 1.14, 1.23 | 1.01, 0.97, 1.02 |
+| Shifted, of random bits | 2.32 | 3.96 | 1.79 | 1.05 |
+| … with streaming stores | 2.08 | 3.45 | 1.60 | 1.04 |
+
+A later kill takes 0.59 to 0.63 s, of which the load is 0.55 to 0.58. So it is at this design's floor, which is the memory's traffic: the kernel clears each page, and it has left the cache before it is filled.
+Streaming stores ("images: try streaming stores in a restore") saved 0.025 s with numbers, and nothing with random bits, whose rows differ only by their runs' copies. They were dropped, since a small page is still in the cache.
+
+**What misses the goal.** A job's first kill frees the small pages that the program has faulted in itself, which takes 0.45 s. Its two worst figures are of the first two runs, in which the virtual machine probably had yet to touch those huge pages.
+With random bits a node's loss waits 1.2 to 1.3 s for the store to rebuild its images, and then 0.4 s for the spare's load. The two could overlap only if the store handed out an image before it is whole.
+
+**What it costs.**
+- The mapping is left under `MADV_NOHUGEPAGE`, since no call takes back `MADV_HUGEPAGE`. That shows in smaps, and lasts on a later host that gives huge pages unasked.
+- If the program frees a part of a huge page, the kernel takes it back only once memory is short. Before Linux 5.4 it does not do so for a cgroup, so older kernels get small pages.
+- On a host whose memory is fragmented, each fault may compact it first. That has not been timed.
+
+A rank whose forked workers share its pages still gets small ones (`image/pool_memory.hpp`).
