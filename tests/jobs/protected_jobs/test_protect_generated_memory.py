@@ -104,3 +104,16 @@ def test_one_copy_of_a_shared_window_and_of_work_arrays_that_vary(job, nodes, ra
     run.save_steps(1)
     run.lose_node(1)
     run.finish()
+
+
+@pytest.mark.cores(2)
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT // 3))
+def test_areas_that_hold_several_huge_pages_come_back_the_same(job, seed):
+    run = Run(job, seed, 12 << 10, "prsfdh" + "k" * (seed % 2), nodes=3, ranks_per_node=1, flags=[])
+    for _ in range(3):
+        run.save_steps(2)
+        held = run.kibibytes("RssAnon")
+        run.go_back(kill_rank, 0)
+        assert SAVES_FREED_PAGES or all(after < before + 2048 for before, after in zip(held, run.kibibytes("RssAnon")))
+    run.save_steps(1)
+    run.finish()
