@@ -106,6 +106,25 @@ With every core busy, the overlap gains nothing, and costs 1.7 points at a fault
 So `auto` tries a hold once it has seen a fault, ends it where it stops paying, and tries ever more rarely if that was too soon (`agent/protect/hold_policy.hpp`).
 A hold that fails wastes less than C. The table's second row forced the hold; the rule that chooses it has not been timed on an idle machine.
 
+## Where goodput goes with a fault every 30 s
+
+`bench/goodput.py kills --seconds 150 --runs 2` on an idle machine with 32 cores, with [shifted huge pages](rollback-speed.md#shifted-huge-pages). The unprotected run took 134 s, and each protected one had five faults. In percent of its time:
+
+| | First run | Second run |
+|---|--:|--:|
+| Checkpoints: their pauses, and the slowdown until they were confirmed | 5.9 | 5.3 |
+| Work done again, at later faults | 5.7 | 6.0 |
+| … at the first | 2.5 | 4.3 |
+| Detection and rollback | 1.6 | 1.1 |
+| Slower steps at other times | 6.7 | 4.7 |
+| **Goodput** | **77.5** | **78.7** |
+
+The goal of 88% is missed. A checkpoint cost 0.265 s, and came every 4.1 s. The first two rows are equal, so the interval is at its optimum, and only a cheaper checkpoint can lower their sum of 11.5%.
+But that cost is already about a plain copy and a plain send of the state. Even with nothing else lost, 88% needs a cost of under 0.18 s, given rollbacks of 0.4 s.
+
+The slower steps are not explained. They were 1 to 5% in [the runs of 0.4.0](measuring-0.4.md#goodput), and `bench/pool.py` finds a step 0.98 to 1.05 times as long after a kill. No run on small pages was made beside these,
+so it is open whether the shifted pages have a share in them.
+
 ## Ideas that were worked out and not built
 
 | Idea | Why not |

@@ -14,7 +14,7 @@ import pytest
 from harness import processes, program
 from protecting import kill_nodes, kill_rank, needs_images, pid_of
 from recovering import confirmed
-from storing import ON_DEMAND, checkpoint, tiers
+from storing import ON_DEMAND, begin_checkpoint, checkpoint, tiers
 
 pytestmark = needs_images
 
@@ -117,3 +117,18 @@ def test_areas_that_hold_several_huge_pages_come_back_the_same(job, seed):
         assert SAVES_FREED_PAGES or all(after < before + 2048 for before, after in zip(held, run.kibibytes("RssAnon")))
     run.save_steps(1)
     run.finish()
+
+
+# Known issue (stalls): After a rollback, pages under `MADV_FREE` count as growth, so a node with little room may refuse every checkpoint.
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan goes by resident memory, and only a save drops freed pages")
+@pytest.mark.skipif(SAVES_FREED_PAGES, reason="this host saves freed pages")
+@pytest.mark.cores(3)
+def test_freed_pages_should_not_prevent_checkpoints_after_a_rollback(job):
+    run = Run(job, 909, 3 << 10, "wfkpwf", nodes=4, ranks_per_node=1, flags=["--checkpoint-memory", "132M"])
+    run.save_steps(4)
+    run.go_back(kill_rank, 0)
+    run.take_step()
+    with begin_checkpoint(job) as command:
+        job.wait_until(lambda: job.events("parking_failed") or command.poll() is not None, "the checkpoint or its refusal")
+        command.kill()
+    assert not job.events("parking_failed")
